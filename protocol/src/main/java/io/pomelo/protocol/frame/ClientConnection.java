@@ -1,0 +1,17 @@
+package io.pomelo.protocol.frame;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+
+/** A node's end of a client connection, as a replica thread uses it. */
+public interface ClientConnection {
+  ByteBufAllocator getAllocator();
+
+  /** Queues a whole frame and takes ownership of it. A closed connection discards it. */
+  void send(ByteBuf frame);
+
+  /** Returns false while the outbound buffer is full or the connection is closed; pushes wait. */
+  boolean isWritable();
+
+  boolean isOpen();
+}

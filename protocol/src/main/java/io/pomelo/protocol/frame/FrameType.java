@@ -1,0 +1,79 @@
+package io.pomelo.protocol.frame;
+
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** The kind of a frame. A response has the type of its request. */
+public enum FrameType {
+  GET_NODE_STATUS(1, Target.NODE),
+  BOOTSTRAP(2, Target.NODE),
+
+  CREATE_TOPIC(16, Target.CONTROLLER),
+  ALTER_TOPIC(17, Target.CONTROLLER),
+  DELETE_TOPIC(18, Target.CONTROLLER),
+  WATCH_METADATA(19, Target.CONTROLLER),
+
+  GET_METADATA(32, Target.BROKER),
+  OPEN_SESSION(33, Target.BROKER),
+  CLOSE_SESSION(34, Target.BROKER),
+  PRODUCE(35, Target.BROKER),
+
+  DECIDE_TRANSACTIONS(48, Target.BROKER),
+  GRANT_CHECK_CREDITS(49, Target.BROKER),
+  CHECK_TRANSACTIONS(50, Target.CLIENT),
+  LIST_TRANSACTIONS(51, Target.BROKER),
+
+  CANCEL_TIMERS(64, Target.BROKER),
+
+  JOIN_GROUP(80, Target.BROKER),
+  HEARTBEAT(81, Target.BROKER),
+  COMMIT_PROGRESS(82, Target.BROKER),
+  LEAVE_GROUP(83, Target.BROKER),
+
+  OPEN_STREAM(96, Target.BROKER),
+  UPDATE_STREAM(97, Target.BROKER),
+  CLOSE_STREAM(98, Target.BROKER),
+  DELIVER(99, Target.CLIENT),
+  FETCH(100, Target.BROKER),
+  DESCRIBE_QUEUES(101, Target.BROKER);
+
+  /** The part of the system that handles a request or push. */
+  public enum Target {
+    NODE,
+    CONTROLLER,
+    BROKER,
+    CLIENT
+  }
+
+  private static final Map<Integer, FrameType> BY_CODE =
+      Arrays.stream(values()).collect(Collectors.toMap(FrameType::getCode, Function.identity()));
+
+  private final int code;
+  private final Target target;
+
+  FrameType(int code, Target target) {
+    this.code = code;
+    this.target = target;
+  }
+
+  public int getCode() {
+    return code;
+  }
+
+  public Target getTarget() {
+    return target;
+  }
+
+  /** Returns the type with the wire number {@code code}, or throws UNSUPPORTED_REQUEST. */
+  public static FrameType fromCode(int code) {
+    FrameType type = BY_CODE.get(code);
+    if (type == null) {
+      throw new PomeloException(ErrorCode.UNSUPPORTED_REQUEST, "unknown frame type " + code);
+    }
+    return type;
+  }
+}

@@ -1,0 +1,31 @@
+package io.pomelo.protocol.frame;
+
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+
+/** A received request, without its body. It may be kept and answered later, once. */
+public record Request(ClientConnection connection, FrameType type, int requestId) {
+  /** Sends a successful response, unless the request is one-way. */
+  public void sendResponse(Encodable body) {
+    if (requestId != Frames.NO_REQUEST_ID) {
+      connection.send(Frames.encodeFrame(connection.getAllocator(), type, requestId, body));
+    }
+  }
+
+  public void sendError(ErrorCode errorCode, String message) {
+    sendError(errorCode, ErrorResponse.NO_LEADER, message);
+  }
+
+  /** Sends an error that redirects to {@code leaderId}, unless the request is one-way. */
+  public void sendError(ErrorCode errorCode, int leaderId, String message) {
+    if (requestId != Frames.NO_REQUEST_ID) {
+      connection.send(
+          Frames.encodeError(
+              connection.getAllocator(),
+              type,
+              requestId,
+              errorCode,
+              new ErrorResponse(leaderId, message)));
+    }
+  }
+}

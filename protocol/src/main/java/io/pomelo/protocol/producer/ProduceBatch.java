@@ -1,0 +1,92 @@
+package io.pomelo.protocol.producer;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.record.MessageRecord;
+
+/**
+ * The header of a PRODUCE body; {@code recordCount} {@link MessageRecord}s follow it.
+ *
+ * @param sequence the batch's number in its session, from 1
+ * @param acknowledgedSequence the highest sequence whose outcome the client had reported when it
+ *     opened this batch. The broker discards responses up to it, and rejects each key that it
+ *     rejected after it.
+ * @param requiredMetadataVersion the highest layout version among the records' topics
+ */
+public record ProduceBatch(
+    long sessionId,
+    int epoch,
+    long sequence,
+    long acknowledgedSequence,
+    long requiredMetadataVersion,
+    int recordCount)
+    implements Encodable {
+  public static final int HEADER_SIZE = 40;
+
+  /** The number of responses that the broker keeps per session for retries. */
+  public static final int MAX_UNANSWERED_BATCHES = 64;
+
+  /** Reads the header, and leaves the reader index at the first record. */
+  public static ProduceBatch decode(ByteBuf source) {
+    return new ProduceBatch(
+        source.readLong(),
+        source.readInt(),
+        source.readLong(),
+        source.readLong(),
+        source.readLong(),
+        source.readInt());
+  }
+
+  @Override
+  public void encode(ByteBuf target) {
+    target.writeLong(sessionId).writeInt(epoch).writeLong(sequence);
+    target.writeLong(acknowledgedSequence).writeLong(requiredMetadataVersion).writeInt(recordCount);
+  }
+
+  /**
+   * Checks an untrusted PRODUCE body without moving its indexes. A network thread calls this, so
+   * the replica thread reads record headers only.
+   *
+   * @throws PomeloException if the body is malformed or exceeds a limit
+   */
+  public static void validate(ByteBuf body) {
+    if (body.readableBytes() <= HEADER_SIZE) {
+      throw Wire.newMalformedException(
+          "PRODUCE body of " + body.readableBytes() + " bytes has no record");
+    }
+    Limits.checkLimit(
+        "batch size", body.readableBytes() - HEADER_SIZE, Limits.MAX_BATCH_BYTES, "bytes");
+    int index = body.readerIndex() + HEADER_SIZE;
+    int declaredCount = body.getInt(index - Integer.BYTES);
+    int recordCount = 0;
+    int continuedCount = 0;
+    while (index < body.writerIndex()) {
+      int size = MessageRecord.validate(body, index);
+      continuedCount =
+          MessageRecord.hasFlag(body, index, MessageRecord.FLAG_TRANSACTION_CONTINUES)
+              ? continuedCount + 1
+              : endTransaction(body, index, continuedCount);
+      index += size;
+      recordCount++;
+    }
+    if (continuedCount > 0) {
+      throw Wire.newMalformedException("batch ends inside a transaction");
+    }
+    if (recordCount != declaredCount) {
+      throw Wire.newMalformedException(
+          "recordCount is " + declaredCount + ", but the batch has " + recordCount);
+    }
+  }
+
+  private static int endTransaction(ByteBuf body, int index, int continuedCount) {
+    if (continuedCount > 0
+        && !MessageRecord.hasFlag(body, index, MessageRecord.FLAG_TRANSACTIONAL)) {
+      throw Wire.newMalformedException("a transaction continues with a non-transactional record");
+    }
+    Limits.checkLimit(
+        "transaction size", continuedCount + 1, Limits.MAX_TRANSACTION_MESSAGES, "messages");
+    return 0;
+  }
+}
