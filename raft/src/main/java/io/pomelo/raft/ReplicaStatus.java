@@ -1,0 +1,20 @@
+package io.pomelo.raft;
+
+/**
+ * An immutable view of a replica, for status commands and metrics.
+ *
+ * @param leaderId the leader's node id, or -1 if unknown
+ * @param startPosition the first retained log position
+ * @param appliedPosition the end of the entries that the state machine has applied
+ * @param commitPosition the end of the entries known to be committed
+ * @param endPosition the end of the local log
+ */
+public record ReplicaStatus(
+    Role role,
+    long term,
+    int leaderId,
+    long startPosition,
+    long appliedPosition,
+    long commitPosition,
+    long endPosition,
+    Membership membership) {}
