@@ -1,0 +1,227 @@
+package io.pomelo.protocol.metadata;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable version of a cluster's metadata. Successive versions share their unchanged topics.
+ *
+ * <p>Each topic records the version of its last change, and the newest deletions leave tombstones,
+ * so any copy can compute a delta for an older copy.
+ */
+public final class ClusterMetadata implements Encodable {
+  /** Version 0: the state before any metadata is known. It accepts an image of any cluster. */
+  public static final ClusterMetadata EMPTY =
+      new ClusterMetadata(
+          new UUID(0, 0),
+          0,
+          0,
+          new Topology(0, List.of(), List.of(), List.of()),
+          List.of(),
+          Map.of());
+
+  /** A copy that has missed more deletions than this receives a full image. */
+  static final int MAX_TOMBSTONES = 128;
+
+  private final UUID clusterId;
+  private final long version;
+  private final long historyStartVersion;
+  private final Topology topology;
+  private final List<TopicTombstone> tombstones;
+  private final Map<String, TopicMetadata> topicsByName;
+
+  private ClusterMetadata(
+      UUID clusterId,
+      long version,
+      long historyStartVersion,
+      Topology topology,
+      List<TopicTombstone> tombstones,
+      Map<String, TopicMetadata> topicsByName) {
+    int excessCount = Math.max(0, tombstones.size() - MAX_TOMBSTONES);
+    this.clusterId = clusterId;
+    this.version = version;
+    this.historyStartVersion =
+        excessCount == 0 ? historyStartVersion : tombstones.get(excessCount - 1).version();
+    this.topology = topology;
+    this.tombstones = List.copyOf(tombstones.subList(excessCount, tombstones.size()));
+    this.topicsByName = topicsByName;
+  }
+
+  /** Returns version 1: no topics, and the routing hashes divided equally among the groups. */
+  public static ClusterMetadata createInitial(
+      UUID clusterId, List<NodeMetadata> nodes, List<Integer> controllerNodeIds) {
+    int[] groupIds =
+        nodes.stream()
+            .mapToInt(NodeMetadata::groupId)
+            .filter(id -> id >= 0)
+            .distinct()
+            .sorted()
+            .toArray();
+    List<GroupMetadata> groups =
+        IntStream.range(0, groupIds.length)
+            .mapToObj(
+                i -> new GroupMetadata(groupIds[i], HashRange.ALL.getPart(i, groupIds.length)))
+            .toList();
+    return new ClusterMetadata(
+        clusterId, 1, 0, new Topology(1, nodes, groups, controllerNodeIds), List.of(), Map.of());
+  }
+
+  public static ClusterMetadata decode(ByteBuf source) {
+    return EMPTY.applyUpdate(MetadataUpdate.decode(source));
+  }
+
+  /** Writes a full image. Equal versions of one cluster have the same topics in the same order. */
+  @Override
+  public void encode(ByteBuf target) {
+    getUpdateSince(0).encode(target);
+  }
+
+  public UUID getClusterId() {
+    return clusterId;
+  }
+
+  public long getVersion() {
+    return version;
+  }
+
+  public List<NodeMetadata> getNodes() {
+    return topology.nodes();
+  }
+
+  public @Nullable NodeMetadata findNode(int nodeId) {
+    for (NodeMetadata node : topology.nodes()) {
+      if (node.nodeId() == nodeId) {
+        return node;
+      }
+    }
+    return null;
+  }
+
+  /** Returns a new list of the nodes that replicate group {@code groupId}. */
+  public List<NodeMetadata> listGroupNodes(int groupId) {
+    return topology.nodes().stream().filter(node -> node.groupId() == groupId).toList();
+  }
+
+  /** Returns the groups in ascending order of hash range. */
+  public List<GroupMetadata> getGroups() {
+    return topology.groups();
+  }
+
+  public List<Integer> getControllerNodeIds() {
+    return topology.controllerNodeIds();
+  }
+
+  public @Nullable TopicMetadata findTopic(String name) {
+    return topicsByName.get(name);
+  }
+
+  /** Returns the topic {@code name}, or throws {@link ErrorCode#TOPIC_NOT_FOUND}. */
+  public TopicMetadata getTopic(String name) {
+    TopicMetadata topic = topicsByName.get(name);
+    if (topic == null) {
+      throw new PomeloException(ErrorCode.TOPIC_NOT_FOUND, "topic '" + name + "' does not exist");
+    }
+    return topic;
+  }
+
+  /** Returns a new list of all topics, by name. */
+  public List<TopicMetadata> listTopics() {
+    return listTopicsChangedAfter(0);
+  }
+
+  /**
+   * Returns the update that brings a copy of {@code knownVersion} to this version. It is empty if
+   * the copy is not older, and a full image if the copy predates the retained tombstones.
+   */
+  public MetadataUpdate getUpdateSince(long knownVersion) {
+    long baseVersion = knownVersion < historyStartVersion ? 0 : Math.min(knownVersion, version);
+    return new MetadataUpdate(
+        clusterId,
+        baseVersion,
+        version,
+        Math.max(baseVersion, historyStartVersion),
+        topology.version() > baseVersion ? topology : null,
+        tombstones.stream().filter(tombstone -> tombstone.version() > baseVersion).toList(),
+        listTopicsChangedAfter(baseVersion));
+  }
+
+  /**
+   * Returns the metadata after {@code update}. Returns this same instance if the update is not
+   * newer, starts after this version, or describes another cluster.
+   */
+  public ClusterMetadata applyUpdate(MetadataUpdate update) {
+    if (update.version() <= version
+        || update.baseVersion() > version
+        || (version > 0 && !update.clusterId().equals(clusterId))) {
+      return this;
+    }
+    ClusterMetadata base = update.isFullImage() ? EMPTY : this;
+    Map<String, TopicMetadata> newTopics = new HashMap<>(base.topicsByName);
+    List<TopicTombstone> newTombstones = new ArrayList<>(base.tombstones);
+    for (TopicTombstone tombstone : update.tombstones()) {
+      if (tombstone.version() > base.version) {
+        newTopics.remove(tombstone.name());
+        newTombstones.add(tombstone);
+      }
+    }
+    update.topics().forEach(topic -> newTopics.put(topic.name(), topic));
+    return new ClusterMetadata(
+        update.clusterId(),
+        update.version(),
+        update.isFullImage() ? update.historyStartVersion() : historyStartVersion,
+        Objects.requireNonNullElse(update.topology(), topology),
+        newTombstones,
+        newTopics);
+  }
+
+  /** Returns the next version, in which the topic {@code name} is created with these queues. */
+  public ClusterMetadata createTopic(
+      int topicId, String name, TopicConfig config, List<QueueRange> queueRanges) {
+    return applyChange(
+        List.of(),
+        List.of(new TopicMetadata(topicId, name, config, version + 1, version + 1, queueRanges)));
+  }
+
+  /** Returns the next version, in which the existing topic {@code name} has {@code config}. */
+  public ClusterMetadata alterTopic(String name, TopicConfig config) {
+    TopicMetadata topic = getTopic(name);
+    return applyChange(
+        List.of(),
+        List.of(
+            new TopicMetadata(
+                topic.topicId(),
+                name,
+                config,
+                version + 1,
+                topic.layoutVersion(),
+                topic.queueRanges())));
+  }
+
+  /** Returns the next version, in which the existing topic {@code name} is deleted. */
+  public ClusterMetadata deleteTopic(String name) {
+    return applyChange(List.of(new TopicTombstone(getTopic(name).name(), version + 1)), List.of());
+  }
+
+  private ClusterMetadata applyChange(List<TopicTombstone> deleted, List<TopicMetadata> changed) {
+    return applyUpdate(
+        new MetadataUpdate(clusterId, version, version + 1, version, null, deleted, changed));
+  }
+
+  private List<TopicMetadata> listTopicsChangedAfter(long baseVersion) {
+    return topicsByName.values().stream()
+        .filter(topic -> topic.version() > baseVersion)
+        .sorted(Comparator.comparing(TopicMetadata::name))
+        .toList();
+  }
+}

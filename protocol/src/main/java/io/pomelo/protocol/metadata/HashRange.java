@@ -1,0 +1,45 @@
+package io.pomelo.protocol.metadata;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.Wire;
+
+/** The non-empty interval of routing hashes from {@code start} up to but excluding {@code end}. */
+public record HashRange(long start, long end) implements Encodable {
+  public static final HashRange ALL = new HashRange(0, KeyHash.ROUTING_HASH_COUNT);
+
+  public HashRange {
+    if (start < 0 || start >= end || end > KeyHash.ROUTING_HASH_COUNT) {
+      throw Wire.newMalformedException("hash range [" + start + ", " + end + ") is invalid");
+    }
+  }
+
+  public static HashRange decode(ByteBuf source) {
+    return new HashRange(source.readUnsignedInt(), source.readUnsignedInt() + 1);
+  }
+
+  @Override
+  public void encode(ByteBuf target) {
+    target.writeInt((int) start).writeInt((int) (end - 1));
+  }
+
+  public boolean contains(long routingHash) {
+    return start <= routingHash && routingHash < end;
+  }
+
+  /** Returns part {@code index} of this range divided into {@code partCount} equal parts. */
+  public HashRange getPart(int index, int partCount) {
+    return new HashRange(getPartStart(index, partCount), getPartStart(index + 1, partCount));
+  }
+
+  /** Returns the index of the {@link #getPart part} that contains {@code routingHash}. */
+  public int getPartIndex(long routingHash, int partCount) {
+    return (int) ((routingHash - start) * partCount / (end - start));
+  }
+
+  // Rounds up, which makes it the inverse of the rounded-down division in getPartIndex.
+  private long getPartStart(int index, int partCount) {
+    return start + ((end - start) * index + partCount - 1) / partCount;
+  }
+}
