@@ -1,0 +1,70 @@
+package io.pomelo.protocol.node;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.Wire;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+
+/**
+ * The body of BOOTSTRAP: a cluster's initial nodes. Every node stores the same plan, and derives
+ * the initial metadata and Raft memberships from it. The response is empty, and follows the plan's
+ * fsync. Repeating the request succeeds; another plan gets CLUSTER_MISMATCH.
+ *
+ * <p>The initial voters are the directories named here, so a node with an erased directory accepts
+ * the plan too, and joins as a learner.
+ */
+public record BootstrapPlan(
+    UUID clusterId, List<NodeDescriptor> nodes, List<Integer> controllerNodeIds)
+    implements Encodable {
+  public static final int MAX_NODE_COUNT = 4096;
+
+  /** Throws INVALID_ARGUMENT unless node ids are unique and group ids are dense from 0. */
+  public BootstrapPlan {
+    nodes = List.copyOf(nodes);
+    controllerNodeIds = List.copyOf(controllerNodeIds);
+    Set<Integer> nodeIds = new HashSet<>();
+    Set<Integer> groupIds = new HashSet<>();
+    for (NodeDescriptor node : nodes) {
+      checkPlan(nodeIds.add(node.nodeId()), "two nodes have node id " + node.nodeId());
+      groupIds.add(node.groupId());
+    }
+    for (int groupId = 0; groupId < groupIds.size(); groupId++) {
+      checkPlan(groupIds.contains(groupId), "group " + groupId + " has no node");
+    }
+    checkPlan(
+        !controllerNodeIds.isEmpty()
+            && nodeIds.containsAll(controllerNodeIds)
+            && Set.copyOf(controllerNodeIds).size() == controllerNodeIds.size(),
+        "controller node ids " + controllerNodeIds + " must be distinct ids of its nodes");
+  }
+
+  public static BootstrapPlan decode(ByteBuf source) {
+    return new BootstrapPlan(
+        Wire.readUuid(source),
+        Wire.readList(source, MAX_NODE_COUNT, NodeDescriptor::decode),
+        Wire.readList(source, MAX_NODE_COUNT, Wire::readVarInt));
+  }
+
+  @Override
+  public void encode(ByteBuf target) {
+    Wire.writeUuid(target, clusterId);
+    Wire.writeList(target, nodes);
+    Wire.writeList(target, controllerNodeIds, Wire::writeVarInt);
+  }
+
+  public Optional<NodeDescriptor> findNode(int nodeId) {
+    return nodes.stream().filter(node -> node.nodeId() == nodeId).findFirst();
+  }
+
+  private static void checkPlan(boolean condition, String reason) {
+    if (!condition) {
+      throw new PomeloException(ErrorCode.INVALID_ARGUMENT, "invalid bootstrap plan: " + reason);
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package io.pomelo.protocol.node;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+import java.util.UUID;
+
+/**
+ * A node as it describes itself.
+ *
+ * @param directoryId the random id of its data directory; erasing the directory changes it
+ * @param clientAddress the {@code HOST:PORT} that clients connect to
+ * @param peerAddress the {@code HOST:PORT} that other nodes connect to
+ */
+public record NodeDescriptor(
+    int nodeId, int groupId, UUID directoryId, String clientAddress, String peerAddress)
+    implements Encodable {
+  public static NodeDescriptor decode(ByteBuf source) {
+    return new NodeDescriptor(
+        Wire.readVarInt(source),
+        Wire.readVarInt(source),
+        Wire.readUuid(source),
+        Wire.readString(source),
+        Wire.readString(source));
+  }
+
+  @Override
+  public void encode(ByteBuf target) {
+    Wire.writeVarInt(target, nodeId);
+    Wire.writeVarInt(target, groupId);
+    Wire.writeUuid(target, directoryId);
+    Wire.writeString(target, clientAddress);
+    Wire.writeString(target, peerAddress);
+  }
+}

@@ -1,0 +1,19 @@
+package io.pomelo.protocol.node;
+
+import java.util.Locale;
+
+/** A replica's part in its group, as operators see it. The ordinal is the wire value. */
+public enum NodeRole {
+  LEADER,
+  FOLLOWER,
+  CANDIDATE,
+  /** Runs without a vote: it is catching up, or waits for a bootstrap. */
+  LEARNER,
+  /** Does not answer. Assigned by the caller, never by the node. */
+  DOWN;
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

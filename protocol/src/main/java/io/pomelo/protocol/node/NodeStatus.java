@@ -1,0 +1,57 @@
+package io.pomelo.protocol.node;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The response to GET_NODE_STATUS.
+ *
+ * @param clusterId null until the node has been bootstrapped
+ * @param broker null until the node has been bootstrapped
+ * @param controller null unless the node hosts a controller replica
+ * @param plan null unless it was requested and the node has one
+ */
+public record NodeStatus(
+    NodeDescriptor node,
+    long pid,
+    String dataDirectory,
+    @Nullable UUID clusterId,
+    @Nullable ReplicaSummary broker,
+    @Nullable ReplicaSummary controller,
+    @Nullable BootstrapPlan plan)
+    implements Encodable {
+  public static NodeStatus decode(ByteBuf source) {
+    return new NodeStatus(
+        NodeDescriptor.decode(source),
+        source.readLong(),
+        Wire.readString(source),
+        source.readBoolean() ? Wire.readUuid(source) : null,
+        source.readBoolean() ? ReplicaSummary.decode(source) : null,
+        source.readBoolean() ? ReplicaSummary.decode(source) : null,
+        source.readBoolean() ? BootstrapPlan.decode(source) : null);
+  }
+
+  @Override
+  public void encode(ByteBuf target) {
+    node.encode(target);
+    target.writeLong(pid);
+    Wire.writeString(target, dataDirectory);
+    target.writeBoolean(clusterId != null);
+    if (clusterId != null) {
+      Wire.writeUuid(target, clusterId);
+    }
+    writeOptional(target, broker);
+    writeOptional(target, controller);
+    writeOptional(target, plan);
+  }
+
+  private static void writeOptional(ByteBuf target, @Nullable Encodable value) {
+    target.writeBoolean(value != null);
+    if (value != null) {
+      value.encode(target);
+    }
+  }
+}
