@@ -1,0 +1,76 @@
+package io.pomelo.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.pomelo.protocol.Units;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.Function;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+
+/** The entry point. Exit codes are 0 for success, 1 for a failure and 2 for incorrect usage. */
+@Command(
+    name = "pomelo",
+    description = "Pomelo Broker: a replicated message broker for order traffic.",
+    versionProvider = PomeloCommand.VersionProvider.class,
+    subcommands = {})
+public final class PomeloCommand {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean helpRequested;
+
+  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean versionRequested;
+
+  private PomeloCommand() {}
+
+  public static void main(String[] arguments) {
+    System.exit(
+        createCommandLine()
+            .setOut(new PrintWriter(System.out, true, UTF_8))
+            .setErr(new PrintWriter(System.err, true, UTF_8))
+            .execute(arguments));
+  }
+
+  /** Returns the configured parser. Tests replace its output writers before they execute it. */
+  public static CommandLine createCommandLine() {
+    return new CommandLine(new PomeloCommand())
+        .registerConverter(Duration.class, createConverter(Units::parseDuration))
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        // A message body or key may start with '@'.
+        .setExpandAtFiles(false)
+        .setUsageHelpWidth(100)
+        .setParameterExceptionHandler(ErrorReporter::reportUsageError)
+        .setExecutionExceptionHandler(
+            (failure, command, _) -> ErrorReporter.reportFailure(failure, command));
+  }
+
+  /** Adapts a parser so that its error message is shown without the exception's class name. */
+  static <T> ITypeConverter<T> createConverter(Function<String, T> parser) {
+    return text -> {
+      try {
+        return parser.apply(text);
+      } catch (IllegalArgumentException e) {
+        throw new TypeConversionException(e.getMessage());
+      }
+    };
+  }
+
+  static final class VersionProvider implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = PomeloCommand.class.getPackage().getImplementationVersion();
+      return new String[] {"pomelo " + Objects.requireNonNullElse(version, "(unpackaged)")};
+    }
+  }
+}
