@@ -33,13 +33,15 @@ public enum FrameType {
   HEARTBEAT(81, Target.BROKER),
   COMMIT_PROGRESS(82, Target.BROKER),
   LEAVE_GROUP(83, Target.BROKER),
+  ASSIGNMENT_CHANGED(84, Target.CLIENT),
 
   OPEN_STREAM(96, Target.BROKER),
   UPDATE_STREAM(97, Target.BROKER),
   CLOSE_STREAM(98, Target.BROKER),
   DELIVER(99, Target.CLIENT),
   FETCH(100, Target.BROKER),
-  DESCRIBE_QUEUES(101, Target.BROKER);
+  DESCRIBE_QUEUES(101, Target.BROKER),
+  STREAM_CLOSED(102, Target.CLIENT);
 
   /** The part of the system that handles a request or push. */
   public enum Target {

@@ -1,0 +1,52 @@
+package io.pomelo.protocol.consumer;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+import java.util.List;
+
+/**
+ * The response to JOIN_GROUP and HEARTBEAT. If {@code version} is above the client's known version,
+ * the client processes the grants whose epoch is above the known version, then the revocations and
+ * deletions. Otherwise it only renews the lease.
+ *
+ * <p>A member owns a queue until it releases it or the membership ends. A client whose lease has
+ * ended therefore stops dispatching but keeps its state, and continues if a heartbeat succeeds.
+ *
+ * @param membershipId positive, consecutive and never reused within a broker group
+ * @param version increases with every change of this membership's assignment
+ * @param leaseMs how long the client may dispatch, on a monotonic clock, from when it <em>sent</em>
+ *     the request
+ * @param revokedQueueIds all owned queues that await release, possibly including some of {@code
+ *     grants}. Stop dispatching them, wait for their running handlers, and commit with {@link
+ *     QueueCommit#release}. Ignore an id that is already released.
+ * @param deletedTopicIds all of the member's topics that no longer exist; drop their queues
+ */
+public record AssignmentUpdate(
+    long membershipId,
+    int version,
+    int leaseMs,
+    List<QueueGrant> grants,
+    List<Integer> revokedQueueIds,
+    List<Integer> deletedTopicIds)
+    implements Encodable {
+  @Override
+  public void encode(ByteBuf target) {
+    target.writeLong(membershipId);
+    Wire.writeVarInt(target, version);
+    Wire.writeVarInt(target, leaseMs);
+    Wire.writeList(target, grants);
+    Wire.writeList(target, revokedQueueIds, Wire::writeVarInt);
+    Wire.writeList(target, deletedTopicIds, Wire::writeVarInt);
+  }
+
+  public static AssignmentUpdate decode(ByteBuf source) {
+    return new AssignmentUpdate(
+        source.readLong(),
+        Wire.readVarInt(source),
+        Wire.readVarInt(source),
+        Wire.readList(source, QueueGrant::decode),
+        Wire.readList(source, Wire::readVarInt),
+        Wire.readList(source, Wire::readVarInt));
+  }
+}

@@ -1,0 +1,24 @@
+package io.pomelo.protocol.consumer;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+import java.util.List;
+
+/**
+ * Confirms that a commit is durable on a majority.
+ *
+ * @param rejectedQueueIds queues that were left unchanged, and whose commit must not be retried:
+ *     the member does not own them at the given epoch (as after a repeated release, or a topic's
+ *     deletion), or the progress passes the queue's end
+ */
+public record CommitProgressResponse(List<Integer> rejectedQueueIds) implements Encodable {
+  @Override
+  public void encode(ByteBuf target) {
+    Wire.writeList(target, rejectedQueueIds, Wire::writeVarInt);
+  }
+
+  public static CommitProgressResponse decode(ByteBuf source) {
+    return new CommitProgressResponse(Wire.readList(source, Wire::readVarInt));
+  }
+}

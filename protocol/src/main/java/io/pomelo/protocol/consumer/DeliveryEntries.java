@@ -1,0 +1,91 @@
+package io.pomelo.protocol.consumer;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.record.MessageRecord;
+
+/**
+ * Writes and iterates over the entries that fill a DELIVER push, after its {@code i32 streamId},
+ * and the whole body of a FETCH response. A push without entries is a keep-alive.
+ *
+ * <pre>
+ * record:  i64 offset                    | message record, which contains the queue id
+ * gap:     i64 complement of startOffset | i32 queueId | i64 endOffset
+ * </pre>
+ *
+ * <p>A gap stands for filtered or expired messages. In a stream it counts as acknowledged. Queues
+ * interleave, and the entries of one queue are contiguous from the offset that the client asked
+ * for. A client accepts an entry only if it owns the queue and {@code startOffset <= next expected
+ * offset < endOffset}. Any other entry was in flight when the queue was removed or repositioned.
+ */
+public final class DeliveryEntries {
+  public static final int RECORD_PREFIX_SIZE = Long.BYTES;
+  public static final int GAP_SIZE = Long.BYTES + Integer.BYTES + Long.BYTES;
+
+  private static final int NO_RECORD = -1;
+
+  private final ByteBuf source;
+  private int queueId;
+  private long startOffset;
+  private long endOffset;
+  private int recordIndex = NO_RECORD;
+
+  /** Iterates over the readable bytes of {@code source}, and consumes them. */
+  public DeliveryEntries(ByteBuf source) {
+    this.source = source;
+  }
+
+  /** Starts a record entry; the caller appends the record. */
+  public static void writeRecordPrefix(ByteBuf target, long offset) {
+    target.writeLong(offset);
+  }
+
+  public static void writeGap(ByteBuf target, int queueId, long startOffset, long endOffset) {
+    target.writeLong(~startOffset).writeInt(queueId).writeLong(endOffset);
+  }
+
+  /** Moves to the next entry, or returns false if there is none. */
+  public boolean readNext() {
+    if (!source.isReadable()) {
+      return false;
+    }
+    long prefix = source.readLong();
+    if (prefix < 0) {
+      recordIndex = NO_RECORD;
+      startOffset = ~prefix;
+      queueId = source.readInt();
+      endOffset = source.readLong();
+    } else {
+      recordIndex = source.readerIndex();
+      startOffset = prefix;
+      endOffset = prefix + 1;
+      queueId = MessageRecord.getQueueId(source, recordIndex);
+      source.skipBytes(MessageRecord.getSize(source, recordIndex));
+    }
+    return true;
+  }
+
+  public int getQueueId() {
+    return queueId;
+  }
+
+  /** Returns the record's offset, or the first offset of the gap. */
+  public long getStartOffset() {
+    return startOffset;
+  }
+
+  /** Returns the offset that follows this entry. */
+  public long getEndOffset() {
+    return endOffset;
+  }
+
+  public boolean isRecord() {
+    return recordIndex != NO_RECORD;
+  }
+
+  /**
+   * Returns the record's index in the source buffer, for the accessors of {@link MessageRecord}.
+   */
+  public int getRecordIndex() {
+    return recordIndex;
+  }
+}

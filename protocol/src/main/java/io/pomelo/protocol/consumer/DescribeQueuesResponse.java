@@ -1,0 +1,18 @@
+package io.pomelo.protocol.consumer;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+import java.util.List;
+
+/** The response to a {@link DescribeQueuesRequest}. */
+public record DescribeQueuesResponse(List<QueueDescription> queues) implements Encodable {
+  @Override
+  public void encode(ByteBuf target) {
+    Wire.writeList(target, queues);
+  }
+
+  public static DescribeQueuesResponse decode(ByteBuf source) {
+    return new DescribeQueuesResponse(Wire.readList(source, QueueDescription::decode));
+  }
+}

@@ -1,0 +1,63 @@
+package io.pomelo.protocol.consumer;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.Wire;
+
+/**
+ * FETCH: reads part of one queue from any replica, without waiting for new messages. The response
+ * is {@link DeliveryEntries} that cover a prefix of the range: continue from the last entry's end.
+ * It is empty only if the range is, or if this replica has applied no message at {@code
+ * startOffset} yet.
+ *
+ * <p>Errors: OVERLOADED (retry); REPLICA_UNAVAILABLE and STORAGE_FAILURE (use another replica);
+ * TOPIC_NOT_FOUND if the replica has no such queue; UNKNOWN_MEMBER and STALE_EPOCH.
+ *
+ * @param membershipId the owner of the queue at {@code epoch}, whose tag filter then applies, or
+ *     {@link #NO_MEMBERSHIP}
+ * @param endOffset exclusive; Long.MAX_VALUE reads to the queue's end
+ * @param keyHash {@link KeyHash#NO_KEY} for all messages; otherwise other keys become gaps. The
+ *     broker compares 32 bits of the hash, so the client must compare keys.
+ * @param maxBytes the response ends with the record that reaches this size; the broker may use less
+ */
+public record FetchRequest(
+    long membershipId,
+    int epoch,
+    int queueId,
+    long startOffset,
+    long endOffset,
+    long keyHash,
+    int maxBytes)
+    implements Encodable {
+  /** The membership id of a reader without a consumer group. */
+  public static final long NO_MEMBERSHIP = 0;
+
+  /** Returns a request for all messages from {@code startOffset}, without a consumer group. */
+  public static FetchRequest withoutGroup(int queueId, long startOffset, int maxBytes) {
+    return new FetchRequest(
+        NO_MEMBERSHIP, 0, queueId, startOffset, Long.MAX_VALUE, KeyHash.NO_KEY, maxBytes);
+  }
+
+  @Override
+  public void encode(ByteBuf target) {
+    target.writeLong(membershipId);
+    Wire.writeVarInt(target, epoch);
+    Wire.writeVarInt(target, queueId);
+    Wire.writeVarLong(target, startOffset);
+    Wire.writeVarLong(target, endOffset);
+    target.writeLong(keyHash);
+    Wire.writeVarInt(target, maxBytes);
+  }
+
+  public static FetchRequest decode(ByteBuf source) {
+    return new FetchRequest(
+        source.readLong(),
+        Wire.readVarInt(source),
+        Wire.readVarInt(source),
+        QueueProgress.readOffset(source),
+        QueueProgress.readOffset(source),
+        source.readLong(),
+        Wire.readVarInt(source));
+  }
+}

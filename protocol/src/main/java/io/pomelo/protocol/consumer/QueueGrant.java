@@ -1,0 +1,32 @@
+package io.pomelo.protocol.consumer;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+
+/**
+ * Ownership of one queue.
+ *
+ * @param epoch the member's assignment version at the grant; with the membership id, it identifies
+ *     the grant
+ * @param progress as committed. Stream from its watermark; the stream includes the messages of its
+ *     acknowledged ranges, which the client must not dispatch.
+ */
+public record QueueGrant(int topicId, int queueId, int epoch, QueueProgress progress)
+    implements Encodable {
+  @Override
+  public void encode(ByteBuf target) {
+    Wire.writeVarInt(target, topicId);
+    Wire.writeVarInt(target, queueId);
+    Wire.writeVarInt(target, epoch);
+    progress.encode(target);
+  }
+
+  public static QueueGrant decode(ByteBuf source) {
+    return new QueueGrant(
+        Wire.readVarInt(source),
+        Wire.readVarInt(source),
+        Wire.readVarInt(source),
+        QueueProgress.decode(source));
+  }
+}

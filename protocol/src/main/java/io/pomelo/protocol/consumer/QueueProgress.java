@@ -1,0 +1,101 @@
+package io.pomelo.protocol.consumer;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.Wire;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The acknowledged offsets of one queue.
+ *
+ * @param watermark the lowest offset that is not acknowledged
+ * @param ranges acknowledged offsets above the watermark: ascending, non-empty and not adjacent to
+ *     each other. Only the lowest {@link #MAX_RANGE_COUNT} are kept, so what is redelivered is a
+ *     suffix of each key's messages.
+ */
+public record QueueProgress(long watermark, List<OffsetRange> ranges) implements Encodable {
+  public static final int MAX_RANGE_COUNT = 1024;
+
+  public QueueProgress {
+    ranges =
+        List.copyOf(ranges.size() > MAX_RANGE_COUNT ? ranges.subList(0, MAX_RANGE_COUNT) : ranges);
+  }
+
+  /** Returns the offsets that are acknowledged in this progress or in {@code other}. */
+  public QueueProgress mergeWith(QueueProgress other) {
+    List<OffsetRange> sorted = new ArrayList<>(ranges);
+    sorted.addAll(other.ranges);
+    sorted.sort(Comparator.comparingLong(OffsetRange::startOffset));
+    long mergedWatermark = Math.max(watermark, other.watermark);
+    List<OffsetRange> merged = new ArrayList<>();
+    for (OffsetRange range : sorted) {
+      int lastIndex = merged.size() - 1;
+      if (range.startOffset() <= mergedWatermark) {
+        mergedWatermark = Math.max(mergedWatermark, range.endOffset());
+      } else if (merged.isEmpty() || range.startOffset() > merged.get(lastIndex).endOffset()) {
+        merged.add(range);
+      } else if (range.endOffset() > merged.get(lastIndex).endOffset()) {
+        merged.set(
+            lastIndex, new OffsetRange(merged.get(lastIndex).startOffset(), range.endOffset()));
+      }
+    }
+    return new QueueProgress(mergedWatermark, merged);
+  }
+
+  @Override
+  public void encode(ByteBuf target) {
+    Wire.writeVarLong(target, watermark);
+    Wire.writeVarInt(target, ranges.size());
+    long previousEnd = watermark;
+    for (OffsetRange range : ranges) {
+      Wire.writeVarLong(target, range.startOffset() - previousEnd);
+      Wire.writeVarLong(target, range.endOffset() - range.startOffset());
+      previousEnd = range.endOffset();
+    }
+  }
+
+  public static QueueProgress decode(ByteBuf source) {
+    long watermark = readOffset(source);
+    return new QueueProgress(watermark, readRanges(source, watermark));
+  }
+
+  static long readOffset(ByteBuf source) {
+    long offset = Wire.readVarLong(source);
+    if (offset < 0) {
+      throw Wire.newMalformedException("offset " + offset + " is negative");
+    }
+    return offset;
+  }
+
+  /** Reads what follows the watermark, and allocates nothing if there are no ranges. */
+  static List<OffsetRange> readRanges(ByteBuf source, long watermark) {
+    int count = Wire.readCount(source);
+    if (count == 0) {
+      return List.of();
+    }
+    Limits.checkLimit("acknowledged range count", count, MAX_RANGE_COUNT, "ranges");
+    OffsetRange[] ranges = new OffsetRange[count];
+    long previousEnd = watermark;
+    for (int i = 0; i < count; i++) {
+      long startOffset = readOffsetAbove(source, previousEnd);
+      previousEnd = readOffsetAbove(source, startOffset);
+      ranges[i] = new OffsetRange(startOffset, previousEnd);
+    }
+    return List.of(ranges);
+  }
+
+  private static long readOffsetAbove(ByteBuf source, long previousOffset) {
+    long offset = previousOffset + Wire.readVarLong(source);
+    if (offset <= previousOffset) {
+      throw Wire.newMalformedException(
+          "acknowledged range bound "
+              + offset
+              + " is not above the previous bound "
+              + previousOffset);
+    }
+    return offset;
+  }
+}
