@@ -1,0 +1,26 @@
+package io.pomelo.storage.file;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** An open file. All methods block, and several threads may call them concurrently. */
+public interface FileHandle extends Closeable {
+  /**
+   * Fills the remainder of {@code target} with the bytes at {@code offset}.
+   *
+   * @throws java.io.EOFException if the file ends first; {@code target} then holds what was read
+   */
+  void readFully(ByteBuffer target, long offset) throws IOException;
+
+  /** Writes the remainder of {@code source} at {@code offset}, extending the file if necessary. */
+  void writeFully(ByteBuffer source, long offset) throws IOException;
+
+  /** Makes the content and size durable (fdatasync), but not the file's directory entry. */
+  void sync() throws IOException;
+
+  long getSize() throws IOException;
+
+  /** Shortens the file to {@code size} bytes, if it is longer. */
+  void truncate(long size) throws IOException;
+}

@@ -1,0 +1,57 @@
+package io.pomelo.storage.file;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All disk access of a node, so that a simulation can replace it. Methods block and are
+ * thread-safe. Creating, renaming or deleting a file is durable only after {@link #syncDirectory}.
+ */
+public interface FileSystem {
+  /**
+   * Opens a file; throws {@link java.nio.file.NoSuchFileException} if it or its parent is missing.
+   */
+  FileHandle open(Path file, OpenMode mode) throws IOException;
+
+  boolean exists(Path path) throws IOException;
+
+  boolean isDirectory(Path path) throws IOException;
+
+  /** Returns the sorted names of the files and subdirectories in {@code directory}. */
+  List<String> listNames(Path directory) throws IOException;
+
+  /** Durably creates {@code directory} and its missing ancestors. */
+  void createDirectories(Path directory) throws IOException;
+
+  /** Atomically renames a file within its directory, replacing {@code target} if that exists. */
+  void rename(Path source, Path target) throws IOException;
+
+  /** Deletes a file or an empty directory, if it exists. */
+  void delete(Path path) throws IOException;
+
+  void syncDirectory(Path directory) throws IOException;
+
+  /** Returns the free space that this process can use on the device of {@code path}. */
+  long getUsableBytes(Path path) throws IOException;
+
+  FileIdentity getFileIdentity(Path file) throws IOException;
+
+  /**
+   * Creates {@code file} if necessary and locks it until the result is closed or the process ends.
+   * Returns null if it is already locked.
+   */
+  @Nullable Closeable tryLock(Path file) throws IOException;
+
+  /** Deletes {@code path} and everything below it, if it exists. */
+  default void deleteRecursively(Path path) throws IOException {
+    if (isDirectory(path)) {
+      for (String name : listNames(path)) {
+        deleteRecursively(path.resolve(name));
+      }
+    }
+    delete(path);
+  }
+}

@@ -1,0 +1,86 @@
+package io.pomelo.storage.file;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/** A {@link FileChannel} whose failures name the file. */
+final class LocalFileHandle implements FileHandle {
+  private final Path file;
+  private final FileChannel channel;
+
+  LocalFileHandle(Path file, FileChannel channel) {
+    this.file = file;
+    this.channel = channel;
+  }
+
+  /** The JDK exposes ENOSPC and EDQUOT only as the text of strerror(3). */
+  static boolean isDiskFull(IOException failure) {
+    String message = String.valueOf(failure.getMessage());
+    return message.contains("No space left on device") || message.contains("Disk quota exceeded");
+  }
+
+  @Override
+  public void readFully(ByteBuffer target, long offset) throws IOException {
+    long endOffset = offset + target.remaining();
+    while (target.hasRemaining()) {
+      int byteCount;
+      try {
+        byteCount = channel.read(target, endOffset - target.remaining());
+      } catch (IOException e) {
+        throw describeFailure("read", e);
+      }
+      if (byteCount < 0) {
+        throw new EOFException("file " + file + " ends before offset " + endOffset);
+      }
+    }
+  }
+
+  @Override
+  public void writeFully(ByteBuffer source, long offset) throws IOException {
+    long endOffset = offset + source.remaining();
+    try {
+      while (source.hasRemaining()) {
+        channel.write(source, endOffset - source.remaining());
+      }
+    } catch (IOException e) {
+      throw describeFailure("write", e);
+    }
+  }
+
+  @Override
+  public void sync() throws IOException {
+    try {
+      channel.force(false);
+    } catch (IOException e) {
+      throw describeFailure("sync", e);
+    }
+  }
+
+  @Override
+  public long getSize() throws IOException {
+    return channel.size();
+  }
+
+  @Override
+  public void truncate(long size) throws IOException {
+    try {
+      channel.truncate(size);
+    } catch (IOException e) {
+      throw describeFailure("truncate", e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  private IOException describeFailure(String operation, IOException cause) {
+    return isDiskFull(cause)
+        ? new DiskFullException(file, cause)
+        : new IOException("cannot " + operation + " file " + file + ": " + cause, cause);
+  }
+}

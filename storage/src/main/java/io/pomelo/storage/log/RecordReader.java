@@ -1,0 +1,26 @@
+package io.pomelo.storage.log;
+
+import io.netty.buffer.ByteBuf;
+
+/**
+ * Reads applied message records by log position. All methods are called on the replica thread and
+ * do not block. Arrays are borrowed for the call, and their first {@code count} elements may be in
+ * any order.
+ */
+public interface RecordReader {
+  /** Appends the record to {@code target} if it is in memory; otherwise returns false. */
+  boolean copyCached(long position, int size, ByteBuf target);
+
+  /**
+   * Passes the records, concatenated in the order of the request, to {@code callback}. The checksum
+   * of each record that comes from disk is verified. The caller bounds the bytes that it has in
+   * flight.
+   */
+  void readRecords(long[] positions, int[] sizes, int count, ReadCallback callback);
+
+  /**
+   * Loads the records into the page cache for a later {@link #readRecords}, then runs {@code
+   * onComplete} on the replica thread. Failures are left for that read to report.
+   */
+  void prefetchRecords(long[] positions, int[] sizes, int count, Runnable onComplete);
+}
