@@ -1,0 +1,45 @@
+package io.pomelo.raft.machine;
+
+import io.netty.buffer.ByteBuf;
+
+/** A replica, as its state machine sees it. */
+public interface ReplicatedLog {
+  /** Receives the outcome of {@link #confirmLeadership}. */
+  @FunctionalInterface
+  interface ConfirmationCallback {
+    void onCompleted(boolean confirmed);
+  }
+
+  /** Returns true between onLeadershipGained and onLeadershipLost. */
+  boolean isLeader();
+
+  /** Returns the node to redirect clients to, or -1 if none is known. */
+  int getLeaderId();
+
+  /**
+   * Copies a command into the next entry, without moving the indexes of {@code body}. Only a leader
+   * may call this. Commands are applied in proposal order, never from within this call.
+   *
+   * @param commandType from 0 to 255
+   * @return the position that {@link StateMachine#apply} will receive, unless leadership is lost
+   */
+  long propose(int commandType, ByteBuf body);
+
+  /** Returns the bytes proposed and not yet applied, for admission control on the leader. */
+  long getUnappliedBytes();
+
+  /**
+   * Returns, on the leader, the latest time that the wall clocks of a majority have passed, or
+   * Long.MIN_VALUE if too few clocks are known. The value may decrease.
+   */
+  long getMajorityWallTimeMs();
+
+  /** Returns whether this replica leads, or has heard from its leader within the last second. */
+  boolean hasRecentLeaderContact();
+
+  /** Returns the bytes that the leader has committed and this replica has not applied. */
+  long getApplyLagBytes();
+
+  /** Reports whether a majority still followed this leader at some time after this call. */
+  void confirmLeadership(ConfirmationCallback callback);
+}

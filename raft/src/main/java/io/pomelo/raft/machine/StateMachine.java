@@ -1,0 +1,39 @@
+package io.pomelo.raft.machine;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.storage.checkpoint.CheckpointBuilder;
+
+/** State that is a pure function of a checkpoint and the commands after it, plus leader duties. */
+public interface StateMachine {
+  /**
+   * Applies one command that is committed and locally durable.
+   *
+   * @param body borrowed for the call; its readable bytes are the command's body
+   * @param position the log position of the body's first byte
+   * @param timestampMs the leader's wall time in the command's entry; it may step backward
+   * @return false if the command must wait for I/O or memory. Replicated state is then unchanged,
+   *     and the replica offers the same command again at a later poll.
+   */
+  boolean apply(int commandType, ByteBuf body, long position, long timestampMs);
+
+  /** Does a bounded amount of pending work. Called after apply and before proposals are sealed. */
+  void poll();
+
+  /** Called once this replica leads and has applied every command of earlier terms. */
+  void onLeadershipGained();
+
+  /** Called before any command of a later leader is applied. */
+  void onLeadershipLost();
+
+  /** Captures the state as of the last applied command. */
+  void captureCheckpoint(CheckpointBuilder builder);
+
+  /**
+   * Returns the lowest log position that the state references, or Long.MAX_VALUE if it references
+   * none. Replay reads nothing below its checkpoint, so a restart needs no more than this.
+   */
+  long getRetainedPosition();
+
+  /** Releases buffers and files, when the replica stops or a snapshot replaces this state. */
+  void close();
+}
