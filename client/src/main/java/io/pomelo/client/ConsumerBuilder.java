@@ -1,0 +1,82 @@
+package io.pomelo.client;
+
+import java.io.Flushable;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Configures and starts a member of a consumer group, or a reader, which has no group and stores no
+ * progress. An invalid value is refused at once with a {@code PomeloException}.
+ */
+public interface ConsumerBuilder {
+  /** Subscribes to all messages of {@code topics}. */
+  ConsumerBuilder topics(Collection<String> topics);
+
+  /** Subscribes to all messages of {@code topics}. */
+  default ConsumerBuilder topics(String... topics) {
+    return topics(List.of(topics));
+  }
+
+  /** Subscribes to the messages of {@code topic} that have one of {@code tags}; none means all. */
+  ConsumerBuilder topic(String topic, String... tags);
+
+  /**
+   * Handles the messages of one key serially and in order, and different keys in parallel. A
+   * failing message is retried and blocks only its key. This is the default.
+   */
+  ConsumerBuilder ordered();
+
+  /**
+   * Handles all messages in parallel. A failing message is retried through the topic {@code
+   * %RETRY%group}, and moved to {@code %DLQ%group} after {@link #deadLetterAfter} attempts.
+   */
+  ConsumerBuilder unordered();
+
+  /** Starts a new subscription at the end of its queues instead of at their earliest message. */
+  ConsumerBuilder startAtLatest();
+
+  /** Limits the number of concurrent handler calls. The default is 256. */
+  ConsumerBuilder concurrency(int concurrency);
+
+  /**
+   * Runs handlers on {@code executor}, which the consumer does not shut down. The default is
+   * virtual threads on Java 21 and later, and a thread pool before.
+   */
+  ConsumerBuilder executor(Executor executor);
+
+  /** Limits the bytes received and not yet handled. The default is 32 MiB. */
+  ConsumerBuilder prefetchBytes(int prefetchBytes);
+
+  /** Sets how often progress is committed. The default is 500 ms. */
+  ConsumerBuilder commitInterval(Duration commitInterval);
+
+  /** Sets the retry delay, which doubles per failure. The default is from 100 ms to 30 s. */
+  ConsumerBuilder retryBackoff(Duration initialDelay, Duration maxDelay);
+
+  /**
+   * Moves a message to the topic {@code %DLQ%group} once {@code attemptCount} handler calls have
+   * failed. The default is 16 for an unordered consumer, and never for an ordered one.
+   */
+  ConsumerBuilder deadLetterAfter(int attemptCount);
+
+  /**
+   * For a handler that buffers its output: a message counts as acknowledged only after a call of
+   * {@code output.flush()} that began after its handler returned. One call covers many messages. If
+   * it throws, the consumer terminates with that exception.
+   */
+  ConsumerBuilder flushBeforeAcknowledging(Flushable output);
+
+  /**
+   * Starts the consumer, and returns once it has joined its group.
+   *
+   * @throws io.pomelo.protocol.PomeloException if a topic does not exist, the subscription
+   *     conflicts with that of the group's other members, or the cluster is unreachable
+   */
+  Consumer start(MessageHandler handler);
+
+  /** Like {@link #start}, without blocking. */
+  CompletableFuture<Consumer> startAsync(MessageHandler handler);
+}
