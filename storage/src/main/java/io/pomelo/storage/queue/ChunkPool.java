@@ -1,0 +1,50 @@
+package io.pomelo.storage.queue;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.LongBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.IntArrayList;
+
+/** Off-heap memory in chunks of a few entries. It grows on demand; callers enforce the budget. */
+final class ChunkPool {
+  static final int CHUNK_ENTRIES = 8;
+  static final int CHUNK_BYTES = CHUNK_ENTRIES * EntryBatch.ENTRY_BYTES;
+  private static final int SLAB_CHUNKS = 1024;
+
+  private final List<LongBuffer> slabs = new ArrayList<>();
+  private final IntArrayList freeChunks = new IntArrayList();
+  private int createdChunkCount;
+
+  int allocateChunk() {
+    if (!freeChunks.isEmpty()) {
+      return freeChunks.popInt();
+    }
+    if (createdChunkCount % SLAB_CHUNKS == 0) {
+      slabs.add(
+          ByteBuffer.allocateDirect(SLAB_CHUNKS * CHUNK_BYTES)
+              .order(ByteOrder.nativeOrder())
+              .asLongBuffer());
+    }
+    return createdChunkCount++;
+  }
+
+  void releaseChunk(int chunkId) {
+    freeChunks.pushInt(chunkId);
+  }
+
+  long getUsedBytes() {
+    return (long) (createdChunkCount - freeChunks.size()) * CHUNK_BYTES;
+  }
+
+  LongBuffer getSlab(int chunkId) {
+    return slabs.get(chunkId / SLAB_CHUNKS);
+  }
+
+  /** Returns the index in the chunk's slab of the entry with the queue offset {@code offset}. */
+  static int getWordIndex(int chunkId, long offset) {
+    return (chunkId % SLAB_CHUNKS * CHUNK_ENTRIES + (int) (offset % CHUNK_ENTRIES))
+        * EntryBatch.ENTRY_WORDS;
+  }
+}

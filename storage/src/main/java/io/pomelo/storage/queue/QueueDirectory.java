@@ -1,0 +1,128 @@
+package io.pomelo.storage.queue;
+
+import io.pomelo.storage.CorruptionException;
+import io.pomelo.storage.StorageExecutors;
+import io.pomelo.storage.file.Blocks;
+import io.pomelo.storage.file.FileHandle;
+import io.pomelo.storage.file.FileSystem;
+import io.pomelo.storage.file.OpenMode;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * The files of one store. All changes run in submission order on the background executor. A file is
+ * open only during one read or write, so descriptors are bounded by the number of I/O threads.
+ */
+final class QueueDirectory {
+  private final FileSystem fileSystem;
+  private final StorageExecutors executors;
+  private final Path path;
+
+  /** Set by {@link #close} or a failed write. No later change or barrier completes. */
+  private volatile boolean isStopped;
+
+  QueueDirectory(QueueStoreContext context, String name) throws IOException {
+    fileSystem = context.fileSystem();
+    executors = context.executors();
+    path = context.stateDirectory().resolve(name);
+    fileSystem.createDirectories(path);
+  }
+
+  Path getPath() {
+    return path;
+  }
+
+  Path resolveFile(QueueFile file) {
+    return path.resolve(file.getName());
+  }
+
+  /**
+   * Writes and syncs in the background, then runs {@code onSynced} on the replica thread. The name
+   * of a new file is durable only after the next barrier.
+   */
+  void submitAppend(FileAppend append, Runnable onSynced) {
+    submitChange(
+        () -> {
+          try {
+            writeBlocks(append);
+          } catch (IOException | RuntimeException | Error e) {
+            isStopped = true;
+            throw e;
+          }
+          executors.replica().execute(onSynced);
+        });
+  }
+
+  /** Deletes in the background. The deletion need not be durable, because recovery repeats it. */
+  void submitDeletion(List<QueueFile> files, Runnable onDeleted) {
+    submitChange(
+        () -> {
+          for (QueueFile file : files) {
+            fileSystem.delete(resolveFile(file));
+          }
+          executors.replica().execute(onDeleted);
+        });
+  }
+
+  /** Deletes all files but {@code retainedFiles}. It must precede the first append. */
+  void submitOrphanDeletion(List<QueueFile> retainedFiles) {
+    submitChange(
+        () -> {
+          Set<String> retainedNames =
+              retainedFiles.stream().map(QueueFile::getName).collect(Collectors.toSet());
+          for (String name : fileSystem.listNames(path)) {
+            if (!retainedNames.contains(name)) {
+              fileSystem.delete(path.resolve(name));
+            }
+          }
+        });
+  }
+
+  /** Runs {@code onDurable} on the replica thread once all earlier appends survive a power loss. */
+  void submitBarrier(Runnable onDurable) {
+    submitChange(
+        () -> {
+          fileSystem.syncDirectory(path);
+          executors.replica().execute(onDurable);
+        });
+  }
+
+  void close() {
+    isStopped = true;
+  }
+
+  /**
+   * Fills {@code target} with {@code count} entries of {@code file}. It blocks the calling thread.
+   */
+  void readEntries(QueueFile file, long offset, int count, EntryBatch target) throws IOException {
+    Path filePath = resolveFile(file);
+    try (FileHandle handle = fileSystem.open(filePath, OpenMode.READ)) {
+      new QueueFileReader(handle, filePath, file).readEntries(offset, count, target);
+    } catch (NoSuchFileException e) {
+      throw new CorruptionException(filePath, 0, "the file is missing");
+    }
+  }
+
+  private void submitChange(StorageExecutors.IoTask change) {
+    executors.executeIo(
+        executors.background(),
+        () -> {
+          if (!isStopped) {
+            change.run();
+          }
+        });
+  }
+
+  private void writeBlocks(FileAppend append) throws IOException {
+    ByteBuffer blocks = EntryBlock.encodeBlocks(append.file().queueId(), append.entries());
+    try (FileHandle handle = fileSystem.open(resolveFile(append.file()), OpenMode.WRITE)) {
+      handle.writeFully(blocks, (long) append.firstBlockIndex() * Blocks.SIZE);
+      handle.sync();
+    }
+  }
+}

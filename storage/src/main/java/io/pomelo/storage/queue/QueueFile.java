@@ -1,0 +1,62 @@
+package io.pomelo.storage.queue;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+import io.pomelo.storage.file.Blocks;
+
+/**
+ * Describes the valid prefix of one file. Blocks beyond {@code blockCount} are never read.
+ *
+ * @param firstAttribute the attribute of the entry at {@code firstOffset}
+ * @param lastAttribute the attribute of the entry before {@code endOffset}
+ * @param isSealed whether the queue's next write must start a new file
+ */
+record QueueFile(
+    int queueId,
+    long firstOffset,
+    long endOffset,
+    int blockCount,
+    long firstAttribute,
+    long lastAttribute,
+    boolean isSealed)
+    implements Encodable {
+  static final int JOURNAL_QUEUE_ID = -1;
+
+  static QueueFile decode(ByteBuf source) {
+    return new QueueFile(
+        source.readInt(),
+        Wire.readVarLong(source),
+        Wire.readVarLong(source),
+        Wire.readVarInt(source),
+        Wire.readVarLong(source),
+        Wire.readVarLong(source),
+        source.readBoolean());
+  }
+
+  @Override
+  public void encode(ByteBuf target) {
+    target.writeInt(queueId);
+    Wire.writeVarLong(target, firstOffset);
+    Wire.writeVarLong(target, endOffset);
+    Wire.writeVarInt(target, blockCount);
+    Wire.writeVarLong(target, firstAttribute);
+    Wire.writeVarLong(target, lastAttribute);
+    target.writeBoolean(isSealed);
+  }
+
+  String getName() {
+    return queueId == JOURNAL_QUEUE_ID
+        ? firstOffset + ".journal"
+        : queueId + "-" + firstOffset + ".queue";
+  }
+
+  long getLength() {
+    return (long) blockCount * Blocks.SIZE;
+  }
+
+  QueueFile toSealed() {
+    return new QueueFile(
+        queueId, firstOffset, endOffset, blockCount, firstAttribute, lastAttribute, true);
+  }
+}

@@ -1,0 +1,105 @@
+package io.pomelo.storage.queue;
+
+import io.pomelo.storage.CorruptionException;
+import io.pomelo.storage.file.Blocks;
+import io.pomelo.storage.file.FileHandle;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Finds, reads and validates entries in one open file. Its methods block. */
+final class QueueFileReader {
+  private final FileHandle handle;
+  private final Path path;
+  private final QueueFile file;
+
+  QueueFileReader(FileHandle handle, Path path, QueueFile file) {
+    this.handle = handle;
+    this.path = path;
+    this.file = file;
+  }
+
+  /** Replaces the content of {@code target} with {@code count} entries that the file holds. */
+  void readEntries(long offset, int count, EntryBatch target) throws IOException {
+    target.reset(offset);
+    long endOffset = offset + count;
+    int blockIndex = copyFirstBlock(target, endOffset) + 1;
+    while (target.getCount() < count) {
+      int blockCount =
+          Math.min(
+              EntryBlock.countBlocks(count - target.getCount()), file.blockCount() - blockIndex);
+      if (blockCount == 0) {
+        throw newMissingEntryException(blockIndex, target.getEndOffset());
+      }
+      for (EntryBlock block : readBlocks(blockIndex, blockCount)) {
+        if (block.getFirstOffset() != target.getEndOffset()) {
+          throw newMissingEntryException(blockIndex, target.getEndOffset());
+        }
+        block.copyEntries(target, endOffset);
+        blockIndex++;
+      }
+    }
+  }
+
+  /**
+   * Copies from the block that holds the first offset of {@code target}, and returns its index.
+   * Blocks differ in entry count, so this is an interpolation search.
+   */
+  private int copyFirstBlock(EntryBatch target, long endOffset) throws IOException {
+    long offset = target.getFirstOffset();
+    int lowIndex = 0;
+    int highIndex = file.blockCount();
+    long lowOffset = file.firstOffset();
+    long highOffset = file.endOffset();
+    while (lowIndex < highIndex) {
+      int blockIndex =
+          lowIndex
+              + (int) ((offset - lowOffset) * (highIndex - lowIndex) / (highOffset - lowOffset));
+      EntryBlock block = readBlocks(blockIndex, 1).getFirst();
+      if (offset < block.getFirstOffset()) {
+        highIndex = blockIndex;
+        highOffset = block.getFirstOffset();
+      } else if (offset >= block.getEndOffset()) {
+        lowIndex = blockIndex + 1;
+        lowOffset = block.getEndOffset();
+      } else {
+        block.copyEntries(target, endOffset);
+        return blockIndex;
+      }
+    }
+    throw newMissingEntryException(lowIndex, offset);
+  }
+
+  private List<EntryBlock> readBlocks(int firstIndex, int blockCount) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(blockCount * Blocks.SIZE);
+    try {
+      handle.readFully(bytes, (long) firstIndex * Blocks.SIZE);
+    } catch (EOFException e) {
+      throw newCorruptionException(
+          firstIndex,
+          "its size is " + handle.getSize() + " bytes, expected at least " + file.getLength());
+    }
+    List<EntryBlock> blocks = new ArrayList<>(blockCount);
+    for (int i = 0; i < blockCount; i++) {
+      EntryBlock block = new EntryBlock(bytes, i);
+      String defect = block.findDefect(file);
+      if (defect != null) {
+        throw newCorruptionException(firstIndex + i, defect);
+      }
+      blocks.add(block);
+    }
+    return blocks;
+  }
+
+  private CorruptionException newMissingEntryException(int blockIndex, long offset) {
+    return newCorruptionException(
+        blockIndex, "the entry with queue offset " + offset + " is missing");
+  }
+
+  private CorruptionException newCorruptionException(int blockIndex, String reason) {
+    return new CorruptionException(path, (long) blockIndex * Blocks.SIZE, reason);
+  }
+}

@@ -1,0 +1,239 @@
+package io.pomelo.storage.queue;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.pomelo.storage.StorageExecutors;
+import io.pomelo.storage.checkpoint.Checkpoint;
+import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Append-only queues with dense ids, which exist implicitly. Their content is derived from the log:
+ * recovery returns every queue to exactly its state at a checkpoint, and replay appends the rest.
+ *
+ * <p>All methods and callbacks run on the replica thread, and only {@link #open} blocks.
+ */
+public final class QueueStore {
+  private final String name;
+  private final StorageExecutors executors;
+  private final QueueDirectory directory;
+  private final QueueCatalog catalog;
+  private final TailCache tails;
+  private final RetiredFileDeleter deleter;
+  private boolean isClosed;
+
+  private QueueStore(
+      String name,
+      StorageExecutors executors,
+      QueueDirectory directory,
+      QueueCatalog catalog,
+      TailCache tails,
+      RetiredFileDeleter deleter) {
+    this.name = name;
+    this.executors = executors;
+    this.directory = directory;
+    this.catalog = catalog;
+    this.tails = tails;
+    this.deleter = deleter;
+  }
+
+  /**
+   * Restores the store from {@code checkpoint} and the journal, without opening any queue's files.
+   *
+   * @param name names the store's subdirectory and its checkpoint section
+   * @throws io.pomelo.storage.CorruptionException if the journal is damaged
+   */
+  public static QueueStore open(
+      QueueStoreContext context, String name, long memoryBudgetBytes, Checkpoint checkpoint)
+      throws IOException {
+    QueueLimits limits = new QueueLimits(memoryBudgetBytes);
+    ByteBuf section = checkpoint.getSection(name);
+    QueueCatalog catalog = section == null ? new QueueCatalog() : QueueCatalog.decode(section);
+    QueueDirectory directory = new QueueDirectory(context, name);
+    TailCache tails = new TailCache(directory, catalog, limits);
+    tails.recoverTails();
+
+    List<QueueFile> retiredFiles = catalog.takeRetiredFiles();
+    List<QueueFile> retainedFiles = catalog.listLiveFiles();
+    retainedFiles.addAll(retiredFiles);
+    directory.submitOrphanDeletion(retainedFiles);
+    return new QueueStore(
+        name,
+        context.executors(),
+        directory,
+        catalog,
+        tails,
+        new RetiredFileDeleter(directory, retiredFiles));
+  }
+
+  /** Returns whether memory is within the budget. An append succeeds even when it is not. */
+  public boolean hasCapacity() {
+    return tails.hasCapacity();
+  }
+
+  /** Returns the off-heap bytes that hold entries. */
+  public long getMemoryBytes() {
+    return tails.getMemoryBytes();
+  }
+
+  /** Returns the size of the queue and journal files, without those that await deletion. */
+  public long getDiskBytes() {
+    return catalog.getDiskBytes();
+  }
+
+  public long getStartOffset(int queueId) {
+    return catalog.getStartOffset(queueId);
+  }
+
+  public long getEndOffset(int queueId) {
+    return catalog.getEndOffset(queueId);
+  }
+
+  /** Appends an entry and returns its offset. */
+  public long appendEntry(
+      int queueId, long position, int size, int tagHash, int keyHash, long attribute) {
+    return tails.appendEntry(queueId, position, size, tagHash, keyHash, attribute);
+  }
+
+  /**
+   * Fills {@code target} from {@code offset} up to its capacity, {@code maxCount} entries or the
+   * end of the queue, without allocation. Returns false if the entry at {@code offset} is not in
+   * memory.
+   */
+  public boolean readCached(int queueId, long offset, int maxCount, EntryBatch target) {
+    int count = countReadableEntries(offset, getEndOffset(queueId), maxCount, target);
+    if (count == 0) {
+      target.reset(offset);
+      return true;
+    }
+    return tails.copyEntries(queueId, offset, count, target);
+  }
+
+  /**
+   * Fills {@code target} from {@code offset}, or from the start offset if that is higher. The
+   * result may be shorter than {@code maxCount}, but is empty only at the end of the queue. One of
+   * the callbacks runs after this call has returned, unless the store closes first; until then,
+   * {@code target} belongs to the store.
+   */
+  public void readEntries(
+      int queueId,
+      long offset,
+      int maxCount,
+      EntryBatch target,
+      Runnable onSuccess,
+      Consumer<IOException> onFailure) {
+    AsyncRead read = new AsyncRead(queueId, offset, maxCount, target, onSuccess, onFailure);
+    runOnReplica(() -> startRead(read));
+  }
+
+  /**
+   * Reclaims entries with an attribute below {@code minAttribute}, in a queue whose attributes
+   * never decrease. A file is kept while any of its entries is. Returns false, and must be repeated
+   * later, if the queue is being written.
+   */
+  public boolean tryDiscardEntries(int queueId, long minAttribute) {
+    if (tails.isWriting(queueId)) {
+      return false;
+    }
+    catalog.retireOldestFiles(queueId, file -> file.lastAttribute() < minAttribute);
+    List<QueueFile> files = catalog.getFiles(queueId);
+    if (files.isEmpty()) {
+      tails.discardBefore(queueId, tails.searchAttribute(queueId, minAttribute));
+    } else if (files.getLast().firstAttribute() < minAttribute && !files.getLast().isSealed()) {
+      // A file that kept growing would never expire. Sealing limits it to one retention period.
+      catalog.putLastFile(files.getLast().toSealed());
+    }
+    return true;
+  }
+
+  /** Removes all entries of a queue. Its offsets continue, so no file name is ever reused. */
+  public void clearQueue(int queueId) {
+    catalog.retireOldestFiles(queueId, _ -> true);
+    tails.discardBefore(queueId, getEndOffset(queueId));
+  }
+
+  /** Starts the writes and deletions that are due. */
+  public void poll() {
+    tails.startWrites();
+    deleter.startDeletion();
+  }
+
+  /** Captures the current state. It writes the journal, and no queue's own files. */
+  public void captureCheckpoint(CheckpointBuilder builder) {
+    tails.prepareCheckpoint();
+    QueueCatalog snapshot = catalog.takeSnapshot();
+    directory.submitBarrier(builder.delayPublication());
+    builder.addSection(
+        name,
+        references -> {
+          for (QueueFile file : snapshot.listLiveFiles()) {
+            references.addFile(directory.resolveFile(file), file.getLength());
+          }
+          ByteBuf section = Unpooled.buffer();
+          snapshot.encode(section);
+          return section;
+        });
+    builder.onPublished(() -> deleter.onCheckpointPublished(snapshot.takeRetiredFiles()));
+  }
+
+  /** Abandons unfinished reads and writes. The garbage collector frees the off-heap memory. */
+  public void close() {
+    isClosed = true;
+    directory.close();
+  }
+
+  private void startRead(AsyncRead read) {
+    long offset = Math.max(read.offset(), getStartOffset(read.queueId()));
+    if (readCached(read.queueId(), offset, read.maxCount(), read.target())) {
+      read.onSuccess().run();
+      return;
+    }
+    QueueFile file = catalog.getFile(read.queueId(), offset);
+    int count = countReadableEntries(offset, file.endOffset(), read.maxCount(), read.target());
+    executors.executeIo(
+        executors.coldRead(),
+        () -> {
+          try {
+            directory.readEntries(file, offset, count, read.target());
+            runOnReplica(read.onSuccess());
+          } catch (IOException e) {
+            runOnReplica(() -> handleReadFailure(read, file, e));
+          }
+        });
+  }
+
+  private void handleReadFailure(AsyncRead read, QueueFile file, IOException failure) {
+    boolean wasFileRetired = file.endOffset() <= getStartOffset(read.queueId());
+    if (wasFileRetired) {
+      startRead(read);
+    } else {
+      read.onFailure().accept(failure);
+    }
+  }
+
+  private void runOnReplica(Runnable task) {
+    executors
+        .replica()
+        .execute(
+            () -> {
+              if (!isClosed) {
+                task.run();
+              }
+            });
+  }
+
+  private static int countReadableEntries(
+      long offset, long endOffset, int maxCount, EntryBatch target) {
+    return Math.clamp(endOffset - offset, 0, Math.min(maxCount, target.getCapacity()));
+  }
+
+  private record AsyncRead(
+      int queueId,
+      long offset,
+      int maxCount,
+      EntryBatch target,
+      Runnable onSuccess,
+      Consumer<IOException> onFailure) {}
+}

@@ -1,0 +1,98 @@
+package io.pomelo.storage.queue;
+
+import static io.pomelo.storage.queue.QueueFile.JOURNAL_QUEUE_ID;
+
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * One sequential copy of the entries of all queues, in append order. It makes the tails durable, so
+ * a checkpoint needs one sync however many queues have changed. Only recovery reads it.
+ */
+final class TailJournal {
+  /** Receives journal entries from the newest to the oldest. */
+  @FunctionalInterface
+  interface ReverseVisitor {
+    /** Returns whether older entries are needed. */
+    boolean visitEntry(EntryBatch entries, int index);
+  }
+
+  private final QueueDirectory directory;
+  private final QueueCatalog catalog;
+  private final QueueLimits limits;
+  private EntryBatch buffer;
+  private long durableOffset;
+
+  TailJournal(QueueDirectory directory, QueueCatalog catalog, QueueLimits limits) {
+    this.directory = directory;
+    this.catalog = catalog;
+    this.limits = limits;
+    List<QueueFile> files = catalog.getFiles(JOURNAL_QUEUE_ID);
+    durableOffset = files.isEmpty() ? 0 : files.getLast().endOffset();
+    buffer = new EntryBatch(limits.getMaxWriteEntries());
+    buffer.reset(durableOffset);
+  }
+
+  long getEndOffset() {
+    return buffer.getEndOffset();
+  }
+
+  boolean hasCapacity() {
+    return getEndOffset() - durableOffset < limits.getMaxJournalBacklogEntries();
+  }
+
+  void appendEntry(int queueId, EntryBatch source, int index) {
+    buffer.addEntry(source, index);
+    buffer.setCrossReference(buffer.getCount() - 1, queueId);
+    if (buffer.isFull()) {
+      flushBuffer();
+    }
+  }
+
+  /**
+   * Submits the buffered entries. The catalog includes them at once: the background executor is
+   * serial, so they are durable before it writes any checkpoint that is captured later.
+   */
+  void flushBuffer() {
+    if (buffer.getCount() == 0) {
+      return;
+    }
+    long endOffset = getEndOffset();
+    FileAppend append =
+        FileAppend.planAppend(
+            JOURNAL_QUEUE_ID,
+            catalog.getFiles(JOURNAL_QUEUE_ID),
+            buffer,
+            limits.getMaxFileBlocks());
+    catalog.putLastFile(append.file());
+    directory.submitAppend(append, () -> durableOffset = endOffset);
+    buffer = new EntryBatch(limits.getMaxWriteEntries());
+    buffer.reset(endOffset);
+  }
+
+  /** Retires the files below {@code offset}, except the last, which records the end offset. */
+  void retireFilesBefore(long offset) {
+    catalog.retireOldestFiles(
+        JOURNAL_QUEUE_ID,
+        file -> file.endOffset() <= offset && file.endOffset() < buffer.getFirstOffset());
+  }
+
+  /** Reads backward until {@code visitor} is satisfied; returns false if the journal ends first. */
+  boolean readBackward(ReverseVisitor visitor) throws IOException {
+    EntryBatch entries = new EntryBatch(limits.getMaxWriteEntries());
+    for (QueueFile file : catalog.getFiles(JOURNAL_QUEUE_ID).reversed()) {
+      for (long endOffset = file.endOffset();
+          endOffset > file.firstOffset();
+          endOffset = entries.getFirstOffset()) {
+        int count = (int) Math.min(entries.getCapacity(), endOffset - file.firstOffset());
+        directory.readEntries(file, endOffset - count, count, entries);
+        for (int i = count - 1; i >= 0; i--) {
+          if (!visitor.visitEntry(entries, i)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+}
