@@ -1,0 +1,133 @@
+package io.pomelo.controller;
+
+import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.MetadataUpdate;
+import io.pomelo.protocol.metadata.WatchMetadataRequest;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Keeps a broker group's metadata current. While the local broker replica leads its group, this
+ * holds one watch open at the controller leader and passes each update to a listener, which
+ * proposes it to the group's log. It follows redirects, and otherwise tries the controller nodes in
+ * rotation.
+ */
+public final class MetadataSynchronizer {
+  static final int WATCH_TIMEOUT_MS = 1_000;
+
+  /** After this long without a response, the controller node counts as paused or unreachable. */
+  static final int RESPONSE_TIMEOUT_MS = 3_000;
+
+  static final int RETRY_DELAY_MS = 50;
+
+  /** An update that the group has not applied after this long is requested again. */
+  static final int APPLY_TIMEOUT_MS = 2_000;
+
+  /** Sends WATCH_METADATA requests. It needs no timeout of its own, and may drop a request. */
+  @FunctionalInterface
+  public interface RequestSender {
+    void sendWatchRequest(int nodeId, WatchMetadataRequest request, ResponseCallback callback);
+  }
+
+  /** Receives the outcome of one request, at most once, on the replica thread. */
+  public interface ResponseCallback {
+    void onUpdate(MetadataUpdate update);
+
+    /** Reports an error response or a closed connection; {@code leaderId} is -1 if unknown. */
+    void onFailure(int leaderId);
+  }
+
+  private final Clock clock;
+  private final BooleanSupplier isGroupLeader;
+  private final Supplier<ClusterMetadata> appliedMetadata;
+  private final RequestSender sender;
+  private final Consumer<MetadataUpdate> updateListener;
+
+  private int controllerIndex;
+  private long requestSequence;
+  private boolean requestInFlight;
+  private long proposedVersion;
+  private long applyDeadlineNanos;
+
+  /** The response deadline while a request is in flight, otherwise the earliest next request. */
+  private long deadlineNanos;
+
+  public MetadataSynchronizer(
+      Clock clock,
+      BooleanSupplier isGroupLeader,
+      Supplier<ClusterMetadata> appliedMetadata,
+      RequestSender sender,
+      Consumer<MetadataUpdate> updateListener) {
+    this.clock = clock;
+    this.isGroupLeader = isGroupLeader;
+    this.appliedMetadata = appliedMetadata;
+    this.sender = sender;
+    this.updateListener = updateListener;
+    this.deadlineNanos = clock.getMonotonicNanos();
+  }
+
+  /** Sends the next watch if one is due. */
+  public void poll() {
+    long nowNanos = clock.getMonotonicNanos();
+    if (!isGroupLeader.getAsBoolean() || nowNanos - deadlineNanos < 0) {
+      return;
+    }
+    ClusterMetadata metadata = appliedMetadata.get();
+    if (metadata.getVersion() < proposedVersion && nowNanos - applyDeadlineNanos < 0) {
+      return;
+    }
+    if (requestInFlight) {
+      controllerIndex++;
+    }
+    requestInFlight = true;
+    deadlineNanos = getTimeAfter(RESPONSE_TIMEOUT_MS);
+    List<Integer> nodeIds = metadata.getControllerNodeIds();
+    sender.sendWatchRequest(
+        nodeIds.get(Math.floorMod(controllerIndex, nodeIds.size())),
+        new WatchMetadataRequest(metadata.getClusterId(), metadata.getVersion(), WATCH_TIMEOUT_MS),
+        new WatchCallback(++requestSequence));
+  }
+
+  private long getTimeAfter(int delayMs) {
+    return clock.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(delayMs);
+  }
+
+  private final class WatchCallback implements ResponseCallback {
+    private final long sequence;
+
+    WatchCallback(long sequence) {
+      this.sequence = sequence;
+    }
+
+    @Override
+    public void onUpdate(MetadataUpdate update) {
+      // A response that arrives after its timeout is still used: a large image may need that long.
+      if (isGroupLeader.getAsBoolean() && update.version() > appliedMetadata.get().getVersion()) {
+        proposedVersion = update.version();
+        applyDeadlineNanos = getTimeAfter(APPLY_TIMEOUT_MS);
+        updateListener.accept(update);
+      }
+      if (sequence == requestSequence) {
+        finishRequest(0);
+      }
+    }
+
+    @Override
+    public void onFailure(int leaderId) {
+      if (sequence == requestSequence) {
+        int leaderIndex = appliedMetadata.get().getControllerNodeIds().indexOf(leaderId);
+        controllerIndex = leaderIndex >= 0 ? leaderIndex : controllerIndex + 1;
+        finishRequest(RETRY_DELAY_MS);
+      }
+    }
+
+    private void finishRequest(int nextRequestDelayMs) {
+      requestInFlight = false;
+      deadlineNanos = getTimeAfter(nextRequestDelayMs);
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package io.pomelo.controller;
+
+import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.frame.ClientConnection;
+import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.WatchMetadataRequest;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** The unanswered WATCH_METADATA requests on the controller leader: at most one per connection. */
+final class MetadataWatches {
+  /** The precision of timeouts. Between scans, a poll without a metadata change costs O(1). */
+  private static final long SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private record Watch(Request request, long knownVersion, long deadlineNanos) {
+    void sendUpdate(ClusterMetadata metadata) {
+      request.sendResponse(metadata.getUpdateSince(knownVersion));
+    }
+  }
+
+  private final Clock clock;
+  private final Map<ClientConnection, Watch> watches = new LinkedHashMap<>();
+  private long scannedVersion;
+  private long lastScanNanos;
+
+  MetadataWatches(Clock clock) {
+    this.clock = clock;
+    this.lastScanNanos = clock.getMonotonicNanos();
+  }
+
+  /** Answers the connection's earlier watch, and this one too if its sender is behind. */
+  void addWatch(Request request, WatchMetadataRequest body, ClusterMetadata metadata) {
+    Watch earlierWatch = watches.remove(request.connection());
+    if (earlierWatch != null) {
+      earlierWatch.sendUpdate(metadata);
+    }
+    long deadlineNanos =
+        clock.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(body.timeoutMs());
+    Watch watch = new Watch(request, body.knownVersion(), deadlineNanos);
+    if (watch.knownVersion() < metadata.getVersion()) {
+      watch.sendUpdate(metadata);
+    } else {
+      watches.put(request.connection(), watch);
+    }
+  }
+
+  void removeWatch(ClientConnection connection) {
+    watches.remove(connection);
+  }
+
+  /** Answers the watches that {@code metadata} satisfies, and those that have timed out. */
+  void answerDueWatches(ClusterMetadata metadata) {
+    long nowNanos = clock.getMonotonicNanos();
+    if (metadata.getVersion() == scannedVersion && nowNanos - lastScanNanos < SCAN_INTERVAL_NANOS) {
+      return;
+    }
+    scannedVersion = metadata.getVersion();
+    lastScanNanos = nowNanos;
+    for (Watch watch : List.copyOf(watches.values())) {
+      if (watch.knownVersion() < scannedVersion || nowNanos - watch.deadlineNanos() >= 0) {
+        removeWatch(watch.request().connection());
+        watch.sendUpdate(metadata);
+      }
+    }
+  }
+
+  void failAllWatches() {
+    for (Watch watch : watches.values()) {
+      watch.request().sendError(ErrorCode.NOT_LEADER, "the node no longer leads the controller");
+    }
+    watches.clear();
+  }
+}
