@@ -1,7 +1,6 @@
 package io.pomelo.raft.machine;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.Clock;
 import java.util.ArrayDeque;
@@ -10,8 +9,7 @@ import java.util.TreeMap;
 
 /** A log without peers or disk, whose commands commit when a test says so. */
 public final class LocalReplicatedLog implements ReplicatedLog {
-  /** A proposed command. */
-  public record LoggedCommand(int type, byte[] body, long position, long timestampMs) {}
+  private record LoggedCommand(int type, ByteBuf body, long position, long timestampMs) {}
 
   private static final int FIRST_POSITION = 4096;
   private static final int COMMAND_OVERHEAD = 8;
@@ -49,7 +47,7 @@ public final class LocalReplicatedLog implements ReplicatedLog {
     commands.put(
         position,
         new LoggedCommand(
-            commandType, ByteBufUtil.getBytes(body), position, clock.getWallTimeMs()));
+            commandType, Unpooled.copiedBuffer(body), position, clock.getWallTimeMs()));
     endPosition += body.readableBytes() + COMMAND_OVERHEAD;
     return position;
   }
@@ -85,11 +83,11 @@ public final class LocalReplicatedLog implements ReplicatedLog {
     while (appliedPosition < endPosition) {
       LoggedCommand command = commands.get(appliedPosition);
       // The leading byte exposes code that assumes a reader index of 0.
-      ByteBuf body = Unpooled.buffer().writeByte(0).writeBytes(command.body()).skipBytes(1);
+      ByteBuf body = Unpooled.buffer().writeByte(0).writeBytes(command.body().slice()).skipBytes(1);
       if (!machine.apply(command.type(), body, command.position(), command.timestampMs())) {
         break;
       }
-      appliedPosition += command.body().length + COMMAND_OVERHEAD;
+      appliedPosition += command.body().readableBytes() + COMMAND_OVERHEAD;
     }
     boolean progressed = appliedPosition > startPosition || !confirmations.isEmpty();
     while (!confirmations.isEmpty()) {
@@ -132,7 +130,7 @@ public final class LocalReplicatedLog implements ReplicatedLog {
   /** Returns {@code size} bytes at {@code position}, which lie within one command. */
   public ByteBuf readBytes(long position, int size) {
     LoggedCommand command = commands.floorEntry(position).getValue();
-    return Unpooled.wrappedBuffer(command.body(), (int) (position - command.position()), size);
+    return command.body().slice((int) (position - command.position()), size);
   }
 
   public void setLeaderContact(boolean leaderContact) {
