@@ -1,0 +1,73 @@
+package io.pomelo.server.cluster;
+
+import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.server.config.ConfigurationException;
+import io.pomelo.server.config.HostPort;
+import io.pomelo.server.config.NodeConfig;
+import io.pomelo.server.config.Setting;
+import io.pomelo.server.config.Settings;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assigns a new cluster's nodes to groups, hosts and ports. Consecutive nodes form a group and go
+ * to consecutive hosts, so with three or more hosts no group has two replicas on one.
+ *
+ * @param basePort the client port of the first node on each host
+ */
+public record ClusterLayout(List<String> hosts, int groupCount, int basePort) {
+  /** Client, peer, and two that are reserved for RocketMQ and HTTP listeners. */
+  public static final int PORTS_PER_NODE = 4;
+
+  private static final int MAX_GROUP_COUNT =
+      BootstrapPlan.MAX_NODE_COUNT / NodeConfig.NODES_PER_GROUP;
+
+  public ClusterLayout {
+    hosts = List.copyOf(hosts);
+    int maxBasePort =
+        HostPort.MAX_PORT + 1 - Math.ceilDiv(countNodes(groupCount), hosts.size()) * PORTS_PER_NODE;
+    if (basePort < 1 || basePort > maxBasePort) {
+      throw new ConfigurationException(
+          "base port " + basePort + " must be from 1 to " + maxBasePort);
+    }
+  }
+
+  static int countNodes(int groupCount) {
+    if (groupCount < 1 || groupCount > MAX_GROUP_COUNT) {
+      throw new ConfigurationException(
+          "group count " + groupCount + " must be from 1 to " + MAX_GROUP_COUNT);
+    }
+    return groupCount * NodeConfig.NODES_PER_GROUP;
+  }
+
+  /**
+   * Returns each node's settings, indexed by node id.
+   *
+   * @param dataRoot the parent of the data directories on each host, or null to keep each beside
+   *     its configuration file
+   */
+  public List<Settings> createNodeSettings(Settings commonSettings, @Nullable Path dataRoot) {
+    List<Settings> nodes = new ArrayList<>();
+    for (int nodeId = 0; nodeId < countNodes(groupCount); nodeId++) {
+      String host = hosts.get(nodeId % hosts.size());
+      int clientPort = basePort + nodeId / hosts.size() * PORTS_PER_NODE;
+      nodes.add(
+          new Settings()
+              .set(Setting.NODE_ID, nodeId)
+              .set(Setting.GROUP_ID, nodeId / NodeConfig.NODES_PER_GROUP)
+              .set(
+                  Setting.DATA_DIRECTORY,
+                  dataRoot == null
+                      ? "data"
+                      : new ClusterDirectory(dataRoot).getNodeDirectory(nodeId))
+              .set(Setting.LISTEN_HOST, HostPort.isLoopback(host) ? host : "0.0.0.0")
+              .set(Setting.ADVERTISED_HOST, host)
+              .set(Setting.CLIENT_PORT, clientPort)
+              .set(Setting.PEER_PORT, clientPort + 1)
+              .setAll(commonSettings));
+    }
+    return nodes;
+  }
+}

@@ -1,0 +1,69 @@
+package io.pomelo.server.cluster;
+
+import io.pomelo.server.config.Budgets;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Properties;
+
+/**
+ * How a local node's JVM is started. Stored beside its configuration, so a restart repeats it.
+ *
+ * @param cpuList the CPUs to pin the process to, in taskset's list format; empty for no pinning
+ */
+record LaunchOptions(String cpuList, List<String> jvmOptions) {
+  private static final String CPU_LIST_KEY = "cpu-list";
+  private static final String JVM_OPTIONS_KEY = "jvm-options";
+
+  static LaunchOptions readFile(Path file) throws IOException {
+    Properties properties = new Properties();
+    if (Files.exists(file)) {
+      try (Reader reader = Files.newBufferedReader(file)) {
+        properties.load(reader);
+      }
+    }
+    return new LaunchOptions(
+        properties.getProperty(CPU_LIST_KEY, ""),
+        properties.getProperty(JVM_OPTIONS_KEY, "").lines().toList());
+  }
+
+  void writeFile(Path file) throws IOException {
+    Properties properties = new Properties();
+    properties.setProperty(CPU_LIST_KEY, cpuList);
+    properties.setProperty(JVM_OPTIONS_KEY, String.join("\n", jvmOptions));
+    try (Writer writer = Files.newBufferedWriter(file)) {
+      properties.store(writer, null);
+    }
+  }
+
+  /** Returns the command line up to the main class. */
+  List<String> buildJavaCommand(Budgets budgets) {
+    List<String> command = new ArrayList<>();
+    if (!cpuList.isEmpty()) {
+      Collections.addAll(command, "taskset", "--cpu-list", cpuList);
+    }
+    Collections.addAll(
+        command,
+        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+        "--enable-native-access=ALL-UNNAMED",
+        "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
+        "--sun-misc-unsafe-memory-access=allow",
+        "-Dio.netty.leakDetection.level=disabled",
+        "-XX:+UseZGC",
+        "-XX:+ExitOnOutOfMemoryError",
+        // Updating the memory-mapped statistics file can stall a safepoint while the disk is busy.
+        "-XX:+PerfDisableSharedMem",
+        "-XX:ActiveProcessorCount=" + budgets.threadCount(),
+        // The budget is enforced by the buffers' own limits. The JVM's limits only catch defects.
+        "-XX:SoftMaxHeapSize=" + budgets.getHeapBytes(),
+        "-Xmx" + budgets.memoryBytes(),
+        "-XX:MaxDirectMemorySize=" + 2 * budgets.memoryBytes());
+    command.addAll(jvmOptions);
+    return command;
+  }
+}

@@ -1,0 +1,286 @@
+package io.pomelo.server.cluster;
+
+import io.pomelo.protocol.Units;
+import io.pomelo.protocol.node.NodeRole;
+import io.pomelo.protocol.node.NodeStatus;
+import io.pomelo.protocol.node.ReplicaSummary;
+import io.pomelo.server.config.HostPort;
+import io.pomelo.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster whose nodes are JVMs on this machine, started from this JVM's class path. Thread-safe.
+ *
+ * <pre>{@code
+ * try (LocalCluster cluster = LocalCluster.builder(directory).groupCount(3).start()) {
+ *   cluster.killNode(cluster.awaitLeader(0));
+ * }
+ * }</pre>
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  @FunctionalInterface
+  private interface Probe<T> {
+    Optional<T> findResult() throws IOException;
+  }
+
+  private final ClusterDirectory directory;
+  private final boolean detached;
+  private final List<NodeConfig> configs;
+  private final List<LocalNode> nodes;
+
+  LocalCluster(ClusterDirectory directory, boolean detached) throws IOException {
+    this.directory = directory;
+    this.detached = detached;
+    this.configs = directory.readConfigs();
+    this.nodes = listNodes(directory);
+  }
+
+  public static LocalClusterBuilder builder(Path directory) {
+    return new LocalClusterBuilder(directory);
+  }
+
+  /** Opens an existing cluster directory, and changes nothing. */
+  public static LocalCluster open(Path directory) throws IOException {
+    return new LocalCluster(new ClusterDirectory(directory), false);
+  }
+
+  /**
+   * Stops a cluster, even one whose configuration is invalid. Returns how many nodes were running.
+   */
+  public static int stopCluster(Path directory) throws IOException {
+    return stopProcesses(listNodes(new ClusterDirectory(directory)));
+  }
+
+  static List<LocalNode> listNodes(ClusterDirectory directory) throws IOException {
+    List<Path> configFiles = directory.listConfigFiles();
+    Path realPath = directory.path().toRealPath();
+    return configFiles.stream()
+        .map(file -> new LocalNode(realPath.resolve(directory.path().relativize(file))))
+        .toList();
+  }
+
+  public int getNodeCount() {
+    return nodes.size();
+  }
+
+  /** Returns the client addresses of all nodes, separated by commas. */
+  public String getServers() {
+    return configs.stream()
+        .map(config -> config.clientAddress().toString())
+        .collect(Collectors.joining(","));
+  }
+
+  public Path getDataDirectory(int nodeId) {
+    return configs.get(checkNodeId(nodeId)).dataDirectory();
+  }
+
+  public Path getLogFile(int nodeId) {
+    return nodes.get(checkNodeId(nodeId)).getLogFile();
+  }
+
+  /** Queries all nodes. The result is indexed by node id. */
+  public List<NodeState> getNodeStates() {
+    Map<Integer, NodeStatus> statuses = fetchStatuses(listNodeIds());
+    List<NodeState> states = new ArrayList<>();
+    for (int nodeId : listNodeIds()) {
+      NodeConfig config = configs.get(nodeId);
+      NodeStatus status = statuses.get(nodeId);
+      states.add(
+          status != null
+              ? NodeState.fromStatus(status)
+              : NodeState.createDown(
+                  nodeId,
+                  config.groupId(),
+                  findPid(nodeId).orElse(null),
+                  config.clientAddress().toString(),
+                  config.dataDirectory().toString()));
+    }
+    return states;
+  }
+
+  /**
+   * Starts the nodes that are not running, and returns when the cluster accepts sends. After a
+   * failure, it stops the nodes that it started.
+   */
+  public void startNodes() throws IOException, InterruptedException {
+    List<LocalNode> stoppedNodes =
+        nodes.stream().filter(node -> node.findProcess().isEmpty()).toList();
+    try {
+      startProcesses(listNodeIds());
+      bootstrapCluster();
+      awaitReady();
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      ConcurrentTasks.tryForEach(stoppedNodes, LocalNode::stopProcess).forEach(e::addSuppressed);
+      throw e;
+    }
+  }
+
+  /** Starts one node unless it is running, and returns when it answers; it may have no leader. */
+  public void startNode(int nodeId) throws IOException, InterruptedException {
+    Collection<NodeStatus> statuses = startProcesses(List.of(checkNodeId(nodeId)));
+    // A new local cluster whose nodes are started one by one is complete with the last of them.
+    if (statuses.stream().anyMatch(status -> status.clusterId() == null)
+        && nodes.stream().allMatch(node -> node.findProcess().isPresent())
+        && fetchStatuses(listNodeIds()).size() == nodes.size()) {
+      bootstrapCluster();
+    }
+  }
+
+  /** Stops a node gracefully, and returns when it has exited. */
+  public void stopNode(int nodeId) throws IOException {
+    nodes.get(checkNodeId(nodeId)).stopProcess();
+  }
+
+  /** Sends SIGKILL to a node, and returns when it has exited. */
+  public void killNode(int nodeId) throws IOException {
+    nodes.get(checkNodeId(nodeId)).killProcess();
+  }
+
+  /** Waits until a group has a leader, and returns its node id. */
+  public int awaitLeader(int groupId) throws IOException, InterruptedException {
+    List<Integer> memberIds =
+        listNodeIds().stream().filter(nodeId -> configs.get(nodeId).groupId() == groupId).toList();
+    if (memberIds.isEmpty()) {
+      throw new IllegalArgumentException("the cluster has no group " + groupId);
+    }
+    return awaitResult(
+        "a leader of group " + groupId,
+        () -> findLeaderId(fetchStatuses(memberIds).values(), NodeStatus::broker));
+  }
+
+  /** Waits until every group and the controller have a leader. */
+  public void awaitReady() throws IOException, InterruptedException {
+    for (int groupId : configs.stream().map(NodeConfig::groupId).distinct().toList()) {
+      awaitLeader(groupId);
+    }
+    awaitResult(
+        "a controller leader",
+        () -> findLeaderId(fetchStatuses(listNodeIds()).values(), NodeStatus::controller));
+  }
+
+  /** Stops all nodes, and keeps their data. */
+  @Override
+  public void close() throws IOException {
+    stopProcesses(nodes);
+  }
+
+  private static int stopProcesses(List<LocalNode> nodes) throws IOException {
+    List<LocalNode> runningNodes =
+        nodes.stream().filter(node -> node.findProcess().isPresent()).toList();
+    ConcurrentTasks.runForEach(runningNodes, LocalNode::stopProcess);
+    return runningNodes.size();
+  }
+
+  private Collection<NodeStatus> startProcesses(List<Integer> nodeIds)
+      throws IOException, InterruptedException {
+    for (int nodeId : nodeIds) {
+      nodes.get(nodeId).startProcess(configs.get(nodeId).budgets(), detached);
+    }
+    Map<Integer, NodeStatus> statuses = new HashMap<>();
+    return awaitResult(
+        "the nodes to answer",
+        () -> {
+          statuses.putAll(
+              fetchStatuses(
+                  nodeIds.stream().filter(nodeId -> !statuses.containsKey(nodeId)).toList()));
+          for (int nodeId : nodeIds) {
+            LocalNode node = nodes.get(nodeId);
+            if (node.findProcess().isEmpty()) {
+              throw new IOException(
+                  "node "
+                      + nodeId
+                      + " exited: "
+                      + node.readExitReason()
+                      + " (see "
+                      + node.getLogFile()
+                      + ")");
+            }
+          }
+          return statuses.size() == nodeIds.size()
+              ? Optional.of(statuses.values())
+              : Optional.empty();
+        });
+  }
+
+  private void bootstrapCluster() throws IOException {
+    ClusterBootstrap.bootstrapCluster(configs.stream().map(NodeConfig::clientAddress).toList());
+  }
+
+  private Map<Integer, NodeStatus> fetchStatuses(List<Integer> nodeIds) {
+    Map<Integer, NodeStatus> statuses = new ConcurrentHashMap<>();
+    ConcurrentTasks.tryForEach(
+        nodeIds,
+        nodeId -> {
+          NodeConfig config = configs.get(nodeId);
+          NodeStatus status = new NodeClient(config.clientAddress()).fetchStatus(false);
+          // Another cluster on this machine may be listening on the same port.
+          if (!HostPort.isLoopback(config.clientAddress().host())
+              || Files.isSameFile(config.dataDirectory(), Path.of(status.dataDirectory()))) {
+            statuses.put(nodeId, status);
+          }
+        });
+    return statuses;
+  }
+
+  private static Optional<Integer> findLeaderId(
+      Collection<NodeStatus> statuses, Function<NodeStatus, @Nullable ReplicaSummary> replica) {
+    return statuses.stream()
+        .flatMap(status -> Optional.ofNullable(replica.apply(status)).stream())
+        .filter(summary -> summary.role() == NodeRole.LEADER)
+        .max(Comparator.comparingLong(ReplicaSummary::term))
+        .map(ReplicaSummary::leaderId);
+  }
+
+  private <T> T awaitResult(String description, Probe<T> probe)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    while (System.nanoTime() - startNanos < TIMEOUT.toNanos()) {
+      Optional<T> result = probe.findResult();
+      if (result.isPresent()) {
+        return result.get();
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+    throw new IOException(
+        "timed out after "
+            + Units.formatDuration(TIMEOUT)
+            + " waiting for "
+            + description
+            + "; see the node.log files in "
+            + directory.path());
+  }
+
+  private Optional<Long> findPid(int nodeId) {
+    return nodes.get(nodeId).findProcess().map(ProcessHandle::pid);
+  }
+
+  private List<Integer> listNodeIds() {
+    return IntStream.range(0, nodes.size()).boxed().toList();
+  }
+
+  private int checkNodeId(int nodeId) {
+    if (nodeId < 0 || nodeId >= nodes.size()) {
+      throw new IllegalArgumentException(
+          "node id " + nodeId + " must be from 0 to " + (nodes.size() - 1));
+    }
+    return nodeId;
+  }
+}

@@ -1,0 +1,98 @@
+package io.pomelo.server.cluster;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.frame.ErrorResponse;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.Frames;
+import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.protocol.node.NodeStatus;
+import io.pomelo.protocol.node.NodeStatusRequest;
+import io.pomelo.server.config.HostPort;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Blocking requests to one node, which work before it has a cluster or any metadata. */
+public record NodeClient(HostPort address) {
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration BOOTSTRAP_TIMEOUT = Duration.ofMinutes(2);
+
+  public NodeStatus fetchStatus(boolean includePlan) throws IOException {
+    return NodeStatus.decode(
+        sendRequest(FrameType.GET_NODE_STATUS, new NodeStatusRequest(includePlan), STATUS_TIMEOUT));
+  }
+
+  public void sendPlan(BootstrapPlan plan) throws IOException {
+    sendRequest(FrameType.BOOTSTRAP, plan, BOOTSTRAP_TIMEOUT);
+  }
+
+  /** Queries all nodes concurrently. The result omits those that do not answer. */
+  public static Map<HostPort, NodeStatus> fetchStatuses(Collection<HostPort> addresses) {
+    Map<HostPort, NodeStatus> statuses = new ConcurrentHashMap<>();
+    ConcurrentTasks.tryForEach(
+        addresses, address -> statuses.put(address, new NodeClient(address).fetchStatus(false)));
+    return statuses;
+  }
+
+  /** Returns the plan of the first node that has one. */
+  static BootstrapPlan fetchPlan(Collection<HostPort> addresses) throws IOException {
+    List<String> failures = new ArrayList<>();
+    for (HostPort address : addresses) {
+      try {
+        BootstrapPlan plan = new NodeClient(address).fetchStatus(true).plan();
+        if (plan != null) {
+          return plan;
+        }
+        failures.add(address + ": the node is not bootstrapped; run 'pomelo cluster bootstrap'");
+      } catch (IOException e) {
+        failures.add(String.valueOf(e.getMessage()));
+      }
+    }
+    throw new IOException(String.join("; ", failures));
+  }
+
+  private ByteBuf sendRequest(FrameType type, Encodable body, Duration timeout) throws IOException {
+    try (Socket socket = new Socket()) {
+      socket.connect(address.resolveAddress(), (int) STATUS_TIMEOUT.toMillis());
+      socket.setSoTimeout((int) timeout.toMillis());
+      ByteBuf request = Frames.encodeFrame(new UnpooledByteBufAllocator(false), type, 1, body);
+      byte[] requestBytes = ByteBufUtil.getBytes(request);
+      request.release();
+      socket.getOutputStream().write(requestBytes);
+      return readResponse(new DataInputStream(socket.getInputStream()));
+    } catch (EOFException e) {
+      throw new IOException(address + ": connection closed before the response to " + type, e);
+    } catch (IOException | PomeloException e) {
+      throw new IOException(address + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static ByteBuf readResponse(DataInputStream input) throws IOException {
+    ByteBuf header = readBytes(input, Frames.HEADER_SIZE);
+    ByteBuf body = readBytes(input, Frames.getValidatedSize(header) - Frames.HEADER_SIZE);
+    ErrorCode errorCode = Frames.getErrorCode(header);
+    if (errorCode != ErrorCode.NONE) {
+      throw new PomeloException(errorCode, ErrorResponse.decode(body).message());
+    }
+    return body;
+  }
+
+  private static ByteBuf readBytes(DataInputStream input, int byteCount) throws IOException {
+    byte[] bytes = new byte[byteCount];
+    input.readFully(bytes);
+    return Unpooled.wrappedBuffer(bytes);
+  }
+}

@@ -1,0 +1,72 @@
+package io.pomelo.server.cluster;
+
+import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.protocol.node.NodeDescriptor;
+import io.pomelo.protocol.node.NodeRole;
+import io.pomelo.protocol.node.NodeStatus;
+import io.pomelo.server.config.HostPort;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One row of {@code pomelo cluster status}.
+ *
+ * @param pid null if no process is known
+ * @param rocketmqAddress null, because nodes have no RocketMQ listener
+ * @param httpAddress null, because nodes have no HTTP listener
+ * @param dataDirectory null for a remote node that is down
+ * @param controllerRole null unless the node answers and hosts a controller replica
+ */
+public record NodeState(
+    int nodeId,
+    int groupId,
+    NodeRole role,
+    @Nullable Long pid,
+    String address,
+    @Nullable String rocketmqAddress,
+    @Nullable String httpAddress,
+    @Nullable String dataDirectory,
+    @Nullable NodeRole controllerRole) {
+
+  /** Returns the state of every node of the cluster that one of {@code servers} belongs to. */
+  public static List<NodeState> fetchAll(Collection<HostPort> servers) throws IOException {
+    BootstrapPlan plan = NodeClient.fetchPlan(servers);
+    Map<HostPort, NodeStatus> statuses =
+        NodeClient.fetchStatuses(
+            plan.nodes().stream().map(node -> HostPort.parse(node.clientAddress())).toList());
+    List<NodeState> states = new ArrayList<>();
+    for (NodeDescriptor node : plan.nodes()) {
+      NodeStatus status = statuses.get(HostPort.parse(node.clientAddress()));
+      states.add(
+          status != null
+                  && (status.clusterId() == null || plan.clusterId().equals(status.clusterId()))
+              ? fromStatus(status)
+              : createDown(node.nodeId(), node.groupId(), null, node.clientAddress(), null));
+    }
+    return states;
+  }
+
+  static NodeState fromStatus(NodeStatus status) {
+    NodeDescriptor node = status.node();
+    return new NodeState(
+        node.nodeId(),
+        node.groupId(),
+        status.broker() == null ? NodeRole.LEARNER : status.broker().role(),
+        status.pid(),
+        node.clientAddress(),
+        null,
+        null,
+        status.dataDirectory(),
+        status.controller() == null ? null : status.controller().role());
+  }
+
+  static NodeState createDown(
+      int nodeId, int groupId, @Nullable Long pid, String address, @Nullable String dataDirectory) {
+    return new NodeState(
+        nodeId, groupId, NodeRole.DOWN, pid, address, null, null, dataDirectory, null);
+  }
+}

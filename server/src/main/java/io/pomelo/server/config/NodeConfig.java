@@ -1,0 +1,118 @@
+package io.pomelo.server.config;
+
+import io.pomelo.protocol.Units;
+import java.nio.file.Path;
+import java.util.Locale;
+
+/** The validated configuration of a node; {@link Setting} describes the values. */
+public record NodeConfig(
+    int nodeId,
+    int groupId,
+    Path dataDirectory,
+    String listenHost,
+    HostPort clientAddress,
+    HostPort peerAddress,
+    Budgets budgets) {
+  public static final String DEFAULT_HOST = "127.0.0.1";
+  public static final int DEFAULT_CLIENT_PORT = 7400;
+  public static final int NODES_PER_GROUP = 3;
+
+  private static final int MAX_ID = 999_999;
+  private static final int MAX_THREAD_COUNT = 256;
+
+  /** Applies the defaults and checks every value, or throws {@link ConfigurationException}. */
+  public static NodeConfig parse(Settings settings) {
+    int nodeId =
+        settings.parseRequiredValue(Setting.NODE_ID, text -> parseInteger(text, 0, MAX_ID));
+    int groupId =
+        settings
+            .parseValue(Setting.GROUP_ID, text -> parseInteger(text, 0, MAX_ID))
+            .orElse(nodeId / NODES_PER_GROUP);
+    Path dataDirectory =
+        settings.parseRequiredValue(
+            Setting.DATA_DIRECTORY,
+            text -> settings.getBaseDirectory().resolve(text).toAbsolutePath().normalize());
+    String listenHost = parseListenHost(settings);
+    String advertisedHost =
+        settings.parseValue(Setting.ADVERTISED_HOST, HostPort::parseHost).orElse(listenHost);
+    if (HostPort.isWildcard(advertisedHost)) {
+      throw new ConfigurationException(
+          "clients cannot connect to the wildcard address "
+              + advertisedHost
+              + "; set advertised-host to this machine's name or address");
+    }
+    int clientPort =
+        settings.parseValue(Setting.CLIENT_PORT, HostPort::parsePort).orElse(DEFAULT_CLIENT_PORT);
+    int peerPort =
+        settings
+            .parseValue(Setting.PEER_PORT, HostPort::parsePort)
+            .orElse(Math.min(clientPort + 1, HostPort.MAX_PORT));
+    if (peerPort == clientPort) {
+      throw new ConfigurationException(
+          "client-port and peer-port must differ; both are " + peerPort);
+    }
+    return new NodeConfig(
+        nodeId,
+        groupId,
+        dataDirectory,
+        listenHost,
+        new HostPort(advertisedHost, clientPort),
+        new HostPort(advertisedHost, peerPort),
+        parseBudgets(settings, dataDirectory));
+  }
+
+  private static String parseListenHost(Settings settings) {
+    String host =
+        settings.parseValue(Setting.LISTEN_HOST, HostPort::parseHost).orElse(DEFAULT_HOST);
+    boolean insecure =
+        settings.parseValue(Setting.INSECURE, NodeConfig::parseBoolean).orElse(false);
+    if (!insecure && !HostPort.isLoopback(host)) {
+      throw new ConfigurationException(
+          "listen-host "
+              + host
+              + " is not a loopback address, and connections are neither authenticated nor encrypted; pass --insecure to allow that on a trusted network");
+    }
+    return host;
+  }
+
+  private static Budgets parseBudgets(Settings settings, Path dataDirectory) {
+    return new Budgets(
+        settings
+            .parseValue(Setting.MEMORY_BUDGET, text -> parseSize(text, Budgets.MIN_MEMORY_BYTES))
+            .orElseGet(() -> DefaultBudgets.computeMemoryBytes(1)),
+        settings
+            .parseValue(Setting.DISK_BUDGET, text -> parseSize(text, Budgets.MIN_DISK_BYTES))
+            .orElseGet(() -> DefaultBudgets.computeDedicatedDiskBytes(dataDirectory)),
+        settings
+            .parseValue(Setting.THREAD_COUNT, text -> parseInteger(text, 1, MAX_THREAD_COUNT))
+            .orElseGet(() -> DefaultBudgets.computeThreadCount(1)));
+  }
+
+  static int parseInteger(String text, int minimum, int maximum) {
+    if (text.matches("\\d{1,9}")) {
+      int value = Integer.parseInt(text);
+      if (value >= minimum && value <= maximum) {
+        return value;
+      }
+    }
+    throw new IllegalArgumentException(
+        "'" + text + "' must be an integer from " + minimum + " to " + maximum);
+  }
+
+  private static long parseSize(String text, long minimum) {
+    long byteCount = Units.parseSize(text);
+    if (byteCount < minimum) {
+      throw new IllegalArgumentException(
+          "'" + text + "' is below the minimum of " + Units.formatSize(minimum));
+    }
+    return byteCount;
+  }
+
+  private static boolean parseBoolean(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "true", "yes", "on", "1" -> true;
+      case "false", "no", "off", "0" -> false;
+      default -> throw new IllegalArgumentException("'" + text + "' must be true or false");
+    };
+  }
+}

@@ -1,0 +1,52 @@
+package io.pomelo.server.config;
+
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Optional;
+
+/** A key of the configuration file. Each is also a flag and an environment variable. */
+public enum Setting {
+  NODE_ID("ID", "The node's id, unique in the cluster (required)."),
+  GROUP_ID("ID", "The broker group that the node replicates (default: node-id / 3)."),
+  DATA_DIRECTORY("DIRECTORY", "Where the node stores its data (required)."),
+  LISTEN_HOST("HOST", "The local address to listen on (default: 127.0.0.1)."),
+  ADVERTISED_HOST("HOST", "The host that clients and nodes connect to (default: listen-host)."),
+  CLIENT_PORT("PORT", "The port for clients (default: 7400)."),
+  PEER_PORT("PORT", "The port for other nodes (default: client-port + 1)."),
+  INSECURE("true|false", "Allow unauthenticated connections on a non-loopback address."),
+  MEMORY_BUDGET("SIZE", "Memory for heap and buffers (default: half the machine's, up to 4GiB)."),
+  DISK_BUDGET("SIZE", "Disk space for the data directory (default: 4/5 of its file system)."),
+  THREAD_COUNT("COUNT", "The number of cores to size thread pools for (default: all, up to 8).");
+
+  private final String valueLabel;
+  private final String description;
+
+  Setting(String valueLabel, String description) {
+    this.valueLabel = valueLabel;
+    this.description = description;
+  }
+
+  public static Optional<Setting> findByKey(String key) {
+    return Arrays.stream(values()).filter(setting -> setting.getKey().equals(key)).findFirst();
+  }
+
+  public String getKey() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  public String getFlag() {
+    return "--" + getKey();
+  }
+
+  public String getEnvironmentVariable() {
+    return "POMELO_" + name();
+  }
+
+  public String getValueLabel() {
+    return valueLabel;
+  }
+
+  public String getDescription() {
+    return description;
+  }
+}

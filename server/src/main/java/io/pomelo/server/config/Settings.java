@@ -1,0 +1,177 @@
+package io.pomelo.server.config;
+
+import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.dataformat.yaml.YAMLFactory;
+import tools.jackson.dataformat.yaml.YAMLWriteFeature;
+
+/** Unparsed setting values, each with its source for error messages. A later value overrides. */
+public final class Settings {
+  private record Value(String text, String source) {}
+
+  // The streaming API reports line numbers, and loads several times faster than data binding.
+  private static final YAMLFactory YAML =
+      YAMLFactory.builder()
+          .enable(YAMLWriteFeature.MINIMIZE_QUOTES)
+          .disable(YAMLWriteFeature.WRITE_DOC_START_MARKER)
+          .build();
+
+  private final Map<Setting, Value> values = new EnumMap<>(Setting.class);
+
+  /** The base of a relative data directory: the file that sets it, or the working directory. */
+  private Path baseDirectory = Path.of("");
+
+  /** Reads a YAML file of {@code key: value} lines. */
+  public static Settings readFile(Path file) throws IOException {
+    Settings settings = new Settings();
+    try (JsonParser parser =
+        YAML.createParser(ObjectReadContext.empty(), TextFiles.readText(file))) {
+      while (parser.nextToken() != null) {
+        if (parser.currentToken() == JsonToken.START_OBJECT) {
+          while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
+            settings.readProperty(parser, describeLine(file, parser));
+          }
+        } else if (hasValue(parser)) {
+          throw new ConfigurationException(describeLine(file, parser) + ": expected 'key: value'");
+        }
+      }
+    } catch (JacksonException e) {
+      throw new ConfigurationException(
+          file + " is not valid YAML: " + e.getOriginalMessage().strip().replaceAll("[\\s^]+", " "),
+          e);
+    }
+    settings.baseDirectory = file.resolveSibling("");
+    return settings;
+  }
+
+  private void readProperty(JsonParser parser, String location) {
+    String key = parser.currentName();
+    Setting setting =
+        Setting.findByKey(key)
+            .orElseThrow(
+                () ->
+                    new ConfigurationException(
+                        location
+                            + ": unknown key '"
+                            + key
+                            + "'; the keys are "
+                            + Arrays.stream(Setting.values())
+                                .map(Setting::getKey)
+                                .collect(Collectors.joining(", "))));
+    if (values.containsKey(setting)) {
+      throw new ConfigurationException(location + ": duplicate key '" + key + "'");
+    }
+    if (!parser.nextToken().isScalarValue() || !hasValue(parser)) {
+      throw new ConfigurationException(location + ": " + key + " must have exactly one value");
+    }
+    set(setting, parser.getString(), location + ": " + key);
+  }
+
+  private static boolean hasValue(JsonParser parser) {
+    return parser.currentToken() != JsonToken.VALUE_NULL && !parser.getString().isBlank();
+  }
+
+  private static String describeLine(Path file, JsonParser parser) {
+    return file + " line " + parser.currentTokenLocation().getLineNr();
+  }
+
+  /** Atomically replaces {@code file} with these settings. */
+  public void writeFile(Path file) throws IOException {
+    StringWriter text = new StringWriter();
+    try (JsonGenerator generator = YAML.createGenerator(ObjectWriteContext.empty(), text)) {
+      generator.writeStartObject();
+      values.forEach(
+          (setting, value) -> generator.writeStringProperty(setting.getKey(), value.text()));
+      generator.writeEndObject();
+    }
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    Files.writeString(
+        temporaryFile,
+        text.toString(),
+        StandardOpenOption.CREATE,
+        StandardOpenOption.TRUNCATE_EXISTING,
+        StandardOpenOption.DSYNC);
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Sets a value as its command-line flag does. */
+  public Settings set(Setting setting, Object value) {
+    return set(setting, value.toString(), setting.getFlag());
+  }
+
+  private Settings set(Setting setting, String text, String source) {
+    values.put(setting, new Value(text.strip(), source));
+    if (setting == Setting.DATA_DIRECTORY) {
+      baseDirectory = Path.of("");
+    }
+    return this;
+  }
+
+  public Settings setAll(Settings overrides) {
+    values.putAll(overrides.values);
+    if (overrides.values.containsKey(Setting.DATA_DIRECTORY)) {
+      baseDirectory = overrides.baseDirectory;
+    }
+    return this;
+  }
+
+  /** Sets the values of the non-empty {@code POMELO_*} variables that name a setting. */
+  public Settings setFromEnvironment(Map<String, String> environment) {
+    for (Setting setting : Setting.values()) {
+      String text = environment.getOrDefault(setting.getEnvironmentVariable(), "");
+      if (!text.isBlank()) {
+        set(setting, text, setting.getEnvironmentVariable());
+      }
+    }
+    return this;
+  }
+
+  public boolean isEmpty() {
+    return values.isEmpty();
+  }
+
+  Path getBaseDirectory() {
+    return baseDirectory;
+  }
+
+  /** Parses a value, if set. {@code parser} rejects one with IllegalArgumentException. */
+  <T> Optional<T> parseValue(Setting setting, Function<String, T> parser) {
+    Value value = values.get(setting);
+    if (value == null) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(parser.apply(value.text()));
+    } catch (IllegalArgumentException e) {
+      throw new ConfigurationException(value.source() + ": " + e.getMessage(), e);
+    }
+  }
+
+  <T> T parseRequiredValue(Setting setting, Function<String, T> parser) {
+    return parseValue(setting, parser)
+        .orElseThrow(
+            () ->
+                new ConfigurationException(
+                    setting.getKey()
+                        + " is required; set it in the configuration file, or with "
+                        + setting.getFlag()
+                        + " or "
+                        + setting.getEnvironmentVariable()));
+  }
+}
