@@ -144,9 +144,9 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Stops a node gracefully, and returns when it has exited. */
-  public void stopNode(int nodeId) throws IOException {
-    nodes.get(checkNodeId(nodeId)).stopProcess();
+  /** Stops a node gracefully and waits for its exit. Returns whether it was running. */
+  public boolean stopNode(int nodeId) throws IOException {
+    return stopProcesses(List.of(nodes.get(checkNodeId(nodeId)))) > 0;
   }
 
   /** Sends SIGKILL to a node, and returns when it has exited. */

@@ -117,7 +117,11 @@ public final class LocalClusterBuilder {
                 Setting.DISK_BUDGET,
                 Units.formatSize(
                     DefaultBudgets.computeSharedDiskBytes(directory.path(), nodeCount)))
-            .set(Setting.THREAD_COUNT, DefaultBudgets.computeThreadCount(nodeCount));
+            .set(
+                Setting.THREAD_COUNT,
+                pinnedCpuCount != null && pinnedCpuCount > 0
+                    ? pinnedCpuCount
+                    : DefaultBudgets.computeThreadCount(nodeCount));
     return new ClusterLayout(List.of(NodeConfig.DEFAULT_HOST), newGroupCount, newBasePort)
         .createNodeSettings(defaults, null);
   }

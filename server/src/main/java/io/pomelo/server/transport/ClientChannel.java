@@ -1,0 +1,141 @@
+package io.pomelo.server.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.frame.ClientConnection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The outbound half of a client connection. The replica thread collects frames during a poll, and
+ * the channel's network thread writes them with one flush.
+ */
+final class ClientChannel implements ClientConnection {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClientChannel.class);
+
+  /** Pushes stop here, which bounds how long a response waits behind deliveries. */
+  private static final long PUSH_LIMIT_BYTES = 2 << 20;
+
+  /** Responses cannot wait, so a client that sends requests and reads nothing is disconnected. */
+  private static final long DISCONNECT_LIMIT_BYTES = 4L * Limits.MAX_FRAME_BYTES;
+
+  private final Channel channel;
+  private final ByteBudget responseBudget;
+  private final Executor replicaThread;
+  private final Consumer<ClientChannel> flushScheduler;
+
+  /** The capacity of the frames between {@link #send} and the socket. */
+  private final AtomicLong unwrittenBytes = new AtomicLong();
+
+  private volatile boolean pushWaiting;
+
+  // Owned by the replica thread.
+  private List<ByteBuf> unflushedFrames = new ArrayList<>();
+  private long unflushedBytes;
+  private boolean open = true;
+
+  ClientChannel(
+      Channel channel,
+      ByteBudget responseBudget,
+      Executor replicaThread,
+      Consumer<ClientChannel> flushScheduler) {
+    this.channel = channel;
+    this.responseBudget = responseBudget;
+    this.replicaThread = replicaThread;
+    this.flushScheduler = flushScheduler;
+  }
+
+  @Override
+  public ByteBufAllocator getAllocator() {
+    return channel.alloc();
+  }
+
+  @Override
+  public void send(ByteBuf frame) {
+    if (open && unwrittenBytes.get() > DISCONNECT_LIMIT_BYTES) {
+      LOGGER.warn(
+          "Closing the connection of {}: it has not read {} bytes of responses",
+          channel.remoteAddress(),
+          unwrittenBytes.get());
+      open = false;
+      var _ = channel.close();
+    }
+    if (!open) {
+      frame.release();
+      return;
+    }
+    if (unflushedFrames.isEmpty()) {
+      flushScheduler.accept(this);
+    }
+    unflushedFrames.add(frame);
+    unflushedBytes += frame.capacity();
+    addUnwrittenBytes(frame.capacity());
+  }
+
+  @Override
+  public boolean isWritable() {
+    if (!open || hasPushCapacity()) {
+      return open;
+    }
+    pushWaiting = true;
+    // A write that completed before the flag was set has requested no poll.
+    return hasPushCapacity();
+  }
+
+  /** A connection that has drained is writable even while slow ones use up the shared budget. */
+  private boolean hasPushCapacity() {
+    long byteCount = unwrittenBytes.get();
+    return byteCount == 0 || (byteCount < PUSH_LIMIT_BYTES && !responseBudget.isExceeded());
+  }
+
+  @Override
+  public boolean isOpen() {
+    return open;
+  }
+
+  void markClosed() {
+    open = false;
+  }
+
+  EventLoop getEventLoop() {
+    return channel.eventLoop();
+  }
+
+  /** Returns a task for the network thread that writes the unflushed frames; there must be some. */
+  Runnable takeWriteTask() {
+    List<ByteBuf> frames = unflushedFrames;
+    long byteCount = unflushedBytes;
+    unflushedFrames = new ArrayList<>();
+    unflushedBytes = 0;
+    return () -> writeFrames(frames, byteCount);
+  }
+
+  private void writeFrames(List<ByteBuf> frames, long byteCount) {
+    ByteBuf lastFrame = frames.removeLast();
+    for (ByteBuf frame : frames) {
+      var _ = channel.write(frame, channel.voidPromise());
+    }
+    channel.writeAndFlush(lastFrame).addListener(_ -> onWriteCompleted(byteCount));
+  }
+
+  private void onWriteCompleted(long byteCount) {
+    addUnwrittenBytes(-byteCount);
+    if (pushWaiting) {
+      pushWaiting = false;
+      replicaThread.execute(() -> {});
+    }
+  }
+
+  private void addUnwrittenBytes(long byteCount) {
+    unwrittenBytes.addAndGet(byteCount);
+    responseBudget.addBytes(byteCount);
+  }
+}

@@ -1,0 +1,86 @@
+package io.pomelo.server.transport;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.pomelo.protocol.frame.RequestHandler;
+import io.pomelo.server.config.Budgets;
+import io.pomelo.server.config.HostPort;
+import io.pomelo.server.config.Setting;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** Accepts client connections on the network threads, and serves them on the replica thread. */
+public final class ClientListener implements AutoCloseable {
+  private static final Duration UNACKNOWLEDGED_TIMEOUT = Duration.ofSeconds(30);
+
+  private final EventLoopGroup networkThreads;
+  private final ReplicaThread replicaThread;
+  private final RequestHandler handler;
+  private final ByteBudget partialFrameBudget;
+  private final ByteBudget requestBudget;
+  private final ByteBudget responseBudget;
+
+  /** The writes of the current poll, for each network thread. Owned by the replica thread. */
+  private final Map<EventLoop, List<ClientChannel>> unflushedChannels = new LinkedHashMap<>();
+
+  public ClientListener(Budgets budgets, ReplicaThread replicaThread, RequestHandler handler) {
+    this.networkThreads =
+        new MultiThreadIoEventLoopGroup(
+            budgets.getNetworkThreadCount(),
+            new DefaultThreadFactory("network"),
+            Sockets.createIoHandlerFactory());
+    this.replicaThread = replicaThread;
+    this.handler = handler;
+    this.partialFrameBudget = new ByteBudget(budgets.getNetworkBufferBytes());
+    this.requestBudget = new ByteBudget(budgets.getNetworkBufferBytes());
+    this.responseBudget = new ByteBudget(budgets.getNetworkBufferBytes());
+  }
+
+  public void bindAddress(HostPort address) throws IOException {
+    Sockets.bindListener(networkThreads, address, Setting.CLIENT_PORT, this::initializeChannel);
+  }
+
+  private void initializeChannel(Channel channel) {
+    Sockets.setUnacknowledgedTimeout(channel, UNACKNOWLEDGED_TIMEOUT);
+    ClientChannel connection =
+        new ClientChannel(channel, responseBudget, replicaThread, this::scheduleFlush);
+    RequestQueue queue =
+        new RequestQueue(channel, connection, requestBudget, replicaThread, handler);
+    channel.pipeline().addLast(new RequestDecoder(queue, partialFrameBudget));
+  }
+
+  private void scheduleFlush(ClientChannel connection) {
+    unflushedChannels
+        .computeIfAbsent(connection.getEventLoop(), _ -> new ArrayList<>())
+        .add(connection);
+  }
+
+  /** Hands all frames sent since the last call to the network threads, with one task for each. */
+  public void flushResponses() {
+    if (unflushedChannels.isEmpty()) {
+      return;
+    }
+    unflushedChannels.forEach(
+        (eventLoop, connections) -> {
+          List<Runnable> writes = connections.stream().map(ClientChannel::takeWriteTask).toList();
+          eventLoop.execute(() -> writes.forEach(Runnable::run));
+        });
+    unflushedChannels.clear();
+  }
+
+  /** Closes all connections. The replica thread must have halted its tasks. */
+  @Override
+  public void close() {
+    networkThreads
+        .shutdownGracefully(0, 1, TimeUnit.SECONDS)
+        .awaitUninterruptibly(5, TimeUnit.SECONDS);
+  }
+}

@@ -1,0 +1,64 @@
+package io.pomelo.server.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+import java.util.List;
+
+/**
+ * The frames of the peer port: {@code i32 length of the rest | u8 type | payload}. The ordinal is
+ * the wire value. All but PLAN_REQUEST and REJECTION are sent by the node that connected.
+ */
+public enum PeerFrameType {
+  /** A {@link PeerHello}; always the first frame. */
+  HELLO,
+  /** A Raft message of the broker group. */
+  BROKER_MESSAGE,
+  /** A Raft message of the controller. */
+  CONTROLLER_MESSAGE,
+  /** Empty. Answers HELLO on a node that has no bootstrap plan. */
+  PLAN_REQUEST,
+  /** The sender's bootstrap plan. */
+  PLAN,
+  /** A string that says why the connection is about to be closed. */
+  REJECTION;
+
+  private static final List<PeerFrameType> TYPES = List.of(values());
+  private static final int HEADER_SIZE = Integer.BYTES + 1;
+  private static final int MAX_PAYLOAD_BYTES = 16 << 20;
+
+  /** Returns a decoder whose frames start at the type. */
+  static ChannelHandler createFrameDecoder() {
+    return new LengthFieldBasedFrameDecoder(
+        HEADER_SIZE + MAX_PAYLOAD_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
+  }
+
+  static PeerFrameType readType(ByteBuf frame) {
+    int code = frame.readUnsignedByte();
+    if (code >= TYPES.size()) {
+      throw Wire.newMalformedException("unknown peer frame type " + code);
+    }
+    return TYPES.get(code);
+  }
+
+  /** Writes and flushes one frame, and takes ownership of {@code payload}, which is not copied. */
+  void sendFrame(Channel channel, ByteBuf payload) {
+    ByteBuf header =
+        channel
+            .alloc()
+            .directBuffer(HEADER_SIZE)
+            .writeInt(payload.readableBytes() + 1)
+            .writeByte(TYPES.indexOf(this));
+    var _ = channel.write(header, channel.voidPromise());
+    var _ = channel.writeAndFlush(payload, channel.voidPromise());
+  }
+
+  void sendFrame(Channel channel, Encodable content) {
+    ByteBuf payload = channel.alloc().buffer();
+    content.encode(payload);
+    sendFrame(channel, payload);
+  }
+}

@@ -1,0 +1,20 @@
+package io.pomelo.server.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.node.BootstrapPlan;
+import org.jspecify.annotations.Nullable;
+
+/** The node, as the peer network uses it. All methods are called on the replica thread. */
+public interface PeerHandler {
+  /** Returns null until the node has been bootstrapped. */
+  @Nullable BootstrapPlan getPlan();
+
+  /** Bootstraps the node with a peer's plan, or refuses it with a PomeloException. */
+  void acceptPlan(BootstrapPlan plan);
+
+  /** Handles a BROKER_MESSAGE or CONTROLLER_MESSAGE, which is borrowed for the call. */
+  void handlePeerMessage(PeerFrameType type, int sourceNodeId, ByteBuf message);
+
+  /** Called when an established connection to or from the node closes; messages may be lost. */
+  void onPeerDisconnected(int nodeId);
+}

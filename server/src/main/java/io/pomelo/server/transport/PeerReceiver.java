@@ -1,0 +1,118 @@
+package io.pomelo.server.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.node.BootstrapPlan;
+import java.io.IOException;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One accepted peer connection. A node without a bootstrap plan asks the sender for it, which is
+ * how a node with an erased directory rejoins without an operator.
+ */
+final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerReceiver.class);
+
+  private final int nodeId;
+  private final ReplicaThread replicaThread;
+  private final PeerHandler handler;
+  private @Nullable PeerHello hello;
+  private boolean hasDeliveredMessage;
+
+  PeerReceiver(int nodeId, ReplicaThread replicaThread, PeerHandler handler) {
+    this.nodeId = nodeId;
+    this.replicaThread = replicaThread;
+    this.handler = handler;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    if (!context.channel().isActive()) {
+      return;
+    }
+    PeerFrameType type = PeerFrameType.readType(frame);
+    PeerHello source = hello;
+    if (source == null) {
+      if (type != PeerFrameType.HELLO) {
+        throw Wire.newMalformedException("this is the peer port, and expected HELLO first");
+      }
+      handleHello(context, PeerHello.decode(frame));
+      return;
+    }
+    switch (type) {
+      case BROKER_MESSAGE, CONTROLLER_MESSAGE -> {
+        if (isBootstrappedInto(source.clusterId())) {
+          hasDeliveredMessage = true;
+          callHandler(context, () -> handler.handlePeerMessage(type, source.sourceNodeId(), frame));
+        }
+      }
+      case PLAN -> {
+        BootstrapPlan plan = BootstrapPlan.decode(frame);
+        callHandler(context, () -> handler.acceptPlan(plan));
+      }
+      default -> throw Wire.newMalformedException("unexpected peer frame " + type);
+    }
+  }
+
+  private void handleHello(ChannelHandlerContext context, PeerHello newHello) {
+    if (newHello.targetNodeId() != nodeId) {
+      throw new PomeloException(
+          ErrorCode.CLUSTER_MISMATCH,
+          "this is node " + nodeId + ", not node " + newHello.targetNodeId());
+    }
+    if (!isBootstrappedInto(newHello.clusterId())) {
+      PeerFrameType.PLAN_REQUEST.sendFrame(context.channel(), Unpooled.EMPTY_BUFFER);
+    }
+    hello = newHello;
+  }
+
+  /** Returns false on a node without a cluster, and throws on a node of another cluster. */
+  private boolean isBootstrappedInto(UUID clusterId) {
+    BootstrapPlan plan = handler.getPlan();
+    if (plan != null && !plan.clusterId().equals(clusterId)) {
+      throw new PomeloException(
+          ErrorCode.CLUSTER_MISMATCH,
+          "node " + nodeId + " belongs to cluster " + plan.clusterId() + ", not " + clusterId);
+    }
+    return plan != null;
+  }
+
+  /** A refusal closes this connection. Any other exception is a failure of the replica. */
+  private void callHandler(ChannelHandlerContext context, Runnable call) {
+    replicaThread.runGuarded(
+        () -> {
+          try {
+            call.run();
+          } catch (PomeloException e) {
+            exceptionCaught(context, e);
+          }
+        });
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    PeerHello source = hello;
+    if (source != null && hasDeliveredMessage) {
+      replicaThread.execute(() -> handler.onPeerDisconnected(source.sourceNodeId()));
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    LOGGER.debug("Closing the peer connection of {}", context.channel().remoteAddress(), failure);
+    if (context.channel().isActive() && !(failure instanceof IOException)) {
+      PeerFrameType.REJECTION.sendFrame(
+          context.channel(),
+          target -> Wire.writeString(target, String.valueOf(failure.getMessage())));
+    }
+    var _ = context.close();
+  }
+}

@@ -1,0 +1,157 @@
+package io.pomelo.server.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.util.concurrent.Future;
+import io.pomelo.protocol.Wire;
+import io.pomelo.server.config.HostPort;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The connection to one peer, reopened by the first message after it closes. */
+final class PeerSender {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerSender.class);
+  private static final long CONNECT_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** Above Raft's own in-flight limit, so only a peer that has stopped reading loses messages. */
+  private static final int MAX_UNSENT_BYTES = 64 << 20;
+
+  private record QueuedMessage(PeerFrameType type, ByteBuf content) {}
+
+  private final HostPort address;
+  private final PeerHello hello;
+  private final ReplicaThread replicaThread;
+  private final PeerHandler handler;
+
+  /** Not empty exactly while a connection attempt is scheduled or in progress. */
+  private final List<QueuedMessage> queuedMessages = new ArrayList<>();
+
+  private long queuedBytes;
+  private long nextAttemptNanos = System.nanoTime();
+  private @Nullable Channel channel;
+  private boolean reachable = true;
+  private String lastRejection = "";
+
+  PeerSender(HostPort address, PeerHello hello, ReplicaThread replicaThread, PeerHandler handler) {
+    this.address = address;
+    this.hello = hello;
+    this.replicaThread = replicaThread;
+    this.handler = handler;
+  }
+
+  void sendMessage(PeerFrameType type, ByteBuf message) {
+    if (channel != null && channel.isWritable()) {
+      // Flushed at once, so that the peer's write overlaps with the rest of this poll.
+      type.sendFrame(channel, message);
+    } else if (channel == null && queuedBytes < MAX_UNSENT_BYTES) {
+      if (queuedMessages.isEmpty()) {
+        var _ =
+            replicaThread
+                .getEventLoop()
+                .schedule(
+                    this::openConnection,
+                    nextAttemptNanos - System.nanoTime(),
+                    TimeUnit.NANOSECONDS);
+      }
+      queuedMessages.add(new QueuedMessage(type, message));
+      queuedBytes += message.readableBytes();
+    } else {
+      message.release();
+    }
+  }
+
+  private void openConnection() {
+    nextAttemptNanos = System.nanoTime() + CONNECT_INTERVAL_NANOS;
+    Future<Channel> attempt =
+        Sockets.openConnection(replicaThread.getEventLoop(), address, this::initializeChannel);
+    attempt.addListener(
+        _ -> {
+          if (attempt.isSuccess()) {
+            onConnected(attempt.getNow());
+          } else {
+            onConnectFailed(attempt.cause());
+          }
+          reachable = attempt.isSuccess();
+          queuedMessages.clear();
+          queuedBytes = 0;
+        });
+  }
+
+  private void initializeChannel(Channel newChannel) {
+    Sockets.setUnacknowledgedTimeout(newChannel, PeerNetwork.UNACKNOWLEDGED_TIMEOUT);
+    newChannel
+        .config()
+        .setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_UNSENT_BYTES, MAX_UNSENT_BYTES));
+    newChannel.pipeline().addLast(PeerFrameType.createFrameDecoder(), new ReplyHandler());
+  }
+
+  private void onConnected(Channel newChannel) {
+    if (!reachable) {
+      LOGGER.info("Connected to node {} at {}", hello.targetNodeId(), address);
+    }
+    channel = newChannel;
+    PeerFrameType.HELLO.sendFrame(newChannel, hello);
+    queuedMessages.forEach(message -> message.type().sendFrame(newChannel, message.content()));
+    // A failed write closes the channel inside sendMessage, so the replica is told in a later task.
+    newChannel
+        .closeFuture()
+        .addListener(
+            _ ->
+                replicaThread.execute(
+                    () -> {
+                      channel = null;
+                      handler.onPeerDisconnected(hello.targetNodeId());
+                    }));
+  }
+
+  private void onConnectFailed(Throwable failure) {
+    if (reachable) {
+      LOGGER.warn(
+          "Cannot connect to node {} at {}: {}",
+          hello.targetNodeId(),
+          address,
+          failure.getMessage());
+    }
+    queuedMessages.forEach(message -> message.content().release());
+  }
+
+  private final class ReplyHandler extends SimpleChannelInboundHandler<ByteBuf> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+      PeerFrameType type = PeerFrameType.readType(frame);
+      switch (type) {
+        case PLAN_REQUEST ->
+            PeerFrameType.PLAN.sendFrame(
+                context.channel(), Objects.requireNonNull(handler.getPlan()));
+        case REJECTION -> logRejection(Wire.readString(frame));
+        default -> throw Wire.newMalformedException("unexpected peer frame " + type);
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+      if (!(failure instanceof IOException)) {
+        logRejection(failure.toString());
+      }
+      var _ = context.close();
+    }
+
+    private void logRejection(String reason) {
+      if (!reason.equals(lastRejection)) {
+        lastRejection = reason;
+        LOGGER.warn(
+            "Node {} at {} rejected the connection: {}", hello.targetNodeId(), address, reason);
+      }
+    }
+  }
+}

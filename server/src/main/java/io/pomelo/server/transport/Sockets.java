@@ -1,0 +1,134 @@
+package io.pomelo.server.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.Promise;
+import io.pomelo.server.config.HostPort;
+import io.pomelo.server.config.Setting;
+import java.io.IOException;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Opens TCP channels with the node's socket options, on epoll where it loads and otherwise NIO. */
+public final class Sockets {
+  public static final ByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
+
+  private static final int CONNECT_TIMEOUT_MS = 1000;
+  private static final int MIN_READ_BYTES = 2 << 10;
+  private static final int INITIAL_READ_BYTES = 8 << 10;
+  private static final int MAX_READ_BYTES = 512 << 10;
+  private static final int MAX_READS_PER_CYCLE = 4;
+  private static final int KEEP_ALIVE_SECONDS = 10;
+
+  private Sockets() {}
+
+  static IoHandlerFactory createIoHandlerFactory() {
+    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+
+  /** Blocks until {@code address} is bound. {@code portSetting} is named in the error. */
+  static void bindListener(
+      EventLoopGroup group, HostPort address, Setting portSetting, Consumer<Channel> initializer)
+      throws IOException {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(group)
+            .channel(
+                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(createInitializer(initializer))
+            .bind(address.resolveAddress())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "cannot listen on "
+              + address
+              + " ("
+              + portSetting.getKey()
+              + "): "
+              + binding.cause().getMessage(),
+          binding.cause());
+    }
+  }
+
+  /** Connects without blocking {@code eventLoop}, on which the result's listeners run. */
+  static Future<Channel> openConnection(
+      EventLoop eventLoop, HostPort address, Consumer<Channel> initializer) {
+    Promise<Channel> result = eventLoop.newPromise();
+    Bootstrap bootstrap =
+        new Bootstrap()
+            .group(eventLoop)
+            .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+            .disableResolver()
+            .handler(createInitializer(initializer));
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            ChannelFuture connecting =
+                bootstrap.connect(address.resolveAddress()).awaitUninterruptibly();
+            if (connecting.isSuccess()) {
+              result.trySuccess(connecting.channel());
+            } else {
+              result.tryFailure(connecting.cause());
+            }
+          } catch (UnknownHostException e) {
+            result.tryFailure(e);
+          }
+        });
+    return result;
+  }
+
+  /** Closes the channel when the remote host acknowledges nothing for so long. Needs epoll. */
+  static void setUnacknowledgedTimeout(Channel channel, Duration timeout) {
+    channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, (int) timeout.toMillis());
+  }
+
+  private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        channel
+            .config()
+            .setAllocator(ALLOCATOR)
+            .setRecvByteBufAllocator(
+                new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, INITIAL_READ_BYTES, MAX_READ_BYTES)
+                    .maxMessagesPerRead(MAX_READS_PER_CYCLE));
+        channel
+            .config()
+            .setOptions(
+                Map.of(
+                    ChannelOption.TCP_NODELAY,
+                    true,
+                    ChannelOption.SO_KEEPALIVE,
+                    true,
+                    EpollChannelOption.TCP_KEEPIDLE,
+                    KEEP_ALIVE_SECONDS,
+                    EpollChannelOption.TCP_KEEPINTVL,
+                    KEEP_ALIVE_SECONDS));
+        initializer.accept(channel);
+      }
+    };
+  }
+}
