@@ -1,0 +1,16 @@
+package io.pomelo.cli.cluster;
+
+import picocli.CommandLine.Command;
+
+/** Groups the commands that manage a cluster's nodes. */
+@Command(
+    name = "cluster",
+    description = "Create, start, inspect and stop a cluster.",
+    subcommands = {
+      ClusterStartCommand.class,
+      ClusterStatusCommand.class,
+      ClusterStopCommand.class,
+      ClusterInitCommand.class,
+      ClusterBootstrapCommand.class
+    })
+public final class ClusterCommand {}

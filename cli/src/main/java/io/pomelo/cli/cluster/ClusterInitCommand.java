@@ -1,0 +1,114 @@
+package io.pomelo.cli.cluster;
+
+import io.pomelo.cli.CommandFailedException;
+import io.pomelo.cli.OutputOption;
+import io.pomelo.server.cluster.ClusterDirectory;
+import io.pomelo.server.cluster.ClusterLayout;
+import io.pomelo.server.cluster.HostsFile;
+import io.pomelo.server.config.NodeConfig;
+import io.pomelo.server.config.Setting;
+import io.pomelo.server.config.Settings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "init",
+    description = "Write each node's configuration for a cluster on several machines.")
+final class ClusterInitCommand implements Callable<Integer> {
+  record NodeRow(int nodeId, int groupId, String address, String configFile) {}
+
+  @Mixin private final OutputOption output = new OutputOption();
+  @Mixin private final BudgetOptions budgets = new BudgetOptions();
+
+  @Option(
+      names = "--hosts",
+      required = true,
+      paramLabel = "FILE",
+      description = "One host name or address on each line; '#' starts a comment.")
+  private Path hostsFile = Path.of("");
+
+  @Option(
+      names = "--directory",
+      required = true,
+      paramLabel = "DIRECTORY",
+      description = "Where to write node-ID/node.yaml.")
+  private Path directory = Path.of("");
+
+  @Option(
+      names = "--groups",
+      paramLabel = "COUNT",
+      description = "Broker groups of three nodes each (default: one node on each host).")
+  private @Nullable Integer groupCount;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description = "The client port of each host's first node (default: ${DEFAULT-VALUE}).")
+  private int basePort = NodeConfig.DEFAULT_CLIENT_PORT;
+
+  @Option(
+      names = "--data-root",
+      paramLabel = "DIRECTORY",
+      description = "Store data in DIRECTORY/node-ID on each host (default: beside node.yaml).")
+  private @Nullable Path dataRoot;
+
+  @Option(
+      names = "--insecure",
+      description = "Allow unauthenticated connections on non-loopback addresses.")
+  private boolean insecure;
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterDirectory cluster = new ClusterDirectory(directory);
+    if (cluster.hasCluster()) {
+      throw new CommandFailedException("directory " + directory + " already holds a cluster");
+    }
+    List<String> hosts = HostsFile.readHosts(hostsFile);
+    Settings commonSettings = budgets.getSettings().set(Setting.INSECURE, insecure);
+    cluster.writeSettings(
+        new ClusterLayout(hosts, selectGroupCount(hosts.size()), basePort)
+            .createNodeSettings(
+                commonSettings, dataRoot == null ? null : dataRoot.toAbsolutePath()));
+    output.printRows(
+        "nodes",
+        cluster.readConfigs().stream()
+            .map(
+                node ->
+                    new NodeRow(
+                        node.nodeId(),
+                        node.groupId(),
+                        node.clientAddress().toString(),
+                        cluster.getConfigFile(node.nodeId()).toString()))
+            .toList());
+    output
+        .getErr()
+        .println(
+            "Run 'pomelo server --config CONFIG_FILE' on each host, then 'pomelo cluster bootstrap --directory "
+                + directory
+                + "' once.");
+    return ExitCode.OK;
+  }
+
+  private int selectGroupCount(int hostCount) {
+    if (groupCount != null) {
+      return groupCount;
+    }
+    if (hostCount % NodeConfig.NODES_PER_GROUP != 0) {
+      throw new CommandFailedException(
+          hostsFile
+              + " lists "
+              + hostCount
+              + " hosts, which is not a multiple of "
+              + NodeConfig.NODES_PER_GROUP
+              + "; pass --groups");
+    }
+    return hostCount / NodeConfig.NODES_PER_GROUP;
+  }
+}

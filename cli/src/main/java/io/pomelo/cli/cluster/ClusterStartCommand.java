@@ -1,0 +1,95 @@
+package io.pomelo.cli.cluster;
+
+import io.pomelo.cli.OutputOption;
+import io.pomelo.server.cluster.ClusterDirectory;
+import io.pomelo.server.cluster.LocalCluster;
+import io.pomelo.server.cluster.LocalClusterBuilder;
+import io.pomelo.server.cluster.NodeState;
+import io.pomelo.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "start",
+    description = {
+      "Start a local cluster, and return when it accepts sends.",
+      "On an existing directory, start the nodes that are not running."
+    })
+final class ClusterStartCommand implements Callable<Integer> {
+  @Mixin private final OutputOption output = new OutputOption();
+  @Mixin private final BudgetOptions budgets = new BudgetOptions();
+
+  @Option(
+      names = "--directory",
+      required = true,
+      paramLabel = "DIRECTORY",
+      description = "Holds each node's configuration, log and data.")
+  private Path directory = Path.of("");
+
+  @Option(
+      names = "--groups",
+      paramLabel = "COUNT",
+      description = "Broker groups of three nodes each (default: 1).")
+  private @Nullable Integer groupCount;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description = "The first node's client port; each node takes four ports (default: 7400).")
+  private @Nullable Integer basePort;
+
+  @Option(
+      names = "--node",
+      paramLabel = "ID",
+      description = "Start only this node, and do not wait for a majority.")
+  private @Nullable Integer nodeId;
+
+  @Option(
+      names = "--pin-cpus",
+      paramLabel = "COUNT",
+      description = "Pin each node to its own COUNT CPUs, from CPU 0 up; 0 removes the pinning.")
+  private @Nullable Integer pinnedCpuCount;
+
+  @Option(
+      names = "--jvm-option",
+      paramLabel = "OPTION",
+      description = "An option for each node's JVM, as in --jvm-option=-Xlog:gc; repeatable.")
+  private @Nullable List<String> jvmOptions;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    LocalCluster cluster = buildCluster();
+    if (nodeId == null) {
+      output
+          .getErr()
+          .println("Starting " + cluster.getNodeCount() + " nodes in " + directory + "...");
+      cluster.startNodes();
+    } else {
+      cluster.startNode(nodeId);
+    }
+    List<NodeState> states = cluster.getNodeStates();
+    output.printRows("nodes", nodeId == null ? states : List.of(states.get(nodeId)));
+    return ExitCode.OK;
+  }
+
+  private LocalCluster buildCluster() throws IOException {
+    LocalClusterBuilder builder =
+        LocalCluster.builder(directory).detached().budgets(budgets.getSettings());
+    if (!new ClusterDirectory(directory).hasCluster()) {
+      builder.basePort(NodeConfig.DEFAULT_CLIENT_PORT);
+    }
+    Optional.ofNullable(basePort).ifPresent(builder::basePort);
+    Optional.ofNullable(groupCount).ifPresent(builder::groupCount);
+    Optional.ofNullable(pinnedCpuCount).ifPresent(builder::pinnedCpuCount);
+    Optional.ofNullable(jvmOptions).ifPresent(builder::jvmOptions);
+    return builder.build();
+  }
+}
