@@ -1,0 +1,22 @@
+package io.pomelo.broker.core;
+
+import io.pomelo.protocol.frame.ClientConnection;
+import io.pomelo.storage.checkpoint.CheckpointBuilder;
+
+/** One responsibility of the broker. Every method runs on the replica thread. */
+public interface BrokerComponent {
+  /** Adds the component's replicated state; its constructor restores that state. */
+  default void captureCheckpoint(CheckpointBuilder builder) {}
+
+  /** Does a bounded amount of pending work, in constant time when there is none. */
+  default void poll() {}
+
+  default void onLeadershipGained() {}
+
+  default void onLeadershipLost() {}
+
+  default void onConnectionClosed(ClientConnection connection) {}
+
+  /** Releases buffers and files. Completions of earlier I/O may still arrive afterwards. */
+  default void close() {}
+}

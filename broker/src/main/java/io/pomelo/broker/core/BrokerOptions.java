@@ -1,0 +1,32 @@
+package io.pomelo.broker.core;
+
+/**
+ * Local budgets. They bound caches and admission, and never affect replicated state.
+ *
+ * @param memoryBudgetBytes the whole node's budget, of which the broker uses the shares below
+ * @param diskBudgetBytes for the log, the indexes and the schedule queues together
+ */
+public record BrokerOptions(long memoryBudgetBytes, long diskBudgetBytes) {
+  /** Returns the off-heap budget of index tails. */
+  public long getIndexMemoryBytes() {
+    return memoryBudgetBytes / 4;
+  }
+
+  public long getTimerMemoryBytes() {
+    return memoryBudgetBytes / 32;
+  }
+
+  public long getDeliveryMemoryBytes() {
+    return memoryBudgetBytes / 16;
+  }
+
+  /** Returns the heap budget of open transactions and the messages that wait behind them. */
+  public long getTransactionMemoryBytes() {
+    return memoryBudgetBytes / 16;
+  }
+
+  /** Returns the proposed and unapplied bytes above which the leader refuses sends. */
+  public long getMaxUnappliedBytes() {
+    return Math.min(memoryBudgetBytes / 32, 64L << 20);
+  }
+}

@@ -1,0 +1,86 @@
+package io.pomelo.broker.core;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.Request;
+import io.pomelo.raft.machine.Proposer;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Routes requests and commands to the components that registered for them.
+ *
+ * <p>Command types are stored in the log. Each package has a range of 16: queue from 0, producer
+ * from 16, transaction from 32, timer from 48, consumer from 64 and retention from 80.
+ */
+public final class Dispatcher {
+  /** Applies one type of command; see {@link io.pomelo.raft.machine.StateMachine#apply}. */
+  @FunctionalInterface
+  public interface CommandHandler {
+    /** Returns false, with no state changed and no response sent, to be called again later. */
+    boolean applyCommand(Command command);
+  }
+
+  private final Proposer proposer;
+  private final Map<FrameType, BiConsumer<Request, ByteBuf>> requestHandlers =
+      new EnumMap<>(FrameType.class);
+  private final Int2ObjectHashMap<CommandHandler> commandHandlers = new Int2ObjectHashMap<>();
+  private long commandPosition;
+  private long commandTimestampMs;
+
+  public Dispatcher(Proposer proposer) {
+    this.proposer = proposer;
+  }
+
+  /** Registers a handler that follows {@link io.pomelo.protocol.frame.RequestHandler}'s rules. */
+  public void registerRequestHandler(FrameType type, BiConsumer<Request, ByteBuf> handler) {
+    if (requestHandlers.put(type, handler) != null) {
+      throw new IllegalStateException("frame type " + type + " has two handlers");
+    }
+  }
+
+  public void registerCommandHandler(int commandType, CommandHandler handler) {
+    if (commandHandlers.put(commandType, handler) != null) {
+      throw new IllegalStateException("command type " + commandType + " has two handlers");
+    }
+  }
+
+  public void handleRequest(Request request, ByteBuf body) {
+    BiConsumer<Request, ByteBuf> handler = requestHandlers.get(request.type());
+    if (handler == null) {
+      throw new PomeloException(
+          ErrorCode.UNSUPPORTED_REQUEST, "a broker does not serve " + request.type() + " frames");
+    }
+    handler.accept(request, body);
+  }
+
+  public boolean applyCommand(int commandType, ByteBuf body, long position, long timestampMs) {
+    CommandHandler handler = commandHandlers.get(commandType);
+    if (handler == null) {
+      throw new IllegalStateException(
+          "unknown command type " + commandType + " at log position " + position);
+    }
+    commandPosition = position;
+    commandTimestampMs = timestampMs;
+    if (!handler.applyCommand(
+        new Command(body, position, timestampMs, proposer.findRequest(position)))) {
+      return false;
+    }
+    proposer.takeRequest(position);
+    return true;
+  }
+
+  /** Returns the position of the command that is being, or was last, applied; 0 before any. */
+  public long getCommandPosition() {
+    return commandPosition;
+  }
+
+  /** Returns the timestamp of the command at {@link #getCommandPosition}. */
+  public long getCommandTimestampMs() {
+    return commandTimestampMs;
+  }
+}

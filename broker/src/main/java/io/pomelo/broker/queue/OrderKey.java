@@ -1,0 +1,22 @@
+package io.pomelo.broker.queue;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.record.MessageRecord;
+
+/** Identifies the scope of ordering, a topic and a key, by one number. */
+public final class OrderKey {
+  private OrderKey() {}
+
+  /**
+   * Combines a queue id and a 64-bit key hash into a non-negative number. Two keys that collide
+   * wait for each other, which costs time but breaks no order.
+   */
+  public static long of(int queueId, long keyHash) {
+    return (keyHash + queueId * 0x9e3779b97f4a7c15L) & Long.MAX_VALUE;
+  }
+
+  /** Returns the order key of the record at {@code index}. */
+  public static long ofRecord(ByteBuf buffer, int index) {
+    return of(MessageRecord.getQueueId(buffer, index), MessageRecord.getKeyHash(buffer, index));
+  }
+}

@@ -1,0 +1,254 @@
+package io.pomelo.broker.queue;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.core.BrokerComponent;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.core.Dispatcher;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.GetMetadataRequest;
+import io.pomelo.protocol.metadata.MetadataUpdate;
+import io.pomelo.protocol.metadata.QueueMetadata;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.storage.checkpoint.Checkpoint;
+import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import io.pomelo.storage.index.QueueIndexStore;
+import io.pomelo.storage.queue.QueueStoreContext;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The group's copy of the cluster metadata, and the queues that it places here. A message becomes
+ * visible to consumers through {@link #publishMessage} only. Its <em>visible position</em> is the
+ * log position of the command that published it.
+ */
+public final class QueueTable implements BrokerComponent {
+  private static final int UPDATE_METADATA = 0;
+  private static final String SECTION = "queues";
+
+  private final BrokerContext context;
+  private final Dispatcher dispatcher;
+  private final QueueIndexStore indexStore;
+  private final VisibilityTimeline timeline = new VisibilityTimeline();
+  private final List<QueueListener> listeners = new ArrayList<>();
+  private final Int2ObjectHashMap<TopicMetadata> topicsById = new Int2ObjectHashMap<>();
+  private ClusterMetadata metadata = ClusterMetadata.EMPTY;
+
+  // Indexed by queue id.
+  private @Nullable TopicMetadata[] topics = new TopicMetadata[0];
+  private long[] expiredPositions = new long[0];
+  private long[] visibleEndPositions = new long[0];
+
+  private int queueIdLimit;
+  private long lowestRecordPosition = Long.MAX_VALUE;
+
+  public QueueTable(BrokerContext context, Checkpoint checkpoint, ClusterMetadata initialMetadata)
+      throws IOException {
+    this.context = context;
+    dispatcher = context.dispatcher();
+    indexStore =
+        QueueIndexStore.open(
+            new QueueStoreContext(context.fileSystem(), context.executors(), context.directory()),
+            context.options().getIndexMemoryBytes(),
+            checkpoint);
+    ByteBuf section = checkpoint.getSection(SECTION);
+    if (section == null) {
+      installMetadata(initialMetadata);
+    } else {
+      restoreState(section);
+    }
+    dispatcher.registerCommandHandler(
+        UPDATE_METADATA,
+        command -> {
+          installMetadata(metadata.applyUpdate(MetadataUpdate.decode(command.body())));
+          return true;
+        });
+    dispatcher.registerRequestHandler(
+        FrameType.GET_METADATA,
+        (request, body) ->
+            request.sendResponse(
+                metadata.getUpdateSince(GetMetadataRequest.decode(body).knownVersion())));
+  }
+
+  public void addListener(QueueListener listener) {
+    listeners.add(listener);
+  }
+
+  public ClusterMetadata getMetadata() {
+    return metadata;
+  }
+
+  /** Replicates an update from the controller, if this replica leads. */
+  public void proposeMetadataUpdate(MetadataUpdate update) {
+    if (context.log().isLeader()) {
+      context.proposer().proposeCommand(UPDATE_METADATA, update);
+    }
+  }
+
+  /** Returns the indexes, for reading. */
+  public QueueIndexStore getIndexStore() {
+    return indexStore;
+  }
+
+  /** Returns a number above the id of every existing queue. */
+  public int getQueueIdLimit() {
+    return queueIdLimit;
+  }
+
+  /** Returns the topic of {@code queueId}, or null if the queue was deleted or never existed. */
+  public @Nullable TopicMetadata findTopic(int queueId) {
+    return queueId >= 0 && queueId < queueIdLimit ? topics[queueId] : null;
+  }
+
+  public @Nullable TopicMetadata findTopicById(int topicId) {
+    return topicsById.get(topicId);
+  }
+
+  /** Returns false while a command that publishes messages must wait for index writes. */
+  public boolean hasCapacity() {
+    return indexStore.hasCapacity();
+  }
+
+  /** Appends a message to its queue during apply. A message of a deleted topic is dropped. */
+  public void publishMessage(int queueId, long position, int size, int tagHash, int keyHash) {
+    if (findTopic(queueId) == null) {
+      return;
+    }
+    long visiblePosition = dispatcher.getCommandPosition();
+    indexStore.append(queueId, position, size, tagHash, keyHash, visiblePosition);
+    visibleEndPositions[queueId] = visiblePosition + 1;
+    timeline.addMessage(visiblePosition, position, dispatcher.getCommandTimestampMs());
+    lowestRecordPosition = Math.min(lowestRecordPosition, position);
+    for (int i = 0; i < listeners.size(); i++) {
+      listeners.get(i).onMessagePublished(queueId);
+    }
+  }
+
+  /** Returns the visible position below which the messages of {@code queueId} have expired. */
+  public long getExpiredPosition(int queueId) {
+    return expiredPositions[queueId];
+  }
+
+  public boolean hasRetainedMessages(int queueId) {
+    return visibleEndPositions[queueId] > expiredPositions[queueId];
+  }
+
+  /** Raises the expired position of each queue to {@code positions[queueId]}, during apply. */
+  public void expireMessages(long[] positions) {
+    for (int queueId = 0; queueId < positions.length; queueId++) {
+      if (findTopic(queueId) != null && positions[queueId] > expiredPositions[queueId]) {
+        expiredPositions[queueId] = positions[queueId];
+        indexStore.discardBefore(queueId, positions[queueId]);
+      }
+    }
+    trimTimeline();
+  }
+
+  public VisibilityTimeline getTimeline() {
+    return timeline;
+  }
+
+  /** Returns a lower bound of the unexpired messages' record positions, or Long.MAX_VALUE. */
+  public long getLowestRecordPosition() {
+    return lowestRecordPosition;
+  }
+
+  @Override
+  public void poll() {
+    indexStore.poll();
+  }
+
+  @Override
+  public void captureCheckpoint(CheckpointBuilder builder) {
+    indexStore.captureCheckpoint(builder);
+    context.addSection(builder, SECTION, this::encodeState);
+  }
+
+  @Override
+  public void close() {
+    indexStore.close();
+  }
+
+  private void encodeState(ByteBuf target) {
+    metadata.encode(target);
+    timeline.encode(target);
+    for (int queueId = 0; queueId < queueIdLimit; queueId++) {
+      if (topics[queueId] != null) {
+        target.writeLong(visibleEndPositions[queueId]).writeLong(expiredPositions[queueId]);
+      }
+    }
+  }
+
+  private void restoreState(ByteBuf source) {
+    installMetadata(ClusterMetadata.decode(source));
+    timeline.restore(source);
+    long[] positions = new long[queueIdLimit];
+    for (int queueId = 0; queueId < queueIdLimit; queueId++) {
+      if (topics[queueId] != null) {
+        visibleEndPositions[queueId] = source.readLong();
+        positions[queueId] = source.readLong();
+      }
+    }
+    expireMessages(positions);
+  }
+
+  private void installMetadata(ClusterMetadata next) {
+    ClusterMetadata previous = metadata;
+    metadata = next;
+    MetadataUpdate changes = next.getUpdateSince(previous.getVersion());
+    if (changes.isFullImage() || !changes.tombstones().isEmpty()) {
+      for (TopicMetadata topic : previous.listTopics()) {
+        TopicMetadata current = next.findTopic(topic.name());
+        if (current == null || current.topicId() != topic.topicId()) {
+          deleteQueues(topic);
+        }
+      }
+      trimTimeline();
+    }
+    changes.topics().forEach(this::installQueues);
+  }
+
+  private void installQueues(TopicMetadata topic) {
+    topicsById.put(topic.topicId(), topic);
+    for (QueueMetadata queue : topic.listQueues(context.groupId())) {
+      int queueId = queue.queueId();
+      if (queueId >= topics.length) {
+        int capacity = Math.max(queueId + 1, topics.length * 2);
+        topics = Arrays.copyOf(topics, capacity);
+        expiredPositions = Arrays.copyOf(expiredPositions, capacity);
+        visibleEndPositions = Arrays.copyOf(visibleEndPositions, capacity);
+      }
+      if (topics[queueId] == null) {
+        // A new queue must not retain the log below its creation.
+        expiredPositions[queueId] = dispatcher.getCommandPosition();
+      }
+      topics[queueId] = topic;
+      queueIdLimit = Math.max(queueIdLimit, queueId + 1);
+    }
+  }
+
+  private void deleteQueues(TopicMetadata topic) {
+    topicsById.remove(topic.topicId());
+    for (QueueMetadata queue : topic.listQueues(context.groupId())) {
+      topics[queue.queueId()] = null;
+      visibleEndPositions[queue.queueId()] = 0;
+      indexStore.deleteQueue(queue.queueId());
+    }
+    listeners.forEach(listener -> listener.onTopicDeleted(topic));
+  }
+
+  private void trimTimeline() {
+    long lowestVisiblePosition = Long.MAX_VALUE;
+    for (int queueId = 0; queueId < queueIdLimit; queueId++) {
+      if (hasRetainedMessages(queueId)) {
+        lowestVisiblePosition = Math.min(lowestVisiblePosition, expiredPositions[queueId]);
+      }
+    }
+    timeline.discardBefore(lowestVisiblePosition);
+    lowestRecordPosition = timeline.findLowestRecordPosition();
+  }
+}

@@ -1,0 +1,121 @@
+package io.pomelo.broker.queue;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A bounded summary of when messages became visible and where their records are. A fired timer or a
+ * late commit becomes visible far above its record, so expiry by visible position needs this to
+ * know how much of the log is free. Every answer errs toward retaining more.
+ */
+public final class VisibilityTimeline implements Encodable {
+  private static final int MAX_SPANS = 4096;
+  private static final long MIN_SPAN_BYTES = 16 << 10;
+
+  /** The messages made visible from {@code startPosition} up to the next span's start. */
+  private static final class Span implements Encodable {
+    final long startPosition;
+    long lowestRecordPosition;
+    long latestTimestampMs;
+
+    Span(long startPosition, long lowestRecordPosition, long latestTimestampMs) {
+      this.startPosition = startPosition;
+      this.lowestRecordPosition = lowestRecordPosition;
+      this.latestTimestampMs = latestTimestampMs;
+    }
+
+    void includeMessage(long recordPosition, long timestampMs) {
+      lowestRecordPosition = Math.min(lowestRecordPosition, recordPosition);
+      latestTimestampMs = Math.max(latestTimestampMs, timestampMs);
+    }
+
+    @Override
+    public void encode(ByteBuf target) {
+      target.writeLong(startPosition).writeLong(lowestRecordPosition).writeLong(latestTimestampMs);
+    }
+  }
+
+  private List<Span> spans = new ArrayList<>();
+
+  /** One past the visible position of the newest message. */
+  private long endPosition;
+
+  void restore(ByteBuf source) {
+    endPosition = source.readLong();
+    spans.addAll(
+        Wire.readList(source, span -> new Span(span.readLong(), span.readLong(), span.readLong())));
+  }
+
+  @Override
+  public void encode(ByteBuf target) {
+    target.writeLong(endPosition);
+    Wire.writeList(target, spans);
+  }
+
+  void addMessage(long visiblePosition, long recordPosition, long timestampMs) {
+    endPosition = visiblePosition + 1;
+    if (!spans.isEmpty() && visiblePosition - spans.getLast().startPosition < MIN_SPAN_BYTES) {
+      spans.getLast().includeMessage(recordPosition, timestampMs);
+      return;
+    }
+    spans.add(new Span(visiblePosition, recordPosition, timestampMs));
+    if (spans.size() > MAX_SPANS) {
+      mergeSpans();
+    }
+  }
+
+  /** Drops the spans whose messages all became visible below {@code visiblePosition}. */
+  void discardBefore(long visiblePosition) {
+    int count = 0;
+    while (count < spans.size() && getStartPosition(count + 1) <= visiblePosition) {
+      count++;
+    }
+    spans.subList(0, count).clear();
+  }
+
+  /** Returns a lower bound of the retained messages' record positions, or Long.MAX_VALUE. */
+  long findLowestRecordPosition() {
+    return spans.stream().mapToLong(span -> span.lowestRecordPosition).min().orElse(Long.MAX_VALUE);
+  }
+
+  /** Returns a visible position below which every message became visible before {@code timeMs}. */
+  public long findPositionByTime(long timeMs) {
+    int index = 0;
+    while (index < spans.size() && spans.get(index).latestTimestampMs < timeMs) {
+      index++;
+    }
+    return getStartPosition(index);
+  }
+
+  /**
+   * Returns a visible position from which no message has its record below {@code recordPosition}.
+   */
+  public long findPositionByRecord(long recordPosition) {
+    int index = spans.size();
+    while (index > 0 && spans.get(index - 1).lowestRecordPosition >= recordPosition) {
+      index--;
+    }
+    return getStartPosition(index);
+  }
+
+  private long getStartPosition(int index) {
+    return index == spans.size() ? endPosition : spans.get(index).startPosition;
+  }
+
+  /** Halves the span count, merging short spans first so that resolution stays even. */
+  private void mergeSpans() {
+    long spanBytes = (endPosition - spans.getFirst().startPosition) / (MAX_SPANS / 2);
+    List<Span> merged = new ArrayList<>();
+    for (Span span : spans) {
+      if (merged.isEmpty() || span.startPosition - merged.getLast().startPosition > spanBytes) {
+        merged.add(span);
+      } else {
+        merged.getLast().includeMessage(span.lowestRecordPosition, span.latestTimestampMs);
+      }
+    }
+    spans = merged;
+  }
+}
