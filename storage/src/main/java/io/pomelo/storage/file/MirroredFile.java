@@ -1,0 +1,105 @@
+package io.pomelo.storage.file;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.storage.CorruptionException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A small value in two files, {@code NAME.0} and {@code NAME.1}, which are overwritten and synced
+ * in that order. A crash tears at most one, and damage to either loses no completed write. Unlike
+ * replacement by rename, an overwrite needs no free disk space. Methods block, and one thread calls
+ * them at a time.
+ */
+public final class MirroredFile {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MirroredFile.class);
+  private static final int MIN_FILE_SIZE = 2 * Blocks.SIZE;
+
+  private final FileSystem fileSystem;
+  private final Path directory;
+  private final FileFormat format;
+  private final Path primary;
+  private final Path secondary;
+
+  public MirroredFile(FileSystem fileSystem, Path directory, String name, FileFormat format) {
+    this.fileSystem = fileSystem;
+    this.directory = directory;
+    this.format = format;
+    this.primary = directory.resolve(name + ".0");
+    this.secondary = directory.resolve(name + ".1");
+  }
+
+  /**
+   * Returns the newest payload after making it durable in both files, or null if no write has
+   * completed. Call it once, before any write.
+   *
+   * @throws CorruptionException if both files are damaged
+   */
+  public @Nullable ByteBuf recover() throws IOException {
+    for (Path source : List.of(primary, secondary)) {
+      ByteBuf payload = readIfIntact(source);
+      if (payload != null) {
+        // After a process kill, the source may exist only in the page cache.
+        try (FileHandle handle = fileSystem.open(source, OpenMode.WRITE)) {
+          handle.sync();
+        }
+        fileSystem.syncDirectory(directory);
+        overwriteFile(
+            source.equals(primary) ? secondary : primary,
+            format.encode(target -> target.writeBytes(payload.duplicate())));
+        return payload;
+      }
+    }
+    if (fileSystem.exists(secondary)) {
+      throw new CorruptionException(
+          secondary, 0, "neither it nor its mirror " + primary + " is intact");
+    }
+    return null;
+  }
+
+  /** Replaces the value atomically and durably. */
+  public void write(Encodable payload) throws IOException {
+    ByteBuf envelope = format.encode(payload);
+    boolean isFirstWrite = !fileSystem.exists(secondary);
+    overwriteFile(primary, envelope);
+    if (isFirstWrite) {
+      // Recovery relies on the secondary file never existing without the primary one.
+      fileSystem.syncDirectory(directory);
+    }
+    overwriteFile(secondary, envelope);
+  }
+
+  private @Nullable ByteBuf readIfIntact(Path file) throws IOException {
+    try {
+      return new ChecksummedFile(fileSystem, file, format).read();
+    } catch (CorruptionException e) {
+      LOGGER.warn("Ignoring one of two copies: {}", e.getMessage());
+      return null;
+    }
+  }
+
+  private void overwriteFile(Path file, ByteBuf envelope) throws IOException {
+    boolean isNew = !fileSystem.exists(file);
+    try (FileHandle handle = fileSystem.open(file, OpenMode.WRITE)) {
+      ByteBuffer content = envelope.nioBuffer();
+      if (handle.getSize() < content.remaining()) {
+        // Reserves space for later, larger values.
+        content =
+            ByteBuffer.allocate(Math.max(MIN_FILE_SIZE, 2 * content.remaining()))
+                .put(content)
+                .clear();
+      }
+      handle.writeFully(content, 0);
+      handle.sync();
+    }
+    if (isNew) {
+      fileSystem.syncDirectory(directory);
+    }
+  }
+}

@@ -1,0 +1,357 @@
+package io.pomelo.storage.log;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.pomelo.protocol.Clock;
+import io.pomelo.storage.CorruptionException;
+import io.pomelo.storage.StorageExecutors;
+import io.pomelo.storage.file.FileSystem;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated log of one replica. All methods are called on the replica thread, and only {@link
+ * #open} and {@link #close} block.
+ *
+ * <p>An entry is <i>appended</i> to the tail cache, <i>submitted</i> to the write pipeline by
+ * {@link #poll}, and <i>durable</i> once both it and a sync marker that covers it are synced, so
+ * {@code start <= durable <= submitted <= last}. Only durable entries may be acknowledged. The
+ * caller bounds the bytes that are not durable yet. A failed write or sync is rethrown on the
+ * replica executor.
+ */
+public final class CommitLog implements LogRetention, AutoCloseable {
+  private final Clock clock;
+  private final PointIndex index;
+  private final TailCache cache;
+  private final LogReader reader;
+  private final SegmentPool pool;
+  private final Preallocator preallocator;
+  private final WritePipeline pipeline;
+
+  /** Callbacks that wait for the manifest of the current write epoch. */
+  private final List<Runnable> resetCallbacks = new ArrayList<>();
+
+  private int writeEpoch;
+  private LogPoint submitted;
+  private LogPoint durable;
+  private @Nullable LogPoint lostPoint;
+  private LogManifest durableManifest;
+  private boolean isManifestOutdated;
+  private boolean isWritingManifest;
+  private long lastProgressNanos;
+  private boolean isClosed;
+
+  private CommitLog(
+      LogRecovery.RecoveredLog recovered,
+      LogOptions options,
+      StorageExecutors executors,
+      ByteBufAllocator allocator,
+      Clock clock)
+      throws IOException {
+    SegmentFiles files = recovered.files();
+    this.clock = clock;
+    this.durableManifest = recovered.manifest();
+    this.writeEpoch = durableManifest.marker().writeEpoch();
+    this.durable = durableManifest.marker().point();
+    this.submitted = durable;
+    this.lostPoint = durableManifest.lostPoint();
+    this.index = new PointIndex(durableManifest);
+    this.cache = new TailCache(allocator, options.tailCacheBytes());
+    this.reader =
+        new LogReader(
+            files,
+            cache,
+            executors,
+            allocator,
+            this::getStartPosition,
+            () -> durable.endPosition());
+    this.pool = new SegmentPool(files);
+    this.preallocator =
+        new Preallocator(files, pool, options.maxRecycledSegments(), executors, clock);
+    this.pipeline =
+        new WritePipeline(
+            executors,
+            new SegmentWriter(files, pool),
+            recovered.markerFile(),
+            recovered.manifestFile(),
+            this::advanceDurable);
+  }
+
+  /**
+   * Opens or creates the log in {@code directory}, verifying the entries after {@code
+   * checkpointPoint}. Damaged entries shorten the log and set {@link #getLostPoint}. The log need
+   * not contain {@code checkpointPoint}, as after an interrupted snapshot installation: check with
+   * {@link #getTerm}.
+   *
+   * @throws CorruptionException if both copies of the manifest or of the sync marker are damaged
+   */
+  public static CommitLog open(
+      Path directory,
+      LogOptions options,
+      LogPoint checkpointPoint,
+      FileSystem fileSystem,
+      StorageExecutors executors,
+      ByteBufAllocator allocator,
+      Clock clock)
+      throws IOException {
+    LogRecovery.RecoveredLog recovered =
+        LogRecovery.recoverLog(directory, options, checkpointPoint, fileSystem, allocator);
+    try {
+      return new CommitLog(recovered, options, executors, allocator, clock);
+    } catch (IOException | RuntimeException e) {
+      recovered.markerFile().close();
+      throw e;
+    }
+  }
+
+  /** Returns the point before the first retained entry. */
+  public LogPoint getStart() {
+    return index.getStart();
+  }
+
+  public LogPoint getLast() {
+    return index.getLast();
+  }
+
+  public LogPoint getDurable() {
+    return durable;
+  }
+
+  /**
+   * Returns the durable point from before corruption shortened the log, or null. The replica may
+   * have acknowledged entries up to it, so it must vote by this point and must not lead. The point
+   * survives restarts, and is cleared when the durable log is no longer older.
+   */
+  public @Nullable LogPoint getLostPoint() {
+    return lostPoint;
+  }
+
+  /**
+   * Returns the term at {@code entryIndex}, or -1 unless that is between the start and the last
+   * point.
+   */
+  public long getTerm(long entryIndex) {
+    return index.getTerm(entryIndex);
+  }
+
+  /**
+   * Returns the closest point at or below {@code entryIndex} that is known without I/O, or else the
+   * start. The result is exact for a cached entry and for the last entry of a term. Otherwise the
+   * entry is within about one segment of the result, from which {@link #readEntries} finds it.
+   */
+  public LogPoint findPoint(long entryIndex) {
+    LogPoint floor = index.findFloor(LogPoint::index, entryIndex);
+    if (floor == null) {
+      return getStart();
+    }
+    return Objects.requireNonNullElse(
+        cache.findPoint(Math.min(entryIndex, getLast().index())), floor);
+  }
+
+  /**
+   * Returns the last point whose term is at most {@code term}, or null if the start has a later
+   * term.
+   */
+  public @Nullable LogPoint findTermEnd(long term) {
+    return index.findFloor(LogPoint::term, term);
+  }
+
+  /**
+   * Copies the entry at {@code offset} to the end of the log, and returns the new last point. The
+   * caller has sealed the entry or checked it with {@link LogEntry#isIntact}.
+   */
+  public LogPoint append(ByteBuf source, int offset) {
+    LogPoint point = LogEntry.getPoint(source, offset);
+    if (!LogEntry.isSuccessor(source, offset, getLast())) {
+      throw new IllegalArgumentException(
+          "entry " + point + " does not follow the last point " + getLast());
+    }
+    if (!hasPendingEntries()) {
+      lastProgressNanos = clock.getMonotonicNanos();
+    }
+    cache.append(source, offset, durable.endPosition());
+    isManifestOutdated |= index.append(point);
+    return point;
+  }
+
+  /**
+   * Returns whole entries from the entry boundary {@code position} on, or null if that entry is not
+   * in memory. The result has at least one entry, and otherwise at most {@code maxBytes}. The
+   * caller releases it, on any thread, and does not modify it.
+   */
+  public @Nullable ByteBuf getCachedEntries(long position, int maxBytes) {
+    return cache.getEntries(position, maxBytes);
+  }
+
+  /** As {@link #getCachedEntries}, but reads and verifies entries from disk if necessary. */
+  public void readEntries(long position, int maxBytes, ReadCallback callback) {
+    reader.readEntries(position, maxBytes, callback);
+  }
+
+  public RecordReader getRecordReader() {
+    return reader;
+  }
+
+  /**
+   * Removes the entries after {@code point}. Appends may follow at once: they are written only
+   * after the truncation is durable.
+   */
+  public void truncateAfter(LogPoint point) {
+    if (getTerm(point.index()) != point.term()) {
+      throw new IllegalArgumentException(
+          "point " + point + " is not in the log, which spans " + getStart() + " to " + getLast());
+    }
+    index.truncateAfter(point);
+    cache.truncateAfter(point.index());
+    if (point.index() < submitted.index()) {
+      reader.invalidateReadsAfter(point.endPosition());
+      durable = point.index() < durable.index() ? point : durable;
+      startWriteEpoch(point);
+    }
+  }
+
+  /**
+   * Atomically replaces the log with an empty one that starts at {@code point}. Appends may follow
+   * at once. {@link #getDurable} returns {@code point} from now on, but until {@code onDurable}
+   * runs, a crash may restore the old log.
+   */
+  public void reset(LogPoint point, Runnable onDurable) {
+    index.reset(point);
+    cache.clear();
+    reader.invalidateReadsAfter(0);
+    durable = point;
+    resetCallbacks.add(onDurable);
+    startWriteEpoch(point);
+  }
+
+  /** Deletes entries below {@code position}, in units of about a segment. */
+  public void deletePrefix(long position) {
+    isManifestOutdated |= index.deletePrefix(Math.min(position, durable.endPosition()));
+  }
+
+  /** Starts the I/O for all changes since the previous call. */
+  public void poll() {
+    if (submitted.index() < getLast().index()
+        && isEpochDurable()
+        && preallocator.hasSpaceFor(getEndPosition())) {
+      submitEntries();
+    }
+    if (isManifestOutdated && !isWritingManifest) {
+      submitManifest();
+    }
+    // Recovery may still need every segment that the durable manifest includes.
+    long retainedPosition = Math.min(getStartPosition(), durableManifest.getStartPosition());
+    if (isEpochDurable()) {
+      preallocator.poll(Math.min(retainedPosition, reader.getPinnedPosition()), getEndPosition());
+    }
+  }
+
+  /**
+   * Returns how long entries have been waiting without any becoming durable; 0 if none is waiting.
+   */
+  public long getWriteStallNanos() {
+    return hasPendingEntries() ? clock.getMonotonicNanos() - lastProgressNanos : 0;
+  }
+
+  /**
+   * Returns whether preallocation lacks disk space. Entries are still written to the space that is
+   * already prepared, about two segments; beyond it, they wait in memory.
+   */
+  public boolean isDiskFull() {
+    return preallocator.isDiskFull();
+  }
+
+  @Override
+  public long getStartPosition() {
+    return getStart().endPosition();
+  }
+
+  @Override
+  public long getEndPosition() {
+    return getLast().endPosition();
+  }
+
+  @Override
+  public long getSegmentSize() {
+    return durableManifest.segmentSize();
+  }
+
+  @Override
+  public long getUsableDiskBytes() {
+    return preallocator.getUsableBytes();
+  }
+
+  /**
+   * Waits for running writes and releases all resources. Entries that are not durable may be lost.
+   */
+  @Override
+  public void close() {
+    isClosed = true;
+    cache.clear();
+    reader.invalidateReadsAfter(0);
+    try (pool) {
+      pipeline.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private boolean hasPendingEntries() {
+    return durable.index() < getLast().index();
+  }
+
+  private boolean isEpochDurable() {
+    return durableManifest.marker().writeEpoch() == writeEpoch;
+  }
+
+  private void startWriteEpoch(LogPoint point) {
+    writeEpoch++;
+    submitted = point;
+    isManifestOutdated = true;
+  }
+
+  private void submitEntries() {
+    pipeline.submitEntries(
+        cache.getAllEntries(submitted.endPosition()), new SyncMarker(writeEpoch, getLast()));
+    submitted = getLast();
+  }
+
+  private void submitManifest() {
+    isManifestOutdated = false;
+    isWritingManifest = true;
+    LogManifest manifest =
+        new LogManifest(
+            getSegmentSize(),
+            new SyncMarker(writeEpoch, submitted),
+            index.copyPoints(submitted.index()),
+            lostPoint);
+    pipeline.submitManifest(manifest, () -> completeManifest(manifest));
+  }
+
+  private void completeManifest(LogManifest manifest) {
+    isWritingManifest = false;
+    durableManifest = manifest;
+    advanceDurable(manifest.marker());
+    while (isEpochDurable() && !isClosed && !resetCallbacks.isEmpty()) {
+      resetCallbacks.removeFirst().run();
+    }
+  }
+
+  private void advanceDurable(SyncMarker marker) {
+    if (marker.writeEpoch() != writeEpoch) {
+      return;
+    }
+    if (marker.point().index() > durable.index()) {
+      durable = marker.point();
+      lastProgressNanos = clock.getMonotonicNanos();
+    }
+    if (lostPoint != null && !lostPoint.isNewerThan(durable)) {
+      lostPoint = null;
+    }
+  }
+}

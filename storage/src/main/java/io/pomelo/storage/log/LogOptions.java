@@ -1,0 +1,32 @@
+package io.pomelo.storage.log;
+
+import io.pomelo.storage.file.Blocks;
+
+/**
+ * Local settings of a commit log; replicas may differ in all of them.
+ *
+ * @param segmentSize bytes per segment file of a new log; an existing log keeps its own
+ * @param tailCacheBytes the off-heap budget for the newest entries; entries that are not durable
+ *     yet stay in memory even beyond it
+ * @param maxRecycledSegments how many segments of a deleted prefix are kept for reuse
+ * @param directIo whether writes bypass the page cache. Buffered writes are slower, but leave
+ *     entries that are older than the tail cache in memory: see journal/commit-log.md
+ */
+public record LogOptions(
+    long segmentSize, long tailCacheBytes, int maxRecycledSegments, boolean directIo) {
+  public static final LogOptions DEFAULT = new LogOptions(64 << 20, 256 << 20, 8, true);
+
+  public LogOptions {
+    if (segmentSize <= 0 || segmentSize % Blocks.SIZE != 0) {
+      throw new IllegalArgumentException(
+          "segmentSize " + segmentSize + " must be a positive multiple of " + Blocks.SIZE);
+    }
+    if (tailCacheBytes < 0) {
+      throw new IllegalArgumentException("tailCacheBytes " + tailCacheBytes + " is negative");
+    }
+    if (maxRecycledSegments < 0) {
+      throw new IllegalArgumentException(
+          "maxRecycledSegments " + maxRecycledSegments + " is negative");
+    }
+  }
+}

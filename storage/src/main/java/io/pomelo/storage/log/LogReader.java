@@ -1,0 +1,200 @@
+package io.pomelo.storage.log;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.pomelo.storage.StorageExecutors;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves reads from the tail cache, or else from disk on the cold read executor. A disk read shares
+ * no lock or descriptor with the writer, and pins its segments against recycling until it
+ * completes. Belongs to the replica thread.
+ */
+final class LogReader implements RecordReader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogReader.class);
+
+  /** Fills a buffer on a cold read thread. */
+  private interface DiskRead {
+    void readInto(ByteBuf target) throws IOException;
+  }
+
+  private final SegmentFiles files;
+  private final TailCache cache;
+  private final StorageExecutors executors;
+  private final ByteBufAllocator allocator;
+  private final LongSupplier startPosition;
+  private final LongSupplier durablePosition;
+
+  /** Ordered by start position, so that the first one determines which segments are pinned. */
+  private final NavigableSet<PendingRead> pendingReads =
+      new TreeSet<>(
+          Comparator.<PendingRead>comparingLong(read -> read.position)
+              .thenComparingLong(read -> read.readId));
+
+  private long nextReadId;
+
+  LogReader(
+      SegmentFiles files,
+      TailCache cache,
+      StorageExecutors executors,
+      ByteBufAllocator allocator,
+      LongSupplier startPosition,
+      LongSupplier durablePosition) {
+    this.files = files;
+    this.cache = cache;
+    this.executors = executors;
+    this.allocator = allocator;
+    this.startPosition = startPosition;
+    this.durablePosition = durablePosition;
+  }
+
+  /** Returns the lowest position that a pending read needs, or {@link Long#MAX_VALUE}. */
+  long getPinnedPosition() {
+    return pendingReads.isEmpty() ? Long.MAX_VALUE : pendingReads.first().position;
+  }
+
+  /**
+   * Fails the pending reads that extend beyond {@code position}, whose bytes may be overwritten.
+   */
+  void invalidateReadsAfter(long position) {
+    for (PendingRead read : pendingReads) {
+      read.isInvalid |= read.endPosition > position;
+    }
+  }
+
+  @Override
+  public boolean copyCached(long position, int size, ByteBuf target) {
+    return cache.copyBytes(position, size, target);
+  }
+
+  @Override
+  public void readRecords(long[] positions, int[] sizes, int count, ReadCallback callback) {
+    ByteBuf content =
+        allocator.directBuffer(Arrays.stream(sizes, 0, count).reduce(0, Math::addExact));
+    RecordRead read = new RecordRead(files, count);
+    for (int i = 0; i < count; i++) {
+      if (!cache.copyBytes(positions[i], sizes[i], content)) {
+        read.addRecord(positions[i], sizes[i], content.writerIndex());
+        content.writerIndex(content.writerIndex() + sizes[i]);
+      }
+    }
+    if (read.isEmpty()) {
+      executors.replica().execute(() -> callback.onRead(content));
+    } else {
+      new PendingRead(read.getStartPosition(), read.getEndPosition(), content, callback)
+          .start(target -> read.copyRecords(allocator, target));
+    }
+  }
+
+  @Override
+  public void prefetchRecords(long[] positions, int[] sizes, int count, Runnable onComplete) {
+    // Cached records are included: they may be evicted before they are needed.
+    RecordRead read = new RecordRead(files, count);
+    for (int i = 0; i < count; i++) {
+      if (isOnDisk(positions[i], positions[i] + sizes[i])) {
+        read.addRecord(positions[i], sizes[i], 0);
+      }
+    }
+    // No segment is pinned, because the bytes are discarded.
+    executors.executeIo(
+        executors.coldRead(),
+        () -> {
+          try {
+            read.prefetchRecords(allocator);
+          } catch (IOException e) {
+            LOGGER.debug("Prefetch from position {} failed", read.getStartPosition(), e);
+          }
+        },
+        onComplete);
+  }
+
+  /** See {@link CommitLog#readEntries}. */
+  void readEntries(long position, int maxBytes, ReadCallback callback) {
+    ByteBuf cached = cache.getEntries(position, maxBytes);
+    if (cached != null) {
+      executors.replica().execute(() -> callback.onRead(cached));
+      return;
+    }
+    // The first entry's size is unknown, so the read may extend up to the durable position.
+    long endPosition = Math.max(position + 1, durablePosition.getAsLong());
+    int readSize = (int) Math.min(maxBytes, endPosition - position);
+    new PendingRead(position, endPosition, allocator.directBuffer(readSize), callback)
+        .start(
+            target -> {
+              try (EntryScanner scanner = new EntryScanner(files, allocator, position, readSize)) {
+                do {
+                  target.writeBytes(scanner.readEntry());
+                } while (scanner.hasBufferedEntry());
+              }
+            });
+  }
+
+  private boolean isOnDisk(long position, long endPosition) {
+    return position >= startPosition.getAsLong() && endPosition <= durablePosition.getAsLong();
+  }
+
+  /** One disk read. It owns {@code content} until it completes. */
+  private final class PendingRead {
+    final long readId = nextReadId++;
+    final long position;
+    final long endPosition;
+    final ByteBuf content;
+    final ReadCallback callback;
+    boolean isInvalid;
+
+    PendingRead(long position, long endPosition, ByteBuf content, ReadCallback callback) {
+      this.position = position;
+      this.endPosition = endPosition;
+      this.content = content;
+      this.callback = callback;
+    }
+
+    void start(DiskRead diskRead) {
+      if (!isOnDisk(position, endPosition)) {
+        IOException failure =
+            newRangeException(
+                "are outside the durable log, which spans "
+                    + startPosition.getAsLong()
+                    + " to "
+                    + durablePosition.getAsLong());
+        executors.replica().execute(() -> complete(failure));
+        return;
+      }
+      pendingReads.add(this);
+      executors.executeIo(
+          executors.coldRead(),
+          () -> {
+            try {
+              diskRead.readInto(content);
+              executors.replica().execute(() -> complete(null));
+            } catch (IOException e) {
+              executors.replica().execute(() -> complete(e));
+            }
+          });
+    }
+
+    private void complete(@Nullable IOException readFailure) {
+      pendingReads.remove(this);
+      IOException failure =
+          isInvalid ? newRangeException("were removed from the log during a read") : readFailure;
+      if (failure == null) {
+        callback.onRead(content);
+      } else {
+        content.release();
+        callback.onFailure(failure);
+      }
+    }
+
+    private LogRangeException newRangeException(String reason) {
+      return new LogRangeException("positions " + position + " to " + endPosition + " " + reason);
+    }
+  }
+}

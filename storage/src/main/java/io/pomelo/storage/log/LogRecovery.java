@@ -1,0 +1,191 @@
+package io.pomelo.storage.log;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.pomelo.storage.CorruptionException;
+import io.pomelo.storage.file.FileHandle;
+import io.pomelo.storage.file.FileSystem;
+import io.pomelo.storage.file.MirroredFile;
+import io.pomelo.storage.file.OpenMode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the end of the log after a restart, and starts a new write epoch there. It verifies only
+ * the entries after the checkpoint; older bytes are verified when they are read.
+ *
+ * <ul>
+ *   <li>Damage below the sync marker is corruption. The log ends before it, and the marker becomes
+ *       the {@linkplain CommitLog#getLostPoint lost point}.
+ *   <li>Entries above the marker were never acknowledged, and are dropped. They cannot be trusted
+ *       even if they validate: after a failed sync, they may exist only in the page cache.
+ *   <li>If one marker slot is unreadable, it may have covered more entries. Those of the current
+ *       write epoch that validate are kept.
+ * </ul>
+ */
+final class LogRecovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
+  private static final int MAX_READ_SIZE = 4 << 20;
+
+  /** An open log directory, whose {@code manifest} is durable and describes the whole log. */
+  record RecoveredLog(
+      SegmentFiles files,
+      SyncMarkerFile markerFile,
+      MirroredFile manifestFile,
+      LogManifest manifest) {}
+
+  private final SegmentFiles files;
+  private final PointIndex index;
+  private final SyncMarker marker;
+  private final boolean isMarkerExact;
+  private @Nullable LogPoint lostPoint;
+
+  private LogRecovery(
+      SegmentFiles files, LogManifest manifest, SyncMarkerFile.Recovered recovered) {
+    this.files = files;
+    this.index = new PointIndex(manifest);
+    this.marker = recovered.marker();
+    this.isMarkerExact = recovered.isExact();
+    this.lostPoint = manifest.lostPoint();
+  }
+
+  static RecoveredLog recoverLog(
+      Path directory,
+      LogOptions options,
+      LogPoint checkpointPoint,
+      FileSystem fileSystem,
+      ByteBufAllocator allocator)
+      throws IOException {
+    fileSystem.createDirectories(directory);
+    MirroredFile manifestFile = LogManifest.newFile(fileSystem, directory);
+    ByteBuf payload = manifestFile.recover();
+    if (payload == null && !SegmentFiles.listBasePositions(fileSystem, directory).isEmpty()) {
+      throw new CorruptionException(directory, 0, "the directory has segments but no manifest");
+    }
+    LogManifest oldManifest =
+        payload != null
+            ? LogManifest.decode(payload)
+            : new LogManifest(
+                options.segmentSize(),
+                new SyncMarker(0, LogPoint.ORIGIN),
+                List.of(LogPoint.ORIGIN),
+                null);
+    SegmentFiles files =
+        new SegmentFiles(
+            fileSystem,
+            directory,
+            oldManifest.segmentSize(),
+            options.directIo() ? OpenMode.DIRECT_WRITE : OpenMode.WRITE);
+    SyncMarkerFile markerFile = new SyncMarkerFile(files);
+    try {
+      if (payload == null) {
+        markerFile.initialize(oldManifest.marker());
+      }
+      LogRecovery recovery =
+          new LogRecovery(files, oldManifest, markerFile.recover(oldManifest.marker()));
+      LogManifest manifest = recovery.findEnd(checkpointPoint, allocator);
+      manifestFile.write(manifest);
+      return new RecoveredLog(files, markerFile, manifestFile, manifest);
+    } catch (IOException | RuntimeException e) {
+      markerFile.close();
+      throw e;
+    }
+  }
+
+  private LogManifest findEnd(LogPoint checkpointPoint, ByteBufAllocator allocator)
+      throws IOException {
+    seekToCheckpoint(checkpointPoint);
+    try (EntryScanner scanner =
+        new EntryScanner(
+            files,
+            allocator,
+            index.getLast().endPosition(),
+            files.getLengthInSegment(0, MAX_READ_SIZE))) {
+      scanToMarker(scanner);
+      if (!isMarkerExact) {
+        scanAboveMarker(scanner);
+        syncAboveMarker();
+      }
+    } catch (CorruptionException e) {
+      LOGGER.error(
+          "{}; entries {} to {} must be fetched from a peer",
+          e.getMessage(),
+          index.getLast().index() + 1,
+          marker.point().index());
+      if (lostPoint == null || marker.point().isNewerThan(lostPoint)) {
+        lostPoint = marker.point();
+      }
+    }
+    LogPoint last = index.getLast();
+    return new LogManifest(
+        files.segmentSize(),
+        new SyncMarker(marker.writeEpoch() + 1, last),
+        index.copyPoints(last.index()),
+        lostPoint != null && lostPoint.isNewerThan(last) ? lostPoint : null);
+  }
+
+  /**
+   * Ends the index at the checkpoint if all terms up to it are known, or else at an earlier point.
+   */
+  private void seekToCheckpoint(LogPoint checkpointPoint) {
+    LogPoint last = index.getLast();
+    if (index.getTerm(checkpointPoint.index()) == checkpointPoint.term()) {
+      index.truncateAfter(checkpointPoint);
+    } else if (checkpointPoint.term() == last.term()
+        && checkpointPoint.index() > last.index()
+        && checkpointPoint.index() <= marker.point().index()) {
+      index.append(checkpointPoint);
+    } else {
+      index.truncateAfter(
+          Objects.requireNonNullElse(
+              index.findFloor(LogPoint::index, checkpointPoint.index()), index.getStart()));
+    }
+  }
+
+  private void scanToMarker(EntryScanner scanner) throws IOException {
+    LogPoint scanStart = index.getLast();
+    while (index.getLast().index() < marker.point().index()) {
+      ByteBuf entry = scanner.readEntry();
+      if (!LogEntry.isSuccessor(entry, 0, index.getLast())) {
+        break;
+      }
+      index.append(LogEntry.getPoint(entry, 0));
+    }
+    if (!index.getLast().equals(marker.point())) {
+      // A lost write has exposed intact but truncated entries, and where they begin is unknown.
+      long position = index.getLast().endPosition();
+      index.truncateAfter(scanStart);
+      throw files.newCorruptionException(
+          position, "the checksum chain does not reach the sync marker");
+    }
+  }
+
+  private void scanAboveMarker(EntryScanner scanner) throws IOException {
+    try {
+      ByteBuf entry = scanner.readEntry();
+      while (scanner.getWriteEpoch() == marker.writeEpoch()
+          && LogEntry.isSuccessor(entry, 0, index.getLast())) {
+        index.append(LogEntry.getPoint(entry, 0));
+        entry = scanner.readEntry();
+      }
+    } catch (CorruptionException e) {
+      LOGGER.debug("The log ends at unwritten or torn space: {}", e.getMessage());
+    }
+  }
+
+  private void syncAboveMarker() throws IOException {
+    long position = marker.point().endPosition();
+    while (position < index.getLast().endPosition()) {
+      long segment = files.getSegment(position);
+      try (FileHandle handle = files.fileSystem().open(files.getFile(segment), OpenMode.WRITE)) {
+        handle.sync();
+      }
+      position = (segment + 1) * files.segmentSize();
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package io.pomelo.storage.log;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.storage.CorruptionException;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * A set of records to read from disk in log order, with one I/O call for each run of nearby
+ * records.
+ */
+final class RecordRead {
+  /** Reading a gap of this size costs less than another I/O call. */
+  private static final int MAX_GAP_BYTES = 16 << 10;
+
+  private static final int MAX_RUN_BYTES = 1 << 20;
+
+  /** Receives record {@code index}, which is at {@code offset} in {@code run}. */
+  private interface RecordVisitor {
+    void visitRecord(int index, ByteBuf run, int offset) throws CorruptionException;
+  }
+
+  private final SegmentFiles files;
+  private final long[] positions;
+  private final int[] sizes;
+  private final int[] targetOffsets;
+  private int count;
+  private long startPosition = Long.MAX_VALUE;
+  private long endPosition;
+
+  RecordRead(SegmentFiles files, int capacity) {
+    this.files = files;
+    this.positions = new long[capacity];
+    this.sizes = new int[capacity];
+    this.targetOffsets = new int[capacity];
+  }
+
+  void addRecord(long position, int size, int targetOffset) {
+    positions[count] = position;
+    sizes[count] = size;
+    targetOffsets[count++] = targetOffset;
+    startPosition = Math.min(startPosition, position);
+    endPosition = Math.max(endPosition, position + size);
+  }
+
+  boolean isEmpty() {
+    return count == 0;
+  }
+
+  long getStartPosition() {
+    return startPosition;
+  }
+
+  long getEndPosition() {
+    return endPosition;
+  }
+
+  /** Verifies each record and copies it to its offset in {@code target}. Blocks. */
+  void copyRecords(ByteBufAllocator allocator, ByteBuf target) throws IOException {
+    visitRecords(
+        allocator,
+        (index, run, offset) -> {
+          if (!MessageRecord.isIntact(run, offset, sizes[index])) {
+            throw files.newCorruptionException(
+                positions[index],
+                "the record of " + sizes[index] + " bytes does not match its checksum");
+          }
+          target.setBytes(targetOffsets[index], run, offset, sizes[index]);
+        });
+  }
+
+  /** Reads the records only to load them into the page cache. Blocks. */
+  void prefetchRecords(ByteBufAllocator allocator) throws IOException {
+    visitRecords(allocator, (index, run, offset) -> {});
+  }
+
+  private void visitRecords(ByteBufAllocator allocator, RecordVisitor visitor) throws IOException {
+    int[] order = sortByPosition();
+    ByteBuf run = allocator.directBuffer();
+    try (SegmentCursor cursor = new SegmentCursor(files)) {
+      int next = 0;
+      while (next < count) {
+        int first = next;
+        long runStart = positions[order[first]];
+        long runEnd = runStart;
+        do {
+          runEnd = Math.max(runEnd, positions[order[next]] + sizes[order[next]]);
+          next++;
+        } while (next < count
+            && positions[order[next]] - runEnd <= MAX_GAP_BYTES
+            && runEnd - runStart < MAX_RUN_BYTES);
+        int runLength = (int) (runEnd - runStart);
+        cursor.readBytes(runStart, runLength, runLength, run.clear());
+        for (int i = first; i < next; i++) {
+          visitor.visitRecord(order[i], run, (int) (positions[order[i]] - runStart));
+        }
+      }
+    } finally {
+      run.release();
+    }
+  }
+
+  /**
+   * Returns the record indexes in position order. Sorting (rank, index) pairs as longs avoids
+   * boxing.
+   */
+  private int[] sortByPosition() {
+    long[] sortedPositions = Arrays.copyOf(positions, count);
+    Arrays.sort(sortedPositions);
+    return IntStream.range(0, count)
+        .mapToLong(
+            index ->
+                ((long) Arrays.binarySearch(sortedPositions, positions[index]) << Integer.SIZE)
+                    | index)
+        .sorted()
+        .mapToInt(pair -> (int) pair)
+        .toArray();
+  }
+}

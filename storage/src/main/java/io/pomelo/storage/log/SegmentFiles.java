@@ -1,0 +1,52 @@
+package io.pomelo.storage.log;
+
+import io.pomelo.storage.CorruptionException;
+import io.pomelo.storage.file.FileSystem;
+import io.pomelo.storage.file.OpenMode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Maps log positions to segment files. Segment {@code n} starts at position {@code n *
+ * segmentSize}.
+ */
+record SegmentFiles(FileSystem fileSystem, Path directory, long segmentSize, OpenMode writeMode) {
+  private static final Pattern NAME_PATTERN = Pattern.compile("(\\d{20})\\.log");
+
+  /** Returns the first position of each segment file in {@code directory}, in ascending order. */
+  static List<Long> listBasePositions(FileSystem fileSystem, Path directory) throws IOException {
+    return fileSystem.listNames(directory).stream()
+        .map(NAME_PATTERN::matcher)
+        .filter(Matcher::matches)
+        .map(matcher -> Long.parseLong(matcher.group(1)))
+        .toList();
+  }
+
+  long getSegment(long position) {
+    return position / segmentSize;
+  }
+
+  long getFileOffset(long position) {
+    return position % segmentSize;
+  }
+
+  /** Returns how many of the {@code length} bytes at {@code position} are in its segment. */
+  int getLengthInSegment(long position, int length) {
+    return (int) Math.min(length, segmentSize - getFileOffset(position));
+  }
+
+  Path getFile(long segment) {
+    return directory.resolve(String.format(Locale.ROOT, "%020d.log", segment * segmentSize));
+  }
+
+  CorruptionException newCorruptionException(long position, String reason) {
+    return new CorruptionException(
+        getFile(getSegment(position)),
+        getFileOffset(position),
+        reason + " (log position " + position + ")");
+  }
+}

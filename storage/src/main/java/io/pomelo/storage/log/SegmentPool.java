@@ -1,0 +1,148 @@
+package io.pomelo.storage.log;
+
+import io.pomelo.storage.file.Blocks;
+import io.pomelo.storage.file.FileHandle;
+import io.pomelo.storage.file.FileSystem;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentSkipListSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates, recycles and deletes segment files. Overwriting allocated blocks lets fdatasync skip the
+ * file system's journal, so a segment is recycled, or filled with zeros as the spare file, before
+ * the writer reaches it.
+ *
+ * <p>Methods block. The log writer contends for the monitor only when it has overtaken
+ * preallocation.
+ */
+final class SegmentPool implements Closeable {
+  private static final String SPARE_FILE_NAME = "spare";
+
+  /** Bounds the preallocation I/O that a log sync can queue behind. */
+  private static final int MAX_CHUNK_SIZE = 1 << 20;
+
+  private final SegmentFiles files;
+  private final FileSystem fileSystem;
+  private final Path spareFile;
+  private final ByteBuffer zeros;
+
+  /**
+   * The segments whose directory entries are durable, including those below the start of the log.
+   */
+  private final NavigableSet<Long> segments = new ConcurrentSkipListSet<>();
+
+  private @Nullable FileHandle spareHandle;
+  private long spareBytes;
+  private boolean isClosed;
+
+  /** The directory must have been synced since its last change. */
+  SegmentPool(SegmentFiles files) throws IOException {
+    this.files = files;
+    this.fileSystem = files.fileSystem();
+    this.spareFile = files.directory().resolve(SPARE_FILE_NAME);
+    this.zeros = Blocks.allocateAligned(files.getLengthInSegment(0, MAX_CHUNK_SIZE));
+    for (long basePosition : SegmentFiles.listBasePositions(fileSystem, files.directory())) {
+      segments.add(files.getSegment(basePosition));
+    }
+  }
+
+  /**
+   * Opens a segment for writing. One that is not prepared is made from the incomplete spare file.
+   */
+  FileHandle openSegment(long segment) throws IOException {
+    if (!segments.contains(segment)) {
+      synchronized (this) {
+        if (!segments.contains(segment)) {
+          installSpare(segment);
+        }
+      }
+    }
+    return fileSystem.open(files.getFile(segment), files.writeMode());
+  }
+
+  /** Returns the position up to which segments from {@code position} on are prepared. */
+  synchronized long getPreparedPosition(long position) {
+    return findMissingSegment(position) * files.segmentSize() + spareBytes;
+  }
+
+  /**
+   * Does one bounded unit of work, and returns false if there was none: prepares space from {@code
+   * position} up to {@code targetPosition}, or else deletes a surplus segment. Segments below
+   * {@code firstRetainedSegment} are free.
+   */
+  synchronized boolean runStep(
+      long position, long targetPosition, long firstRetainedSegment, int maxFreeSegments)
+      throws IOException {
+    if (isClosed) {
+      return false;
+    }
+    NavigableSet<Long> freeSegments = segments.headSet(firstRetainedSegment, false);
+    if (getPreparedPosition(position) < targetPosition) {
+      if (freeSegments.isEmpty()) {
+        extendSpare(findMissingSegment(position));
+      } else {
+        installFile(files.getFile(freeSegments.first()), findMissingSegment(position));
+        freeSegments.removeFirst();
+      }
+      return true;
+    }
+    if (freeSegments.size() > maxFreeSegments) {
+      fileSystem.delete(files.getFile(freeSegments.removeFirst()));
+      return true;
+    }
+    return false;
+  }
+
+  private long findMissingSegment(long position) {
+    long segment = files.getSegment(position);
+    while (segments.contains(segment)) {
+      segment++;
+    }
+    return segment;
+  }
+
+  private void extendSpare(long nextSegment) throws IOException {
+    if (spareBytes < files.segmentSize()) {
+      int length = files.getLengthInSegment(spareBytes, zeros.capacity());
+      FileHandle handle = openSpare();
+      handle.writeFully(zeros.clear().limit(length), spareBytes);
+      handle.sync();
+      spareBytes += length;
+    }
+    if (spareBytes == files.segmentSize()) {
+      installSpare(nextSegment);
+    }
+  }
+
+  private FileHandle openSpare() throws IOException {
+    if (spareHandle == null) {
+      spareHandle = fileSystem.open(spareFile, files.writeMode());
+    }
+    return spareHandle;
+  }
+
+  private void installSpare(long segment) throws IOException {
+    openSpare().close();
+    spareHandle = null;
+    installFile(spareFile, segment);
+    spareBytes = 0;
+  }
+
+  private void installFile(Path source, long segment) throws IOException {
+    fileSystem.rename(source, files.getFile(segment));
+    fileSystem.syncDirectory(files.directory());
+    segments.add(segment);
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    isClosed = true;
+    if (spareHandle != null) {
+      spareHandle.close();
+    }
+  }
+}

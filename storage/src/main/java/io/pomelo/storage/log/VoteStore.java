@@ -1,0 +1,51 @@
+package io.pomelo.storage.log;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.storage.StorageExecutors;
+import io.pomelo.storage.file.FileFormat;
+import io.pomelo.storage.file.FileSystem;
+import io.pomelo.storage.file.MirroredFile;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** Keeps the {@link VoteState} durable. Used on the replica thread. */
+public final class VoteStore {
+  private static final FileFormat FORMAT = new FileFormat("PVOT", 1);
+
+  private final MirroredFile file;
+  private final StorageExecutors executors;
+  private VoteState state;
+
+  private VoteStore(MirroredFile file, StorageExecutors executors, VoteState state) {
+    this.file = file;
+    this.executors = executors;
+    this.state = state;
+  }
+
+  /** Loads the state from {@code directory}, which is created if necessary. Blocks. */
+  public static VoteStore open(Path directory, FileSystem fileSystem, StorageExecutors executors)
+      throws IOException {
+    fileSystem.createDirectories(directory);
+    MirroredFile file = new MirroredFile(fileSystem, directory, "vote", FORMAT);
+    ByteBuf payload = file.recover();
+    if (payload == null) {
+      // Allocates the files now, so that a later vote needs no free disk space.
+      file.write(VoteState.INITIAL);
+    }
+    return new VoteStore(
+        file, executors, payload == null ? VoteState.INITIAL : VoteState.decode(payload));
+  }
+
+  /**
+   * Returns the state that was loaded or last passed to {@link #save}; it may not be durable yet.
+   */
+  public VoteState getState() {
+    return state;
+  }
+
+  /** Writes {@code newState}, then runs {@code onDurable} on the replica thread, in call order. */
+  public void save(VoteState newState, Runnable onDurable) {
+    state = newState;
+    executors.executeIo(executors.markerWriter(), () -> file.write(newState), onDurable);
+  }
+}

@@ -1,0 +1,22 @@
+package io.pomelo.storage.log;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
+
+/** Keeps the result of one read. */
+final class RecordingReadCallback implements ReadCallback {
+  byte[] content;
+  IOException failure;
+
+  @Override
+  public void onRead(ByteBuf buffer) {
+    content = ByteBufUtil.getBytes(buffer);
+    buffer.release();
+  }
+
+  @Override
+  public void onFailure(IOException readFailure) {
+    failure = readFailure;
+  }
+}
