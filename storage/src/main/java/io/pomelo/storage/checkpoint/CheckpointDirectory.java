@@ -1,0 +1,101 @@
+package io.pomelo.storage.checkpoint;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.pomelo.storage.CorruptionException;
+import io.pomelo.storage.file.FileFormat;
+import io.pomelo.storage.file.FileHandle;
+import io.pomelo.storage.file.FileSystem;
+import io.pomelo.storage.file.OpenMode;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The checkpoint files in a state directory, named by ascending sequence number. Methods block. */
+record CheckpointDirectory(FileSystem fileSystem, Path path) {
+  private static final Pattern NAME_PATTERN = Pattern.compile("checkpoint-(\\d{20})");
+
+  /** A verified checkpoint; {@code files} are those that it references, followed by its own. */
+  record Loaded(Checkpoint checkpoint, List<CheckpointFile> files) {}
+
+  Path getFile(long sequence) {
+    return path.resolve(String.format(Locale.ROOT, "checkpoint-%020d", sequence));
+  }
+
+  Path getTemporaryFile() {
+    return path.resolve("checkpoint.tmp");
+  }
+
+  CheckpointFile describeFile(Path file, long length) {
+    if (!file.startsWith(path)) {
+      throw new IllegalArgumentException(
+          "referenced file " + file + " is outside the state directory " + path);
+    }
+    return new CheckpointFile(path.relativize(file).toString(), length);
+  }
+
+  /** Returns the sequence numbers of all checkpoints in ascending order. */
+  List<Long> listSequences() throws IOException {
+    return fileSystem.listNames(path).stream()
+        .map(NAME_PATTERN::matcher)
+        .filter(Matcher::matches)
+        .map(matcher -> Long.parseLong(matcher.group(1)))
+        .toList();
+  }
+
+  /** Deletes all checkpoints except {@code sequence} and its predecessor. */
+  void deleteOthers(long sequence) throws IOException {
+    for (long other : listSequences()) {
+      if (other != sequence && other != sequence - 1) {
+        fileSystem.delete(getFile(other));
+      }
+    }
+  }
+
+  /** Reads a checkpoint, and throws {@link CorruptionException} if any part of it is damaged. */
+  Loaded loadCheckpoint(long sequence) throws IOException {
+    Path file = getFile(sequence);
+    try (FileHandle handle = fileSystem.open(file, OpenMode.READ)) {
+      ByteBuf payload = CheckpointHeader.FORMAT.readPayload(handle, file, 0);
+      long offset = (long) FileFormat.HEADER_SIZE + payload.readableBytes();
+      CheckpointHeader header = CheckpointHeader.decode(payload);
+      Map<String, byte[]> sections = new HashMap<>();
+      for (CheckpointHeader.Section section : header.sections()) {
+        sections.put(section.name(), readSection(handle, file, offset, section));
+        offset += section.length();
+      }
+      List<CheckpointFile> files = new ArrayList<>(header.referencedFiles());
+      files.add(describeFile(file, offset));
+      return new Loaded(new Checkpoint(sections), List.copyOf(files));
+    }
+  }
+
+  private static byte[] readSection(
+      FileHandle handle, Path file, long offset, CheckpointHeader.Section section)
+      throws IOException {
+    if (offset + section.length() > handle.getSize()) {
+      throw new CorruptionException(file, offset, "section '" + section.name() + "' is incomplete");
+    }
+    byte[] content = new byte[section.length()];
+    // The JDK reads a heap buffer through a direct one of the same size, which it then caches.
+    for (int start = 0; start < content.length; start += CheckpointWriter.CHUNK_SIZE) {
+      handle.readFully(
+          ByteBuffer.wrap(
+              content, start, Math.min(CheckpointWriter.CHUNK_SIZE, content.length - start)),
+          offset + start);
+    }
+    if (!section.equals(
+        CheckpointHeader.Section.describe(section.name(), Unpooled.wrappedBuffer(content)))) {
+      throw new CorruptionException(
+          file, offset, "section '" + section.name() + "' does not match its checksum");
+    }
+    return content;
+  }
+}

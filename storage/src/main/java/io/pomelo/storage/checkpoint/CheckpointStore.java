@@ -1,0 +1,165 @@
+package io.pomelo.storage.checkpoint;
+
+import io.pomelo.storage.CorruptionException;
+import io.pomelo.storage.StorageExecutors;
+import io.pomelo.storage.file.FileSystem;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Publishes checkpoints atomically and keeps the newest two. All methods are called on the replica
+ * thread, and only {@link #open} blocks. A failed write is rethrown on the replica executor.
+ */
+public final class CheckpointStore implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStore.class);
+
+  private final CheckpointDirectory directory;
+  private final StorageExecutors executors;
+  private long newestSequence;
+  private List<CheckpointFile> newestFiles = List.of();
+  private @Nullable Checkpoint recovered = Checkpoint.EMPTY;
+  private @Nullable CheckpointCapture pendingCapture;
+  private volatile boolean isClosed;
+
+  private CheckpointStore(CheckpointDirectory directory, StorageExecutors executors) {
+    this.directory = directory;
+    this.executors = executors;
+  }
+
+  /**
+   * Loads the newest checkpoint in {@code stateDirectory}. If it is damaged, loads its predecessor
+   * instead and deletes the damaged one.
+   *
+   * @throws CorruptionException if there are checkpoints, but none that can be used
+   */
+  public static CheckpointStore open(
+      Path stateDirectory, FileSystem fileSystem, StorageExecutors executors) throws IOException {
+    fileSystem.createDirectories(stateDirectory);
+    CheckpointStore store =
+        new CheckpointStore(new CheckpointDirectory(fileSystem, stateDirectory), executors);
+    store.recoverCheckpoint();
+    return store;
+  }
+
+  /**
+   * Returns the loaded checkpoint or {@link Checkpoint#EMPTY}, once, so that its memory can be
+   * freed.
+   */
+  public Checkpoint takeRecovered() {
+    Checkpoint checkpoint =
+        Objects.requireNonNull(recovered, "the recovered checkpoint was already taken");
+    recovered = null;
+    return checkpoint;
+  }
+
+  /**
+   * Returns the files that the newest checkpoint references, followed by its own; none if there is
+   * no checkpoint. They remain valid until two further checkpoints are published.
+   */
+  public List<CheckpointFile> getNewestFiles() {
+    return newestFiles;
+  }
+
+  public boolean isPublishing() {
+    return pendingCapture != null;
+  }
+
+  /** Calls {@code captureState} at once, and publishes its sections in the background. */
+  public void publish(Consumer<CheckpointBuilder> captureState) {
+    if (isPublishing()) {
+      throw new IllegalStateException(
+          "checkpoint " + (newestSequence + 1) + " is still being published");
+    }
+    CheckpointCapture capture = new CheckpointCapture(this::startWriting);
+    pendingCapture = capture;
+    Runnable finishCapture = capture.delayPublication();
+    captureState.accept(capture);
+    finishCapture.run();
+  }
+
+  /** Abandons a pending publication after the background task that is running, if there is one. */
+  @Override
+  public void close() {
+    isClosed = true;
+    if (pendingCapture != null && pendingCapture.isDelayed()) {
+      pendingCapture.releaseSections();
+    }
+  }
+
+  private void recoverCheckpoint() throws IOException {
+    List<Long> sequences = directory.listSequences();
+    if (sequences.isEmpty()) {
+      return;
+    }
+    // After a process kill, the newest checkpoint's directory entry may not be durable.
+    directory.fileSystem().syncDirectory(directory.path());
+    long sequence = sequences.getLast();
+    try {
+      loadCheckpoint(sequence);
+    } catch (CorruptionException e) {
+      if (!sequences.contains(sequence - 1)) {
+        throw e;
+      }
+      LOGGER.warn("Falling back to the previous checkpoint: {}", e.getMessage());
+      loadCheckpoint(sequence - 1);
+      // A still older checkpoint may reference deleted files, and must not become the next
+      // fallback.
+      directory.deleteOthers(sequence);
+    }
+    directory.deleteOthers(newestSequence);
+    directory.fileSystem().syncDirectory(directory.path());
+  }
+
+  private void loadCheckpoint(long sequence) throws IOException {
+    CheckpointDirectory.Loaded loaded = directory.loadCheckpoint(sequence);
+    newestSequence = sequence;
+    newestFiles = loaded.files();
+    recovered = loaded.checkpoint();
+  }
+
+  private void startWriting(CheckpointCapture capture) {
+    long sequence = newestSequence + 1;
+    executeStep(
+        capture, () -> writeChunk(capture, new CheckpointWriter(directory, capture), sequence));
+  }
+
+  /** Each chunk is a task of its own, so index writes on the same executor continue in between. */
+  private void writeChunk(CheckpointCapture capture, CheckpointWriter writer, long sequence)
+      throws IOException {
+    if (!writer.writeChunk()) {
+      executeStep(capture, () -> writeChunk(capture, writer, sequence));
+      return;
+    }
+    capture.releaseSections();
+    List<CheckpointFile> files = writer.publishFile(sequence);
+    executors
+        .replica()
+        .execute(
+            () -> {
+              pendingCapture = null;
+              newestSequence = sequence;
+              newestFiles = files;
+              if (!isClosed) {
+                capture.runCallbacks();
+              }
+            });
+  }
+
+  private void executeStep(CheckpointCapture capture, StorageExecutors.IoTask step) {
+    executors.executeIo(
+        executors.background(),
+        () -> {
+          if (isClosed) {
+            capture.releaseSections();
+          } else {
+            step.run();
+          }
+        });
+  }
+}
