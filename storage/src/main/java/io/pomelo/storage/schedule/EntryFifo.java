@@ -1,0 +1,52 @@
+package io.pomelo.storage.schedule;
+
+import io.pomelo.storage.queue.EntryBatch;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A queue of entries in linked pages of growing size, so that growth never copies. */
+final class EntryFifo {
+  private static final int MIN_PAGE_ENTRIES = 4;
+  private static final int MAX_PAGE_ENTRIES = 512;
+
+  private static final class Page extends EntryBatch {
+    @Nullable Page next;
+
+    Page(int capacity) {
+      super(capacity);
+    }
+  }
+
+  private Page head = new Page(MIN_PAGE_ENTRIES);
+  private Page tail = head;
+  private int headIndex;
+
+  boolean isEmpty() {
+    return head == tail && headIndex == head.getCount();
+  }
+
+  void addEntry(long position, int size, int tagHash, int keyHash, long attribute) {
+    tail.addEntry(position, size, tagHash, keyHash, attribute);
+    if (tail.isFull()) {
+      Page page = new Page(Math.min(2 * tail.getCapacity(), MAX_PAGE_ENTRIES));
+      tail.next = page;
+      tail = page;
+    }
+  }
+
+  /** Returns the batch that has the oldest entry at {@link #getHeadIndex}. */
+  EntryBatch getHeadPage() {
+    return head;
+  }
+
+  int getHeadIndex() {
+    return headIndex;
+  }
+
+  void removeHead() {
+    if (++headIndex == head.getCapacity()) {
+      head = Objects.requireNonNull(head.next);
+      headIndex = 0;
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package io.pomelo.storage.schedule;
+
+/** Packs an event's kind, due time and target queue into the attribute of a queue entry. */
+final class ScheduleEvents {
+  /** The entry references a delayed message. */
+  static final int SCHEDULE = 0;
+
+  /** The entry's position is that of a message to drop instead of publishing. */
+  static final int CANCEL = 1;
+
+  /**
+   * The entry's due time and position are the due time and queue offset of a SCHEDULE event. Every
+   * earlier SCHEDULE event up to that pair has been published or, if cancelled, dropped.
+   */
+  static final int FIRE = 2;
+
+  private static final int KIND_SHIFT = 56;
+  private static final int RELATIVE_DUE_MASK = 0xFF_FFFF;
+
+  private ScheduleEvents() {}
+
+  static long encodeAttribute(int kind, int relativeDueMs, int targetQueueId) {
+    return ((long) kind << KIND_SHIFT)
+        | ((long) relativeDueMs << Integer.SIZE)
+        | Integer.toUnsignedLong(targetQueueId);
+  }
+
+  static int getKind(long attribute) {
+    return (int) (attribute >>> KIND_SHIFT);
+  }
+
+  /** Returns the due time in milliseconds since the start of the bucket. */
+  static int getRelativeDueMs(long attribute) {
+    return (int) (attribute >>> Integer.SIZE) & RELATIVE_DUE_MASK;
+  }
+
+  /** Returns whether a FIRE event that ends at the last two values covers an earlier timer. */
+  static boolean isFired(int relativeDueMs, long offset, int lastRelativeDueMs, long lastOffset) {
+    return relativeDueMs < lastRelativeDueMs
+        || (relativeDueMs == lastRelativeDueMs && offset <= lastOffset);
+  }
+
+  static int getTargetQueueId(long attribute) {
+    return (int) attribute;
+  }
+}

@@ -1,0 +1,246 @@
+package io.pomelo.storage.schedule;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.pomelo.storage.checkpoint.Checkpoint;
+import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import io.pomelo.storage.log.RecordReader;
+import io.pomelo.storage.queue.QueueStore;
+import io.pomelo.storage.queue.QueueStoreContext;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pending timers of a replica. Memory grows with the timers of the next few seconds, and not
+ * with the number that are pending or cancelled. Due times before 1970 count as 0.
+ *
+ * <p>Scheduling, cancelling, firing and splitting are deterministic, for use in apply. The store
+ * has no notion of the current time: a timer fires only when a command names a time at or after its
+ * due time. Everything runs on the replica thread, and only {@link #open} blocks.
+ */
+public final class ScheduleStore {
+  /** The most timers that one call of {@link #tryFireTimers} may consume. */
+  public static final int MAX_FIRE_COUNT = 32_768;
+
+  private static final String QUEUE_STORE_NAME = "schedule";
+  private static final String BUCKET_SECTION = "schedule-buckets";
+  private static final long MAX_TAIL_BYTES = 64 << 20;
+
+  /** An entry, plus its share of partly filled pages and of the set of cancelled positions. */
+  private static final int LOADED_TIMER_BYTES = 48;
+
+  private final QueueStore queues;
+  private final BucketTable table;
+  private final BucketCache cache;
+  private final OutcomeResolver outcomeResolver;
+  private @Nullable SplitStep nextSplitStep;
+
+  private ScheduleStore(QueueStore queues, BucketTable table, BucketCache cache) {
+    this.queues = queues;
+    this.table = table;
+    this.cache = cache;
+    outcomeResolver = new OutcomeResolver(queues, table);
+  }
+
+  /**
+   * Restores the store from {@code checkpoint}, without reading any bucket's files.
+   *
+   * @param memoryBudgetBytes for off-heap tails and on-heap buckets. A bucket is loaded whole, so
+   *     the budget can be exceeded by the timers of one second.
+   */
+  public static ScheduleStore open(
+      QueueStoreContext context,
+      long memoryBudgetBytes,
+      Checkpoint checkpoint,
+      RecordReader recordReader)
+      throws IOException {
+    long tailBytes = Math.min(memoryBudgetBytes / 4, MAX_TAIL_BYTES);
+    QueueStore queues = QueueStore.open(context, QUEUE_STORE_NAME, tailBytes, checkpoint);
+    ByteBuf section = checkpoint.getSection(BUCKET_SECTION);
+    BucketTable table =
+        section == null ? new BucketTable(queues) : BucketTable.decode(section, queues);
+    // The cache must hold all buckets of one command, or that command could wait forever.
+    long maxTimerCount =
+        Math.max(MAX_FIRE_COUNT, (memoryBudgetBytes - tailBytes) / LOADED_TIMER_BYTES);
+    return new ScheduleStore(
+        queues, table, new BucketCache(queues, table, recordReader, maxTimerCount));
+  }
+
+  /** Returns whether the next command may be applied. */
+  public boolean hasCapacity() {
+    return queues.hasCapacity();
+  }
+
+  /** Returns the count of timers that firing has not reached, cancelled ones included. */
+  public long getPendingCount() {
+    return table.getPendingCount();
+  }
+
+  /** Returns a replicated lower bound on the positions of pending timers, or Long.MAX_VALUE. */
+  public long getLowestPendingPosition() {
+    return table.getLowestPosition();
+  }
+
+  public long getDiskBytes() {
+    return queues.getDiskBytes();
+  }
+
+  /** Returns a replicated count, which omits up to 100,000 timers if the bucket is coarse. */
+  public long countTimersInSecond(long deliverAtMs) {
+    long dueMs = toDueMs(deliverAtMs);
+    Bucket bucket = table.findBucket(dueMs);
+    return bucket == null ? 0 : bucket.countTimersInSecond(dueMs);
+  }
+
+  /**
+   * Adds a timer for the record at {@code position}, which identifies it.
+   *
+   * @param commandTimestampMs selects a fine or a coarse bucket; a wrong value affects only cost
+   */
+  public void scheduleTimer(
+      long deliverAtMs,
+      long commandTimestampMs,
+      int queueId,
+      long position,
+      int size,
+      int tagHash,
+      int keyHash) {
+    table.appendSchedule(
+        toDueMs(deliverAtMs), commandTimestampMs, queueId, position, size, tagHash, keyHash);
+  }
+
+  /** Keeps a timer from firing if it is pending, and has no effect otherwise. It reads nothing. */
+  public void cancelTimer(long deliverAtMs, long position) {
+    table.appendCancel(toDueMs(deliverAtMs), position);
+  }
+
+  /**
+   * Reports what an earlier {@link #cancelTimer} achieved. If firing has not reached the due time,
+   * {@code callback} runs at once, and the timer's existence is not verified. Otherwise it runs in
+   * a later {@link #advanceReads}.
+   */
+  public void resolveOutcome(long deliverAtMs, long position, Consumer<CancelOutcome> callback) {
+    outcomeResolver.submitQuery(new OutcomeQuery(position, toDueMs(deliverAtMs), callback));
+  }
+
+  /**
+   * Returns the due time of the first timer that {@link #tryFireTimers} would consume now. It is
+   * empty if none is due by {@code throughMs}, or if its bucket is still loading.
+   */
+  public OptionalLong findEarliestDueMs(long throughMs) {
+    List<Bucket> buckets = listDueBuckets(throughMs, 1);
+    if (buckets.isEmpty()) {
+      return OptionalLong.empty();
+    }
+    LoadedBucket loaded = cache.loadDueBucket(buckets.getFirst(), throughMs);
+    return loaded.tryCatchUp() && loaded.findEarliestDueMs() <= throughMs
+        ? OptionalLong.of(loaded.findEarliestDueMs())
+        : OptionalLong.empty();
+  }
+
+  /**
+   * Consumes up to {@code maxCount} timers that are due by {@code throughMs}, by due time and then
+   * in scheduling order, and publishes those that are not cancelled. Returns false, with nothing
+   * changed, while a bucket is loading.
+   */
+  public boolean tryFireTimers(long throughMs, int maxCount, TimerSink sink) {
+    Objects.checkIndex(maxCount, MAX_FIRE_COUNT + 1);
+    List<Bucket> buckets = listDueBuckets(throughMs, maxCount);
+    boolean areAllLoaded = true;
+    for (Bucket bucket : buckets) {
+      areAllLoaded &= cache.loadDueBucket(bucket, throughMs).tryCatchUp();
+    }
+    if (!areAllLoaded) {
+      return false;
+    }
+    int remainingCount = maxCount;
+    for (Bucket bucket : buckets) {
+      FiredRange range =
+          cache.loadDueBucket(bucket, throughMs).fireTimers(throughMs, remainingCount, sink);
+      if (range.timerCount() > 0) {
+        table.appendFire(bucket, range, throughMs);
+        remainingCount -= range.timerCount();
+      }
+      if (bucket.getPendingCount() == 0) {
+        cache.evictBucket(bucket);
+      }
+    }
+    return true;
+  }
+
+  /** Returns the start of the earliest coarse bucket, or Long.MAX_VALUE. Firing stops there. */
+  public long getFirstCoarseStartMs() {
+    return table.getFirstCoarseStartMs();
+  }
+
+  /**
+   * Moves the next events of the coarse bucket at {@code startMs}, if it exists, to fine buckets.
+   * Returns false, with nothing changed, while those events are loading.
+   */
+  public boolean trySplitBucket(long startMs) {
+    Bucket bucket = table.findCoarseBucket(startMs);
+    if (bucket == null) {
+      return true;
+    }
+    if (nextSplitStep == null || !nextSplitStep.getBucket().equals(bucket)) {
+      nextSplitStep = new SplitStep(queues, bucket);
+    }
+    if (!nextSplitStep.tryLoad()) {
+      return false;
+    }
+    table.moveEvents(bucket, nextSplitStep.getEvents());
+    // Reading ahead keeps the next split command from stalling apply.
+    nextSplitStep = new SplitStep(queues, bucket);
+    nextSplitStep.tryLoad();
+    return true;
+  }
+
+  /** Starts the writes and deletions that are due. */
+  public void poll() {
+    queues.poll();
+  }
+
+  /**
+   * Loads and prefetches approaching buckets, and resolves outcomes. Call it every few
+   * milliseconds.
+   */
+  public void advanceReads(long wallTimeMs) {
+    cache.prepareBuckets(wallTimeMs);
+    outcomeResolver.advanceScans();
+  }
+
+  public void captureCheckpoint(CheckpointBuilder builder) {
+    queues.captureCheckpoint(builder);
+    ByteBuf section = Unpooled.buffer();
+    table.encode(section);
+    builder.addSection(BUCKET_SECTION, section);
+  }
+
+  public void close() {
+    cache.close();
+    queues.close();
+  }
+
+  private List<Bucket> listDueBuckets(long throughMs, int maxTimerCount) {
+    List<Bucket> buckets = new ArrayList<>();
+    long timerCount = 0;
+    for (Bucket bucket :
+        table.listFirableBuckets(Math.min(maxTimerCount, BucketCache.MAX_BUCKETS))) {
+      if (bucket.getStartMs() > throughMs || timerCount >= maxTimerCount) {
+        break;
+      }
+      buckets.add(bucket);
+      timerCount += bucket.getPendingCount();
+    }
+    return buckets;
+  }
+
+  private static long toDueMs(long deliverAtMs) {
+    return Math.max(0, deliverAtMs);
+  }
+}

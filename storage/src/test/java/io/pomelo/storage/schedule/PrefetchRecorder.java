@@ -1,0 +1,35 @@
+package io.pomelo.storage.schedule;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.storage.log.ReadCallback;
+import io.pomelo.storage.log.RecordReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/** Records the positions that a schedule store prefetches; it never reads a record itself. */
+final class PrefetchRecorder implements RecordReader {
+  final List<Long> positions = new ArrayList<>();
+  private final Executor replicaExecutor;
+
+  PrefetchRecorder(Executor replicaExecutor) {
+    this.replicaExecutor = replicaExecutor;
+  }
+
+  @Override
+  public void prefetchRecords(long[] recordPositions, int[] sizes, int count, Runnable onComplete) {
+    Arrays.stream(recordPositions, 0, count).forEach(positions::add);
+    replicaExecutor.execute(onComplete);
+  }
+
+  @Override
+  public boolean copyCached(long position, int size, ByteBuf target) {
+    throw new AssertionError("unexpected read at position " + position);
+  }
+
+  @Override
+  public void readRecords(long[] recordPositions, int[] sizes, int count, ReadCallback callback) {
+    throw new AssertionError("unexpected read of " + count + " records");
+  }
+}
