@@ -50,6 +50,10 @@ record CheckpointDirectory(FileSystem fileSystem, Path path) {
         .toList();
   }
 
+  void sync() throws IOException {
+    fileSystem.syncDirectory(path);
+  }
+
   /** Deletes all checkpoints except {@code sequence} and its predecessor. */
   void deleteOthers(long sequence) throws IOException {
     for (long other : listSequences()) {

@@ -33,10 +33,9 @@ public final class CheckpointStore implements AutoCloseable {
   }
 
   /**
-   * Loads the newest checkpoint in {@code stateDirectory}. If it is damaged, loads its predecessor
-   * instead and deletes the damaged one.
-   *
-   * @throws CorruptionException if there are checkpoints, but none that can be used
+   * Loads the newest intact checkpoint in {@code stateDirectory}, and durably deletes damaged newer
+   * ones. If none is intact, the state must be rebuilt from the log's origin or fetched from a
+   * peer.
    */
   public static CheckpointStore open(
       Path stateDirectory, FileSystem fileSystem, StorageExecutors executors) throws IOException {
@@ -97,23 +96,19 @@ public final class CheckpointStore implements AutoCloseable {
     if (sequences.isEmpty()) {
       return;
     }
-    // After a process kill, the newest checkpoint's directory entry may not be durable.
-    directory.fileSystem().syncDirectory(directory.path());
-    long sequence = sequences.getLast();
-    try {
-      loadCheckpoint(sequence);
-    } catch (CorruptionException e) {
-      if (!sequences.contains(sequence - 1)) {
-        throw e;
+    // An interrupted publication can leave a third checkpoint, or the newest one's name unsynced.
+    directory.deleteOthers(sequences.getLast());
+    directory.sync();
+    for (long sequence : directory.listSequences().reversed()) {
+      try {
+        loadCheckpoint(sequence);
+        return;
+      } catch (CorruptionException e) {
+        LOGGER.warn("Discarding checkpoint {}: {}", sequence, e.getMessage());
+        directory.fileSystem().delete(directory.getFile(sequence));
+        directory.sync();
       }
-      LOGGER.warn("Falling back to the previous checkpoint: {}", e.getMessage());
-      loadCheckpoint(sequence - 1);
-      // A still older checkpoint may reference deleted files, and must not become the next
-      // fallback.
-      directory.deleteOthers(sequence);
     }
-    directory.deleteOthers(newestSequence);
-    directory.fileSystem().syncDirectory(directory.path());
   }
 
   private void loadCheckpoint(long sequence) throws IOException {

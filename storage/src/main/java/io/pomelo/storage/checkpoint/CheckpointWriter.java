@@ -62,7 +62,7 @@ final class CheckpointWriter {
   List<CheckpointFile> publishFile(long sequence) throws IOException {
     Path file = directory.getFile(sequence);
     directory.fileSystem().rename(directory.getTemporaryFile(), file);
-    directory.fileSystem().syncDirectory(directory.path());
+    directory.sync();
     directory.deleteOthers(sequence);
     files.add(directory.describeFile(file, writtenBytes));
     return List.copyOf(files);

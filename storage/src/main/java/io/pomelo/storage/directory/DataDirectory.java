@@ -3,9 +3,7 @@ package io.pomelo.storage.directory;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.storage.file.ChecksummedFile;
 import io.pomelo.storage.file.FileFormat;
-import io.pomelo.storage.file.FileIdentity;
 import io.pomelo.storage.file.FileSystem;
-import io.pomelo.storage.file.OpenMode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -17,33 +15,27 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's locked data directory. Its random id distinguishes a wiped directory from the one that a
- * voter had before, and the recorded inode and creation time of a file distinguish a restored copy
- * from the original. Thread-safe; methods that declare {@link IOException} block.
+ * voter had before. Thread-safe; methods that declare {@link IOException} block.
  */
 public final class DataDirectory implements Closeable {
   private static final FileFormat FORMAT = new FileFormat("PDIR", 1);
 
   private final ChecksummedFile identityFile;
   private final Closeable lock;
-  private final FileIdentity anchorIdentity;
   private volatile DirectoryIdentity identity;
 
   private DataDirectory(Path path, FileSystem fileSystem, RandomGenerator random, Closeable lock)
       throws IOException {
     this.lock = lock;
     this.identityFile = new ChecksummedFile(fileSystem, path.resolve("identity"), FORMAT);
-    Path anchorFile = path.resolve("anchor");
-    fileSystem.open(anchorFile, OpenMode.WRITE).close();
-    fileSystem.syncDirectory(path);
-    this.anchorIdentity = fileSystem.getFileIdentity(anchorFile);
     ByteBuf payload = identityFile.read();
     if (payload != null) {
       this.identity = DirectoryIdentity.decode(payload);
+      // After a process kill, the file's directory entry may not be durable.
+      fileSystem.syncDirectory(path);
     } else {
       checkHasNoData(path, fileSystem);
-      this.identity =
-          new DirectoryIdentity(
-              new UUID(random.nextLong(), random.nextLong()), anchorIdentity, null);
+      this.identity = new DirectoryIdentity(new UUID(random.nextLong(), random.nextLong()), null);
       identityFile.write(identity);
     }
   }
@@ -80,7 +72,9 @@ public final class DataDirectory implements Closeable {
     NodeAssignment requested = new NodeAssignment(clusterId, nodeId);
     NodeAssignment current = getAssignment();
     if (current == null) {
-      writeIdentity(new DirectoryIdentity(getDirectoryId(), identity.anchorIdentity(), requested));
+      DirectoryIdentity assigned = new DirectoryIdentity(getDirectoryId(), requested);
+      identityFile.write(assigned);
+      identity = assigned;
     } else if (!current.equals(requested)) {
       throw new IOException(
           "data directory "
@@ -92,28 +86,10 @@ public final class DataDirectory implements Closeable {
     }
   }
 
-  /**
-   * Returns whether the directory was copied or restored, so it may lack acknowledged entries and
-   * votes.
-   */
-  public boolean isCopy() {
-    return !anchorIdentity.equals(identity.anchorIdentity());
-  }
-
-  /** Durably clears {@link #isCopy}. Call it once the node has caught up. */
-  public synchronized void acceptCopy() throws IOException {
-    writeIdentity(new DirectoryIdentity(getDirectoryId(), anchorIdentity, getAssignment()));
-  }
-
   /** Releases the lock. */
   @Override
   public void close() throws IOException {
     lock.close();
-  }
-
-  private void writeIdentity(DirectoryIdentity newIdentity) throws IOException {
-    identityFile.write(newIdentity);
-    identity = newIdentity;
   }
 
   private static Closeable acquireLock(Path path, FileSystem fileSystem) throws IOException {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated log of one replica. All methods are called on the replica thread, and only {@link
- * #open} and {@link #close} block.
+ * #open}, {@link #readLastEntry} and {@link #close} block.
  *
  * <p>An entry is <i>appended</i> to the tail cache, <i>submitted</i> to the write pipeline by
  * {@link #poll}, and <i>durable</i> once both it and a sync marker that covers it are synced, so
@@ -193,6 +193,13 @@ public final class CommitLog implements LogRetention, AutoCloseable {
     reader.readEntries(position, maxBytes, callback);
   }
 
+  /**
+   * Returns a heap copy of the last entry, or null if the log is empty. Blocks: for recovery only.
+   */
+  public @Nullable ByteBuf readLastEntry() throws IOException {
+    return getLast().equals(getStart()) ? null : reader.readEntryEndingAt(getLast());
+  }
+
   public RecordReader getRecordReader() {
     return reader;
   }
@@ -229,9 +236,12 @@ public final class CommitLog implements LogRetention, AutoCloseable {
     startWriteEpoch(point);
   }
 
-  /** Deletes entries below {@code position}, in units of about a segment. */
+  /**
+   * Deletes entries below {@code position}, in units of about a segment, but never the last of
+   * them.
+   */
   public void deletePrefix(long position) {
-    isManifestOutdated |= index.deletePrefix(Math.min(position, durable.endPosition()));
+    isManifestOutdated |= index.deletePrefix(Math.min(position, durable.endPosition()) - 1);
   }
 
   /** Starts the I/O for all changes since the previous call. */
@@ -249,6 +259,14 @@ public final class CommitLog implements LogRetention, AutoCloseable {
     if (isEpochDurable()) {
       preallocator.poll(Math.min(retainedPosition, reader.getPinnedPosition()), getEndPosition());
     }
+  }
+
+  /**
+   * Returns whether appended entries await the log writer; the marker's sync does not count. A task
+   * on the replica executor ends that state, which is the best time to append the next batch.
+   */
+  public boolean isWriting() {
+    return submitted.index() < getLast().index() || pipeline.hasUnsyncedEntries();
   }
 
   /**

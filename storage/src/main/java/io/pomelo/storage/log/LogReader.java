@@ -2,7 +2,9 @@ package io.pomelo.storage.log;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.pomelo.storage.StorageExecutors;
+import io.pomelo.storage.file.Blocks;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -135,6 +137,26 @@ final class LogReader implements RecordReader {
                 } while (scanner.hasBufferedEntry());
               }
             });
+  }
+
+  /** Reads the durable entry of {@code point}, searching backward for its header. Blocks. */
+  ByteBuf readEntryEndingAt(LogPoint point) throws IOException {
+    long minPosition = Math.max(startPosition.getAsLong(), point.endPosition() - LogEntry.MAX_SIZE);
+    ByteBuf header = Unpooled.buffer(LogEntry.HEADER_SIZE);
+    try (SegmentCursor cursor = new SegmentCursor(files)) {
+      for (long position = point.endPosition() - Blocks.SIZE;
+          position >= minPosition;
+          position -= Blocks.SIZE) {
+        cursor.readBytes(position, LogEntry.HEADER_SIZE, LogEntry.HEADER_SIZE, header.clear());
+        if (LogEntry.getPoint(header, 0).equals(point)) {
+          try (EntryScanner scanner = new EntryScanner(files, allocator, position, Blocks.SIZE)) {
+            return Unpooled.copiedBuffer(scanner.readEntry());
+          }
+        }
+      }
+    }
+    throw files.newCorruptionException(
+        point.endPosition() - Blocks.SIZE, "the header of entry " + point.index() + " is missing");
   }
 
   private boolean isOnDisk(long position, long endPosition) {

@@ -112,7 +112,7 @@ final class LogRecovery {
         syncAboveMarker();
       }
     } catch (CorruptionException e) {
-      LOGGER.error(
+      LOGGER.warn(
           "{}; entries {} to {} must be fetched from a peer",
           e.getMessage(),
           index.getLast().index() + 1,

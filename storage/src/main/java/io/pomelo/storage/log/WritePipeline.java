@@ -38,6 +38,9 @@ final class WritePipeline implements Closeable {
   private final AtomicReference<@Nullable SyncMarker> unwrittenMarker = new AtomicReference<>();
   private volatile boolean isStopped;
 
+  /** Belongs to the replica thread. */
+  private int unsyncedBatchCount;
+
   /** Takes ownership of the files. {@code onDurable} runs on the replica thread. */
   WritePipeline(
       StorageExecutors executors,
@@ -54,8 +57,13 @@ final class WritePipeline implements Closeable {
 
   /** Takes ownership of {@code buffers}, whose entries end at the point of {@code marker}. */
   void submitEntries(List<ByteBuf> buffers, SyncMarker marker) {
+    unsyncedBatchCount++;
     batches.add(new Batch(buffers, marker));
     executeStage(executors.logWriter(), segmentWriter, this::writeGroup);
+  }
+
+  boolean hasUnsyncedEntries() {
+    return unsyncedBatchCount > 0;
   }
 
   /** Writes {@code manifest} once all submitted entries are synced, without delaying later ones. */
@@ -77,7 +85,8 @@ final class WritePipeline implements Closeable {
     SyncMarker marker = null;
     // Batches that arrive meanwhile wait for the next group, or they could postpone the sync
     // forever.
-    for (int batchCount = batches.size(); batchCount > 0; batchCount--) {
+    int batchCount = batches.size();
+    for (int i = 0; i < batchCount; i++) {
       Batch batch = batches.remove();
       marker = batch.marker();
       try {
@@ -92,6 +101,7 @@ final class WritePipeline implements Closeable {
       segmentWriter.sync();
       unwrittenMarker.set(marker);
       executeStage(executors.markerWriter(), markerFile, this::writeMarker);
+      executors.replica().execute(() -> unsyncedBatchCount -= batchCount);
     }
   }
 
