@@ -1,0 +1,115 @@
+package io.pomelo.broker.timer;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.core.Command;
+import io.pomelo.broker.core.Dispatcher;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.timer.CancelTimersRequest;
+import io.pomelo.protocol.timer.CancelTimersResponse;
+import io.pomelo.raft.machine.Proposer;
+import io.pomelo.storage.schedule.CancelOutcome;
+import io.pomelo.storage.schedule.ScheduleStore;
+import java.util.List;
+
+/**
+ * Serves CANCEL_TIMERS. Every replica records a cancellation; only the requested one resolves it.
+ */
+final class CancellationHandler {
+  /** The body is a {@link CancelTimersRequest}. */
+  private static final int CANCEL_COMMAND = 50;
+
+  private static final int MAX_UNANSWERED_TIMERS = 64 * CancelTimersRequest.MAX_TIMERS;
+
+  private final Proposer proposer;
+  private final ScheduleStore store;
+  private final HeldTimers heldTimers;
+  private int unansweredTimerCount;
+
+  CancellationHandler(Proposer proposer, ScheduleStore store, HeldTimers heldTimers) {
+    this.proposer = proposer;
+    this.store = store;
+    this.heldTimers = heldTimers;
+  }
+
+  void registerHandlers(Dispatcher dispatcher) {
+    dispatcher.registerRequestHandler(FrameType.CANCEL_TIMERS, this::handleRequest);
+    dispatcher.registerCommandHandler(CANCEL_COMMAND, this::applyCommand);
+  }
+
+  private void handleRequest(Request request, ByteBuf body) {
+    CancelTimersRequest cancellation = CancelTimersRequest.decode(body);
+    if (unansweredTimerCount >= MAX_UNANSWERED_TIMERS) {
+      throw new PomeloException(
+          ErrorCode.OVERLOADED,
+          unansweredTimerCount
+              + " cancellations of past timers await their outcome; the limit is "
+              + MAX_UNANSWERED_TIMERS);
+    }
+    if (cancellation.timers().isEmpty()) {
+      request.sendResponse(new CancelTimersResponse(List.of()));
+    } else {
+      proposer.proposeRequest(request, CANCEL_COMMAND, cancellation);
+    }
+  }
+
+  private boolean applyCommand(Command command) {
+    if (!store.hasCapacity()) {
+      return false;
+    }
+    List<CancelTimersRequest.Timer> timers = CancelTimersRequest.decode(command.body()).timers();
+    for (CancelTimersRequest.Timer timer : timers) {
+      if (heldTimers.isHeld(timer.position())) {
+        heldTimers.cancelTimer(timer.position());
+      } else {
+        store.cancelTimer(timer.deliverAtMs(), timer.position());
+      }
+    }
+    Request request = command.request();
+    if (request != null) {
+      resolveOutcomes(timers, new PendingResponse(request, timers.size()));
+    }
+    return true;
+  }
+
+  private void resolveOutcomes(List<CancelTimersRequest.Timer> timers, PendingResponse response) {
+    for (int i = 0; i < timers.size(); i++) {
+      int index = i;
+      CancelTimersRequest.Timer timer = timers.get(index);
+      if (heldTimers.isHeld(timer.position())) {
+        response.setOutcome(index, CancelOutcome.CANCELLED);
+      } else {
+        store.resolveOutcome(
+            timer.deliverAtMs(), timer.position(), outcome -> response.setOutcome(index, outcome));
+      }
+    }
+  }
+
+  /** Outcomes follow from committed state, so they stay valid if leadership is lost meanwhile. */
+  private final class PendingResponse {
+    private final Request request;
+    private final ErrorCode[] results;
+    private int resultCount;
+
+    PendingResponse(Request request, int timerCount) {
+      this.request = request;
+      results = new ErrorCode[timerCount];
+      unansweredTimerCount += timerCount;
+    }
+
+    void setOutcome(int index, CancelOutcome outcome) {
+      results[index] =
+          switch (outcome) {
+            case CANCELLED -> ErrorCode.NONE;
+            case ALREADY_FIRED -> ErrorCode.TIMER_ALREADY_FIRED;
+            case NOT_FOUND -> ErrorCode.TIMER_NOT_FOUND;
+          };
+      if (++resultCount == results.length) {
+        unansweredTimerCount -= results.length;
+        request.sendResponse(new CancelTimersResponse(List.of(results)));
+      }
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package io.pomelo.broker.timer;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+
+/**
+ * Moves the next events of the coarse bucket at {@code startMs}, if any are left, to fine buckets.
+ */
+record SplitCommand(long startMs) implements Encodable {
+  static final int TYPE = 49;
+
+  static SplitCommand decode(ByteBuf source) {
+    return new SplitCommand(source.readLong());
+  }
+
+  @Override
+  public void encode(ByteBuf target) {
+    target.writeLong(startMs);
+  }
+}

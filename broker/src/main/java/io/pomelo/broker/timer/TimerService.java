@@ -1,0 +1,167 @@
+package io.pomelo.broker.timer;
+
+import io.pomelo.broker.core.BrokerComponent;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.core.Command;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.Limits;
+import io.pomelo.storage.checkpoint.Checkpoint;
+import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import io.pomelo.storage.queue.QueueStoreContext;
+import io.pomelo.storage.schedule.ScheduleStore;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Holds references to delayed messages, and publishes each to its queue once it is due. */
+public final class TimerService implements BrokerComponent {
+  private static final long READ_INTERVAL_MS = 5;
+
+  private final BrokerContext context;
+  private final QueueTable queueTable;
+  private final ScheduleStore store;
+  private final HeldTimers heldTimers;
+  private long nextReadMs = Long.MIN_VALUE;
+
+  /** Present while this replica leads. */
+  private @Nullable TimerProposer timerProposer;
+
+  /** Restores the timers of {@code checkpoint}, and registers their handlers. This call blocks. */
+  public TimerService(BrokerContext context, Checkpoint checkpoint, QueueTable queueTable)
+      throws IOException {
+    this.context = context;
+    this.queueTable = queueTable;
+    store =
+        ScheduleStore.open(
+            new QueueStoreContext(context.fileSystem(), context.executors(), context.directory()),
+            context.options().getTimerMemoryBytes(),
+            checkpoint,
+            context.recordReader());
+    heldTimers = new HeldTimers(checkpoint);
+    new CancellationHandler(context.proposer(), store, heldTimers)
+        .registerHandlers(context.dispatcher());
+    context.dispatcher().registerCommandHandler(FireCommand.TYPE, this::applyFire);
+    context.dispatcher().registerCommandHandler(SplitCommand.TYPE, this::applySplit);
+  }
+
+  /** Returns false while a command that schedules timers must wait for schedule queue writes. */
+  public boolean hasCapacity() {
+    return store.hasCapacity();
+  }
+
+  /**
+   * Returns whether the second has reached {@link Limits#MAX_TIMERS_PER_SECOND}. It is replicated.
+   */
+  public boolean isSecondFull(long deliverAtMs) {
+    return store.countTimersInSecond(deliverAtMs) >= Limits.MAX_TIMERS_PER_SECOND;
+  }
+
+  /**
+   * Makes a delayed half message cancellable until {@link #scheduleTimer} or {@link
+   * #dropHeldTimer}.
+   */
+  public void holdTimer(long position) {
+    heldTimers.addTimer(position);
+  }
+
+  /** Removes a held timer whose transaction was rolled back. */
+  public void dropHeldTimer(long position) {
+    heldTimers.removeTimer(position);
+  }
+
+  /**
+   * Schedules a delayed message during apply. It fires in a later command even if it is overdue.
+   */
+  public void scheduleTimer(
+      long deliverAtMs, int queueId, long position, int size, int tagHash, int keyHash) {
+    store.scheduleTimer(
+        deliverAtMs,
+        context.dispatcher().getCommandTimestampMs(),
+        queueId,
+        position,
+        size,
+        tagHash,
+        keyHash);
+    boolean wasCancelledWhileHeld = heldTimers.removeTimer(position);
+    if (wasCancelledWhileHeld) {
+      // The bucket records both events, so that a repeated cancellation gets the same outcome.
+      store.cancelTimer(deliverAtMs, position);
+    }
+  }
+
+  /** Returns a replicated lower bound on the positions of scheduled timers, or Long.MAX_VALUE. */
+  public long getLowestPendingPosition() {
+    return store.getLowestPendingPosition();
+  }
+
+  /** Returns the count of scheduled timers. A cancelled one counts until its due time. */
+  public long getPendingCount() {
+    return store.getPendingCount();
+  }
+
+  public long getDiskBytes() {
+    return store.getDiskBytes();
+  }
+
+  @Override
+  public void poll() {
+    long monotonicMs = readMonotonicMs();
+    if (monotonicMs >= nextReadMs) {
+      nextReadMs = monotonicMs + READ_INTERVAL_MS;
+      store.advanceReads(context.clock().getWallTimeMs());
+    }
+    store.poll();
+    if (timerProposer != null) {
+      timerProposer.proposeDueCommands(monotonicMs);
+    }
+  }
+
+  @Override
+  public void onLeadershipGained() {
+    timerProposer = new TimerProposer(context, store, readMonotonicMs());
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    timerProposer = null;
+  }
+
+  @Override
+  public void captureCheckpoint(CheckpointBuilder builder) {
+    store.captureCheckpoint(builder);
+    heldTimers.captureCheckpoint(builder);
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+
+  private boolean applyFire(Command command) {
+    FireCommand fire = FireCommand.decode(command.body().duplicate());
+    if (!queueTable.hasCapacity()
+        || !store.hasCapacity()
+        || !store.tryFireTimers(fire.throughMs(), fire.maxCount(), queueTable::publishMessage)) {
+      return false;
+    }
+    if (timerProposer != null) {
+      timerProposer.onFireApplied();
+    }
+    return true;
+  }
+
+  private boolean applySplit(Command command) {
+    SplitCommand split = SplitCommand.decode(command.body().duplicate());
+    if (!store.hasCapacity() || !store.trySplitBucket(split.startMs())) {
+      return false;
+    }
+    if (timerProposer != null) {
+      timerProposer.onSplitApplied();
+    }
+    return true;
+  }
+
+  private long readMonotonicMs() {
+    return TimeUnit.NANOSECONDS.toMillis(context.clock().getMonotonicNanos());
+  }
+}
