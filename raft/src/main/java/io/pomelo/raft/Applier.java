@@ -1,0 +1,146 @@
+package io.pomelo.raft;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.raft.machine.StateMachine;
+import io.pomelo.storage.log.LogEntry;
+import io.pomelo.storage.log.LogPoint;
+import io.pomelo.storage.log.ReadCallback;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
+
+/** Feeds committed, locally durable entries to the state machine, from memory or else from disk. */
+final class Applier implements ReadCallback {
+  private static final int BETWEEN_ENTRIES = -1;
+
+  private final RaftNode node;
+  private final StateMachine machine;
+  private final Checkpointer checkpointer;
+  private LogPoint applied;
+
+  /** The entries after {@code applied}; the reader index is at the first of them. */
+  private @Nullable ByteBuf entries;
+
+  /** What was committed when {@code entries} was requested. Later ones may have been replaced. */
+  private long validEndPosition;
+
+  /** The offset in {@code entries} of the command that the machine was not ready for. */
+  private int commandOffset = BETWEEN_ENTRIES;
+
+  private boolean isReading;
+  private boolean isClosed;
+
+  Applier(RaftNode node, StateMachine machine, Checkpointer checkpointer) {
+    this.node = node;
+    this.machine = machine;
+    this.checkpointer = checkpointer;
+    applied = checkpointer.getNewestPositions().applied();
+  }
+
+  long getAppliedPosition() {
+    return applied.endPosition();
+  }
+
+  /** Applies about {@code batchBytes}, and asks for another poll if more is ready. */
+  void applyEntries() {
+    long sliceEndPosition = applied.endPosition() + node.options.batchBytes();
+    while (true) {
+      if (commandOffset == BETWEEN_ENTRIES) {
+        checkpointer.checkpointIfDue(applied);
+      }
+      ByteBuf buffer = fetchEntries();
+      if (buffer == null) {
+        return;
+      }
+      if (applied.endPosition() >= sliceEndPosition) {
+        node.environment.executors().replica().execute(() -> {});
+        return;
+      }
+      if (!applyCommands(buffer)) {
+        return;
+      }
+      finishEntry(buffer);
+    }
+  }
+
+  private @Nullable ByteBuf fetchEntries() {
+    long readyPosition = node.getDurableCommitPosition();
+    if (entries == null && !isReading && applied.endPosition() < readyPosition) {
+      validEndPosition = readyPosition;
+      entries = node.log.getCachedEntries(applied.endPosition(), node.options.batchBytes());
+      if (entries == null) {
+        isReading = true;
+        node.log.readEntries(applied.endPosition(), node.options.batchBytes(), this);
+      }
+    }
+    return entries;
+  }
+
+  /** Returns whether the machine has accepted all commands of the first entry in {@code buffer}. */
+  private boolean applyCommands(ByteBuf buffer) {
+    int entryOffset = buffer.readerIndex();
+    int endOffset = entryOffset + LogEntry.getSize(buffer, entryOffset);
+    long timestampMs = LogEntry.getTimestampMs(buffer, entryOffset);
+    if (commandOffset == BETWEEN_ENTRIES) {
+      commandOffset = EntryPayload.getFirstCommandOffset(buffer, entryOffset);
+    }
+    while (commandOffset < endOffset) {
+      int bodyOffset = commandOffset + EntryPayload.COMMAND_HEADER_SIZE;
+      int bodyLength = EntryPayload.getBodyLength(buffer, commandOffset);
+      long position = applied.endPosition() + bodyOffset - entryOffset;
+      if (!machine.apply(
+          EntryPayload.getCommandType(buffer, commandOffset),
+          buffer.slice(bodyOffset, bodyLength),
+          position,
+          timestampMs)) {
+        return false;
+      }
+      commandOffset = bodyOffset + bodyLength;
+    }
+    return true;
+  }
+
+  private void finishEntry(ByteBuf buffer) {
+    applied = LogEntry.getPoint(buffer, buffer.readerIndex());
+    commandOffset = BETWEEN_ENTRIES;
+    buffer.skipBytes(LogEntry.getSize(buffer, buffer.readerIndex()));
+    if (!buffer.isReadable() || applied.endPosition() >= validEndPosition) {
+      releaseEntries();
+    }
+  }
+
+  @Override
+  public void onRead(ByteBuf content) {
+    isReading = false;
+    entries = content;
+    if (isClosed) {
+      releaseEntries();
+    }
+  }
+
+  /** Stops the node. Recovery verifies these entries, and fetches damaged ones from the leader. */
+  @Override
+  public void onFailure(IOException failure) {
+    isReading = false;
+    if (!isClosed && !node.isRebuilding()) {
+      throw new UncheckedIOException(
+          "cannot read the committed entry at position "
+              + applied.endPosition()
+              + ": "
+              + failure.getMessage(),
+          failure);
+    }
+  }
+
+  void close() {
+    isClosed = true;
+    releaseEntries();
+  }
+
+  private void releaseEntries() {
+    if (entries != null) {
+      entries.release();
+      entries = null;
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package io.pomelo.raft;
+
+import io.pomelo.raft.machine.StateMachine;
+import io.pomelo.storage.checkpoint.CheckpointFile;
+import io.pomelo.storage.checkpoint.CheckpointStore;
+import io.pomelo.storage.log.LogPoint;
+import java.util.List;
+
+/** Decides when to checkpoint, and deletes the log prefix that the checkpoints make unnecessary. */
+final class Checkpointer {
+  private static final long MIN_INTERVAL_MS = 250;
+
+  /** The interval when the only reason for a checkpoint is to release log segments. */
+  private static final long RELEASE_INTERVAL_MS = 3000;
+
+  /** How long a snapshot transfer keeps its checkpoint after its last request. */
+  private static final long PIN_DURATION_MS = 3000;
+
+  private final RaftNode node;
+  private final StateMachine machine;
+  private final CheckpointStore store;
+  private CheckpointPositions newest;
+  private long publishedCount;
+  private long publishTimeMs;
+  private boolean isRequested;
+  private long pinDeadlineMs;
+  private long pinnedNumber;
+
+  Checkpointer(RaftNode node, StateMachine machine, StoredState state) {
+    this.node = node;
+    this.machine = machine;
+    store = state.store();
+    newest = state.getPositions();
+  }
+
+  CheckpointPositions getNewestPositions() {
+    return newest;
+  }
+
+  List<CheckpointFile> getNewestFiles() {
+    return store.getNewestFiles();
+  }
+
+  /** Returns the newest checkpoint's number, which is meaningful until this object is closed. */
+  long getNewestNumber() {
+    return publishedCount;
+  }
+
+  void requestCheckpoint() {
+    isRequested = true;
+  }
+
+  /** Keeps the files of checkpoint {@code number} for a while, by delaying its second successor. */
+  void pinCheckpoint(long number) {
+    if (node.getTimeMs() >= pinDeadlineMs || number <= pinnedNumber) {
+      pinnedNumber = number;
+      pinDeadlineMs = node.getTimeMs() + PIN_DURATION_MS;
+    }
+  }
+
+  /**
+   * Starts a checkpoint if one is due. The machine has applied exactly the log up to {@code
+   * applied}.
+   */
+  void checkpointIfDue(LogPoint applied) {
+    long elapsedMs = node.getTimeMs() - publishTimeMs;
+    long replayBytes = applied.endPosition() - newest.applied().endPosition();
+    boolean isPinned =
+        node.getTimeMs() < pinDeadlineMs
+            && publishedCount == pinnedNumber + 1
+            && replayBytes < node.options.catchUpRetentionBytes();
+    if (store.isPublishing() || elapsedMs < MIN_INTERVAL_MS || isPinned) {
+      return;
+    }
+    if (isRequested
+        || replayBytes >= node.options.checkpointIntervalBytes()
+        || (elapsedMs >= RELEASE_INTERVAL_MS
+            && getRetainedPosition(applied) - newest.previousRetainedPosition()
+                >= node.log.getSegmentSize())) {
+      publishCheckpoint(
+          new CheckpointPositions(
+              applied, getRetainedPosition(applied), newest.retainedPosition()));
+    }
+  }
+
+  private long getRetainedPosition(LogPoint applied) {
+    return Math.min(applied.endPosition(), machine.getRetainedPosition());
+  }
+
+  private void publishCheckpoint(CheckpointPositions positions) {
+    isRequested = false;
+    store.publish(
+        builder -> {
+          positions.addTo(builder);
+          machine.captureCheckpoint(builder);
+          builder.onPublished(
+              () -> {
+                newest = positions;
+                publishedCount++;
+                publishTimeMs = node.getTimeMs();
+              });
+        });
+  }
+
+  /**
+   * A follower that exceeds its allowance needs a snapshot anyway, so nothing is kept for it. Its
+   * rebuild then starts with the whole allowance.
+   */
+  void deleteLogPrefix() {
+    long position = Math.min(newest.retainedPosition(), newest.previousRetainedPosition());
+    if (position - node.getCatchUpPosition() <= node.options.catchUpRetentionBytes()) {
+      position = Math.min(position, node.getCatchUpPosition());
+    }
+    node.log.deletePrefix(position);
+  }
+
+  void close() {
+    store.close();
+  }
+}

@@ -1,0 +1,54 @@
+package io.pomelo.raft;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.storage.log.LogEntry;
+
+/**
+ * The payload of a log entry: the group's {@link Membership}, then zero or more commands, each
+ * {@code u8 type | i32 length | body}.
+ *
+ * <p>Repeating the membership costs 62 bytes for three voters. In return it needs no history:
+ * truncation, recovery and snapshots all leave the right one in the last entry.
+ */
+final class EntryPayload {
+  /** The value of the entry header's type field for this layout. */
+  static final int ENTRY_TYPE = 1;
+
+  static final int COMMAND_HEADER_SIZE = 5;
+
+  private EntryPayload() {}
+
+  /** Clears {@code entry}, reserves its header and writes {@code membership}. */
+  static void beginEntry(ByteBuf entry, Membership membership) {
+    membership.encode(entry.clear().writeZero(LogEntry.HEADER_SIZE));
+  }
+
+  /** Appends a command, and returns the offset of its body in {@code entry}. */
+  static int writeCommand(ByteBuf entry, int commandType, ByteBuf body) {
+    int bodyOffset = entry.writeByte(commandType).writeInt(body.readableBytes()).writerIndex();
+    entry.writeBytes(body, body.readerIndex(), body.readableBytes());
+    return bodyOffset;
+  }
+
+  static int getCommandType(ByteBuf buffer, int commandOffset) {
+    return buffer.getUnsignedByte(commandOffset);
+  }
+
+  static int getBodyLength(ByteBuf buffer, int commandOffset) {
+    return buffer.getInt(commandOffset + 1);
+  }
+
+  static Membership getMembership(ByteBuf buffer, int entryOffset) {
+    return Membership.decode(viewPayload(buffer, entryOffset));
+  }
+
+  static int getFirstCommandOffset(ByteBuf buffer, int entryOffset) {
+    ByteBuf payload = viewPayload(buffer, entryOffset);
+    Membership.skipEncoding(payload);
+    return payload.readerIndex();
+  }
+
+  private static ByteBuf viewPayload(ByteBuf buffer, int entryOffset) {
+    return buffer.duplicate().readerIndex(entryOffset + LogEntry.HEADER_SIZE);
+  }
+}

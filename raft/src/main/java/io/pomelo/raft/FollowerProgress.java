@@ -1,0 +1,122 @@
+package io.pomelo.raft;
+
+import io.pomelo.raft.message.AppendResponse;
+import io.pomelo.raft.message.MessageHeader;
+import java.util.concurrent.TimeUnit;
+
+/** What the leader knows about one run of a follower, from its responses. */
+final class FollowerProgress {
+  /** Bounds how long a reading from before a corrected clock step can be used. */
+  private static final long CLOCK_READING_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final RaftNode node;
+  private final Voter voter;
+  private final long restoreId;
+
+  /** Everything that an earlier run of the follower can have acknowledged is below this. */
+  private final long firstContactPosition;
+
+  private boolean isTrusted;
+  private AppendResponse response;
+  private long durablePosition;
+  private long responseTimeMs;
+  private long responseTimeNanos;
+
+  /** The leader's log ended at {@code targetPosition} at {@code targetTimeMs}. */
+  private long targetPosition;
+
+  private long targetTimeMs;
+
+  /** The follower has stored everything that the leader had at this time. */
+  private long caughtUpTimeMs = Long.MIN_VALUE;
+
+  FollowerProgress(RaftNode node, MessageHeader sender, AppendResponse firstResponse) {
+    this.node = node;
+    voter = new Voter(sender.nodeId(), sender.directoryId());
+    restoreId = sender.restoreId();
+    isTrusted = restoreId == MessageHeader.NOT_RESTORED;
+    response = firstResponse;
+    firstContactPosition = node.log.getEndPosition();
+    targetPosition = firstContactPosition;
+    targetTimeMs = node.getTimeMs();
+  }
+
+  boolean isSameRun(MessageHeader sender) {
+    return voter.directoryId().equals(sender.directoryId()) && restoreId == sender.restoreId();
+  }
+
+  void recordResponse(AppendResponse newResponse) {
+    response = newResponse;
+    responseTimeMs = node.getTimeMs();
+    responseTimeNanos = node.environment.clock().getMonotonicNanos();
+    durablePosition = response.isRebuilding() ? 0 : response.durablePosition();
+    if (durablePosition >= targetPosition) {
+      caughtUpTimeMs = targetTimeMs;
+      targetPosition = node.log.getEndPosition();
+      targetTimeMs = responseTimeMs;
+    }
+  }
+
+  /** Returns the follower's identity, which is not in the membership if it is a learner. */
+  Voter getVoter() {
+    return voter;
+  }
+
+  /** Returns false for a restored follower until this leader is known to be the newest one. */
+  boolean isTrusted() {
+    return isTrusted;
+  }
+
+  void markTrusted() {
+    isTrusted = true;
+  }
+
+  /** Returns the follower's restore id once it again holds everything that it acknowledged. */
+  long getCompletedRestoreId() {
+    return isTrusted && durablePosition >= firstContactPosition
+        ? restoreId
+        : MessageHeader.NOT_RESTORED;
+  }
+
+  /** Returns the position that counts toward a commit. */
+  long getDurablePosition() {
+    return durablePosition;
+  }
+
+  long getSequence() {
+    return response.sequence();
+  }
+
+  long getResponseTimeMs() {
+    return responseTimeMs;
+  }
+
+  /** Returns a time that the follower's clock has passed, or Long.MIN_VALUE if none is recent. */
+  long getWallTimeMs() {
+    long ageNanos = node.environment.clock().getMonotonicNanos() - responseTimeNanos;
+    return ageNanos < CLOCK_READING_LIFETIME_NANOS ? response.wallTimeMs() : Long.MIN_VALUE;
+  }
+
+  long getCaughtUpTimeMs() {
+    return caughtUpTimeMs;
+  }
+
+  /** Returns whether the follower is complete and lags by less than an election timeout. */
+  boolean isCaughtUp() {
+    return restoreId == MessageHeader.NOT_RESTORED
+        && !isRebuilding()
+        && caughtUpTimeMs > node.getTimeMs() - Timeouts.MIN_ELECTION_MS;
+  }
+
+  boolean isRebuilding() {
+    return response.isRebuilding();
+  }
+
+  boolean isDiskFull() {
+    return response.isDiskFull();
+  }
+
+  boolean isVoter() {
+    return node.getMembership().voters().contains(voter);
+  }
+}

@@ -1,0 +1,218 @@
+package io.pomelo.raft;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.raft.message.AppendResponse;
+import io.pomelo.raft.message.MessageHeader;
+import io.pomelo.raft.message.Notification;
+import io.pomelo.storage.log.CommitLog;
+import io.pomelo.storage.log.LogEntry;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Leads one term: forms entries, commits them, changes the membership and steps down. */
+final class Leader implements RoleState {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Leader.class);
+
+  private final RaftNode node;
+  private final CommitLog log;
+  private final Quorum quorum;
+
+  /** The end of this term's first entry. Earlier entries commit only together with it. */
+  private final long firstEntryEndPosition;
+
+  /** The entry that collects proposals; empty while there are none. */
+  private final ByteBuf openEntry;
+
+  /** The end of this term's first entry with the current membership. */
+  private long membershipEndPosition;
+
+  private long nextMaintenanceTimeMs;
+
+  Leader(RaftNode node, Set<Long> verifiedRestoreIds) {
+    this.node = node;
+    this.log = node.log;
+    quorum = new Quorum(node, verifiedRestoreIds);
+    openEntry = node.environment.allocator().buffer();
+    appendMembershipEntry();
+    firstEntryEndPosition = log.getEndPosition();
+  }
+
+  long getFirstEntryEndPosition() {
+    return firstEntryEndPosition;
+  }
+
+  Quorum getQuorum() {
+    return quorum;
+  }
+
+  /** Returns the end of everything proposed so far. */
+  long getProposedPosition() {
+    return log.getEndPosition() + openEntry.readableBytes();
+  }
+
+  /** Adds a command to the open entry, and returns the log position of its body. */
+  long proposeCommand(int commandType, ByteBuf body) {
+    if (openEntry.readableBytes() + body.readableBytes() > node.options.batchBytes()) {
+      sealOpenEntry();
+    }
+    if (!openEntry.isReadable()) {
+      EntryPayload.beginEntry(openEntry, node.getMembership());
+    }
+    return log.getEndPosition() + EntryPayload.writeCommand(openEntry, commandType, body);
+  }
+
+  private void appendMembershipEntry() {
+    EntryPayload.beginEntry(openEntry, node.getMembership());
+    sealOpenEntry();
+    membershipEndPosition = log.getEndPosition();
+  }
+
+  private void sealOpenEntry() {
+    if (openEntry.isReadable()) {
+      // Retention ages messages by this timestamp, so one wrong clock should not determine it.
+      long majorityTimeMs = quorum.computeWallTimeMs();
+      long timestampMs =
+          majorityTimeMs == Long.MIN_VALUE
+              ? node.environment.clock().getWallTimeMs()
+              : majorityTimeMs;
+      LogEntry.seal(openEntry, log.getLast(), EntryPayload.ENTRY_TYPE, node.getTerm(), timestampMs);
+      log.append(openEntry, 0);
+      openEntry.clear();
+    }
+  }
+
+  void handleResponse(MessageHeader sender, AppendResponse response) {
+    quorum.handleResponse(sender, response);
+  }
+
+  void advanceCommitPosition() {
+    long position = quorum.computeDurablePosition();
+    if (position >= firstEntryEndPosition) {
+      node.raiseCommitPosition(position);
+    }
+  }
+
+  @Override
+  public void poll() {
+    quorum.completeConfirmations();
+    // Proposals accumulate for exactly as long as the previous write takes.
+    if (!log.isWriting()) {
+      sealOpenEntry();
+    }
+    quorum.getReplicators().forEach(Replicator::sendRequests);
+    node.setCatchUpPosition(quorum.computeCatchUpPosition());
+    if (node.getTimeMs() >= nextMaintenanceTimeMs) {
+      nextMaintenanceTimeMs = node.getTimeMs() + Timeouts.HEARTBEAT_INTERVAL_MS;
+      promoteLearners();
+      stepDownIfUnfit();
+    }
+  }
+
+  private void stepDownIfUnfit() {
+    if (!quorum.checkContact()) {
+      stepDown("a majority is unreachable");
+    } else if (!node.isVoter() && isMembershipCommitted()) {
+      String reason = "it was removed from the group";
+      if (!transferLeadership(RaftNode.NO_NODE, reason)) {
+        stepDown(reason);
+      }
+    } else if (node.isDiskStalled() && node.getCommitPosition() > log.getDurable().endPosition()) {
+      // The second condition shows that the other disks work, so another leader would be faster.
+      transferLeadership(RaftNode.NO_NODE, "its disk is stalled");
+    } else if (node.isDiskFull()) {
+      transferLeadership(RaftNode.NO_NODE, "its disk is full");
+    } else if (quorum.getReplicators().stream().anyMatch(Replicator::hasReadFailure)) {
+      transferLeadership(RaftNode.NO_NODE, "it cannot read entries that a follower needs");
+    }
+  }
+
+  /**
+   * Steps down in favor of {@code targetId}, or of any voter if that is NO_NODE. Returns false and
+   * keeps leading unless the successor could serve at once.
+   */
+  boolean transferLeadership(int targetId, String reason) {
+    FollowerProgress successor = null;
+    for (Replicator replicator : quorum.getReplicators()) {
+      replicator.sendRequests();
+      FollowerProgress progress = replicator.getProgress();
+      if (progress != null
+          && (targetId == RaftNode.NO_NODE || targetId == progress.getVoter().nodeId())
+          && replicator.hasSentWholeLog()
+          && progress.isVoter()
+          && progress.isCaughtUp()
+          && !progress.isDiskFull()
+          && (successor == null || progress.getCaughtUpTimeMs() > successor.getCaughtUpTimeMs())) {
+        successor = progress;
+      }
+    }
+    if (successor == null) {
+      return false;
+    }
+    node.sendMessage(successor.getVoter().nodeId(), Notification.TIMEOUT_NOW);
+    stepDown(reason);
+    return true;
+  }
+
+  private void stepDown(String reason) {
+    LOGGER.info("{} steps down in term {}: {}", node.name, node.getTerm(), reason);
+    node.becomeFollower(RaftNode.NO_NODE);
+  }
+
+  /** A replaced directory takes two changes: the old voter leaves, and then the new one joins. */
+  private void promoteLearners() {
+    for (Replicator replicator : quorum.getReplicators()) {
+      FollowerProgress progress = replicator.getProgress();
+      if (progress != null && !progress.isVoter() && progress.isCaughtUp()) {
+        Membership current = node.getMembership();
+        int nodeId = progress.getVoter().nodeId();
+        changeMembership(
+            current.learnerIds().contains(nodeId)
+                ? current.putVoter(progress.getVoter())
+                : current.putLearner(nodeId));
+        return;
+      }
+    }
+  }
+
+  /**
+   * Appends {@code membership}, which differs from the current one by at most one voter. Returns
+   * false while the current one is uncommitted: two pending changes could have disjoint majorities.
+   */
+  boolean changeMembership(Membership membership) {
+    if (!isMembershipCommitted()) {
+      return false;
+    }
+    LOGGER.info("{} changes the group to {}", node.name, membership);
+    sealOpenEntry();
+    node.setMembership(membership);
+    quorum.updateReplicators();
+    appendMembershipEntry();
+    return true;
+  }
+
+  private boolean isMembershipCommitted() {
+    return node.getCommitPosition() >= membershipEndPosition;
+  }
+
+  @Override
+  public int getLeaderId() {
+    return node.identity.nodeId();
+  }
+
+  @Override
+  public boolean isRefusingPreVotes() {
+    return true;
+  }
+
+  @Override
+  public void onPeerDisconnected(int nodeId) {
+    quorum.onPeerDisconnected(nodeId);
+  }
+
+  @Override
+  public void close() {
+    openEntry.release();
+    quorum.failConfirmations();
+  }
+}

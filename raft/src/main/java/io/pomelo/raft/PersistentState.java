@@ -1,0 +1,124 @@
+package io.pomelo.raft;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.pomelo.protocol.Wire;
+import io.pomelo.raft.message.HistoryUpdate.StoredPrefix;
+import io.pomelo.raft.message.MessageHeader;
+import io.pomelo.storage.file.FileHandle;
+import io.pomelo.storage.file.FileIdentity;
+import io.pomelo.storage.file.FileSystem;
+import io.pomelo.storage.file.OpenMode;
+import io.pomelo.storage.log.VoteState;
+import io.pomelo.storage.log.VoteStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * The consensus state outside the log: term, vote, whether the directory is a restored copy, and
+ * the prefixes that the voters have stored. A change is visible at once and becomes durable later.
+ */
+final class PersistentState {
+  /** An empty file that is never rewritten, so only copying the directory changes its identity. */
+  private static final String COPY_DETECTION_FILE = "copy-detection";
+
+  private final VoteStore store;
+  private final RandomGenerator random;
+  private final FileIdentity fileIdentity;
+  private long term;
+  private int votedFor;
+  private long restoreId = MessageHeader.NOT_RESTORED;
+  private List<StoredPrefix> storedPrefixes = List.of();
+  private int unsyncedVoteCount;
+
+  private PersistentState(VoteStore store, RandomGenerator random, FileIdentity fileIdentity) {
+    this.store = store;
+    this.random = random;
+    this.fileIdentity = fileIdentity;
+    term = store.getState().term();
+    votedFor = store.getState().votedFor();
+    ByteBuf attachment = Unpooled.wrappedBuffer(store.getState().attachment());
+    if (attachment.isReadable()) {
+      boolean wasRestored = attachment.readBoolean();
+      FileIdentity savedIdentity = new FileIdentity(attachment.readLong(), attachment.readLong());
+      storedPrefixes = Wire.readList(attachment, StoredPrefix::decode);
+      if (wasRestored || !savedIdentity.equals(fileIdentity)) {
+        restoreId = drawRestoreId();
+      }
+    }
+  }
+
+  static PersistentState open(Path directory, ReplicaEnvironment environment) throws IOException {
+    FileSystem fileSystem = environment.fileSystem();
+    Path file = directory.resolve(COPY_DETECTION_FILE);
+    if (!fileSystem.exists(file)) {
+      try (FileHandle handle = fileSystem.open(file, OpenMode.WRITE)) {
+        handle.sync();
+      }
+    }
+    fileSystem.syncDirectory(directory);
+    return new PersistentState(
+        VoteStore.open(directory, fileSystem, environment.executors()),
+        environment.random(),
+        fileSystem.getFileIdentity(file));
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  int getVotedFor() {
+    return votedFor;
+  }
+
+  void setVote(long term, int votedFor) {
+    this.term = term;
+    this.votedFor = votedFor;
+    unsyncedVoteCount++;
+    saveState(() -> unsyncedVoteCount--);
+  }
+
+  /** Returns whether the current term and vote would survive a power loss. */
+  boolean isVoteDurable() {
+    return unsyncedVoteCount == 0;
+  }
+
+  /** Returns whether the directory may have forgotten votes or acknowledged entries. */
+  boolean isRestored() {
+    return restoreId != MessageHeader.NOT_RESTORED;
+  }
+
+  long getRestoreId() {
+    return restoreId;
+  }
+
+  void setRestored(boolean isRestored) {
+    if (isRestored != isRestored()) {
+      restoreId = isRestored ? drawRestoreId() : MessageHeader.NOT_RESTORED;
+      saveState(() -> {});
+    }
+  }
+
+  List<StoredPrefix> getStoredPrefixes() {
+    return storedPrefixes;
+  }
+
+  void setStoredPrefixes(List<StoredPrefix> storedPrefixes) {
+    this.storedPrefixes = storedPrefixes;
+    saveState(() -> {});
+  }
+
+  private long drawRestoreId() {
+    return random.nextLong(1, Long.MAX_VALUE);
+  }
+
+  private void saveState(Runnable onDurable) {
+    ByteBuf attachment = Unpooled.buffer().writeBoolean(isRestored());
+    attachment.writeLong(fileIdentity.inode()).writeLong(fileIdentity.creationTimeNanos());
+    Wire.writeList(attachment, storedPrefixes);
+    store.save(new VoteState(term, votedFor, ByteBufUtil.getBytes(attachment)), onDurable);
+  }
+}

@@ -1,0 +1,327 @@
+package io.pomelo.raft;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.raft.message.AppendRequest;
+import io.pomelo.raft.message.AppendResponse;
+import io.pomelo.raft.message.HistoryUpdate;
+import io.pomelo.raft.message.MessageHeader;
+import io.pomelo.raft.message.Notification;
+import io.pomelo.raft.message.PeerMessage;
+import io.pomelo.raft.message.VoteRequest;
+import io.pomelo.raft.message.VoteResponse;
+import io.pomelo.storage.log.CommitLog;
+import io.pomelo.storage.log.LogPoint;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The consensus state that outlives a role, the transitions between roles, and the routing of
+ * messages to them. It decides what is committed and knows nothing of the state machine.
+ */
+final class RaftNode {
+  static final int NO_NODE = -1;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftNode.class);
+
+  final String name;
+  final ReplicaIdentity identity;
+  final ReplicaOptions options;
+  final ReplicaEnvironment environment;
+  final CommitLog log;
+  final PersistentState persistentState;
+
+  private final ActiveClock activeClock;
+  private final VoteHandler voteHandler;
+  private final RestoreDetector restoreDetector;
+  private RoleState role;
+  private Membership membership;
+  private long commitPosition;
+  private long leaderCommitPosition;
+  private long leaderStartPosition;
+  private long catchUpPosition;
+  private long leaderContactDeadlineNanos;
+
+  /** While the log has no checkpoint, the last point that a leader may have counted. */
+  private @Nullable LogPoint pointBeforeRebuild;
+
+  RaftNode(
+      String name,
+      ReplicaIdentity identity,
+      ReplicaOptions options,
+      ReplicaEnvironment environment,
+      CommitLog log,
+      PersistentState persistentState,
+      Membership membership) {
+    this.name = name;
+    this.identity = identity;
+    this.options = options;
+    this.environment = environment;
+    this.log = log;
+    this.persistentState = persistentState;
+    this.membership = membership;
+    activeClock = new ActiveClock(environment.clock());
+    catchUpPosition = log.getStartPosition();
+    leaderContactDeadlineNanos = environment.clock().getMonotonicNanos();
+    voteHandler = new VoteHandler(this);
+    restoreDetector = new RestoreDetector(this);
+    role = new Follower(this, NO_NODE, Timeouts.drawRetryMs(environment.random()));
+    // Entries and the term are written in parallel, so the log can be ahead after a crash.
+    if (getVotingPoint().term() > getTerm()) {
+      persistentState.setVote(getVotingPoint().term(), NO_NODE);
+    }
+  }
+
+  void handleMessage(MessageHeader sender, PeerMessage message) {
+    if (message instanceof HistoryUpdate update) {
+      restoreDetector.handleUpdate(sender, update);
+    } else if (restoreDetector.isStartupCheckDone()) {
+      if (sender.term() > getTerm()) {
+        persistentState.setVote(sender.term(), NO_NODE);
+        becomeFollower(NO_NODE);
+      }
+      if (sender.term() == getTerm()) {
+        handleCurrentTermMessage(sender, message);
+      } else if (message instanceof AppendRequest || message instanceof VoteRequest) {
+        sendMessage(sender.nodeId(), Notification.STALE_TERM);
+      }
+    }
+  }
+
+  private void handleCurrentTermMessage(MessageHeader sender, PeerMessage message) {
+    if (message instanceof AppendRequest request) {
+      followLeader(sender.nodeId()).handleAppend(request);
+    } else if (message instanceof AppendResponse response && role instanceof Leader leader) {
+      leader.handleResponse(sender, response);
+    } else if (message instanceof VoteRequest request) {
+      voteHandler.handleRequest(sender.nodeId(), request);
+    } else if (message instanceof VoteResponse response && role instanceof Candidate candidate) {
+      candidate.handleResponse(sender, response);
+    } else if (message == Notification.TIMEOUT_NOW && canCampaign()) {
+      startElection();
+    }
+  }
+
+  private Follower followLeader(int leaderId) {
+    if (role instanceof Follower follower && follower.getLeaderId() == leaderId) {
+      return follower;
+    }
+    if (role.getLeaderId() != NO_NODE) {
+      throw new IllegalStateException(
+          "nodes " + role.getLeaderId() + " and " + leaderId + " both lead term " + getTerm());
+    }
+    LOGGER.info("{} follows node {} in term {}", name, leaderId, getTerm());
+    return becomeFollower(leaderId);
+  }
+
+  /** Begins a poll: advances the clock of the timeouts and, on the leader, the commit position. */
+  void beginPoll() {
+    activeClock.advanceTime();
+    if (role instanceof Leader leader) {
+      leader.advanceCommitPosition();
+    }
+  }
+
+  /** Ends a poll: handles timeouts, and submits the messages and log writes of the whole poll. */
+  void endPoll() {
+    restoreDetector.poll();
+    voteHandler.poll();
+    role.poll();
+    log.poll();
+  }
+
+  /** Sends {@code message}; the entries of an {@link AppendRequest} move to the transport. */
+  void sendMessage(int nodeId, PeerMessage message) {
+    ByteBuf buffer = environment.allocator().buffer();
+    new MessageHeader(
+            message.getType(),
+            identity.clusterId(),
+            identity.nodeId(),
+            identity.directoryId(),
+            persistentState.getRestoreId(),
+            getTerm())
+        .encode(buffer);
+    message.encode(buffer);
+    if (message instanceof AppendRequest request && request.entries().isReadable()) {
+      buffer =
+          environment.allocator().compositeBuffer().addComponents(true, buffer, request.entries());
+    }
+    environment.transport().send(nodeId, buffer);
+  }
+
+  Follower becomeFollower(int leaderId) {
+    RandomGenerator random = environment.random();
+    Follower follower =
+        new Follower(
+            this,
+            leaderId,
+            role instanceof Leader
+                ? Timeouts.drawElectionMs(random)
+                : Timeouts.drawRetryMs(random));
+    changeRole(follower);
+    return follower;
+  }
+
+  void startPreVote() {
+    changeRole(new Candidate(this, /* isPreVote= */ true));
+  }
+
+  void startElection() {
+    persistentState.setVote(getTerm() + 1, identity.nodeId());
+    LOGGER.info("{} starts an election for term {}", name, getTerm());
+    changeRole(new Candidate(this, /* isPreVote= */ false));
+  }
+
+  /** Takes the lead; {@code verifiedRestoreIds} are the restored voters of a unanimous election. */
+  void becomeLeader(Set<Long> verifiedRestoreIds) {
+    LOGGER.info("{} leads term {} from position {}", name, getTerm(), log.getEndPosition());
+    persistentState.setRestored(false);
+    changeRole(new Leader(this, verifiedRestoreIds));
+  }
+
+  private void changeRole(RoleState newRole) {
+    RoleState oldRole = role;
+    role = newRole;
+    oldRole.close();
+  }
+
+  boolean canCampaign() {
+    // A node whose removal is uncommitted can have the longest log, and then only it can win.
+    boolean isRemoved =
+        !membership.getNodeIds().contains(identity.nodeId()) && log.getLast().index() > 0;
+    return (isVoter() || isRemoved)
+        && restoreDetector.isStartupCheckDone()
+        && !isRebuilding()
+        && log.getLostPoint() == null
+        && !isDiskStalled();
+  }
+
+  /**
+   * Returns the point that a candidate's log must reach to get this node's vote. It covers every
+   * entry that the node has acknowledged, including entries that it has since lost to corruption.
+   */
+  LogPoint getVotingPoint() {
+    LogPoint last = pointBeforeRebuild == null ? log.getLast() : pointBeforeRebuild;
+    LogPoint lost = log.getLostPoint();
+    return lost != null && lost.isNewerThan(last) ? lost : last;
+  }
+
+  /**
+   * Records that the log starts after the newest checkpoint. The node then cannot lead, so the
+   * entries that it receives count neither toward commits nor against candidates.
+   */
+  void beginRebuild() {
+    pointBeforeRebuild = getVotingPoint();
+  }
+
+  void endRebuild() {
+    pointBeforeRebuild = null;
+  }
+
+  boolean isRebuilding() {
+    return pointBeforeRebuild != null;
+  }
+
+  void recordLeaderContact(AppendRequest request) {
+    leaderContactDeadlineNanos =
+        environment.clock().getMonotonicNanos() + TimeUnit.SECONDS.toNanos(1);
+    leaderCommitPosition = Math.max(leaderCommitPosition, request.commitPosition());
+    leaderStartPosition = request.startPosition();
+    catchUpPosition = request.catchUpPosition();
+  }
+
+  /** Returns whether the node is in contact with its group, and its data is complete. */
+  boolean canServeReads() {
+    return role instanceof Leader
+        || (leaderContactDeadlineNanos - environment.clock().getMonotonicNanos() > 0
+            && !isLearner()
+            && log.getLostPoint() == null);
+  }
+
+  /**
+   * Returns the role to report until the node has won an election and applied all earlier terms.
+   */
+  Role getRoleBeforeLeadership() {
+    if (isLearner()) {
+      return Role.LEARNER;
+    }
+    return role instanceof Follower ? Role.FOLLOWER : Role.CANDIDATE;
+  }
+
+  private boolean isLearner() {
+    return !isVoter() || isRebuilding() || persistentState.isRestored();
+  }
+
+  boolean isVoter() {
+    return membership.voters().contains(identity.toVoter());
+  }
+
+  boolean isDiskStalled() {
+    return TimeUnit.NANOSECONDS.toMillis(log.getWriteStallNanos()) >= Timeouts.DISK_STALL_MS;
+  }
+
+  boolean isDiskFull() {
+    return log.isDiskFull() || log.getUsableDiskBytes() < options.minFreeDiskBytes();
+  }
+
+  /** Returns the other nodes of the membership. */
+  List<Integer> getPeerIds() {
+    return membership.getNodeIds().stream().filter(nodeId -> nodeId != identity.nodeId()).toList();
+  }
+
+  RoleState getRoleState() {
+    return role;
+  }
+
+  long getTerm() {
+    return persistentState.getTerm();
+  }
+
+  long getTimeMs() {
+    return activeClock.getTimeMs();
+  }
+
+  Membership getMembership() {
+    return membership;
+  }
+
+  void setMembership(Membership membership) {
+    this.membership = membership;
+  }
+
+  /** Returns the end of the local entries that are known to be committed. */
+  long getCommitPosition() {
+    return commitPosition;
+  }
+
+  /** Returns the end of the entries that are both committed and locally durable. */
+  long getDurableCommitPosition() {
+    return Math.min(commitPosition, log.getDurable().endPosition());
+  }
+
+  long getLeaderStartPosition() {
+    return leaderStartPosition;
+  }
+
+  void raiseCommitPosition(long position) {
+    commitPosition = Math.max(commitPosition, position);
+  }
+
+  /** Returns the group's commit position, which on a lagging follower is beyond the local log. */
+  long getGroupCommitPosition() {
+    return Math.max(commitPosition, leaderCommitPosition);
+  }
+
+  /** Returns the lowest position that a lagging follower needs; any replica may have to send it. */
+  long getCatchUpPosition() {
+    return catchUpPosition;
+  }
+
+  void setCatchUpPosition(long catchUpPosition) {
+    this.catchUpPosition = catchUpPosition;
+  }
+}

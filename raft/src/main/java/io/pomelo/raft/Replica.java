@@ -1,0 +1,364 @@
+package io.pomelo.raft;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.raft.machine.ReplicatedLog;
+import io.pomelo.raft.machine.StateMachine;
+import io.pomelo.raft.message.MessageHeader;
+import io.pomelo.raft.message.PeerMessage;
+import io.pomelo.raft.message.SnapshotMessage;
+import io.pomelo.storage.StorageExecutors;
+import io.pomelo.storage.log.CommitLog;
+import io.pomelo.storage.log.LogPoint;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica of a Raft group: its log, its consensus state and its state machine. Every method is
+ * called on the replica thread. The owner calls {@link #poll} after each batch of events, executor
+ * completions included, and at least every 10 ms.
+ */
+public final class Replica<M extends StateMachine> implements ReplicatedLog, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+
+  /** The objects that belong to one state directory; a snapshot replaces them together. */
+  private record Generation<M extends StateMachine>(
+      Path directory,
+      M machine,
+      Applier applier,
+      Checkpointer checkpointer,
+      SnapshotSender snapshotSender) {
+    void close() {
+      applier.close();
+      checkpointer.close();
+      machine.close();
+    }
+  }
+
+  private final RaftNode node;
+  private final StateLoader<M> stateLoader;
+  private final SnapshotReceiver snapshotReceiver;
+  private final LeadershipTransfer leadershipTransfer;
+  private Generation<M> generation;
+
+  /** The leadership that the state machine was told about. */
+  private @Nullable Leader announcedLeader;
+
+  private boolean isClosed;
+
+  private Replica(RaftNode node, StateLoader<M> stateLoader, StoredState state) throws IOException {
+    this.node = node;
+    this.stateLoader = stateLoader;
+    snapshotReceiver =
+        new SnapshotReceiver(node, stateLoader.getDirectories(), this::installSnapshot);
+    leadershipTransfer = new LeadershipTransfer(node);
+    generation = startGeneration(state);
+  }
+
+  /**
+   * Recovers the replica in {@code directory}, or creates it. Blocks.
+   *
+   * @param initialMembership the membership that the group was created with, identical on all of
+   *     its nodes. It applies only while the log is empty. A replica that is not among its voters
+   *     starts as a learner.
+   */
+  public static <M extends StateMachine> Replica<M> open(
+      Path directory,
+      ReplicaIdentity identity,
+      Membership initialMembership,
+      ReplicaOptions options,
+      ReplicaEnvironment environment,
+      StateMachineFactory<M> factory)
+      throws IOException {
+    environment.fileSystem().createDirectories(directory);
+    PersistentState persistentState = PersistentState.open(directory, environment);
+    boolean hasPeers = !initialMembership.getNodeIds().equals(List.of(identity.nodeId()));
+    StateLoader<M> stateLoader = new StateLoader<>(directory, environment, factory, hasPeers);
+    StoredState state = stateLoader.recoverState();
+    LogPoint checkpointPoint = state.getPositions().applied();
+    CommitLog log =
+        CommitLog.open(
+            directory.resolve("log"),
+            options.log(),
+            checkpointPoint,
+            environment.fileSystem(),
+            environment.executors(),
+            environment.allocator(),
+            environment.clock());
+    try {
+      if (log.getLostPoint() == null && checkpointPoint.index() > log.getLast().index()) {
+        persistentState.setRestored(true);
+      }
+      if (!hasPeers
+          && (log.getLostPoint() != null || checkpointPoint.index() > log.getLast().index())) {
+        throw new IOException(
+            "the log in "
+                + directory
+                + " is damaged at position "
+                + log.getEndPosition()
+                + ", and the group has no other replica to repair it from");
+      }
+      String name = "Replica " + directory.getFileName() + " of node " + identity.nodeId();
+      RaftNode node =
+          new RaftNode(
+              name,
+              identity,
+              options,
+              environment,
+              log,
+              persistentState,
+              readMembership(log, initialMembership));
+      return new Replica<>(node, stateLoader, state);
+    } catch (IOException | RuntimeException e) {
+      log.close();
+      throw e;
+    }
+  }
+
+  private static Membership readMembership(CommitLog log, Membership initialMembership)
+      throws IOException {
+    ByteBuf lastEntry = log.readLastEntry();
+    if (lastEntry == null) {
+      return initialMembership;
+    }
+    try {
+      return EntryPayload.getMembership(lastEntry, lastEntry.readerIndex());
+    } finally {
+      lastEntry.release();
+    }
+  }
+
+  private Generation<M> startGeneration(StoredState storedState) throws IOException {
+    StateLoader.LoadedMachine<M> loaded = stateLoader.createMachine(storedState, this, node.log);
+    Path directory = loaded.state().directory();
+    Checkpointer checkpointer = new Checkpointer(node, loaded.machine(), loaded.state());
+    Applier applier = new Applier(node, loaded.machine(), checkpointer);
+    if (applier.getAppliedPosition() < node.log.getStartPosition()) {
+      node.beginRebuild();
+    } else {
+      node.endRebuild();
+    }
+    node.raiseCommitPosition(Math.min(applier.getAppliedPosition(), node.log.getEndPosition()));
+    return new Generation<>(
+        directory,
+        loaded.machine(),
+        applier,
+        checkpointer,
+        new SnapshotSender(node, checkpointer, directory));
+  }
+
+  private void installSnapshot(Path directory) {
+    if (isClosed) {
+      return;
+    }
+    Path oldDirectory = generation.directory();
+    generation.close();
+    try {
+      generation = startGeneration(stateLoader.openState(directory));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+    LOGGER.info("{} installed the checkpoint at position {}", node.name, getAppliedPosition());
+    StorageExecutors executors = node.environment.executors();
+    executors.executeIo(
+        executors.background(),
+        () -> node.environment.fileSystem().deleteRecursively(oldDirectory));
+  }
+
+  /** Returns the current state machine. Installing a snapshot replaces it, so do not keep it. */
+  public M getStateMachine() {
+    return generation.machine();
+  }
+
+  /** Handles a message, which is borrowed. One that is malformed or misdirected is dropped. */
+  public void handlePeerMessage(int fromNodeId, ByteBuf message) {
+    MessageHeader sender;
+    PeerMessage body;
+    try {
+      sender = MessageHeader.decode(message);
+      body = sender.type().decodeBody(message);
+    } catch (PomeloException | IndexOutOfBoundsException e) {
+      LOGGER.warn("{} drops a message from node {}: {}", node.name, fromNodeId, e.getMessage());
+      return;
+    }
+    if (!sender.clusterId().equals(node.identity.clusterId()) || sender.nodeId() != fromNodeId) {
+      LOGGER.warn(
+          "{} drops a message from node {} of cluster {}: expected node {} of cluster {}",
+          node.name,
+          sender.nodeId(),
+          sender.clusterId(),
+          fromNodeId,
+          node.identity.clusterId());
+      return;
+    }
+    switch (body) {
+      case SnapshotMessage.ManifestRequest request ->
+          generation.snapshotSender().handleManifestRequest(fromNodeId, request);
+      case SnapshotMessage.ChunkRequest request ->
+          generation.snapshotSender().handleChunkRequest(fromNodeId, request);
+      case SnapshotMessage.Manifest manifest ->
+          snapshotReceiver.handleManifest(fromNodeId, manifest);
+      case SnapshotMessage.Chunk chunk -> snapshotReceiver.handleChunk(chunk);
+      default -> node.handleMessage(sender, body);
+    }
+    announceLeadership();
+  }
+
+  /** Reports that an established connection to {@code nodeId} has closed. */
+  public void onPeerDisconnected(int nodeId) {
+    node.getRoleState().onPeerDisconnected(nodeId);
+  }
+
+  /** Commits, applies, handles timeouts, and starts the writes and sends for everything pending. */
+  public void poll() {
+    node.beginPoll();
+    if (node.isRebuilding()) {
+      snapshotReceiver.poll();
+    } else {
+      generation.applier().applyEntries();
+      generation.checkpointer().deleteLogPrefix();
+    }
+    announceLeadership();
+    generation.machine().poll();
+    node.endPoll();
+    leadershipTransfer.poll();
+    announceLeadership();
+  }
+
+  private void announceLeadership() {
+    if (announcedLeader != null && !isLeader()) {
+      announcedLeader = null;
+      generation.machine().onLeadershipLost();
+    }
+    if (announcedLeader == null
+        && node.getRoleState() instanceof Leader leader
+        && getAppliedPosition() >= leader.getFirstEntryEndPosition()) {
+      announcedLeader = leader;
+      generation.machine().onLeadershipGained();
+    }
+  }
+
+  public ReplicaStatus getStatus() {
+    return new ReplicaStatus(
+        isLeader() ? Role.LEADER : node.getRoleBeforeLeadership(),
+        node.getTerm(),
+        getLeaderId(),
+        node.log.getStartPosition(),
+        getAppliedPosition(),
+        node.getCommitPosition(),
+        node.log.getEndPosition(),
+        node.getMembership());
+  }
+
+  /**
+   * Hands leadership to {@code targetNodeId}, or to any voter if that is -1. The callback runs at a
+   * later poll, within about a second, and reports whether that node leads. A leader whose target
+   * is not caught up keeps leading throughout.
+   */
+  public void transferLeadership(int targetNodeId, ConfirmationCallback callback) {
+    leadershipTransfer.start(targetNodeId, callback);
+  }
+
+  /**
+   * Adds {@code nodeId} as a learner, which becomes a voter once it has caught up. Returns false if
+   * this replica does not lead or another change is uncommitted; {@link #getStatus} shows the
+   * result.
+   */
+  public boolean addNode(int nodeId) {
+    Membership membership = node.getMembership();
+    if (membership.getNodeIds().contains(nodeId)) {
+      throw new IllegalArgumentException("node " + nodeId + " is already in the group");
+    }
+    Leader leader = findLeader();
+    return leader != null && leader.changeMembership(membership.putLearner(nodeId));
+  }
+
+  /** Removes {@code nodeId}, which may be the leader. The result is as for {@link #addNode}. */
+  public boolean removeNode(int nodeId) {
+    Leader leader = findLeader();
+    return leader != null && leader.changeMembership(node.getMembership().removeNode(nodeId));
+  }
+
+  @Override
+  public boolean isLeader() {
+    return node.getRoleState().equals(announcedLeader);
+  }
+
+  @Override
+  public int getLeaderId() {
+    int leaderId = node.getRoleState().getLeaderId();
+    return leaderId == node.identity.nodeId() && !isLeader() ? RaftNode.NO_NODE : leaderId;
+  }
+
+  @Override
+  public long propose(int commandType, ByteBuf body) {
+    Leader leader = findLeader();
+    if (leader == null) {
+      throw new IllegalStateException(
+          "node "
+              + node.identity.nodeId()
+              + " proposed command type "
+              + commandType
+              + ", but does not lead");
+    }
+    return leader.proposeCommand(commandType, body);
+  }
+
+  @Override
+  public long getUnappliedBytes() {
+    Leader leader = findLeader();
+    return leader == null ? 0 : leader.getProposedPosition() - getAppliedPosition();
+  }
+
+  @Override
+  public long getMajorityWallTimeMs() {
+    Leader leader = findLeader();
+    return leader == null ? Long.MIN_VALUE : leader.getQuorum().computeWallTimeMs();
+  }
+
+  /** Also returns false while the replica is a learner or is repairing its log. */
+  @Override
+  public boolean hasRecentLeaderContact() {
+    return node.canServeReads();
+  }
+
+  @Override
+  public long getApplyLagBytes() {
+    return Math.max(0, node.getGroupCommitPosition() - getAppliedPosition());
+  }
+
+  @Override
+  public void confirmLeadership(ConfirmationCallback callback) {
+    Leader leader = findLeader();
+    if (leader == null) {
+      callback.onCompleted(false);
+    } else {
+      leader.getQuorum().confirmLeadership(callback);
+    }
+  }
+
+  private @Nullable Leader findLeader() {
+    return isLeader() ? announcedLeader : null;
+  }
+
+  private long getAppliedPosition() {
+    return generation.applier().getAppliedPosition();
+  }
+
+  /** Releases all resources. Nothing is flushed: whatever was acknowledged is already durable. */
+  @Override
+  public void close() {
+    if (!isClosed) {
+      isClosed = true;
+      node.becomeFollower(RaftNode.NO_NODE);
+      announceLeadership();
+      generation.close();
+      node.log.close();
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package io.pomelo.raft;
+
+import io.pomelo.storage.log.LogOptions;
+
+/**
+ * The resource limits of one replica. Replicas of a group may use different values.
+ *
+ * @param batchBytes the size limit of an entry, a peer message and one poll's apply work. A single
+ *     command may exceed it.
+ * @param maxInflightBytes the log bytes sent to a follower that it has not reported durable
+ * @param checkpointIntervalBytes the log bytes between checkpoints, which a restart replays
+ * @param catchUpRetentionBytes the log bytes kept only because a lagging follower needs them
+ * @param rebuildBytesPerSecond the rate at which a learner gains on the leader, and the rate of a
+ *     snapshot transfer
+ * @param minFreeDiskBytes the free space below which a leader transfers leadership to a follower
+ *     that has enough
+ */
+public record ReplicaOptions(
+    LogOptions log,
+    int batchBytes,
+    long maxInflightBytes,
+    long checkpointIntervalBytes,
+    long catchUpRetentionBytes,
+    long rebuildBytesPerSecond,
+    long minFreeDiskBytes) {
+  public ReplicaOptions {
+    checkPositive("batchBytes", batchBytes);
+    checkPositive("maxInflightBytes", maxInflightBytes);
+    checkPositive("checkpointIntervalBytes", checkpointIntervalBytes);
+    checkPositive("catchUpRetentionBytes", catchUpRetentionBytes);
+    checkPositive("rebuildBytesPerSecond", rebuildBytesPerSecond);
+  }
+
+  /** Creates options with defaults for the limits that do not depend on the disk's size. */
+  public ReplicaOptions(
+      LogOptions log,
+      long checkpointIntervalBytes,
+      long catchUpRetentionBytes,
+      long minFreeDiskBytes) {
+    this(
+        log,
+        1 << 20,
+        8 << 20,
+        checkpointIntervalBytes,
+        catchUpRetentionBytes,
+        128 << 20,
+        minFreeDiskBytes);
+  }
+
+  private static void checkPositive(String name, long value) {
+    if (value <= 0) {
+      throw new IllegalArgumentException(name + " is " + value + ", but must be positive");
+    }
+  }
+}

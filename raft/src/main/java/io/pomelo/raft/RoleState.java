@@ -1,0 +1,24 @@
+package io.pomelo.raft;
+
+/**
+ * The behavior and volatile state of one role in one term. {@link RaftNode} makes the transitions:
+ * follower to candidate, candidate to candidate or leader, and any role to follower.
+ */
+sealed interface RoleState permits Follower, Candidate, Leader {
+  /** Acts on timeouts and finished disk writes, and sends what is pending. */
+  void poll();
+
+  default int getLeaderId() {
+    return RaftNode.NO_NODE;
+  }
+
+  /** Returns whether a pre-vote would disrupt a working leader or an election that is finishing. */
+  default boolean isRefusingPreVotes() {
+    return false;
+  }
+
+  default void onPeerDisconnected(int nodeId) {}
+
+  /** Called once, after the node has left this role. */
+  default void close() {}
+}

@@ -1,0 +1,191 @@
+package io.pomelo.raft;
+
+import io.netty.buffer.ByteBufUtil;
+import io.pomelo.raft.message.SnapshotMessage;
+import io.pomelo.raft.message.SnapshotMessage.Chunk;
+import io.pomelo.raft.message.SnapshotMessage.ChunkRequest;
+import io.pomelo.raft.message.SnapshotMessage.Manifest;
+import io.pomelo.raft.message.SnapshotMessage.ManifestRequest;
+import io.pomelo.storage.StorageExecutors;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fetches a checkpoint for a replica whose log starts after its own. The retained log, which is far
+ * larger, arrives first through ordinary replication, so the sender pins its checkpoint only
+ * briefly.
+ */
+final class SnapshotReceiver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotReceiver.class);
+  private static final long RETRY_INTERVAL_MS = 500;
+  private static final int MAX_CHUNK_ATTEMPTS = 10;
+
+  private enum Phase {
+    AWAITING_CHUNK,
+    WRITING,
+    AWAITING_LOG
+  }
+
+  private final RaftNode node;
+  private final StateDirectories directories;
+  private final Consumer<Path> onInstalled;
+  private final StorageExecutors executors;
+  private final TokenBucket rate;
+  private @Nullable Download download;
+  private long nextRequestTimeMs;
+
+  /** {@code onInstalled} receives the new state directory once it is durably the current one. */
+  SnapshotReceiver(RaftNode node, StateDirectories directories, Consumer<Path> onInstalled) {
+    this.node = node;
+    this.directories = directories;
+    this.onInstalled = onInstalled;
+    executors = node.environment.executors();
+    rate = new TokenBucket(node.options.rebuildBytesPerSecond());
+  }
+
+  /** Called only while the node is rebuilding. */
+  void poll() {
+    if (download != null) {
+      download.poll();
+      return;
+    }
+    // No checkpoint of the leader needs these entries, and the disk may not hold them all.
+    node.log.deletePrefix(Math.min(node.getLeaderStartPosition(), node.getCommitPosition()));
+    int leaderId = node.getRoleState().getLeaderId();
+    long lagBytes = node.getGroupCommitPosition() - node.getCommitPosition();
+    if (leaderId != RaftNode.NO_NODE
+        && lagBytes <= node.options.maxInflightBytes()
+        && node.getTimeMs() >= nextRequestTimeMs) {
+      sendRequest(leaderId, new ManifestRequest(node.log.getStartPosition()));
+    }
+  }
+
+  void handleManifest(int senderId, Manifest manifest) {
+    if (download == null && node.isRebuilding()) {
+      download = new Download(senderId, manifest);
+      nextRequestTimeMs = 0;
+      LOGGER.info(
+          "{} fetches the checkpoint at position {} from node {}: {} files, {} bytes",
+          node.name,
+          manifest.appliedPosition(),
+          senderId,
+          manifest.files().size(),
+          download.files.getSize());
+    }
+  }
+
+  void handleChunk(Chunk chunk) {
+    if (download != null) {
+      download.handleChunk(chunk);
+    }
+  }
+
+  private void sendRequest(int senderId, SnapshotMessage request) {
+    nextRequestTimeMs = node.getTimeMs() + RETRY_INTERVAL_MS;
+    node.sendMessage(senderId, request);
+  }
+
+  private final class Download {
+    private final int senderId;
+    private final Manifest manifest;
+    private final SnapshotFiles files;
+    private Phase phase = Phase.AWAITING_CHUNK;
+    private long offset;
+    private int attemptCount;
+
+    Download(int senderId, Manifest manifest) {
+      this.senderId = senderId;
+      this.manifest = manifest;
+      files =
+          new SnapshotFiles(
+              node.environment.fileSystem(), directories.allocatePath(), manifest.files());
+    }
+
+    void poll() {
+      if (phase == Phase.AWAITING_CHUNK
+          && node.getTimeMs() >= nextRequestTimeMs
+          && rate.hasTokens(node.getTimeMs())) {
+        if (++attemptCount <= MAX_CHUNK_ATTEMPTS) {
+          sendRequest(senderId, new ChunkRequest(manifest.snapshotId(), offset));
+        } else {
+          abandonFiles();
+        }
+      } else if (phase == Phase.AWAITING_LOG && isLogReady()) {
+        installFiles();
+      }
+    }
+
+    void handleChunk(Chunk chunk) {
+      if (phase != Phase.AWAITING_CHUNK
+          || chunk.snapshotId() != manifest.snapshotId()
+          || chunk.offset() != offset) {
+        return;
+      }
+      byte[] content = ByteBufUtil.getBytes(chunk.content());
+      phase = Phase.WRITING;
+      offset += content.length;
+      rate.removeTokens(content.length);
+      executors.executeIo(
+          executors.background(),
+          () -> files.writeChunk(chunk.offset(), content),
+          this::finishChunk);
+    }
+
+    private void finishChunk() {
+      if (offset < files.getSize()) {
+        phase = Phase.AWAITING_CHUNK;
+        attemptCount = 0;
+        nextRequestTimeMs = 0;
+      } else {
+        syncFilesFrom(0);
+      }
+    }
+
+    /**
+     * Syncing thousands of small files is slow, so it starts when the sender is no longer needed.
+     */
+    private void syncFilesFrom(int fileIndex) {
+      if (fileIndex < files.getFileCount()) {
+        executors.executeIo(
+            executors.background(),
+            () -> files.syncFile(fileIndex),
+            () -> syncFilesFrom(fileIndex + 1));
+      } else {
+        executors.executeIo(
+            executors.background(), files::syncDirectories, () -> phase = Phase.AWAITING_LOG);
+      }
+    }
+
+    /** The log must also hold an entry, since that supplies the membership. */
+    private boolean isLogReady() {
+      long position = node.getDurableCommitPosition();
+      return position >= manifest.appliedPosition() && position > node.log.getStartPosition();
+    }
+
+    private void installFiles() {
+      phase = Phase.WRITING;
+      executors.executeIo(
+          executors.background(),
+          () -> directories.makeCurrent(files.getDirectory()),
+          () -> {
+            download = null;
+            onInstalled.accept(files.getDirectory());
+          });
+    }
+
+    private void abandonFiles() {
+      LOGGER.warn(
+          "{} restarts its snapshot transfer: node {} does not send offset {}",
+          node.name,
+          senderId,
+          offset);
+      download = null;
+      executors.executeIo(
+          executors.background(),
+          () -> node.environment.fileSystem().deleteRecursively(files.getDirectory()));
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package io.pomelo.raft;
+
+import io.netty.buffer.Unpooled;
+import io.pomelo.raft.message.SnapshotMessage.Chunk;
+import io.pomelo.raft.message.SnapshotMessage.ChunkRequest;
+import io.pomelo.raft.message.SnapshotMessage.Manifest;
+import io.pomelo.raft.message.SnapshotMessage.ManifestRequest;
+import io.pomelo.storage.StorageExecutors;
+import io.pomelo.storage.checkpoint.CheckpointFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves this replica's checkpoints. It ignores what it cannot serve, and the receiver retries. */
+final class SnapshotSender {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotSender.class);
+
+  private record Transfer(long snapshotId, long checkpointNumber, SnapshotFiles files) {}
+
+  private final RaftNode node;
+  private final Checkpointer checkpointer;
+  private final Path directory;
+  private final Map<Integer, Transfer> transfersByNodeId = new HashMap<>();
+
+  SnapshotSender(RaftNode node, Checkpointer checkpointer, Path directory) {
+    this.node = node;
+    this.checkpointer = checkpointer;
+    this.directory = directory;
+  }
+
+  void handleManifestRequest(int receiverId, ManifestRequest request) {
+    CheckpointPositions positions = checkpointer.getNewestPositions();
+    if (positions.retainedPosition() < request.logStartPosition()) {
+      // The receiver copied its log from another leader, which had a newer checkpoint.
+      checkpointer.requestCheckpoint();
+      return;
+    }
+    List<CheckpointFile> files = checkpointer.getNewestFiles();
+    Transfer transfer =
+        new Transfer(
+            node.environment.random().nextLong(),
+            checkpointer.getNewestNumber(),
+            new SnapshotFiles(node.environment.fileSystem(), directory, files));
+    transfersByNodeId.put(receiverId, transfer);
+    checkpointer.pinCheckpoint(transfer.checkpointNumber());
+    node.sendMessage(
+        receiverId, new Manifest(transfer.snapshotId(), positions.applied().endPosition(), files));
+  }
+
+  void handleChunkRequest(int receiverId, ChunkRequest request) {
+    Transfer transfer = transfersByNodeId.get(receiverId);
+    if (transfer == null
+        || transfer.snapshotId() != request.snapshotId()
+        || request.offset() < 0
+        || request.offset() >= transfer.files().getSize()) {
+      return;
+    }
+    checkpointer.pinCheckpoint(transfer.checkpointNumber());
+    StorageExecutors executors = node.environment.executors();
+    executors.executeIo(
+        executors.coldRead(),
+        () -> {
+          try {
+            byte[] content =
+                transfer.files().readChunk(request.offset(), node.options.batchBytes());
+            Chunk chunk =
+                new Chunk(request.snapshotId(), request.offset(), Unpooled.wrappedBuffer(content));
+            executors.replica().execute(() -> node.sendMessage(receiverId, chunk));
+          } catch (IOException e) {
+            LOGGER.warn(
+                "{} cannot read its checkpoint for node {}: {}",
+                node.name,
+                receiverId,
+                e.toString());
+          }
+        });
+  }
+}

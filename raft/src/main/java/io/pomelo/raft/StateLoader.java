@@ -1,0 +1,82 @@
+package io.pomelo.raft;
+
+import io.pomelo.raft.machine.ReplicatedLog;
+import io.pomelo.raft.machine.StateMachine;
+import io.pomelo.storage.CorruptionException;
+import io.pomelo.storage.log.CommitLog;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Loads checkpoints and builds state machines from them; all methods block. Corrupt state is
+ * replaced by an empty one, from which the replica replays its log or, if that is incomplete, asks
+ * its leader.
+ */
+final class StateLoader<M extends StateMachine> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StateLoader.class);
+
+  record LoadedMachine<M extends StateMachine>(StoredState state, M machine) {}
+
+  private final StateDirectories directories;
+  private final ReplicaEnvironment environment;
+  private final StateMachineFactory<M> factory;
+  private final boolean hasPeers;
+
+  StateLoader(
+      Path replicaDirectory,
+      ReplicaEnvironment environment,
+      StateMachineFactory<M> factory,
+      boolean hasPeers) {
+    directories = new StateDirectories(environment.fileSystem(), replicaDirectory);
+    this.environment = environment;
+    this.factory = factory;
+    this.hasPeers = hasPeers;
+  }
+
+  StateDirectories getDirectories() {
+    return directories;
+  }
+
+  StoredState recoverState() throws IOException {
+    return openState(directories.recoverCurrent());
+  }
+
+  StoredState openState(Path directory) throws IOException {
+    try {
+      return StoredState.open(directory, environment);
+    } catch (CorruptionException e) {
+      return replaceCorruptState(directory, e);
+    }
+  }
+
+  LoadedMachine<M> createMachine(StoredState state, ReplicatedLog replica, CommitLog log)
+      throws IOException {
+    try {
+      return callFactory(state, replica, log);
+    } catch (CorruptionException e) {
+      return callFactory(replaceCorruptState(state.directory(), e), replica, log);
+    }
+  }
+
+  private LoadedMachine<M> callFactory(StoredState state, ReplicatedLog replica, CommitLog log)
+      throws IOException {
+    return new LoadedMachine<>(
+        state,
+        factory.createStateMachine(
+            replica, state.checkpoint(), log.getRecordReader(), log, state.directory()));
+  }
+
+  private StoredState replaceCorruptState(Path directory, CorruptionException cause)
+      throws IOException {
+    if (!hasPeers) {
+      throw cause;
+    }
+    LOGGER.warn("Rebuilding the state in {}: {}", directory, cause.getMessage());
+    Path emptyDirectory = directories.allocatePath();
+    directories.makeCurrent(emptyDirectory);
+    environment.fileSystem().deleteRecursively(directory);
+    return StoredState.open(emptyDirectory, environment);
+  }
+}

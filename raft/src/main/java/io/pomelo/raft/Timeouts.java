@@ -1,0 +1,31 @@
+package io.pomelo.raft;
+
+import java.util.random.RandomGenerator;
+
+/** The protocol's timeouts. They depend on each other, and are measured by {@link ActiveClock}. */
+final class Timeouts {
+  static final long HEARTBEAT_INTERVAL_MS = 50;
+
+  /** A follower that has heard from its leader this recently refuses pre-votes. */
+  static final long LEADER_STICKINESS_MS = 600;
+
+  static final long MIN_ELECTION_MS = 800;
+
+  /** Also the time after which a leader that has not heard from a majority steps down. */
+  static final long MAX_ELECTION_MS = 1200;
+
+  /** A replica whose log write has been running this long neither leads nor campaigns. */
+  static final long DISK_STALL_MS = 1000;
+
+  private Timeouts() {}
+
+  /** Returns how long to wait for a silent leader, or for votes, which need disk writes. */
+  static long drawElectionMs(RandomGenerator random) {
+    return random.nextLong(MIN_ELECTION_MS, MAX_ELECTION_MS);
+  }
+
+  /** Returns how long to wait before a pre-vote when there is evidence that no node leads. */
+  static long drawRetryMs(RandomGenerator random) {
+    return random.nextLong(30, 150);
+  }
+}

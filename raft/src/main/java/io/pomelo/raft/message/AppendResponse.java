@@ -1,0 +1,47 @@
+package io.pomelo.raft.message;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.storage.log.LogPoint;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A follower's state after the latest request that it handled. One response covers many requests.
+ *
+ * @param sequence that request's sequence
+ * @param durablePosition the end of the entries that match the leader's log and are synced
+ * @param isRebuilding whether the follower lacks a checkpoint for its log
+ * @param conflictHint null if the request was accepted; otherwise the last point of the follower's
+ *     log that may match the leader's
+ */
+public record AppendResponse(
+    long sequence,
+    long durablePosition,
+    long wallTimeMs,
+    boolean isRebuilding,
+    boolean isDiskFull,
+    @Nullable LogPoint conflictHint)
+    implements PeerMessage {
+  @Override
+  public MessageType getType() {
+    return MessageType.APPEND_RESPONSE;
+  }
+
+  @Override
+  public void encode(ByteBuf target) {
+    target.writeLong(sequence).writeLong(durablePosition).writeLong(wallTimeMs);
+    target.writeBoolean(isRebuilding).writeBoolean(isDiskFull).writeBoolean(conflictHint != null);
+    if (conflictHint != null) {
+      conflictHint.encode(target);
+    }
+  }
+
+  static AppendResponse decode(ByteBuf source) {
+    return new AppendResponse(
+        source.readLong(),
+        source.readLong(),
+        source.readLong(),
+        source.readBoolean(),
+        source.readBoolean(),
+        source.readBoolean() ? LogPoint.decode(source) : null);
+  }
+}

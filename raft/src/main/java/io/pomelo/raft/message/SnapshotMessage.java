@@ -1,0 +1,94 @@
+package io.pomelo.raft.message;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Wire;
+import io.pomelo.storage.checkpoint.CheckpointFile;
+import java.util.List;
+
+/**
+ * Transfers a checkpoint and its files as one byte stream, which the receiver pulls. A checkpoint
+ * holds only committed state, so these messages are valid in any term.
+ */
+public sealed interface SnapshotMessage extends PeerMessage {
+  /** Asks for a checkpoint that needs no log below {@code logStartPosition}. */
+  record ManifestRequest(long logStartPosition) implements SnapshotMessage {
+    @Override
+    public MessageType getType() {
+      return MessageType.MANIFEST_REQUEST;
+    }
+
+    @Override
+    public void encode(ByteBuf target) {
+      target.writeLong(logStartPosition);
+    }
+
+    static ManifestRequest decode(ByteBuf source) {
+      return new ManifestRequest(source.readLong());
+    }
+  }
+
+  /** Describes the checkpoint at {@code appliedPosition}; the stream is its files in this order. */
+  record Manifest(long snapshotId, long appliedPosition, List<CheckpointFile> files)
+      implements SnapshotMessage {
+    @Override
+    public MessageType getType() {
+      return MessageType.MANIFEST;
+    }
+
+    @Override
+    public void encode(ByteBuf target) {
+      target.writeLong(snapshotId).writeLong(appliedPosition);
+      Wire.writeList(target, files);
+    }
+
+    static Manifest decode(ByteBuf source) {
+      return new Manifest(
+          source.readLong(), source.readLong(), Wire.readList(source, Manifest::decodeFile));
+    }
+
+    private static CheckpointFile decodeFile(ByteBuf source) {
+      CheckpointFile file = CheckpointFile.decode(source);
+      String path = file.relativePath();
+      if (path.isEmpty() || path.startsWith("/") || path.contains("..")) {
+        throw Wire.newMalformedException(
+            "snapshot file '" + path + "' is not below the state directory");
+      }
+      return file;
+    }
+  }
+
+  /** Asks for the chunk at {@code offset} in the stream. */
+  record ChunkRequest(long snapshotId, long offset) implements SnapshotMessage {
+    @Override
+    public MessageType getType() {
+      return MessageType.CHUNK_REQUEST;
+    }
+
+    @Override
+    public void encode(ByteBuf target) {
+      target.writeLong(snapshotId).writeLong(offset);
+    }
+
+    static ChunkRequest decode(ByteBuf source) {
+      return new ChunkRequest(source.readLong(), source.readLong());
+    }
+  }
+
+  /** The stream's bytes at {@code offset}; {@code content} extends to the end of the message. */
+  record Chunk(long snapshotId, long offset, ByteBuf content) implements SnapshotMessage {
+    @Override
+    public MessageType getType() {
+      return MessageType.CHUNK;
+    }
+
+    @Override
+    public void encode(ByteBuf target) {
+      target.writeLong(snapshotId).writeLong(offset).writeBytes(content.duplicate());
+    }
+
+    static Chunk decode(ByteBuf source) {
+      return new Chunk(
+          source.readLong(), source.readLong(), source.readSlice(source.readableBytes()));
+    }
+  }
+}

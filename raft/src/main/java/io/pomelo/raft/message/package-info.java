@@ -1,0 +1,5 @@
+/** The messages between the replicas of a group. docs/replication.md gives their byte layout. */
+@NullMarked
+package io.pomelo.raft.message;
+
+import org.jspecify.annotations.NullMarked;
