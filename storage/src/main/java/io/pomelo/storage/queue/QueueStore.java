@@ -20,7 +20,7 @@ public final class QueueStore {
   private final StorageExecutors executors;
   private final QueueDirectory directory;
   private final QueueCatalog catalog;
-  private final TailCache tails;
+  private final WriteBackCache cache;
   private final RetiredFileDeleter deleter;
   private boolean isClosed;
 
@@ -29,13 +29,13 @@ public final class QueueStore {
       StorageExecutors executors,
       QueueDirectory directory,
       QueueCatalog catalog,
-      TailCache tails,
+      WriteBackCache cache,
       RetiredFileDeleter deleter) {
     this.name = name;
     this.executors = executors;
     this.directory = directory;
     this.catalog = catalog;
-    this.tails = tails;
+    this.cache = cache;
     this.deleter = deleter;
   }
 
@@ -52,8 +52,8 @@ public final class QueueStore {
     ByteBuf section = checkpoint.getSection(name);
     QueueCatalog catalog = section == null ? new QueueCatalog() : QueueCatalog.decode(section);
     QueueDirectory directory = new QueueDirectory(context, name);
-    TailCache tails = new TailCache(directory, catalog, limits);
-    tails.recoverTails();
+    WriteBackCache cache = new WriteBackCache(directory, catalog, limits);
+    cache.recoverTails();
 
     List<QueueFile> retiredFiles = catalog.takeRetiredFiles();
     List<QueueFile> retainedFiles = catalog.listLiveFiles();
@@ -64,18 +64,18 @@ public final class QueueStore {
         context.executors(),
         directory,
         catalog,
-        tails,
+        cache,
         new RetiredFileDeleter(directory, retiredFiles));
   }
 
   /** Returns whether memory is within the budget. An append succeeds even when it is not. */
   public boolean hasCapacity() {
-    return tails.hasCapacity();
+    return cache.hasCapacity();
   }
 
   /** Returns the off-heap bytes that hold entries. */
   public long getMemoryBytes() {
-    return tails.getMemoryBytes();
+    return cache.getMemoryBytes();
   }
 
   /** Returns the size of the queue and journal files, without those that await deletion. */
@@ -94,7 +94,7 @@ public final class QueueStore {
   /** Appends an entry and returns its offset. */
   public long appendEntry(
       int queueId, long position, int size, int tagHash, int keyHash, long attribute) {
-    return tails.appendEntry(queueId, position, size, tagHash, keyHash, attribute);
+    return cache.appendEntry(queueId, position, size, tagHash, keyHash, attribute);
   }
 
   /**
@@ -108,7 +108,7 @@ public final class QueueStore {
       target.reset(offset);
       return true;
     }
-    return tails.copyEntries(queueId, offset, count, target);
+    return cache.copyEntries(queueId, offset, count, target);
   }
 
   /**
@@ -134,13 +134,13 @@ public final class QueueStore {
    * later, if the queue is being written.
    */
   public boolean tryDiscardEntries(int queueId, long minAttribute) {
-    if (tails.isWriting(queueId)) {
+    if (cache.isWriting(queueId)) {
       return false;
     }
     catalog.retireOldestFiles(queueId, file -> file.lastAttribute() < minAttribute);
     List<QueueFile> files = catalog.getFiles(queueId);
     if (files.isEmpty()) {
-      tails.discardBefore(queueId, tails.searchAttribute(queueId, minAttribute));
+      cache.discardBefore(queueId, cache.searchAttribute(queueId, minAttribute));
     } else if (files.getLast().firstAttribute() < minAttribute && !files.getLast().isSealed()) {
       // A file that kept growing would never expire. Sealing limits it to one retention period.
       catalog.putLastFile(files.getLast().toSealed());
@@ -151,18 +151,18 @@ public final class QueueStore {
   /** Removes all entries of a queue. Its offsets continue, so no file name is ever reused. */
   public void clearQueue(int queueId) {
     catalog.retireOldestFiles(queueId, _ -> true);
-    tails.discardBefore(queueId, getEndOffset(queueId));
+    cache.discardBefore(queueId, getEndOffset(queueId));
   }
 
   /** Starts the writes and deletions that are due. */
   public void poll() {
-    tails.startWrites();
+    cache.startWrites();
     deleter.startDeletion();
   }
 
   /** Captures the current state. It writes the journal, and no queue's own files. */
   public void captureCheckpoint(CheckpointBuilder builder) {
-    tails.prepareCheckpoint();
+    cache.prepareCheckpoint();
     QueueCatalog snapshot = catalog.takeSnapshot();
     directory.submitBarrier(builder.delayPublication());
     builder.addSection(

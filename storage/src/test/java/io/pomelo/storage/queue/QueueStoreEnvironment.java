@@ -1,6 +1,9 @@
 package io.pomelo.storage.queue;
 
 import io.pomelo.storage.ManualExecutors;
+import io.pomelo.storage.checkpoint.Checkpoint;
+import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import io.pomelo.storage.checkpoint.MemoryCheckpointBuilder;
 import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.MemoryFileSystem;
 import io.pomelo.storage.file.OpenMode;
@@ -10,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** A simulated disk and executors for the stores that are built on {@link QueueStore}. */
@@ -30,6 +34,22 @@ public final class QueueStoreEnvironment {
     } while (executors.runAll());
   }
 
+  public Checkpoint publishCheckpoint(Consumer<CheckpointBuilder> capture, Runnable poll) {
+    MemoryCheckpointBuilder builder = new MemoryCheckpointBuilder();
+    capture.accept(builder);
+    runUntilIdle(poll);
+    Checkpoint checkpoint = builder.publish();
+    runUntilIdle(poll);
+    return checkpoint;
+  }
+
+  /** Drops all queued tasks and unsynced changes. */
+  public void simulatePowerLoss() {
+    executors.discardAll();
+    fileSystem.simulatePowerLoss();
+  }
+
+  /** Drops all queued tasks, and a random subset of the unsynced changes. */
   public void simulatePowerLoss(RandomGenerator random) {
     executors.discardAll();
     fileSystem.simulatePowerLoss(random);

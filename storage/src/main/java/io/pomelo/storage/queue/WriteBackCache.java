@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The write-back cache of all queues. A tail holds its queue's unwritten entries, preceded by
  * recently written ones, so that a reader who keeps up never needs the disk.
  */
-final class TailCache {
+final class WriteBackCache {
   /** The entries of one write, which can be evicted once it is durable. */
   private record WrittenRange(int queueId, long endOffset, long memoryBytes) {}
 
@@ -27,7 +27,7 @@ final class TailCache {
   private long writingBytes;
   private long evictableBytes;
 
-  TailCache(QueueDirectory directory, QueueCatalog catalog, QueueLimits limits) {
+  WriteBackCache(QueueDirectory directory, QueueCatalog catalog, QueueLimits limits) {
     this.directory = directory;
     this.catalog = catalog;
     this.limits = limits;
