@@ -15,8 +15,8 @@ import io.pomelo.protocol.Wire;
  *
  * @param streamId chosen by the client, and never reused on the connection
  * @param creditBytes the initial credit. Each delivered record costs its size, whether or not the
- *     client uses it. The broker sends while the credit is positive, so it overdraws by less than
- *     one record.
+ *     client uses it. The broker sends while the credit is positive, so it may overdraw by one
+ *     record, and by the disk reads in flight: at most four, each of 512 KiB plus one record.
  */
 public record OpenStreamRequest(int streamId, long membershipId, int creditBytes)
     implements Encodable {

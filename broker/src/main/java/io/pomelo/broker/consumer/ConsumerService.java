@@ -1,0 +1,87 @@
+package io.pomelo.broker.consumer;
+
+import io.pomelo.broker.consumer.delivery.FetchService;
+import io.pomelo.broker.consumer.delivery.ReadScheduler;
+import io.pomelo.broker.consumer.delivery.ReplicaHealth;
+import io.pomelo.broker.consumer.delivery.StreamService;
+import io.pomelo.broker.consumer.group.GroupCoordinator;
+import io.pomelo.broker.consumer.group.GroupState;
+import io.pomelo.broker.core.BrokerComponent;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.queue.QueueListener;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.frame.ClientConnection;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.storage.checkpoint.Checkpoint;
+import io.pomelo.storage.checkpoint.CheckpointBuilder;
+
+/** Connects consumer groups, delivery streams and fetches to the broker's events. */
+public final class ConsumerService implements BrokerComponent, QueueListener {
+  private final GroupState groups;
+  private final GroupCoordinator coordinator;
+  private final ReadScheduler readScheduler;
+  private final StreamService streams;
+
+  public ConsumerService(BrokerContext context, Checkpoint checkpoint, QueueTable queueTable) {
+    groups = new GroupState(context.groupId(), checkpoint, queueTable);
+    coordinator = new GroupCoordinator(context, groups);
+    readScheduler = new ReadScheduler(context, queueTable);
+    ReplicaHealth health = new ReplicaHealth(context);
+    streams = new StreamService(context, queueTable, groups, readScheduler, health);
+    new FetchService(queueTable, groups, readScheduler, health, context.groupId())
+        .registerHandlers(context.dispatcher());
+    queueTable.addListener(this);
+  }
+
+  /** Returns the lowest watermark among the queue's subscriptions, or -1 if it has none. */
+  public long getLowestUnacknowledgedOffset(int queueId) {
+    return groups.getLowestWatermark(queueId);
+  }
+
+  /** Returns a replicated number that increases whenever a subscription is created. */
+  public long getSubscriptionVersion() {
+    return groups.getSubscriptionVersion();
+  }
+
+  @Override
+  public void onMessagePublished(int queueId) {
+    streams.onMessagePublished(queueId);
+  }
+
+  @Override
+  public void onTopicDeleted(TopicMetadata topic) {
+    groups.deleteTopic(topic.topicId());
+  }
+
+  @Override
+  public void poll() {
+    coordinator.poll();
+    streams.poll();
+    readScheduler.poll();
+  }
+
+  @Override
+  public void onLeadershipGained() {
+    coordinator.onLeadershipGained();
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    coordinator.onLeadershipLost();
+  }
+
+  @Override
+  public void onConnectionClosed(ClientConnection connection) {
+    streams.onConnectionClosed(connection);
+  }
+
+  @Override
+  public void captureCheckpoint(CheckpointBuilder builder) {
+    groups.captureCheckpoint(builder);
+  }
+
+  @Override
+  public void close() {
+    streams.closeStreams("the replica is stopping or installing a snapshot");
+  }
+}

@@ -1,0 +1,94 @@
+package io.pomelo.broker.consumer.delivery;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.consumer.DeliveryEntries;
+import io.pomelo.storage.index.IndexEntries;
+import io.pomelo.storage.index.QueueIndexStore;
+import io.pomelo.storage.log.RecordReader;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies records from the log's tail cache into a stream's frames, without allocating per record.
+ * All streams share one instance, so that its scratch entries stay in the processor's cache.
+ */
+final class CachedReader implements QueueCursor.EntryVisitor {
+  /** Why {@link #copyRecords} stopped. */
+  enum Outcome {
+    END_OF_QUEUE,
+    LIMIT_REACHED,
+    CACHE_MISS
+  }
+
+  // A queue's share of one round over a stream's queues.
+  private static final int QUANTUM_ENTRY_COUNT = 128;
+  private static final int QUANTUM_BYTES = 64 << 10;
+
+  private final QueueTable queueTable;
+  private final QueueIndexStore indexStore;
+  private final RecordReader recordReader;
+  private final IndexEntries entries = new IndexEntries(QUANTUM_ENTRY_COUNT);
+  private long processedBytes;
+
+  // The state of the current call.
+  private @Nullable StreamOutput output;
+  private long remainingBytes;
+  private boolean hasMissedCache;
+
+  CachedReader(QueueTable queueTable, RecordReader recordReader) {
+    this.queueTable = queueTable;
+    this.recordReader = recordReader;
+    indexStore = queueTable.getIndexStore();
+  }
+
+  /** Returns the total bytes of index entries and records handled, as a measure of work. */
+  long getProcessedBytes() {
+    return processedBytes;
+  }
+
+  /** Writes up to one quantum of the cursor's queue to {@code target}, and advances the cursor. */
+  Outcome copyRecords(QueueCursor cursor, StreamOutput target) {
+    int queueId = cursor.getQueueId();
+    if (!indexStore.readCached(queueId, cursor.getOffset(), QUANTUM_ENTRY_COUNT, entries)) {
+      return Outcome.CACHE_MISS;
+    }
+    output = target;
+    remainingBytes = Math.min(target.getCreditBytes(), QUANTUM_BYTES);
+    hasMissedCache = false;
+    processedBytes += (long) entries.getCount() * IndexEntries.ENTRY_BYTES;
+    cursor.setOffset(cursor.scanEntries(entries, queueTable.getExpiredPosition(queueId), this));
+    if (hasMissedCache) {
+      return Outcome.CACHE_MISS;
+    }
+    return cursor.getOffset() < indexStore.getEndOffset(queueId)
+        ? Outcome.LIMIT_REACHED
+        : Outcome.END_OF_QUEUE;
+  }
+
+  @Override
+  public boolean visitRecord(long offset, long position, int size) {
+    if (remainingBytes <= 0) {
+      return false;
+    }
+    StreamOutput target = Objects.requireNonNull(output);
+    ByteBuf frame = target.reserveFrame(DeliveryEntries.RECORD_PREFIX_SIZE + size);
+    int entryIndex = frame.writerIndex();
+    DeliveryEntries.writeRecordPrefix(frame, offset);
+    if (!recordReader.copyCached(position, size, frame)) {
+      frame.writerIndex(entryIndex);
+      hasMissedCache = true;
+      return false;
+    }
+    target.consumeCredit(size);
+    remainingBytes -= size;
+    processedBytes += size;
+    return true;
+  }
+
+  @Override
+  public void visitGap(int queueId, long startOffset, long endOffset) {
+    ByteBuf frame = Objects.requireNonNull(output).reserveFrame(DeliveryEntries.GAP_SIZE);
+    DeliveryEntries.writeGap(frame, queueId, startOffset, endOffset);
+  }
+}

@@ -1,0 +1,137 @@
+package io.pomelo.broker.consumer.delivery;
+
+import io.pomelo.broker.consumer.group.TagFilter;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.storage.index.QueueIndexStore;
+import java.util.ArrayDeque;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * One member's queues on this replica. A cursor is idle, ready, or with the {@link ColdReader}, and
+ * only one of these at a time, which keeps each queue in order. Ready cursors are served
+ * round-robin.
+ */
+final class DeliveryStream {
+  /** A stream's share of one round over all streams. */
+  private static final int TURN_BYTES = 256 << 10;
+
+  private final long membershipId;
+  private final StreamOutput output;
+  private final StreamTable table;
+  private final ColdReader coldReader;
+  private final Int2ObjectHashMap<StreamCursor> cursorsByQueueId = new Int2ObjectHashMap<>();
+  private final ArrayDeque<StreamCursor> readyCursors = new ArrayDeque<>();
+  private boolean isTurnRequested;
+  private boolean isClosed;
+
+  DeliveryStream(
+      long membershipId,
+      StreamOutput output,
+      StreamTable table,
+      QueueIndexStore indexStore,
+      ReadScheduler readScheduler) {
+    this.membershipId = membershipId;
+    this.output = output;
+    this.table = table;
+    coldReader = new ColdReader(this, output, indexStore, readScheduler);
+  }
+
+  long getMembershipId() {
+    return membershipId;
+  }
+
+  StreamOutput getOutput() {
+    return output;
+  }
+
+  void addCredit(int bytes) {
+    output.addCredit(bytes);
+    requestTurn();
+  }
+
+  /** Starts or repositions a queue. The caller has checked the member's grant. */
+  void addQueue(int queueId, long offset, TagFilter tagFilter) {
+    removeQueue(queueId);
+    StreamCursor cursor = new StreamCursor(this, queueId, offset, tagFilter);
+    cursorsByQueueId.put(queueId, cursor);
+    table.getCursorIndex().addCursor(cursor);
+    scheduleCursor(cursor);
+  }
+
+  void removeQueue(int queueId) {
+    StreamCursor cursor = cursorsByQueueId.remove(queueId);
+    if (cursor == null) {
+      return;
+    }
+    closeCursor(cursor);
+    // A closed cursor is dropped at its next turn, which a stream without credit never gets.
+    if (readyCursors.size() + coldReader.getWaitingCursorCount() > 2 * cursorsByQueueId.size()) {
+      readyCursors.removeIf(QueueCursor::isClosed);
+      coldReader.removeClosedCursors();
+    }
+  }
+
+  void scheduleCursor(StreamCursor cursor) {
+    if (!cursor.isScheduled) {
+      cursor.isScheduled = true;
+      readyCursors.add(cursor);
+      requestTurn();
+    }
+  }
+
+  /** Asks for a call of {@link #runTurn}, which a stream without credit does not need. */
+  void requestTurn() {
+    if (!isTurnRequested && !isClosed && output.getCreditBytes() > 0) {
+      isTurnRequested = true;
+      table.enqueueStream(this);
+    }
+  }
+
+  /** Returns whether the turn must wait for the client to read from its connection. */
+  boolean isBlocked() {
+    return !isClosed && !output.getConnection().isWritable();
+  }
+
+  void runTurn(CachedReader cachedReader) {
+    isTurnRequested = false;
+    // Cold cursors go first too, or ready ones could take all credit from them at every turn.
+    coldReader.submitReads();
+    long turnEnd = cachedReader.getProcessedBytes() + TURN_BYTES;
+    while (!readyCursors.isEmpty()
+        && output.getCreditBytes() > 0
+        && cachedReader.getProcessedBytes() < turnEnd) {
+      StreamCursor cursor = readyCursors.remove();
+      if (!cursor.isClosed()) {
+        switch (cachedReader.copyRecords(cursor, output)) {
+          case END_OF_QUEUE -> cursor.isScheduled = false;
+          case LIMIT_REACHED -> readyCursors.add(cursor);
+          case CACHE_MISS -> coldReader.addCursor(cursor);
+        }
+      }
+    }
+    output.flushFrame();
+    coldReader.submitReads();
+    if (!readyCursors.isEmpty()) {
+      requestTurn();
+    }
+  }
+
+  /** Closes the stream and tells the client why. */
+  void fail(ErrorCode errorCode, String message) {
+    if (!isClosed) {
+      close();
+      output.sendClosed(errorCode, message);
+    }
+  }
+
+  void close() {
+    isClosed = true;
+    cursorsByQueueId.values().forEach(this::closeCursor);
+    table.removeStream(this);
+  }
+
+  private void closeCursor(StreamCursor cursor) {
+    cursor.close();
+    table.getCursorIndex().removeCursor(cursor);
+  }
+}

@@ -1,0 +1,151 @@
+package io.pomelo.broker.consumer.delivery;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.consumer.group.GroupState;
+import io.pomelo.broker.consumer.group.TagFilter;
+import io.pomelo.broker.consumer.group.TopicLookup;
+import io.pomelo.broker.core.Dispatcher;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.consumer.DescribeQueuesRequest;
+import io.pomelo.protocol.consumer.DescribeQueuesResponse;
+import io.pomelo.protocol.consumer.FetchRequest;
+import io.pomelo.protocol.consumer.QueueDescription;
+import io.pomelo.protocol.frame.ClientConnection;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.storage.index.QueueIndexStore;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Serves FETCH and DESCRIBE_QUEUES, which keep no state between requests. */
+public final class FetchService {
+  static final int MAX_FETCHES_PER_CONNECTION = 128;
+
+  private final QueueTable queueTable;
+  private final QueueIndexStore indexStore;
+  private final GroupState groups;
+  private final ReadScheduler readScheduler;
+  private final ReplicaHealth health;
+  private final int brokerGroupId;
+  private final Map<ClientConnection, Integer> pendingFetchCounts = new HashMap<>();
+
+  public FetchService(
+      QueueTable queueTable,
+      GroupState groups,
+      ReadScheduler readScheduler,
+      ReplicaHealth health,
+      int brokerGroupId) {
+    this.queueTable = queueTable;
+    this.groups = groups;
+    this.readScheduler = readScheduler;
+    this.health = health;
+    this.brokerGroupId = brokerGroupId;
+    indexStore = queueTable.getIndexStore();
+  }
+
+  public void registerHandlers(Dispatcher dispatcher) {
+    dispatcher.registerRequestHandler(FrameType.FETCH, this::handleFetch);
+    dispatcher.registerRequestHandler(FrameType.DESCRIBE_QUEUES, this::handleDescribeQueues);
+  }
+
+  private void handleFetch(Request request, ByteBuf body) {
+    FetchRequest fetch = FetchRequest.decode(body);
+    health.checkAvailability();
+    TagFilter tagFilter =
+        fetch.membershipId() == FetchRequest.NO_MEMBERSHIP ? TagFilter.ALL : getGrantFilter(fetch);
+    if (queueTable.findTopic(fetch.queueId()) == null) {
+      throw new PomeloException(
+          ErrorCode.TOPIC_NOT_FOUND,
+          "queue " + fetch.queueId() + " does not exist in broker group " + brokerGroupId);
+    }
+    long endOffset = Math.min(fetch.endOffset(), indexStore.getEndOffset(fetch.queueId()));
+    if (endOffset <= fetch.startOffset()) {
+      request.sendResponse(Encodable.EMPTY);
+      return;
+    }
+    if (pendingFetchCounts.getOrDefault(request.connection(), 0) >= MAX_FETCHES_PER_CONNECTION) {
+      throw new PomeloException(
+          ErrorCode.OVERLOADED,
+          "the connection has reached the limit of "
+              + MAX_FETCHES_PER_CONNECTION
+              + " unanswered fetches");
+    }
+    pendingFetchCounts.merge(request.connection(), 1, Integer::sum);
+    readScheduler
+        .submitRead(request.connection(), fetch.maxBytes(), new PendingFetch(request))
+        .addCursor(
+            new QueueCursor(
+                fetch.queueId(), fetch.startOffset(), endOffset, tagFilter, fetch.keyHash()),
+            (int) Math.min(endOffset - fetch.startOffset(), BatchRead.MAX_ENTRY_COUNT));
+  }
+
+  private TagFilter getGrantFilter(FetchRequest fetch) {
+    long membershipId = fetch.membershipId();
+    if (groups.hasMembershipEnded(membershipId)) {
+      throw new PomeloException(
+          ErrorCode.UNKNOWN_MEMBER, GroupState.describeUnknownMember(membershipId));
+    }
+    if (!groups.isEpochApplied(membershipId, fetch.epoch())) {
+      throw new PomeloException(
+          ErrorCode.REPLICA_UNAVAILABLE,
+          "the replica has not applied epoch " + fetch.epoch() + " of membership " + membershipId);
+    }
+    TagFilter tagFilter = groups.findGrantFilter(membershipId, fetch.queueId(), fetch.epoch());
+    if (tagFilter == null) {
+      throw new PomeloException(
+          ErrorCode.STALE_EPOCH,
+          "membership %d does not own queue %d at epoch %d"
+              .formatted(membershipId, fetch.queueId(), fetch.epoch()));
+    }
+    return tagFilter;
+  }
+
+  private void handleDescribeQueues(Request request, ByteBuf body) {
+    DescribeQueuesRequest describe = DescribeQueuesRequest.decode(body);
+    health.checkAvailability();
+    TopicMetadata topic =
+        TopicLookup.getTopic(queueTable, describe.topicId(), describe.requiredMetadataVersion());
+    request.sendResponse(
+        new DescribeQueuesResponse(
+            topic.listQueues(brokerGroupId).stream()
+                .map(queue -> describeQueue(queue.queueId(), describe.consumerGroup()))
+                .toList()));
+  }
+
+  private QueueDescription describeQueue(int queueId, String consumerGroup) {
+    return new QueueDescription(
+        queueId,
+        indexStore.getStartOffset(queueId),
+        indexStore.getEndOffset(queueId),
+        groups.getWatermark(consumerGroup, queueId));
+  }
+
+  private final class PendingFetch implements BatchRead.Listener {
+    private final Request request;
+
+    PendingFetch(Request request) {
+      this.request = request;
+    }
+
+    @Override
+    public void onLoaded(BatchRead read) {
+      decrementPendingCount();
+      request.sendResponse(frame -> read.writeEntries(frame.ensureWritable(read.getEncodedSize())));
+    }
+
+    @Override
+    public void onFailed(ErrorCode errorCode, String message) {
+      decrementPendingCount();
+      request.sendError(errorCode, message);
+    }
+
+    private void decrementPendingCount() {
+      pendingFetchCounts.computeIfPresent(
+          request.connection(), (_, count) -> count == 1 ? null : count - 1);
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package io.pomelo.broker.consumer.delivery;
+
+import io.pomelo.broker.consumer.group.TagFilter;
+import io.pomelo.protocol.KeyHash;
+import io.pomelo.storage.index.IndexEntries;
+
+/**
+ * A reader's position in one queue, and the filter that divides its entries into records and gaps.
+ */
+sealed class QueueCursor permits StreamCursor {
+  /** Receives a queue's entries in offset order. */
+  interface EntryVisitor {
+    /** Returns false to end the scan before this record. */
+    boolean visitRecord(long offset, long position, int size);
+
+    void visitGap(int queueId, long startOffset, long endOffset);
+  }
+
+  private final int queueId;
+  private final long endOffset;
+  private final TagFilter tagFilter;
+  private final long keyHash;
+  private long offset;
+  private boolean isClosed;
+
+  QueueCursor(int queueId, long offset, long endOffset, TagFilter tagFilter, long keyHash) {
+    this.queueId = queueId;
+    this.offset = offset;
+    this.endOffset = endOffset;
+    this.tagFilter = tagFilter;
+    this.keyHash = keyHash;
+  }
+
+  final int getQueueId() {
+    return queueId;
+  }
+
+  /** Returns the first offset that has not been sent. */
+  final long getOffset() {
+    return offset;
+  }
+
+  final void setOffset(long offset) {
+    this.offset = offset;
+  }
+
+  /** Returns whether the reader has lost the queue, after which nothing may be sent for it. */
+  final boolean isClosed() {
+    return isClosed;
+  }
+
+  final void close() {
+    isClosed = true;
+  }
+
+  /**
+   * Visits {@code entries}, without moving the cursor, and returns the offset that follows the last
+   * visited one. The entries start at the cursor, or above it if retention has removed those
+   * between.
+   */
+  final long scanEntries(IndexEntries entries, long expiredPosition, EntryVisitor visitor) {
+    long scanEndOffset = Math.min(entries.getEndOffset(), endOffset);
+    long visitedOffset = offset;
+    for (int i = 0; entries.getFirstOffset() + i < scanEndOffset; i++) {
+      if (entries.getVisiblePosition(i) < expiredPosition || !matchesFilter(entries, i)) {
+        continue;
+      }
+      long recordOffset = entries.getFirstOffset() + i;
+      if (visitedOffset < recordOffset) {
+        visitor.visitGap(queueId, visitedOffset, recordOffset);
+      }
+      if (!visitor.visitRecord(recordOffset, entries.getPosition(i), entries.getSize(i))) {
+        return recordOffset;
+      }
+      visitedOffset = recordOffset + 1;
+    }
+    if (visitedOffset < scanEndOffset) {
+      visitor.visitGap(queueId, visitedOffset, scanEndOffset);
+    }
+    return scanEndOffset;
+  }
+
+  private boolean matchesFilter(IndexEntries entries, int index) {
+    return tagFilter.matchesHash(entries.getTagHash(index))
+        && (keyHash == KeyHash.NO_KEY || (int) keyHash == entries.getKeyHash(index));
+  }
+}

@@ -1,0 +1,193 @@
+package io.pomelo.broker.consumer.delivery;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.consumer.group.AssignmentListener;
+import io.pomelo.broker.consumer.group.GroupState;
+import io.pomelo.broker.consumer.group.TagFilter;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.consumer.CloseStreamRequest;
+import io.pomelo.protocol.consumer.OpenStreamRequest;
+import io.pomelo.protocol.consumer.StreamQueue;
+import io.pomelo.protocol.consumer.UpdateStreamRequest;
+import io.pomelo.protocol.frame.ClientConnection;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.Request;
+import io.pomelo.storage.index.QueueIndexStore;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Serves the stream requests. A grant is checked once, when its queue is added, and the cursor is
+ * closed by the command that ends the grant, so sending a record needs no lookup in the group
+ * state.
+ */
+public final class StreamService implements AssignmentListener {
+  private static final long CHECK_INTERVAL_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(OpenStreamRequest.KEEP_ALIVE_INTERVAL_MS / 2);
+
+  private final BrokerContext context;
+  private final QueueIndexStore indexStore;
+  private final GroupState groups;
+  private final ReadScheduler readScheduler;
+  private final ReplicaHealth health;
+  private final CachedReader cachedReader;
+  private final UnappliedGrants unappliedGrants;
+  private final StreamTable streams = new StreamTable();
+  private long lastCheckNanos;
+
+  public StreamService(
+      BrokerContext context,
+      QueueTable queueTable,
+      GroupState groups,
+      ReadScheduler readScheduler,
+      ReplicaHealth health) {
+    this.context = context;
+    this.groups = groups;
+    this.readScheduler = readScheduler;
+    this.health = health;
+    indexStore = queueTable.getIndexStore();
+    cachedReader = new CachedReader(queueTable, context.recordReader());
+    unappliedGrants = new UnappliedGrants(context.clock());
+    lastCheckNanos = context.clock().getMonotonicNanos();
+    groups.addListener(this);
+    context.dispatcher().registerRequestHandler(FrameType.OPEN_STREAM, this::handleOpen);
+    context.dispatcher().registerRequestHandler(FrameType.UPDATE_STREAM, this::handleUpdate);
+    context.dispatcher().registerRequestHandler(FrameType.CLOSE_STREAM, this::handleClose);
+  }
+
+  public void onMessagePublished(int queueId) {
+    streams.getCursorIndex().scheduleCursors(queueId);
+  }
+
+  public void poll() {
+    if (streams.runTurns(cachedReader)) {
+      context.requestPoll();
+    }
+    long nowNanos = context.clock().getMonotonicNanos();
+    if (nowNanos - lastCheckNanos >= CHECK_INTERVAL_NANOS) {
+      lastCheckNanos = nowNanos;
+      checkStreams(nowNanos);
+    }
+  }
+
+  public void onConnectionClosed(ClientConnection connection) {
+    streams.removeConnection(connection);
+  }
+
+  /** Closes all streams, and tells their clients to use another replica. */
+  public void closeStreams(String reason) {
+    streams.listStreams().forEach(stream -> stream.fail(ErrorCode.REPLICA_UNAVAILABLE, reason));
+  }
+
+  @Override
+  public void onAssignmentChanged(long membershipId) {
+    DeliveryStream stream = streams.findStream(membershipId);
+    if (stream != null) {
+      addQueues(stream, unappliedGrants.takeQueues(stream));
+    }
+  }
+
+  @Override
+  public void onMembershipEnded(long membershipId) {
+    DeliveryStream stream = streams.findStream(membershipId);
+    if (stream != null) {
+      stream.fail(ErrorCode.UNKNOWN_MEMBER, GroupState.describeUnknownMember(membershipId));
+    }
+  }
+
+  @Override
+  public void onGrantEnded(long membershipId, int queueId) {
+    DeliveryStream stream = streams.findStream(membershipId);
+    if (stream != null) {
+      stream.removeQueue(queueId);
+    }
+  }
+
+  private void checkStreams(long nowNanos) {
+    unappliedGrants.expireWaits(nowNanos);
+    health.measureLag(nowNanos);
+    String reason = health.findUnavailabilityReason();
+    if (reason == null) {
+      streams.listStreams().forEach(stream -> stream.getOutput().sendKeepAliveIfIdle());
+    } else {
+      closeStreams(reason);
+    }
+  }
+
+  private void handleOpen(Request request, ByteBuf body) {
+    OpenStreamRequest open = OpenStreamRequest.decode(body);
+    long membershipId = open.membershipId();
+    health.checkAvailability();
+    if (groups.hasMembershipEnded(membershipId)) {
+      throw new PomeloException(
+          ErrorCode.UNKNOWN_MEMBER, GroupState.describeUnknownMember(membershipId));
+    }
+    if (streams.findStream(request.connection(), open.streamId()) != null) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT,
+          "stream " + open.streamId() + " is already open on this connection");
+    }
+    DeliveryStream previous = streams.findStream(membershipId);
+    if (previous != null) {
+      previous.fail(
+          ErrorCode.STREAM_NOT_FOUND, "membership " + membershipId + " has opened another stream");
+    }
+    StreamOutput output =
+        new StreamOutput(request.connection(), open.streamId(), open.creditBytes());
+    DeliveryStream stream =
+        new DeliveryStream(membershipId, output, streams, indexStore, readScheduler);
+    streams.addStream(stream);
+    request.sendResponse(Encodable.EMPTY);
+    if (!groups.isEpochApplied(membershipId, 0)) {
+      unappliedGrants.addQueues(stream, List.of());
+    }
+  }
+
+  private void handleUpdate(Request request, ByteBuf body) {
+    UpdateStreamRequest update = UpdateStreamRequest.decode(body);
+    DeliveryStream stream = streams.findStream(request.connection(), update.streamId());
+    if (stream == null) {
+      throw new PomeloException(
+          ErrorCode.STREAM_NOT_FOUND,
+          "stream " + update.streamId() + " is not open on this connection");
+    }
+    request.sendResponse(Encodable.EMPTY);
+    stream.addCredit(update.creditBytes());
+    for (int queueId : update.removedQueueIds()) {
+      unappliedGrants.removeQueue(stream, queueId);
+      stream.removeQueue(queueId);
+    }
+    addQueues(stream, update.addedQueues());
+  }
+
+  private void handleClose(Request request, ByteBuf body) {
+    DeliveryStream stream =
+        streams.findStream(request.connection(), CloseStreamRequest.decode(body).streamId());
+    if (stream != null) {
+      stream.close();
+    }
+    request.sendResponse(Encodable.EMPTY);
+  }
+
+  private void addQueues(DeliveryStream stream, Collection<StreamQueue> queues) {
+    long membershipId = stream.getMembershipId();
+    List<StreamQueue> unappliedQueues = new ArrayList<>();
+    for (StreamQueue queue : queues) {
+      TagFilter tagFilter = groups.findGrantFilter(membershipId, queue.queueId(), queue.epoch());
+      if (tagFilter != null) {
+        stream.addQueue(queue.queueId(), queue.offset(), tagFilter);
+      } else if (!groups.isEpochApplied(membershipId, queue.epoch())) {
+        unappliedQueues.add(queue);
+      }
+    }
+    if (!unappliedQueues.isEmpty()) {
+      unappliedGrants.addQueues(stream, unappliedQueues);
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package io.pomelo.broker.consumer.delivery;
+
+import io.pomelo.protocol.frame.ClientConnection;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The open streams of a replica, and the round-robin order of those that have work. */
+final class StreamTable {
+  /** Bounds the delay that delivery adds to replication, at about a millisecond of copying. */
+  private static final int POLL_BYTES = 4 << 20;
+
+  private final CursorIndex cursorIndex = new CursorIndex();
+  private final Map<Long, DeliveryStream> streamsByMembershipId = new LinkedHashMap<>();
+  private final Map<ClientConnection, Map<Integer, DeliveryStream>> streamsByConnection =
+      new HashMap<>();
+  private final ArrayDeque<DeliveryStream> runnableStreams = new ArrayDeque<>();
+
+  CursorIndex getCursorIndex() {
+    return cursorIndex;
+  }
+
+  /** Returns a copy, so that the caller may close streams while it iterates. */
+  List<DeliveryStream> listStreams() {
+    return List.copyOf(streamsByMembershipId.values());
+  }
+
+  @Nullable DeliveryStream findStream(long membershipId) {
+    return streamsByMembershipId.get(membershipId);
+  }
+
+  @Nullable DeliveryStream findStream(ClientConnection connection, int streamId) {
+    return streamsByConnection.getOrDefault(connection, Map.of()).get(streamId);
+  }
+
+  void addStream(DeliveryStream stream) {
+    StreamOutput output = stream.getOutput();
+    streamsByMembershipId.put(stream.getMembershipId(), stream);
+    streamsByConnection
+        .computeIfAbsent(output.getConnection(), _ -> new HashMap<>())
+        .put(output.getStreamId(), stream);
+  }
+
+  void removeStream(DeliveryStream stream) {
+    StreamOutput output = stream.getOutput();
+    streamsByMembershipId.remove(stream.getMembershipId());
+    Objects.requireNonNull(streamsByConnection.get(output.getConnection()))
+        .remove(output.getStreamId());
+  }
+
+  void removeConnection(ClientConnection connection) {
+    List.copyOf(streamsByConnection.getOrDefault(connection, Map.of()).values())
+        .forEach(DeliveryStream::close);
+    streamsByConnection.remove(connection);
+  }
+
+  void enqueueStream(DeliveryStream stream) {
+    runnableStreams.add(stream);
+  }
+
+  /** Runs turns up to the limit for one poll, and returns whether it stopped at that limit. */
+  boolean runTurns(CachedReader cachedReader) {
+    long pollEnd = cachedReader.getProcessedBytes() + POLL_BYTES;
+    int consecutiveBlockedCount = 0;
+    while (consecutiveBlockedCount < runnableStreams.size()) {
+      if (cachedReader.getProcessedBytes() >= pollEnd) {
+        return true;
+      }
+      DeliveryStream stream = runnableStreams.remove();
+      if (stream.isBlocked()) {
+        runnableStreams.add(stream);
+        consecutiveBlockedCount++;
+      } else {
+        stream.runTurn(cachedReader);
+        consecutiveBlockedCount = 0;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,123 @@
+package io.pomelo.broker.consumer.group;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+import io.pomelo.storage.checkpoint.Checkpoint;
+import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongFunction;
+
+/**
+ * The checkpoint section of a {@link GroupDirectory}. The replica thread only copies arrays; the
+ * per-queue encoding runs on the background executor.
+ */
+final class GroupCheckpoint {
+  private static final String SECTION_NAME = "consumer-groups";
+  private static final int FORMAT_VERSION = 1;
+
+  private GroupCheckpoint() {}
+
+  static void captureDirectory(GroupDirectory directory, CheckpointBuilder builder) {
+    long lastMembershipId = directory.getLastMembershipId();
+    long subscriptionVersion = directory.getSubscriptionVersion();
+    List<Encodable> members =
+        directory.getMembers().stream().map(GroupCheckpoint::copyMember).toList();
+    List<Encodable> subscriptions =
+        directory.listSubscriptions().stream().map(GroupCheckpoint::copySubscription).toList();
+    builder.addSection(
+        SECTION_NAME,
+        _ -> {
+          ByteBuf section = Unpooled.buffer();
+          section
+              .writeByte(FORMAT_VERSION)
+              .writeLong(lastMembershipId)
+              .writeLong(subscriptionVersion);
+          Wire.writeList(section, members);
+          Wire.writeList(section, subscriptions);
+          return section;
+        });
+  }
+
+  /** Restores the directory; {@code queueTable} must come from the same checkpoint. */
+  static GroupDirectory restoreDirectory(
+      Checkpoint checkpoint, QueueTable queueTable, int brokerGroupId) {
+    ByteBuf section = checkpoint.getSection(SECTION_NAME);
+    if (section == null) {
+      return new GroupDirectory(queueTable, brokerGroupId, 0, 0);
+    }
+    int version = section.readUnsignedByte();
+    if (version != FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "checkpoint section '%s' has format version %d; expected %d"
+              .formatted(SECTION_NAME, version, FORMAT_VERSION));
+    }
+    GroupDirectory directory =
+        new GroupDirectory(queueTable, brokerGroupId, section.readLong(), section.readLong());
+    for (int remaining = Wire.readCount(section); remaining > 0; remaining--) {
+      restoreMember(section, directory);
+    }
+    for (int remaining = Wire.readCount(section); remaining > 0; remaining--) {
+      restoreSubscription(section, directory);
+    }
+    return directory;
+  }
+
+  private static Encodable copyMember(Member member) {
+    int version = member.getVersion();
+    List<Integer> deletedTopicIds = List.copyOf(member.getDeletedTopicIds());
+    return target -> {
+      target.writeLong(member.getMembershipId()).writeLong(member.getMemberId());
+      Wire.writeString(target, member.getGroup().getName());
+      Wire.writeVarInt(target, version);
+      Wire.writeList(target, deletedTopicIds, Wire::writeVarInt);
+    };
+  }
+
+  private static void restoreMember(ByteBuf source, GroupDirectory directory) {
+    Member member =
+        new Member(
+            source.readLong(),
+            source.readLong(),
+            directory.getOrAddGroup(Wire.readString(source)),
+            Wire.readVarInt(source));
+    member.getDeletedTopicIds().addAll(Wire.readList(source, Wire::readVarInt));
+    directory.addMember(member);
+  }
+
+  private static Encodable copySubscription(Subscription subscription) {
+    ProgressTable progress = subscription.getProgress().createCopy();
+    OwnershipTable ownership = subscription.getOwnership().createCopy();
+    TagFilter tagFilter = subscription.getTagFilter();
+    List<Member> members = List.copyOf(subscription.getMembers());
+    return target -> {
+      Wire.writeString(target, subscription.getGroup().getName());
+      Wire.writeVarInt(target, subscription.getQueues().getTopicId());
+      progress.encode(target);
+      ownership.encode(target);
+      Wire.writeList(target, tagFilter.getTags(), Wire::writeString);
+      Wire.writeList(
+          target, members.stream().map(Member::getMembershipId).toList(), Wire::writeVarLong);
+    };
+  }
+
+  private static void restoreSubscription(ByteBuf source, GroupDirectory directory) {
+    LongFunction<Member> membersById = id -> Objects.requireNonNull(directory.findMember(id));
+    ConsumerGroup group = directory.getOrAddGroup(Wire.readString(source));
+    TopicQueues queues = directory.getOrAddTopic(Wire.readVarInt(source));
+    Subscription subscription =
+        new Subscription(
+            group,
+            queues,
+            ProgressTable.decode(source, queues.getSlotCount()),
+            OwnershipTable.decode(source, queues.getSlotCount(), membersById));
+    subscription.setTagFilter(TagFilter.of(Wire.readList(source, Wire::readString)));
+    for (long membershipId : Wire.readList(source, Wire::readVarLong)) {
+      subscription.addMember(membersById.apply(membershipId));
+    }
+    directory.addSubscription(subscription);
+  }
+}

@@ -1,0 +1,154 @@
+package io.pomelo.broker.consumer.group;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.core.Command;
+import io.pomelo.broker.core.Dispatcher;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.consumer.CommitProgressRequest;
+import io.pomelo.protocol.consumer.HeartbeatRequest;
+import io.pomelo.protocol.consumer.JoinGroupRequest;
+import io.pomelo.protocol.consumer.LeaveGroupRequest;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.Request;
+import io.pomelo.raft.machine.Proposer;
+import io.pomelo.raft.machine.ReplicatedLog;
+import org.agrona.collections.LongHashSet;
+
+/**
+ * Serves the control requests of consumers, and applies their commands. A request is checked for
+ * form before it is proposed, and against the state when it is applied.
+ */
+public final class GroupCoordinator {
+  // The command bodies are JoinGroupRequest, CommitProgressRequest and LeaveGroupRequest.
+  private static final int JOIN_COMMAND = 64;
+  private static final int COMMIT_COMMAND = 65;
+  private static final int REMOVE_MEMBER_COMMAND = 66;
+
+  private final ReplicatedLog log;
+  private final Proposer proposer;
+  private final GroupState state;
+  private final LeaseTable leases;
+
+  /** Members whose removal this leader has proposed. They must not be given another lease. */
+  private final LongHashSet expiredMembershipIds = new LongHashSet();
+
+  public GroupCoordinator(BrokerContext context, GroupState state) {
+    this.state = state;
+    log = context.log();
+    proposer = context.proposer();
+    leases = new LeaseTable(context.clock());
+    state.addListener(leases);
+    Dispatcher dispatcher = context.dispatcher();
+    dispatcher.registerRequestHandler(FrameType.JOIN_GROUP, this::handleJoin);
+    dispatcher.registerRequestHandler(FrameType.HEARTBEAT, this::handleHeartbeat);
+    dispatcher.registerRequestHandler(FrameType.COMMIT_PROGRESS, this::handleCommit);
+    dispatcher.registerRequestHandler(FrameType.LEAVE_GROUP, this::handleLeave);
+    dispatcher.registerCommandHandler(JOIN_COMMAND, this::applyJoin);
+    dispatcher.registerCommandHandler(COMMIT_COMMAND, this::applyCommit);
+    dispatcher.registerCommandHandler(REMOVE_MEMBER_COMMAND, this::applyRemoval);
+  }
+
+  public void poll() {
+    if (log.isLeader()) {
+      leases.expireLeases(this::proposeExpiry);
+    }
+  }
+
+  public void onLeadershipGained() {
+    state.getMembers().forEach(member -> leases.startLease(member.getMembershipId(), null));
+  }
+
+  public void onLeadershipLost() {
+    leases.clearLeases();
+    expiredMembershipIds.clear();
+  }
+
+  private void proposeExpiry(long membershipId) {
+    expiredMembershipIds.add(membershipId);
+    proposer.proposeCommand(REMOVE_MEMBER_COMMAND, new LeaveGroupRequest(membershipId));
+  }
+
+  private void handleJoin(Request request, ByteBuf body) {
+    proposer.proposeRequest(request, JOIN_COMMAND, JoinGroupRequest.decode(body));
+  }
+
+  private void handleHeartbeat(Request request, ByteBuf body) {
+    HeartbeatRequest heartbeat = HeartbeatRequest.decode(body);
+    if (!proposer.checkLeadership(request)) {
+      return;
+    }
+    log.confirmLeadership(
+        confirmed -> {
+          if (confirmed && log.isLeader()) {
+            renewLease(request, heartbeat.membershipId(), heartbeat.knownVersion());
+          } else {
+            request.sendError(
+                ErrorCode.NOT_LEADER,
+                log.getLeaderId(),
+                "the node lost leadership before a majority confirmed the lease");
+          }
+        });
+  }
+
+  /** Answers a request for which a majority has confirmed this leader since the request arrived. */
+  private void renewLease(Request request, long membershipId, int knownVersion) {
+    Member member = state.findMember(membershipId);
+    if (member == null || expiredMembershipIds.contains(membershipId)) {
+      request.sendError(ErrorCode.UNKNOWN_MEMBER, GroupState.describeUnknownMember(membershipId));
+    } else {
+      leases.startLease(membershipId, request.connection());
+      request.sendResponse(member.getAssignmentSince(knownVersion));
+    }
+  }
+
+  private void handleCommit(Request request, ByteBuf body) {
+    ByteBuf unread = body.duplicate();
+    CommitProgressRequest.readCommits(unread, (_, _, _, _, _) -> {});
+    if (unread.isReadable()) {
+      throw Wire.newMalformedException(unread.readableBytes() + " bytes follow the last commit");
+    }
+    proposer.proposeRequest(request, COMMIT_COMMAND, body);
+  }
+
+  private void handleLeave(Request request, ByteBuf body) {
+    proposer.proposeRequest(request, REMOVE_MEMBER_COMMAND, LeaveGroupRequest.decode(body));
+  }
+
+  private boolean applyJoin(Command command) {
+    JoinGroupRequest join = JoinGroupRequest.decode(command.body());
+    try {
+      state.checkJoin(join);
+    } catch (PomeloException refusal) {
+      command.sendError(refusal.getErrorCode(), refusal.getMessage());
+      return true;
+    }
+    Member member = state.joinGroup(join);
+    if (command.request() != null) {
+      renewLease(command.request(), member.getMembershipId(), 0);
+    }
+    return true;
+  }
+
+  private boolean applyCommit(Command command) {
+    long membershipId = CommitProgressRequest.getMembershipId(command.body());
+    Member member = state.findMember(membershipId);
+    if (member == null) {
+      command.sendError(ErrorCode.UNKNOWN_MEMBER, GroupState.describeUnknownMember(membershipId));
+    } else {
+      command.sendResponse(state.commitProgress(member, command.body()));
+    }
+    return true;
+  }
+
+  private boolean applyRemoval(Command command) {
+    long membershipId = LeaveGroupRequest.decode(command.body()).membershipId();
+    state.removeMember(membershipId);
+    expiredMembershipIds.remove(membershipId);
+    command.sendResponse(Encodable.EMPTY);
+    return true;
+  }
+}

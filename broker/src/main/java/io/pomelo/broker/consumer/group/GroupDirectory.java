@@ -1,0 +1,162 @@
+package io.pomelo.broker.consumer.group;
+
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Holds all groups, members and subscriptions, and finds them by name, id, topic or queue. */
+final class GroupDirectory {
+  private final QueueTable queueTable;
+  private final int brokerGroupId;
+  private final Map<String, ConsumerGroup> groupsByName = new HashMap<>();
+  private final Map<Long, Member> membersByMembershipId = new LinkedHashMap<>();
+  private final NavigableMap<Integer, TopicQueues> topicsById = new TreeMap<>();
+  private @Nullable TopicQueues[] topicsByQueueId = new TopicQueues[0];
+  private int[] slotsByQueueId = new int[0];
+  private int subscriptionCount;
+  private int subscribedQueueCount;
+  private long lastMembershipId;
+  private long subscriptionVersion;
+
+  GroupDirectory(
+      QueueTable queueTable, int brokerGroupId, long lastMembershipId, long subscriptionVersion) {
+    this.queueTable = queueTable;
+    this.brokerGroupId = brokerGroupId;
+    this.lastMembershipId = lastMembershipId;
+    this.subscriptionVersion = subscriptionVersion;
+  }
+
+  @Nullable ConsumerGroup findGroup(String name) {
+    return groupsByName.get(name);
+  }
+
+  ConsumerGroup getOrAddGroup(String name) {
+    return groupsByName.computeIfAbsent(name, ConsumerGroup::new);
+  }
+
+  long getLastMembershipId() {
+    return lastMembershipId;
+  }
+
+  /** Returns the members of all groups, by ascending membership id. */
+  Collection<Member> getMembers() {
+    return membersByMembershipId.values();
+  }
+
+  @Nullable Member findMember(long membershipId) {
+    return membersByMembershipId.get(membershipId);
+  }
+
+  void addMember(Member member) {
+    lastMembershipId = Math.max(lastMembershipId, member.getMembershipId());
+    membersByMembershipId.put(member.getMembershipId(), member);
+    member.getGroup().addMember(member);
+  }
+
+  void removeMember(Member member) {
+    membersByMembershipId.remove(member.getMembershipId());
+    member.getSubscriptions().forEach(subscription -> subscription.getMembers().remove(member));
+    member.getGroup().removeMember(member);
+    removeGroupIfEmpty(member.getGroup());
+  }
+
+  long getSubscriptionVersion() {
+    return subscriptionVersion;
+  }
+
+  void incrementSubscriptionVersion() {
+    subscriptionVersion++;
+  }
+
+  int getSubscriptionCount() {
+    return subscriptionCount;
+  }
+
+  /** Returns the sum of the queue counts of all subscriptions. */
+  int getSubscribedQueueCount() {
+    return subscribedQueueCount;
+  }
+
+  /** Returns all subscriptions, by topic id and then in order of creation. */
+  List<Subscription> listSubscriptions() {
+    return topicsById.values().stream()
+        .flatMap(topic -> topic.getSubscriptions().stream())
+        .toList();
+  }
+
+  /** Returns the topic of a queue, or null if the topic has no subscription. */
+  @Nullable TopicQueues findTopicOfQueue(int queueId) {
+    return queueId < topicsByQueueId.length ? topicsByQueueId[queueId] : null;
+  }
+
+  @Nullable Subscription findSubscription(ConsumerGroup group, int queueId) {
+    TopicQueues topic = findTopicOfQueue(queueId);
+    return topic == null ? null : group.findSubscription(topic.getTopicId());
+  }
+
+  /** Returns the slot of a queue that has a subscription. */
+  int getSlot(int queueId) {
+    return slotsByQueueId[queueId];
+  }
+
+  /** Returns the queues of a topic that exists in the queue table. */
+  TopicQueues getOrAddTopic(int topicId) {
+    return topicsById.computeIfAbsent(topicId, this::indexQueues);
+  }
+
+  void addSubscription(Subscription subscription) {
+    subscription.getQueues().getSubscriptions().add(subscription);
+    subscription.getGroup().addSubscription(subscription);
+    subscriptionCount++;
+    subscribedQueueCount += subscription.getQueues().getSlotCount();
+  }
+
+  /** Removes and returns the subscriptions of a topic. */
+  List<Subscription> removeTopic(int topicId) {
+    TopicQueues topic = topicsById.remove(topicId);
+    if (topic == null) {
+      return List.of();
+    }
+    for (int slot = 0; slot < topic.getSlotCount(); slot++) {
+      topicsByQueueId[topic.getQueueId(slot)] = null;
+    }
+    for (Subscription subscription : topic.getSubscriptions()) {
+      subscription.getMembers().forEach(member -> member.getSubscriptions().remove(subscription));
+      subscription.getGroup().removeSubscription(subscription);
+      removeGroupIfEmpty(subscription.getGroup());
+      subscriptionCount--;
+      subscribedQueueCount -= topic.getSlotCount();
+    }
+    return topic.getSubscriptions();
+  }
+
+  private TopicQueues indexQueues(int topicId) {
+    TopicMetadata metadata = Objects.requireNonNull(queueTable.findTopicById(topicId));
+    TopicQueues topic = new TopicQueues(metadata, brokerGroupId);
+    for (int slot = 0; slot < topic.getSlotCount(); slot++) {
+      int queueId = topic.getQueueId(slot);
+      if (queueId >= topicsByQueueId.length) {
+        topicsByQueueId = Arrays.copyOf(topicsByQueueId, 2 * queueId + 1);
+        slotsByQueueId = Arrays.copyOf(slotsByQueueId, topicsByQueueId.length);
+      }
+      topicsByQueueId[queueId] = topic;
+      slotsByQueueId[queueId] = slot;
+    }
+    return topic;
+  }
+
+  private void removeGroupIfEmpty(ConsumerGroup group) {
+    if (group.isEmpty()) {
+      groupsByName.remove(group.getName());
+    }
+  }
+}

@@ -1,0 +1,236 @@
+package io.pomelo.broker.consumer.group;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.consumer.CommitProgressRequest;
+import io.pomelo.protocol.consumer.CommitProgressResponse;
+import io.pomelo.protocol.consumer.JoinGroupRequest;
+import io.pomelo.protocol.consumer.QueueDescription;
+import io.pomelo.protocol.consumer.StartPosition;
+import io.pomelo.protocol.consumer.TopicSubscription;
+import io.pomelo.storage.checkpoint.Checkpoint;
+import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import io.pomelo.storage.index.QueueIndexStore;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The transitions of the replicated consumer group state, and the queries that other packages need.
+ */
+public final class GroupState {
+
+  private final QueueIndexStore indexStore;
+  private final GroupDirectory directory;
+  private final JoinValidator joinValidator;
+  private final QueueAssigner assigner = new QueueAssigner();
+  private final List<AssignmentListener> listeners = new ArrayList<>();
+
+  public GroupState(int brokerGroupId, Checkpoint checkpoint, QueueTable queueTable) {
+
+    indexStore = queueTable.getIndexStore();
+    directory = GroupCheckpoint.restoreDirectory(checkpoint, queueTable, brokerGroupId);
+    joinValidator = new JoinValidator(directory, queueTable, brokerGroupId);
+  }
+
+  /** Returns the message that accompanies {@link ErrorCode#UNKNOWN_MEMBER}. */
+  public static String describeUnknownMember(long membershipId) {
+    return "membership " + membershipId + " does not exist: the consumer left or its lease expired";
+  }
+
+  public void addListener(AssignmentListener listener) {
+    listeners.add(listener);
+  }
+
+  public void captureCheckpoint(CheckpointBuilder builder) {
+    GroupCheckpoint.captureDirectory(directory, builder);
+  }
+
+  public long getSubscriptionVersion() {
+    return directory.getSubscriptionVersion();
+  }
+
+  /** Returns the lowest watermark of the queue, or {@link QueueDescription#NO_SUBSCRIPTION}. */
+  public long getLowestWatermark(int queueId) {
+    TopicQueues topic = directory.findTopicOfQueue(queueId);
+    if (topic == null) {
+      return QueueDescription.NO_SUBSCRIPTION;
+    }
+    long lowest = Long.MAX_VALUE;
+    for (Subscription subscription : topic.getSubscriptions()) {
+      lowest =
+          Math.min(lowest, subscription.getProgress().getWatermark(directory.getSlot(queueId)));
+    }
+    return lowest;
+  }
+
+  /** Returns one group's watermark, or {@link QueueDescription#NO_SUBSCRIPTION}. */
+  public long getWatermark(String consumerGroup, int queueId) {
+    ConsumerGroup group = directory.findGroup(consumerGroup);
+    Subscription subscription = group == null ? null : directory.findSubscription(group, queueId);
+    return subscription == null
+        ? QueueDescription.NO_SUBSCRIPTION
+        : subscription.getProgress().getWatermark(directory.getSlot(queueId));
+  }
+
+  /** Returns whether the membership is gone for good, as opposed to current or not yet applied. */
+  public boolean hasMembershipEnded(long membershipId) {
+    return membershipId <= directory.getLastMembershipId()
+        && directory.findMember(membershipId) == null;
+  }
+
+  /** Returns whether this replica has applied the command that issued {@code epoch}. */
+  public boolean isEpochApplied(long membershipId, int epoch) {
+    Member member = directory.findMember(membershipId);
+    return member == null ? hasMembershipEnded(membershipId) : epoch <= member.getVersion();
+  }
+
+  /**
+   * Returns the tag filter of a grant, or null unless the member owns the queue at {@code epoch}.
+   */
+  public @Nullable TagFilter findGrantFilter(long membershipId, int queueId, int epoch) {
+    Member member = directory.findMember(membershipId);
+    Subscription subscription =
+        member == null ? null : findGrantedSubscription(member, queueId, epoch);
+    return subscription == null ? null : subscription.getTagFilter();
+  }
+
+  public void deleteTopic(int topicId) {
+    for (Subscription subscription : directory.removeTopic(topicId)) {
+      for (int slot = 0; slot < subscription.getQueues().getSlotCount(); slot++) {
+        endGrant(subscription, slot);
+      }
+      for (Member member : subscription.getMembers()) {
+        member.getDeletedTopicIds().add(topicId);
+        assigner.markChanged(member);
+      }
+    }
+    publishChanges();
+  }
+
+  @Nullable Member findMember(long membershipId) {
+    return directory.findMember(membershipId);
+  }
+
+  Collection<Member> getMembers() {
+    return directory.getMembers();
+  }
+
+  /** Throws a {@link PomeloException} if {@code request} must not be applied. */
+  void checkJoin(JoinGroupRequest request) {
+    joinValidator.checkJoin(request);
+  }
+
+  /** Applies a join that has passed {@link #checkJoin}. */
+  Member joinGroup(JoinGroupRequest request) {
+    ConsumerGroup group = directory.getOrAddGroup(request.consumerGroup());
+    Member member = group.findMember(request.memberId());
+    if (member == null) {
+      member = new Member(directory.getLastMembershipId() + 1, request.memberId(), group, 0);
+      directory.addMember(member);
+      assigner.markChanged(member);
+    }
+    for (TopicSubscription topic : request.topics()) {
+      Subscription subscription = group.findSubscription(topic.topicId());
+      if (subscription == null) {
+        subscription = createSubscription(group, topic.topicId(), request.startPosition());
+      }
+      if (subscription.addMember(member)) {
+        subscription.setTagFilter(TagFilter.of(topic.tags()));
+        assigner.rebalanceQueues(subscription);
+      }
+    }
+    publishChanges();
+    return member;
+  }
+
+  /** Ends a membership, unless it has already ended, and grants its queues to the other members. */
+  void removeMember(long membershipId) {
+    Member member = directory.findMember(membershipId);
+    if (member == null) {
+      return;
+    }
+    directory.removeMember(member);
+    listeners.forEach(listener -> listener.onMembershipEnded(membershipId));
+    for (Subscription subscription : member.getSubscriptions()) {
+      subscription.getOwnership().releaseQueues(member);
+      assigner.rebalanceQueues(subscription);
+    }
+    publishChanges();
+  }
+
+  /** Applies an encoded, well-formed {@link CommitProgressRequest}. */
+  CommitProgressResponse commitProgress(Member member, ByteBuf request) {
+    List<Integer> rejectedQueueIds = new IntArrayList();
+    Set<Subscription> subscriptionsWithReleases = new LinkedHashSet<>();
+    CommitProgressRequest.readCommits(
+        request,
+        (queueId, epoch, watermark, ranges, release) -> {
+          Subscription subscription = findGrantedSubscription(member, queueId, epoch);
+          long endOffset = ranges.isEmpty() ? watermark : ranges.getLast().endOffset();
+          if (subscription == null || endOffset > indexStore.getEndOffset(queueId)) {
+            rejectedQueueIds.add(queueId);
+            return;
+          }
+          int slot = directory.getSlot(queueId);
+          subscription.mergeProgress(slot, watermark, ranges);
+          if (release && subscription.getOwnership().isRevoked(slot)) {
+            endGrant(subscription, slot);
+            subscriptionsWithReleases.add(subscription);
+          }
+        });
+    subscriptionsWithReleases.forEach(assigner::rebalanceQueues);
+    publishChanges();
+    return new CommitProgressResponse(rejectedQueueIds);
+  }
+
+  private Subscription createSubscription(
+      ConsumerGroup group, int topicId, StartPosition startPosition) {
+    TopicQueues queues = directory.getOrAddTopic(topicId);
+    // EARLIEST is offset 0, because start offsets differ between replicas. Delivery skips to them.
+    long[] watermarks = new long[queues.getSlotCount()];
+    if (startPosition == StartPosition.LATEST) {
+      Arrays.setAll(watermarks, slot -> indexStore.getEndOffset(queues.getQueueId(slot)));
+    }
+    Subscription subscription =
+        new Subscription(
+            group, queues, new ProgressTable(watermarks), new OwnershipTable(watermarks.length));
+    directory.addSubscription(subscription);
+    directory.incrementSubscriptionVersion();
+    return subscription;
+  }
+
+  private @Nullable Subscription findGrantedSubscription(Member member, int queueId, int epoch) {
+    Subscription subscription = directory.findSubscription(member.getGroup(), queueId);
+    if (subscription == null) {
+      return null;
+    }
+    int slot = directory.getSlot(queueId);
+    OwnershipTable ownership = subscription.getOwnership();
+    return ownership.isOwnedBy(slot, member) && ownership.getEpoch(slot) == epoch
+        ? subscription
+        : null;
+  }
+
+  private void endGrant(Subscription subscription, int slot) {
+    Member owner = subscription.getOwnership().findOwner(slot);
+    if (owner != null) {
+      subscription.getOwnership().releaseQueue(slot);
+      int queueId = subscription.getQueues().getQueueId(slot);
+      listeners.forEach(listener -> listener.onGrantEnded(owner.getMembershipId(), queueId));
+    }
+  }
+
+  private void publishChanges() {
+    for (Member member : assigner.takeChangedMembers()) {
+      listeners.forEach(listener -> listener.onAssignmentChanged(member.getMembershipId()));
+    }
+  }
+}

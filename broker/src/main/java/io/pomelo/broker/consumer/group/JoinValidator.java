@@ -1,0 +1,86 @@
+package io.pomelo.broker.consumer.group;
+
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.consumer.JoinGroupRequest;
+import io.pomelo.protocol.consumer.TopicSubscription;
+import io.pomelo.protocol.metadata.QueueRange;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.List;
+import java.util.Objects;
+
+/** Decides, from replicated state alone, whether a join is allowed. */
+final class JoinValidator {
+  static final int MAX_GROUP_MEMBERS = 1024;
+  private static final int MAX_MEMBERS = 1 << 16;
+  private static final int MAX_SUBSCRIPTIONS = 1 << 17;
+  private static final int MAX_SUBSCRIBED_QUEUES = 1 << 22;
+
+  private final GroupDirectory directory;
+  private final QueueTable queueTable;
+  private final int brokerGroupId;
+
+  JoinValidator(GroupDirectory directory, QueueTable queueTable, int brokerGroupId) {
+    this.directory = directory;
+    this.queueTable = queueTable;
+    this.brokerGroupId = brokerGroupId;
+  }
+
+  /** Throws the {@link PomeloException} that refuses {@code request}, if there is one. */
+  void checkJoin(JoinGroupRequest request) {
+
+    ConsumerGroup group =
+        Objects.requireNonNullElseGet(
+            directory.findGroup(request.consumerGroup()),
+            () -> new ConsumerGroup(request.consumerGroup()));
+    if (group.findMember(request.memberId()) == null) {
+      Limits.checkLimit(
+          "size of consumer group '" + group.getName() + "'",
+          group.getMemberCount() + 1L,
+          MAX_GROUP_MEMBERS,
+          "members");
+      Limits.checkLimit(
+          "total size of all consumer groups",
+          directory.getMembers().size() + 1L,
+          MAX_MEMBERS,
+          "members");
+    }
+    long subscriptionCount = directory.getSubscriptionCount();
+    long queueCount = directory.getSubscribedQueueCount();
+    for (TopicSubscription requested : request.topics()) {
+      TopicMetadata topic =
+          TopicLookup.getTopic(queueTable, requested.topicId(), request.requiredMetadataVersion());
+      Subscription subscription = group.findSubscription(topic.topicId());
+      if (subscription == null) {
+        subscriptionCount++;
+        queueCount +=
+            topic.queueRanges().stream()
+                .filter(range -> range.groupId() == brokerGroupId)
+                .mapToInt(QueueRange::queueCount)
+                .sum();
+      } else if (!subscription.getMembers().isEmpty()) {
+        checkSameTags(subscription, topic.name(), requested.tags());
+      }
+    }
+    Limits.checkLimit("subscription count", subscriptionCount, MAX_SUBSCRIPTIONS, "subscriptions");
+    Limits.checkLimit(
+        "total size of all subscriptions", queueCount, MAX_SUBSCRIBED_QUEUES, "queues");
+  }
+
+  /** Members with different filters would each skip messages that the other one expects. */
+  private static void checkSameTags(
+      Subscription subscription, String topicName, List<String> tags) {
+    if (!subscription.getTagFilter().getTags().equals(tags)) {
+      throw new PomeloException(
+          ErrorCode.SUBSCRIPTION_CONFLICT,
+          "consumer group '%s' reads topic '%s' with %s; stop its members before joining with %s"
+              .formatted(
+                  subscription.getGroup().getName(),
+                  topicName,
+                  subscription.getTagFilter(),
+                  TagFilter.of(tags)));
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package io.pomelo.broker.consumer.group;
+
+import io.pomelo.protocol.consumer.AssignmentUpdate;
+import io.pomelo.protocol.consumer.QueueGrant;
+import io.pomelo.protocol.consumer.QueueProgress;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One membership of a consumer, from its join until it leaves or its lease expires. */
+final class Member {
+  private final long membershipId;
+  private final long memberId;
+  private final ConsumerGroup group;
+  private final List<Subscription> subscriptions = new ArrayList<>();
+  private final List<Integer> deletedTopicIds = new ArrayList<>();
+  private int version;
+
+  Member(long membershipId, long memberId, ConsumerGroup group, int version) {
+    this.membershipId = membershipId;
+    this.memberId = memberId;
+    this.group = group;
+    this.version = version;
+  }
+
+  long getMembershipId() {
+    return membershipId;
+  }
+
+  /** Returns the id that the client chose, which is equal in all broker groups. */
+  long getMemberId() {
+    return memberId;
+  }
+
+  ConsumerGroup getGroup() {
+    return group;
+  }
+
+  /** Returns the mutable list of the member's subscriptions. */
+  List<Subscription> getSubscriptions() {
+    return subscriptions;
+  }
+
+  /** Returns the mutable list of topics that were deleted while the member read them. */
+  List<Integer> getDeletedTopicIds() {
+    return deletedTopicIds;
+  }
+
+  /** Returns the assignment version, which is also the epoch of the newest grants. */
+  int getVersion() {
+    return version;
+  }
+
+  void incrementVersion() {
+    version++;
+  }
+
+  AssignmentUpdate getAssignmentSince(int knownVersion) {
+    List<QueueGrant> grants = new ArrayList<>();
+    List<Integer> revokedQueueIds = new ArrayList<>();
+    if (knownVersion < version) {
+      for (Subscription subscription : subscriptions) {
+        collectChanges(subscription, knownVersion, grants, revokedQueueIds);
+      }
+    }
+    return new AssignmentUpdate(
+        membershipId,
+        version,
+        LeaseTable.LEASE_MS,
+        grants,
+        revokedQueueIds,
+        List.copyOf(deletedTopicIds));
+  }
+
+  private void collectChanges(
+      Subscription subscription,
+      int knownVersion,
+      List<QueueGrant> grants,
+      List<Integer> revokedQueueIds) {
+    TopicQueues queues = subscription.getQueues();
+    OwnershipTable ownership = subscription.getOwnership();
+    for (int slot = 0; slot < queues.getSlotCount(); slot++) {
+      if (!ownership.isOwnedBy(slot, this)) {
+        continue;
+      }
+      int epoch = ownership.getEpoch(slot);
+      if (epoch > knownVersion) {
+        QueueProgress progress = subscription.getProgress().getProgress(slot);
+        grants.add(new QueueGrant(queues.getTopicId(), queues.getQueueId(slot), epoch, progress));
+      }
+      if (ownership.isRevoked(slot)) {
+        revokedQueueIds.add(queues.getQueueId(slot));
+      }
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package io.pomelo.broker.consumer.group;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.consumer.OffsetRange;
+import io.pomelo.protocol.consumer.QueueProgress;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** The acknowledged offsets of a subscription's queues, by {@linkplain TopicQueues slot}. */
+final class ProgressTable implements Encodable {
+  private final long[] watermarks;
+
+  /** Has only the slots with acknowledged ranges, which most queues lack. Lists are immutable. */
+  private final Int2ObjectHashMap<List<OffsetRange>> rangesBySlot = new Int2ObjectHashMap<>();
+
+  private int rangeCount;
+
+  /** Takes ownership of {@code watermarks}. */
+  ProgressTable(long[] watermarks) {
+    this.watermarks = watermarks;
+  }
+
+  static ProgressTable decode(ByteBuf source, int slotCount) {
+    ProgressTable table = new ProgressTable(new long[slotCount]);
+    for (int slot = 0; slot < slotCount; slot++) {
+      QueueProgress progress = QueueProgress.decode(source);
+      table.setProgress(slot, progress.watermark(), progress.ranges());
+    }
+    return table;
+  }
+
+  @Override
+  public void encode(ByteBuf target) {
+    for (int slot = 0; slot < watermarks.length; slot++) {
+      getProgress(slot).encode(target);
+    }
+  }
+
+  ProgressTable createCopy() {
+    ProgressTable copy = new ProgressTable(watermarks.clone());
+    copy.rangesBySlot.putAll(rangesBySlot);
+    copy.rangeCount = rangeCount;
+    return copy;
+  }
+
+  long getWatermark(int slot) {
+    return watermarks[slot];
+  }
+
+  QueueProgress getProgress(int slot) {
+    return new QueueProgress(watermarks[slot], rangesBySlot.getOrDefault(slot, List.of()));
+  }
+
+  int getRangeCount() {
+    return rangeCount;
+  }
+
+  /**
+   * Adds acknowledged offsets. If the range count would grow by more than {@code maxAddedRanges},
+   * the highest ranges are dropped, which can cause redelivery but not reordering.
+   */
+  void mergeProgress(int slot, long watermark, List<OffsetRange> ranges, int maxAddedRanges) {
+    if (ranges.isEmpty() && (rangeCount == 0 || !rangesBySlot.containsKey(slot))) {
+      watermarks[slot] = Math.max(watermarks[slot], watermark);
+      return;
+    }
+    QueueProgress stored = getProgress(slot);
+    QueueProgress merged = stored.mergeWith(new QueueProgress(watermark, ranges));
+    int keptCount = Math.min(merged.ranges().size(), stored.ranges().size() + maxAddedRanges);
+    setProgress(slot, merged.watermark(), List.copyOf(merged.ranges().subList(0, keptCount)));
+  }
+
+  private void setProgress(int slot, long watermark, List<OffsetRange> ranges) {
+    watermarks[slot] = watermark;
+    List<OffsetRange> previous =
+        ranges.isEmpty() ? rangesBySlot.remove(slot) : rangesBySlot.put(slot, ranges);
+    rangeCount += ranges.size() - (previous == null ? 0 : previous.size());
+  }
+}
