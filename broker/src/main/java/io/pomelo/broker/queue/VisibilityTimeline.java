@@ -87,7 +87,7 @@ public final class VisibilityTimeline implements Encodable {
     while (index < spans.size() && spans.get(index).latestTimestampMs < timeMs) {
       index++;
     }
-    return getStartPosition(index);
+    return index == 0 ? 0 : getStartPosition(index);
   }
 
   /**

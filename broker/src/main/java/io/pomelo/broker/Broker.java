@@ -1,0 +1,158 @@
+package io.pomelo.broker;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.consumer.ConsumerService;
+import io.pomelo.broker.core.BrokerComponent;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.core.BrokerEnvironment;
+import io.pomelo.broker.core.Dispatcher;
+import io.pomelo.broker.producer.ProducerService;
+import io.pomelo.broker.producer.SessionTable;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.broker.retention.DiskUsage;
+import io.pomelo.broker.retention.RetentionService;
+import io.pomelo.broker.timer.TimerService;
+import io.pomelo.broker.transaction.TransactionService;
+import io.pomelo.protocol.frame.ClientConnection;
+import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.frame.RequestHandler;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.MetadataUpdate;
+import io.pomelo.raft.machine.Proposer;
+import io.pomelo.raft.machine.ReplicatedLog;
+import io.pomelo.raft.machine.StateMachine;
+import io.pomelo.storage.checkpoint.Checkpoint;
+import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import io.pomelo.storage.log.LogRetention;
+import io.pomelo.storage.log.RecordReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** One replica's broker: it assembles the components and passes the replica's events to them. */
+public final class Broker implements StateMachine, RequestHandler {
+  private final Proposer proposer;
+  private final Dispatcher dispatcher;
+  private final QueueTable queues;
+  private final TimerService timers;
+  private final TransactionService transactions;
+  private final ConsumerService consumers;
+  private final List<BrokerComponent> components;
+
+  /** Restores the broker from {@code checkpoint}, with its files under {@code directory}. */
+  public Broker(
+      BrokerEnvironment environment,
+      Path directory,
+      ReplicatedLog log,
+      Checkpoint checkpoint,
+      RecordReader recordReader,
+      LogRetention logRetention)
+      throws IOException {
+    proposer = new Proposer(log);
+    dispatcher = new Dispatcher(proposer);
+    BrokerContext context =
+        new BrokerContext(
+            environment.groupId(),
+            environment.options(),
+            environment.clock(),
+            environment.random(),
+            environment.allocator(),
+            environment.fileSystem(),
+            environment.executors(),
+            directory,
+            log,
+            recordReader,
+            logRetention,
+            proposer,
+            dispatcher);
+    queues = new QueueTable(context, checkpoint, environment.initialMetadata());
+    timers = new TimerService(context, checkpoint, queues);
+    transactions = new TransactionService(context, checkpoint, queues, timers);
+    consumers = new ConsumerService(context, checkpoint, queues);
+    SessionTable sessions = new SessionTable(context, checkpoint, transactions);
+    DiskUsage diskUsage = new DiskUsage(context, queues, timers);
+    components =
+        List.of(
+            queues,
+            timers,
+            transactions,
+            sessions,
+            new ProducerService(context, sessions, queues, timers, transactions, diskUsage),
+            consumers,
+            new RetentionService(context, queues, consumers, diskUsage));
+  }
+
+  public ClusterMetadata getMetadata() {
+    return queues.getMetadata();
+  }
+
+  /** Replicates an update from the controller, if this replica leads. */
+  public void proposeMetadataUpdate(MetadataUpdate update) {
+    queues.proposeMetadataUpdate(update);
+  }
+
+  public QueueTable getQueues() {
+    return queues;
+  }
+
+  public TimerService getTimers() {
+    return timers;
+  }
+
+  public TransactionService getTransactions() {
+    return transactions;
+  }
+
+  public ConsumerService getConsumers() {
+    return consumers;
+  }
+
+  /** Handles a request. A PRODUCE body must have passed {@code ProduceBatch.validate}. */
+  @Override
+  public void handleRequest(Request request, ByteBuf body) {
+    dispatcher.handleRequest(request, body);
+  }
+
+  @Override
+  public void onConnectionClosed(ClientConnection connection) {
+    components.forEach(component -> component.onConnectionClosed(connection));
+  }
+
+  @Override
+  public boolean apply(int commandType, ByteBuf body, long position, long timestampMs) {
+    return dispatcher.applyCommand(commandType, body, position, timestampMs);
+  }
+
+  @Override
+  public void poll() {
+    components.forEach(BrokerComponent::poll);
+  }
+
+  @Override
+  public void onLeadershipGained() {
+    components.forEach(BrokerComponent::onLeadershipGained);
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    proposer.failPendingRequests();
+    components.forEach(BrokerComponent::onLeadershipLost);
+  }
+
+  @Override
+  public void captureCheckpoint(CheckpointBuilder builder) {
+    components.forEach(component -> component.captureCheckpoint(builder));
+  }
+
+  @Override
+  public long getRetainedPosition() {
+    return Math.min(
+        queues.getLowestRecordPosition(),
+        Math.min(timers.getLowestPendingPosition(), transactions.getLowestHeldPosition()));
+  }
+
+  @Override
+  public void close() {
+    components.reversed().forEach(BrokerComponent::close);
+  }
+}

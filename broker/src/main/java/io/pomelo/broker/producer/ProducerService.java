@@ -1,0 +1,195 @@
+package io.pomelo.broker.producer;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.core.BrokerComponent;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.core.Command;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.broker.retention.DiskUsage;
+import io.pomelo.broker.timer.TimerService;
+import io.pomelo.broker.transaction.TransactionService;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.frame.ClientConnection;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.producer.ProduceBatch;
+import io.pomelo.protocol.producer.ProduceResponse;
+import java.util.HashMap;
+import java.util.Map;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The send path. The leader admits a batch and copies it into the log unchanged; apply then accepts
+ * it once, in sequence, and the leader acknowledges it.
+ *
+ * <p>Before the log, a batch gets only retryable refusals: a deposed leader's state may be stale.
+ */
+public final class ProducerService implements BrokerComponent {
+  private static final int PRODUCE = 18;
+
+  /** What the leader knows of a session that sends on one connection. */
+  private static final class Sender {
+    int epoch;
+    long lastProposedSequence;
+  }
+
+  private final BrokerContext context;
+  private final SessionTable sessions;
+  private final QueueTable queues;
+  private final TransactionService transactions;
+  private final DiskUsage diskUsage;
+  private final RecordRouter router;
+  private final Map<ClientConnection, Long2ObjectHashMap<Sender>> sendersByConnection =
+      new HashMap<>();
+
+  public ProducerService(
+      BrokerContext context,
+      SessionTable sessions,
+      QueueTable queues,
+      TimerService timers,
+      TransactionService transactions,
+      DiskUsage diskUsage) {
+    this.context = context;
+    this.sessions = sessions;
+    this.queues = queues;
+    this.transactions = transactions;
+    this.diskUsage = diskUsage;
+    router = new RecordRouter(queues, timers, transactions);
+    context.dispatcher().registerRequestHandler(FrameType.PRODUCE, this::handleProduce);
+    context.dispatcher().registerCommandHandler(PRODUCE, this::applyProduce);
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    sendersByConnection.clear();
+  }
+
+  @Override
+  public void onConnectionClosed(ClientConnection connection) {
+    Long2ObjectHashMap<Sender> senders = sendersByConnection.remove(connection);
+    if (senders == null) {
+      return;
+    }
+    for (long sessionId : senders.keySet()) {
+      if (isTransactional(sessions.findSession(sessionId))) {
+        transactions.onSessionDisconnected(sessionId);
+      }
+    }
+  }
+
+  /** Handles a body that has passed {@link ProduceBatch#validate}. */
+  private void handleProduce(Request request, ByteBuf body) {
+    if (!context.proposer().checkLeadership(request)) {
+      return;
+    }
+    int start = body.readerIndex();
+    ProduceBatch batch = ProduceBatch.decode(body);
+    ProducerSession session = sessions.findSession(batch.sessionId());
+    checkAdmission(batch, isTransactional(session));
+    if (session != null && session.getEpoch() == batch.epoch()) {
+      reserveSequence(request.connection(), session, batch);
+    }
+    context.proposer().proposeRequest(request, PRODUCE, body.readerIndex(start));
+  }
+
+  private void checkAdmission(ProduceBatch batch, boolean transactional) {
+    long metadataVersion = queues.getMetadata().getVersion();
+    if (metadataVersion < batch.requiredMetadataVersion()) {
+      throw new PomeloException(
+          ErrorCode.METADATA_STALE,
+          "the group has metadata version "
+              + metadataVersion
+              + ", but the send needs "
+              + batch.requiredMetadataVersion());
+    }
+    checkMemory(
+        "replication backlog",
+        context.log().getUnappliedBytes(),
+        context.options().getMaxUnappliedBytes());
+    // New transactions stop first, which leaves room for plain sends that may have to wait.
+    long transactionLimit = context.options().getTransactionMemoryBytes();
+    checkMemory(
+        "open transaction state",
+        transactions.getUsedBytes(),
+        transactional ? transactionLimit / 8 * 7 : transactionLimit);
+    diskUsage.checkSendSpace();
+  }
+
+  private static void checkMemory(String use, long usedBytes, long limitBytes) {
+    if (usedBytes > limitBytes) {
+      throw new PomeloException(
+          ErrorCode.OVERLOADED,
+          "the leader's " + use + " is " + usedBytes + " bytes, above its limit of " + limitBytes);
+    }
+  }
+
+  /**
+   * Keeps the successors of a refused batch out of the log, where apply would only discard them.
+   */
+  private void reserveSequence(
+      ClientConnection connection, ProducerSession session, ProduceBatch batch) {
+    Sender sender =
+        sendersByConnection
+            .computeIfAbsent(connection, _ -> new Long2ObjectHashMap<>())
+            .computeIfAbsent(session.getId(), _ -> new Sender());
+    long lastSequence =
+        Math.max(
+            session.getLastAppliedSequence(),
+            sender.epoch == batch.epoch() ? sender.lastProposedSequence : 0);
+    if (batch.sequence() > lastSequence + 1) {
+      throw new PomeloException(
+          ErrorCode.OUT_OF_ORDER_SEQUENCE, describeSequenceGap(batch, lastSequence));
+    }
+    sender.epoch = batch.epoch();
+    sender.lastProposedSequence = Math.max(lastSequence, batch.sequence());
+  }
+
+  private boolean applyProduce(Command command) {
+    if (!router.hasCapacity()) {
+      return false;
+    }
+    ProduceBatch batch = ProduceBatch.decode(command.body());
+    ProducerSession session = sessions.renewSession(command, batch.sessionId());
+    if (session == null) {
+      return true;
+    }
+    long lastSequence = session.getLastAppliedSequence();
+    if (batch.epoch() != session.getEpoch()) {
+      SessionTable.refuseEpoch(command, session, batch.epoch());
+    } else if (batch.sequence() == lastSequence + 1) {
+      session.beginBatch(batch.acknowledgedSequence());
+      ProduceResponse response =
+          router.routeRecords(
+              session,
+              command.body(),
+              command.position() + ProduceBatch.HEADER_SIZE,
+              command.timestampMs());
+      session.endBatch(response);
+      command.sendResponse(response);
+    } else {
+      session
+          .findResponse(batch.sequence())
+          .ifPresentOrElse(
+              command::sendResponse,
+              () ->
+                  command.sendError(
+                      ErrorCode.OUT_OF_ORDER_SEQUENCE, describeSequenceGap(batch, lastSequence)));
+    }
+    return true;
+  }
+
+  private static boolean isTransactional(@Nullable ProducerSession session) {
+    return session != null && !session.getProducerGroup().isEmpty();
+  }
+
+  private static String describeSequenceGap(ProduceBatch batch, long lastSequence) {
+    return "producer session "
+        + batch.sessionId()
+        + " expects sequence "
+        + (lastSequence + 1)
+        + ", not "
+        + batch.sequence();
+  }
+}

@@ -1,0 +1,117 @@
+package io.pomelo.broker.producer;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.producer.ProduceBatch;
+import io.pomelo.protocol.producer.ProduceResponse;
+import java.util.ArrayDeque;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** The replicated state that makes one producer's retries idempotent and keeps them in order. */
+final class ProducerSession implements Encodable {
+  private final long id;
+  private final String producerGroup;
+
+  /** The responses to the newest batches; the last one belongs to {@code lastAppliedSequence}. */
+  private final ArrayDeque<ProduceResponse> responses = new ArrayDeque<>();
+
+  /** The sequence of each order key's rejection, until the producer has seen that rejection. */
+  private final NavigableMap<Long, Long> rejectedKeys = new TreeMap<>();
+
+  private int epoch;
+  private long lastAppliedSequence;
+  private long lastActiveMs;
+
+  ProducerSession(long id, String producerGroup, int epoch) {
+    this.id = id;
+    this.producerGroup = producerGroup;
+    this.epoch = epoch;
+  }
+
+  static ProducerSession decode(ByteBuf source) {
+    ProducerSession session =
+        new ProducerSession(source.readLong(), Wire.readString(source), source.readInt());
+    session.lastAppliedSequence = source.readLong();
+    session.lastActiveMs = source.readLong();
+    session.responses.addAll(Wire.readList(source, ProduceResponse::decode));
+    for (int remaining = Wire.readCount(source); remaining > 0; remaining--) {
+      session.rejectedKeys.put(source.readLong(), source.readLong());
+    }
+    return session;
+  }
+
+  @Override
+  public void encode(ByteBuf target) {
+    Wire.writeString(target.writeLong(id), producerGroup);
+    target.writeInt(epoch).writeLong(lastAppliedSequence).writeLong(lastActiveMs);
+    Wire.writeList(target, responses);
+    Wire.writeVarInt(target, rejectedKeys.size());
+    rejectedKeys.forEach((orderKey, sequence) -> target.writeLong(orderKey).writeLong(sequence));
+  }
+
+  long getId() {
+    return id;
+  }
+
+  String getProducerGroup() {
+    return producerGroup;
+  }
+
+  int getEpoch() {
+    return epoch;
+  }
+
+  void setEpoch(int epoch) {
+    this.epoch = epoch;
+  }
+
+  long getLastAppliedSequence() {
+    return lastAppliedSequence;
+  }
+
+  long getLastActiveMs() {
+    return lastActiveMs;
+  }
+
+  void setLastActiveMs(long lastActiveMs) {
+    this.lastActiveMs = lastActiveMs;
+  }
+
+  /** Returns the original response to the applied batch {@code sequence}, if it is still kept. */
+  Optional<ProduceResponse> findResponse(long sequence) {
+    long firstSequence = lastAppliedSequence - responses.size() + 1;
+    return sequence < firstSequence
+        ? Optional.empty()
+        : responses.stream().skip(sequence - firstSequence).findFirst();
+  }
+
+  /** Begins the next batch, and forgets the outcomes that the producer has seen. */
+  void beginBatch(long acknowledgedSequence) {
+    long keptCount =
+        Math.clamp(
+            lastAppliedSequence - acknowledgedSequence, 0, ProduceBatch.MAX_UNANSWERED_BATCHES - 1);
+    while (responses.size() > keptCount) {
+      responses.remove();
+    }
+    if (!rejectedKeys.isEmpty()) {
+      rejectedKeys.values().removeIf(sequence -> sequence <= acknowledgedSequence);
+    }
+    lastAppliedSequence++;
+  }
+
+  void endBatch(ProduceResponse response) {
+    responses.add(response);
+  }
+
+  boolean isKeyRejected(long orderKey) {
+    return !rejectedKeys.isEmpty() && rejectedKeys.containsKey(orderKey);
+  }
+
+  /** Keeps a key's first rejection, so a producer that never pauses still gets past it. */
+  void rejectKey(long orderKey) {
+    rejectedKeys.putIfAbsent(orderKey, lastAppliedSequence);
+  }
+}

@@ -1,0 +1,140 @@
+package io.pomelo.broker.producer;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.queue.OrderKey;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.broker.timer.TimerService;
+import io.pomelo.broker.transaction.TransactionService;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.producer.ProduceResponse;
+import io.pomelo.protocol.producer.ProduceResponse.Rejection;
+import io.pomelo.protocol.record.MessageRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes each record of a committed batch to its queue, its timer or its transaction, or rejects
+ * it. A transaction's records are accepted or rejected together.
+ */
+final class RecordRouter {
+  /** Clients enforce the delay limit exactly; the broker allows for a client's clock error. */
+  private static final long CLOCK_TOLERANCE_MS = TimeUnit.DAYS.toMillis(1);
+
+  private record Refusal(ErrorCode errorCode, String message) {}
+
+  private static final Refusal TOPIC_DELETED =
+      new Refusal(ErrorCode.TOPIC_NOT_FOUND, "the topic was deleted");
+  private static final Refusal PREDECESSOR_REJECTED =
+      new Refusal(ErrorCode.PREDECESSOR_REJECTED, "an earlier send of this key was refused");
+  private static final Refusal KEY_BACKLOG_FULL =
+      new Refusal(
+          ErrorCode.KEY_BACKLOG_FULL,
+          "the key has reached the limit of "
+              + TransactionService.MAX_KEY_BACKLOG
+              + " messages behind an open transaction");
+  private static final Refusal SECOND_FULL =
+      new Refusal(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the due second has reached the limit of " + Limits.MAX_TIMERS_PER_SECOND + " timers");
+  private static final Refusal DELAY_TOO_LONG =
+      new Refusal(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the due time is more than " + Limits.MAX_DELAY_MS + " ms ahead of the broker's clock");
+
+  private final QueueTable queues;
+  private final TimerService timers;
+  private final TransactionService transactions;
+
+  RecordRouter(QueueTable queues, TimerService timers, TransactionService transactions) {
+    this.queues = queues;
+    this.timers = timers;
+    this.transactions = transactions;
+  }
+
+  boolean hasCapacity() {
+    return queues.hasCapacity() && timers.hasCapacity();
+  }
+
+  /** Routes the readable bytes of {@code records}, which are stored from log {@code position}. */
+  ProduceResponse routeRecords(
+      ProducerSession session, ByteBuf records, long position, long timestampMs) {
+    List<Rejection> rejections = new ArrayList<>();
+    int recordIndex = 0;
+    int end = records.readerIndex();
+    while (end < records.writerIndex()) {
+      int start = end;
+      int firstRecordIndex = recordIndex;
+      Refusal refusal = null;
+      boolean continues;
+      do {
+        if (refusal == null) {
+          refusal = checkRecord(session, records, end, timestampMs);
+        }
+        continues = MessageRecord.hasFlag(records, end, MessageRecord.FLAG_TRANSACTION_CONTINUES);
+        end += MessageRecord.getSize(records, end);
+        recordIndex++;
+      } while (continues);
+
+      if (refusal == null) {
+        acceptRecord(session, records, start, position + (start - records.readerIndex()));
+      } else {
+        rejectKeys(session, records, start, end);
+        for (int i = firstRecordIndex; i < recordIndex; i++) {
+          rejections.add(new Rejection(i, refusal.errorCode(), refusal.message()));
+        }
+      }
+    }
+    return new ProduceResponse(position, List.copyOf(rejections));
+  }
+
+  private @Nullable Refusal checkRecord(
+      ProducerSession session, ByteBuf records, int index, long timestampMs) {
+    if (queues.findTopic(MessageRecord.getQueueId(records, index)) == null) {
+      return TOPIC_DELETED;
+    }
+    if (session.isKeyRejected(OrderKey.ofRecord(records, index))) {
+      return PREDECESSOR_REJECTED;
+    }
+    long deliverAtMs = MessageRecord.getDeliverAtMs(records, index);
+    if (deliverAtMs == MessageRecord.NOT_DELAYED) {
+      return transactions.getKeyBacklog(records, index) >= TransactionService.MAX_KEY_BACKLOG
+          ? KEY_BACKLOG_FULL
+          : null;
+    }
+    if (deliverAtMs > timestampMs + Limits.MAX_DELAY_MS + CLOCK_TOLERANCE_MS) {
+      return DELAY_TOO_LONG;
+    }
+    return timers.isSecondFull(deliverAtMs) ? SECOND_FULL : null;
+  }
+
+  /** Accepts the record at {@code index}, and the rest of its transaction. */
+  private void acceptRecord(ProducerSession session, ByteBuf records, int index, long position) {
+    int queueId = MessageRecord.getQueueId(records, index);
+    int size = MessageRecord.getSize(records, index);
+    int tagHash = MessageRecord.getTagHash(records, index);
+    int keyHash = (int) MessageRecord.getKeyHash(records, index);
+    long deliverAtMs = MessageRecord.getDeliverAtMs(records, index);
+    if (MessageRecord.hasFlag(records, index, MessageRecord.FLAG_TRANSACTIONAL)) {
+      transactions.openTransaction(
+          records, index, position, session.getId(), session.getProducerGroup());
+    } else if (deliverAtMs != MessageRecord.NOT_DELAYED) {
+      timers.scheduleTimer(deliverAtMs, queueId, position, size, tagHash, keyHash);
+    } else if (transactions.getKeyBacklog(records, index) > 0) {
+      transactions.holdMessage(records, index, position);
+    } else {
+      queues.publishMessage(queueId, position, size, tagHash, keyHash);
+    }
+  }
+
+  private static void rejectKeys(ProducerSession session, ByteBuf records, int start, int end) {
+    for (int index = start; index < end; index += MessageRecord.getSize(records, index)) {
+      if (MessageRecord.getKeyHash(records, index) != KeyHash.NO_KEY) {
+        session.rejectKey(OrderKey.ofRecord(records, index));
+      }
+    }
+  }
+}

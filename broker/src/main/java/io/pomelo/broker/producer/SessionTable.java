@@ -1,0 +1,148 @@
+package io.pomelo.broker.producer;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.core.BrokerComponent;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.core.Command;
+import io.pomelo.broker.core.Dispatcher;
+import io.pomelo.broker.transaction.TransactionService;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.producer.CloseSessionRequest;
+import io.pomelo.protocol.producer.OpenSessionRequest;
+import io.pomelo.protocol.producer.OpenSessionResponse;
+import io.pomelo.storage.checkpoint.Checkpoint;
+import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens, fences, closes and expires producer sessions. A session's id is the log position of the
+ * command that opened it, so no delayed request can recreate an expired session.
+ */
+public final class SessionTable implements BrokerComponent {
+  /** A session expires after this long without a request. */
+  static final long IDLE_TIMEOUT_MS = TimeUnit.HOURS.toMillis(1);
+
+  /** Above this count, the least recently active sessions expire early. */
+  private static final int MAX_SESSIONS = 200_000;
+
+  private static final int OPEN_SESSION = 16;
+  private static final int CLOSE_SESSION = 17;
+  private static final String SECTION = "producer-sessions";
+
+  private final BrokerContext context;
+  private final TransactionService transactions;
+
+  /** In order of last activity. */
+  private final SequencedMap<Long, ProducerSession> sessions = new LinkedHashMap<>();
+
+  public SessionTable(
+      BrokerContext context, Checkpoint checkpoint, TransactionService transactions) {
+    this.context = context;
+    this.transactions = transactions;
+    ByteBuf section = checkpoint.getSection(SECTION);
+    if (section != null) {
+      Wire.readList(section, ProducerSession::decode)
+          .forEach(session -> sessions.put(session.getId(), session));
+    }
+    Dispatcher dispatcher = context.dispatcher();
+    dispatcher.registerRequestHandler(
+        FrameType.OPEN_SESSION,
+        (request, body) ->
+            context
+                .proposer()
+                .proposeRequest(request, OPEN_SESSION, OpenSessionRequest.decode(body)));
+    dispatcher.registerRequestHandler(
+        FrameType.CLOSE_SESSION,
+        (request, body) ->
+            context
+                .proposer()
+                .proposeRequest(request, CLOSE_SESSION, CloseSessionRequest.decode(body)));
+    dispatcher.registerCommandHandler(OPEN_SESSION, this::applyOpen);
+    dispatcher.registerCommandHandler(CLOSE_SESSION, this::applyClose);
+  }
+
+  @Override
+  public void captureCheckpoint(CheckpointBuilder builder) {
+    context.addSection(builder, SECTION, target -> Wire.writeList(target, sessions.values()));
+  }
+
+  @Nullable ProducerSession findSession(long sessionId) {
+    return sessions.get(sessionId);
+  }
+
+  /** Returns the session that a command names and marks it active, or refuses the command. */
+  @Nullable ProducerSession renewSession(Command command, long sessionId) {
+    ProducerSession session = sessions.get(sessionId);
+    if (session == null) {
+      command.sendError(
+          ErrorCode.SESSION_EXPIRED, "producer session " + sessionId + " has expired");
+    } else {
+      session.setLastActiveMs(command.timestampMs());
+      sessions.putLast(sessionId, session);
+    }
+    return session;
+  }
+
+  static void refuseEpoch(Command command, ProducerSession session, int epoch) {
+    command.sendError(
+        ErrorCode.SESSION_FENCED,
+        "producer session "
+            + session.getId()
+            + " has epoch "
+            + session.getEpoch()
+            + ", not "
+            + epoch);
+  }
+
+  private boolean applyOpen(Command command) {
+    OpenSessionRequest request = OpenSessionRequest.decode(command.body());
+    long sessionId = request.sessionId();
+    if (sessionId == OpenSessionRequest.NEW_SESSION) {
+      expireSessions(command.timestampMs());
+      sessionId = command.position();
+      sessions.put(
+          sessionId, new ProducerSession(sessionId, request.producerGroup(), request.epoch()));
+    }
+    ProducerSession session = renewSession(command, sessionId);
+    if (session == null) {
+      return true;
+    }
+    if (request.epoch() < session.getEpoch()) {
+      refuseEpoch(command, session, request.epoch());
+    } else {
+      session.setEpoch(request.epoch());
+      command.sendResponse(
+          new OpenSessionResponse(sessionId, session.getEpoch(), session.getLastAppliedSequence()));
+    }
+    return true;
+  }
+
+  private boolean applyClose(Command command) {
+    ProducerSession session =
+        sessions.remove(CloseSessionRequest.decode(command.body()).sessionId());
+    if (session != null && !session.getProducerGroup().isEmpty()) {
+      transactions.onSessionDisconnected(session.getId());
+    }
+    command.sendResponse(Encodable.EMPTY);
+    return true;
+  }
+
+  /**
+   * Only opening a session grows the table, so expiring then bounds it with no command of its own.
+   */
+  private void expireSessions(long nowMs) {
+    Iterator<ProducerSession> oldestFirst = sessions.values().iterator();
+    while (oldestFirst.hasNext()
+        && (nowMs - oldestFirst.next().getLastActiveMs() > IDLE_TIMEOUT_MS
+            || sessions.size() >= MAX_SESSIONS)) {
+      oldestFirst.remove();
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package io.pomelo.broker.retention;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+import java.util.Arrays;
+
+/** Raises each queue's expired position. Most are equal, so they are run-length encoded. */
+final class ExpireCommand implements Encodable {
+  private final long subscriptionVersion;
+  private final long[] positions;
+
+  /** Takes ownership of {@code positions}, which is indexed by queue id. */
+  ExpireCommand(long subscriptionVersion, long[] positions) {
+    this.subscriptionVersion = subscriptionVersion;
+    this.positions = positions;
+  }
+
+  static ExpireCommand decode(ByteBuf source) {
+    long subscriptionVersion = source.readLong();
+    long[] positions = new long[Wire.readVarInt(source)];
+    int start = 0;
+    while (start < positions.length) {
+      int end = start + Wire.readVarInt(source);
+      Arrays.fill(positions, start, end, Wire.readVarLong(source));
+      start = end;
+    }
+    return new ExpireCommand(subscriptionVersion, positions);
+  }
+
+  @Override
+  public void encode(ByteBuf target) {
+    Wire.writeVarInt(target.writeLong(subscriptionVersion), positions.length);
+    int start = 0;
+    for (int end = 1; end <= positions.length; end++) {
+      if (end == positions.length || positions[end] != positions[start]) {
+        Wire.writeVarInt(target, end - start);
+        Wire.writeVarLong(target, positions[start]);
+        start = end;
+      }
+    }
+  }
+
+  /** Returns the version of the subscriptions that the positions were computed for. */
+  long getSubscriptionVersion() {
+    return subscriptionVersion;
+  }
+
+  long[] getPositions() {
+    return positions;
+  }
+}

@@ -1,0 +1,134 @@
+package io.pomelo.broker.retention;
+
+import io.pomelo.broker.consumer.ConsumerService;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.storage.index.IndexEntries;
+import io.pomelo.storage.index.QueueIndexStore;
+import java.io.IOException;
+import java.util.Optional;
+import org.agrona.collections.Long2LongHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One pass of the leader over all queues, which finds how far each may expire. A queue with
+ * subscriptions expires by age or size, up to its first unacknowledged message. One without expires
+ * by age only.
+ *
+ * <p>The pass spans many polls. Its result stays valid while the subscription version is unchanged:
+ * progress then only advances, and new messages become visible above every cutoff.
+ */
+final class ExpiryScan {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ExpiryScan.class);
+  private static final int QUEUES_PER_POLL = 1024;
+  private static final int MAX_READS_IN_FLIGHT = 8;
+
+  private final QueueTable queues;
+  private final ConsumerService consumers;
+  private final long nowMs;
+  private final long sizeCutoff;
+  private final long subscriptionVersion;
+  private final long[] positions;
+  private final Long2LongHashMap ageCutoffsByRetention = new Long2LongHashMap(-1);
+  private final IndexEntries entries = new IndexEntries(1);
+  private int nextQueueId;
+  private int readsInFlight;
+  private boolean releasesLog;
+
+  /** Messages below the visible position {@code sizeCutoff} may expire at any age. */
+  ExpiryScan(QueueTable queues, ConsumerService consumers, long nowMs, long sizeCutoff) {
+    this.queues = queues;
+    this.consumers = consumers;
+    this.nowMs = nowMs;
+    this.sizeCutoff = sizeCutoff;
+    subscriptionVersion = consumers.getSubscriptionVersion();
+    positions = new long[queues.getQueueIdLimit()];
+  }
+
+  /** Scans a bounded number of queues, and returns whether the pass is complete. */
+  boolean advance() {
+    int end = Math.min(positions.length, nextQueueId + QUEUES_PER_POLL);
+    for (; nextQueueId < end && readsInFlight < MAX_READS_IN_FLIGHT; nextQueueId++) {
+      TopicMetadata topic = queues.findTopic(nextQueueId);
+      if (topic != null) {
+        scanQueue(nextQueueId, topic);
+      }
+    }
+    return nextQueueId == positions.length && readsInFlight == 0;
+  }
+
+  /** Returns the command to propose, unless no queue that holds messages would advance. */
+  Optional<ExpireCommand> getResult() {
+    return releasesLog
+        ? Optional.of(new ExpireCommand(subscriptionVersion, positions))
+        : Optional.empty();
+  }
+
+  private void scanQueue(int queueId, TopicMetadata topic) {
+    long ageCutoff = getAgeCutoff(topic.config().retentionMs());
+    long cutoff = Math.max(ageCutoff, sizeCutoff);
+    if (!queues.hasRetainedMessages(queueId) || cutoff <= queues.getExpiredPosition(queueId)) {
+      // An empty queue advances too, or its next message would retain the log from long ago.
+      positions[queueId] = cutoff;
+      return;
+    }
+    QueueIndexStore indexStore = queues.getIndexStore();
+    long offset = consumers.getLowestUnacknowledgedOffset(queueId);
+    if (offset < 0) {
+      setPosition(queueId, ageCutoff);
+    } else if (offset >= indexStore.getEndOffset(queueId)) {
+      setPosition(queueId, cutoff);
+    } else if (indexStore.readCached(queueId, offset, 1, entries)) {
+      setPositionBefore(queueId, cutoff, entries);
+    } else {
+      readUnacknowledgedEntry(queueId, offset, cutoff);
+    }
+  }
+
+  private void readUnacknowledgedEntry(int queueId, long offset, long cutoff) {
+    readsInFlight++;
+    queues
+        .getIndexStore()
+        .readEntries(
+            queueId,
+            offset,
+            1,
+            new QueueIndexStore.ReadCallback() {
+              @Override
+              public void onEntries(IndexEntries unacknowledged) {
+                readsInFlight--;
+                setPositionBefore(queueId, cutoff, unacknowledged);
+              }
+
+              @Override
+              public void onFailure(IOException failure) {
+                readsInFlight--;
+                LOGGER.warn(
+                    "Queue {} is not expired, because offset {} is unreadable: {}",
+                    queueId,
+                    offset,
+                    failure.getMessage());
+              }
+            });
+  }
+
+  private void setPositionBefore(int queueId, long cutoff, IndexEntries unacknowledged) {
+    if (unacknowledged.getCount() > 0) {
+      setPosition(queueId, Math.min(cutoff, unacknowledged.getVisiblePosition(0)));
+    }
+  }
+
+  private void setPosition(int queueId, long position) {
+    positions[queueId] = position;
+    releasesLog |= position > queues.getExpiredPosition(queueId);
+  }
+
+  private long getAgeCutoff(long retentionMs) {
+    if (!ageCutoffsByRetention.containsKey(retentionMs)) {
+      ageCutoffsByRetention.put(
+          retentionMs, queues.getTimeline().findPositionByTime(nowMs - retentionMs));
+    }
+    return ageCutoffsByRetention.get(retentionMs);
+  }
+}

@@ -1,0 +1,137 @@
+package io.pomelo.broker.transaction;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.record.MessageRecord;
+
+/**
+ * References to stored records that are not yet visible: half messages, and messages that wait
+ * behind one. A reference is a row number. It can be linked into a transaction's list and into a
+ * key's FIFO at once.
+ */
+final class HeldMessages {
+  /** What happens to a held message when nothing precedes it. */
+  enum State {
+    UNDECIDED,
+    DELIVERABLE,
+    ROLLED_BACK
+  }
+
+  private static final State[] STATES = State.values();
+
+  // The columns before STATE are stored in checkpoints.
+  private static final int POSITION = 0;
+  private static final int SIZE = 1;
+  private static final int QUEUE_ID = 2;
+  private static final int TAG_HASH = 3;
+  private static final int KEY_HASH = 4;
+  private static final int DELIVER_AT = 5;
+  private static final int STATE = 6;
+  private static final int NEXT_IN_TRANSACTION = 7;
+  private static final int NEXT_IN_FIFO = 8;
+
+  /** The value of NEXT_IN_FIFO for a message that is in no FIFO. */
+  private static final int NOT_IN_FIFO = -2;
+
+  private final RowPool rows = new RowPool(NEXT_IN_FIFO + 1);
+
+  /** Adds an undecided reference to the record at {@code index}, stored at log {@code position}. */
+  int addMessage(ByteBuf buffer, int index, long position) {
+    int message = allocateMessage();
+    rows.set(message, POSITION, position);
+    rows.set(message, SIZE, MessageRecord.getSize(buffer, index));
+    rows.set(message, QUEUE_ID, MessageRecord.getQueueId(buffer, index));
+    rows.set(message, TAG_HASH, Integer.toUnsignedLong(MessageRecord.getTagHash(buffer, index)));
+    rows.set(message, KEY_HASH, MessageRecord.getKeyHash(buffer, index));
+    rows.set(message, DELIVER_AT, MessageRecord.getDeliverAtMs(buffer, index));
+    return message;
+  }
+
+  /** Adds an undecided reference that {@link #encodeMessage} wrote. */
+  int decodeMessage(ByteBuf source) {
+    int message = allocateMessage();
+    for (int column = 0; column < STATE; column++) {
+      rows.set(message, column, Wire.readVarLong(source));
+    }
+    return message;
+  }
+
+  void encodeMessage(ByteBuf target, int message) {
+    for (int column = 0; column < STATE; column++) {
+      Wire.writeVarLong(target, rows.get(message, column));
+    }
+  }
+
+  void freeMessage(int message) {
+    rows.freeRow(message);
+  }
+
+  long getPosition(int message) {
+    return rows.get(message, POSITION);
+  }
+
+  int getSize(int message) {
+    return rows.getInt(message, SIZE);
+  }
+
+  int getQueueId(int message) {
+    return rows.getInt(message, QUEUE_ID);
+  }
+
+  int getTagHash(int message) {
+    return rows.getInt(message, TAG_HASH);
+  }
+
+  long getKeyHash(int message) {
+    return rows.get(message, KEY_HASH);
+  }
+
+  long getDeliverAtMs(int message) {
+    return rows.get(message, DELIVER_AT);
+  }
+
+  boolean isDelayed(int message) {
+    return getDeliverAtMs(message) != MessageRecord.NOT_DELAYED;
+  }
+
+  State getState(int message) {
+    return STATES[rows.getInt(message, STATE)];
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The ordinal never leaves memory.
+  void setState(int message, State state) {
+    rows.set(message, STATE, state.ordinal());
+  }
+
+  int getNextInTransaction(int message) {
+    return rows.getInt(message, NEXT_IN_TRANSACTION);
+  }
+
+  void setNextInTransaction(int message, int next) {
+    rows.set(message, NEXT_IN_TRANSACTION, next);
+  }
+
+  boolean isInFifo(int message) {
+    return getNextInFifo(message) != NOT_IN_FIFO;
+  }
+
+  int getNextInFifo(int message) {
+    return rows.getInt(message, NEXT_IN_FIFO);
+  }
+
+  void setNextInFifo(int message, int next) {
+    rows.set(message, NEXT_IN_FIFO, next);
+  }
+
+  long getUsedBytes() {
+    return rows.getUsedBytes();
+  }
+
+  private int allocateMessage() {
+    int message = rows.allocateRow();
+    setState(message, State.UNDECIDED);
+    setNextInTransaction(message, RowPool.NO_ROW);
+    setNextInFifo(message, NOT_IN_FIFO);
+    return message;
+  }
+}

@@ -1,0 +1,156 @@
+package io.pomelo.broker.transaction;
+
+import static io.pomelo.broker.transaction.RowPool.NO_ROW;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.queue.OrderKey;
+import io.pomelo.broker.transaction.HeldMessages.State;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongArrayQueue;
+
+/**
+ * One FIFO per order key that has an open half message. Later messages of the key join it, so they
+ * cannot overtake the half message.
+ *
+ * <p>Invariant: a key is in {@code releasableKeys} exactly once if its FIFO's head is decided, and
+ * otherwise not at all.
+ */
+final class KeyFifos implements Encodable {
+  private static final int HEAD = 0;
+  private static final int TAIL = 1;
+  private static final int LENGTH = 2;
+
+  // Entry types in a checkpoint.
+  private static final int UNDECIDED_ENTRY = 0;
+  private static final int DELIVERABLE_ENTRY = 1;
+  private static final int ROLLED_BACK_ENTRY = 2;
+
+  private final HeldMessages messages;
+  private final RowPool fifos = new RowPool(LENGTH + 1);
+  private final Long2LongHashMap fifosByKey = new Long2LongHashMap(NO_ROW);
+  private final LongArrayQueue releasableKeys = new LongArrayQueue();
+
+  KeyFifos(HeldMessages messages) {
+    this.messages = messages;
+  }
+
+  boolean isEmpty() {
+    return fifosByKey.isEmpty();
+  }
+
+  int getLength(long orderKey) {
+    int fifo = findFifo(orderKey);
+    return fifo == NO_ROW ? 0 : fifos.getInt(fifo, LENGTH);
+  }
+
+  /** Appends a message. A decided message may only join an existing FIFO. */
+  void appendMessage(int message) {
+    long orderKey = getOrderKey(message);
+    int fifo = findFifo(orderKey);
+    if (fifo == NO_ROW) {
+      fifo = fifos.allocateRow();
+      fifosByKey.put(orderKey, fifo);
+      fifos.set(fifo, HEAD, message);
+      fifos.set(fifo, LENGTH, 1);
+    } else {
+      messages.setNextInFifo(fifos.getInt(fifo, TAIL), message);
+      fifos.set(fifo, LENGTH, fifos.get(fifo, LENGTH) + 1);
+    }
+    fifos.set(fifo, TAIL, message);
+    messages.setNextInFifo(message, NO_ROW);
+  }
+
+  /** Records the decision of a half message that is in a FIFO. */
+  void decideMessage(int message, boolean commit) {
+    messages.setState(message, commit ? State.DELIVERABLE : State.ROLLED_BACK);
+    long orderKey = getOrderKey(message);
+    if (fifos.getInt(findFifo(orderKey), HEAD) == message) {
+      releasableKeys.addLong(orderKey);
+    }
+  }
+
+  boolean hasReleasableMessage() {
+    return !releasableKeys.isEmpty();
+  }
+
+  /** Removes and returns a decided message that nothing precedes; one must exist. */
+  int takeReleasableMessage() {
+    long orderKey = releasableKeys.pollLong();
+    int fifo = findFifo(orderKey);
+    int message = fifos.getInt(fifo, HEAD);
+    int next = messages.getNextInFifo(message);
+    if (next == NO_ROW) {
+      fifosByKey.remove(orderKey);
+      fifos.freeRow(fifo);
+    } else {
+      fifos.set(fifo, HEAD, next);
+      fifos.set(fifo, LENGTH, fifos.get(fifo, LENGTH) - 1);
+      if (messages.getState(next) != State.UNDECIDED) {
+        releasableKeys.addLong(orderKey);
+      }
+    }
+    return message;
+  }
+
+  /** Returns an estimate that counts the hash table as one more row each. */
+  long getUsedBytes() {
+    return 2 * fifos.getUsedBytes();
+  }
+
+  @Override
+  public void encode(ByteBuf target) {
+    // Hash table order depends on history; sorting makes equal states encode equally.
+    long[] orderKeys = fifosByKey.keySet().stream().mapToLong(Long::longValue).sorted().toArray();
+    Wire.writeVarInt(target, orderKeys.length);
+    for (long orderKey : orderKeys) {
+      Wire.writeVarInt(target, getLength(orderKey));
+      for (int message = fifos.getInt(findFifo(orderKey), HEAD);
+          message != NO_ROW;
+          message = messages.getNextInFifo(message)) {
+        encodeEntry(target, message);
+      }
+    }
+    Wire.writeList(target, releasableKeys, ByteBuf::writeLong);
+  }
+
+  /** Adds the FIFOs that {@link #encode} wrote, given the open half messages by position. */
+  void restore(ByteBuf source, Long2LongHashMap halfMessages) {
+    for (int fifoCount = Wire.readCount(source); fifoCount > 0; fifoCount--) {
+      for (int length = Wire.readCount(source); length > 0; length--) {
+        appendMessage(decodeEntry(source, halfMessages));
+      }
+    }
+    releasableKeys.addAll(Wire.readList(source, ByteBuf::readLong));
+  }
+
+  private void encodeEntry(ByteBuf target, int message) {
+    State state = messages.getState(message);
+    if (state == State.UNDECIDED) {
+      Wire.writeVarLong(target.writeByte(UNDECIDED_ENTRY), messages.getPosition(message));
+    } else {
+      messages.encodeMessage(
+          target.writeByte(state == State.DELIVERABLE ? DELIVERABLE_ENTRY : ROLLED_BACK_ENTRY),
+          message);
+    }
+  }
+
+  private int decodeEntry(ByteBuf source, Long2LongHashMap halfMessages) {
+    int type = source.readByte();
+    if (type == UNDECIDED_ENTRY) {
+      return (int) halfMessages.get(Wire.readVarLong(source));
+    }
+    int message = messages.decodeMessage(source);
+    messages.setState(message, type == DELIVERABLE_ENTRY ? State.DELIVERABLE : State.ROLLED_BACK);
+    return message;
+  }
+
+  private int findFifo(long orderKey) {
+    return (int) fifosByKey.get(orderKey);
+  }
+
+  private long getOrderKey(int message) {
+    return OrderKey.of(messages.getQueueId(message), messages.getKeyHash(message));
+  }
+}

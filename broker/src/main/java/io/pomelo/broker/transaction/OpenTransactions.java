@@ -1,0 +1,181 @@
+package io.pomelo.broker.transaction;
+
+import static io.pomelo.broker.transaction.RowPool.NO_ROW;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.Long2LongHashMap;
+
+/** The undecided transactions, in log order. A transaction is a row number. */
+final class OpenTransactions implements Encodable {
+  private static final int FIRST_MESSAGE = 0;
+  private static final int SESSION_ID = 1;
+  private static final int PREPARED_AT = 2;
+  private static final int PREVIOUS = 3;
+  private static final int NEXT = 4;
+
+  /** Local to the leader; not replicated. */
+  private static final int CHECK_COUNT = 5;
+
+  private final HeldMessages messages;
+  private final RowPool rows = new RowPool(CHECK_COUNT + 1);
+  private final List<String> producerGroups = new ArrayList<>();
+  private final Long2LongHashMap rowsByPosition = new Long2LongHashMap(NO_ROW);
+  private int oldest = NO_ROW;
+  private int newest = NO_ROW;
+
+  OpenTransactions(HeldMessages messages) {
+    this.messages = messages;
+  }
+
+  /** Adds a transaction that is newer than all others; its messages are linked from the first. */
+  int addTransaction(int firstMessage, long sessionId, String producerGroup, long preparedAtMs) {
+    int transaction = rows.allocateRow();
+    rows.set(transaction, FIRST_MESSAGE, firstMessage);
+    rows.set(transaction, SESSION_ID, sessionId);
+    rows.set(transaction, PREPARED_AT, preparedAtMs);
+    rows.set(transaction, CHECK_COUNT, 0);
+    if (transaction == producerGroups.size()) {
+      producerGroups.add(producerGroup);
+    } else {
+      producerGroups.set(transaction, producerGroup);
+    }
+    linkRows(newest, transaction);
+    linkRows(transaction, NO_ROW);
+    rowsByPosition.put(getPosition(transaction), transaction);
+    return transaction;
+  }
+
+  /** Removes a transaction, before its messages are freed. */
+  void removeTransaction(int transaction) {
+    rowsByPosition.remove(getPosition(transaction));
+    linkRows(rows.getInt(transaction, PREVIOUS), getNext(transaction));
+    rows.freeRow(transaction);
+  }
+
+  /** Returns the transaction whose first record is at {@code position}, or NO_ROW. */
+  int findTransaction(long position) {
+    return position < 0 ? NO_ROW : (int) rowsByPosition.get(position);
+  }
+
+  /** Returns the oldest transaction above {@code position}, or NO_ROW. */
+  int findTransactionAfter(long position) {
+    int transaction = findTransaction(position);
+    if (transaction == NO_ROW) {
+      transaction = oldest;
+    }
+    while (transaction != NO_ROW && getPosition(transaction) <= position) {
+      transaction = getNext(transaction);
+    }
+    return transaction;
+  }
+
+  int getOldest() {
+    return oldest;
+  }
+
+  int getNext(int transaction) {
+    return rows.getInt(transaction, NEXT);
+  }
+
+  int getCount() {
+    return rowsByPosition.size();
+  }
+
+  long getPosition(int transaction) {
+    return messages.getPosition(getFirstMessage(transaction));
+  }
+
+  int getFirstMessage(int transaction) {
+    return rows.getInt(transaction, FIRST_MESSAGE);
+  }
+
+  int getMessageCount(int transaction) {
+    int count = 0;
+    for (int message = getFirstMessage(transaction);
+        message != NO_ROW;
+        message = messages.getNextInTransaction(message)) {
+      count++;
+    }
+    return count;
+  }
+
+  long getSessionId(int transaction) {
+    return rows.get(transaction, SESSION_ID);
+  }
+
+  String getProducerGroup(int transaction) {
+    return producerGroups.get(transaction);
+  }
+
+  long getPreparedAtMs(int transaction) {
+    return rows.get(transaction, PREPARED_AT);
+  }
+
+  int getCheckCount(int transaction) {
+    return rows.getInt(transaction, CHECK_COUNT);
+  }
+
+  void setCheckCount(int transaction, int checkCount) {
+    rows.set(transaction, CHECK_COUNT, checkCount);
+  }
+
+  /** Returns an estimate that counts the hash table and the check queues as one more row each. */
+  long getUsedBytes() {
+    return 2 * rows.getUsedBytes();
+  }
+
+  @Override
+  public void encode(ByteBuf target) {
+    Wire.writeVarInt(target, getCount());
+    for (int transaction = oldest; transaction != NO_ROW; transaction = getNext(transaction)) {
+      for (int message = getFirstMessage(transaction);
+          message != NO_ROW;
+          message = messages.getNextInTransaction(message)) {
+        messages.encodeMessage(target, message);
+        target.writeBoolean(messages.getNextInTransaction(message) != NO_ROW);
+      }
+      Wire.writeVarLong(target, getSessionId(transaction));
+      Wire.writeString(target, getProducerGroup(transaction));
+      Wire.writeVarLong(target, getPreparedAtMs(transaction));
+    }
+  }
+
+  /** Adds the transactions that {@link #encode} wrote, and returns their messages by position. */
+  Long2LongHashMap restore(ByteBuf source) {
+    Long2LongHashMap messagesByPosition = new Long2LongHashMap(NO_ROW);
+    for (int remaining = Wire.readCount(source); remaining > 0; remaining--) {
+      int firstMessage = messages.decodeMessage(source);
+      for (int message = firstMessage;
+          message != NO_ROW;
+          message = messages.getNextInTransaction(message)) {
+        messagesByPosition.put(messages.getPosition(message), message);
+        if (source.readBoolean()) {
+          messages.setNextInTransaction(message, messages.decodeMessage(source));
+        }
+      }
+      addTransaction(
+          firstMessage,
+          Wire.readVarLong(source),
+          Wire.readString(source).intern(),
+          Wire.readVarLong(source));
+    }
+    return messagesByPosition;
+  }
+
+  private void linkRows(int previous, int next) {
+    if (previous == NO_ROW) {
+      oldest = next;
+    } else {
+      rows.set(previous, NEXT, next);
+    }
+    if (next == NO_ROW) {
+      newest = previous;
+    } else {
+      rows.set(next, PREVIOUS, previous);
+    }
+  }
+}

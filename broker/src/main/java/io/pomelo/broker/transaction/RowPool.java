@@ -1,0 +1,61 @@
+package io.pomelo.broker.transaction;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Fixed-width rows of longs in pages, so that a million rows are a few hundred heap objects. */
+final class RowPool {
+  static final int NO_ROW = -1;
+
+  private static final int PAGE_SHIFT = 12;
+  private static final int PAGE_MASK = (1 << PAGE_SHIFT) - 1;
+
+  /** A free row keeps the next free row in its first column. */
+  private static final int NEXT_FREE = 0;
+
+  private final int columnCount;
+  private final List<long[]> pages = new ArrayList<>();
+  private int firstFreeRow = NO_ROW;
+  private int rowCount;
+
+  RowPool(int columnCount) {
+    this.columnCount = columnCount;
+  }
+
+  /** Returns a row whose columns hold arbitrary values. */
+  int allocateRow() {
+    int row = firstFreeRow;
+    if (row == NO_ROW) {
+      row = rowCount;
+      if (row >> PAGE_SHIFT == pages.size()) {
+        pages.add(new long[columnCount << PAGE_SHIFT]);
+      }
+    } else {
+      firstFreeRow = getInt(row, NEXT_FREE);
+    }
+    rowCount++;
+    return row;
+  }
+
+  void freeRow(int row) {
+    set(row, NEXT_FREE, firstFreeRow);
+    firstFreeRow = row;
+    rowCount--;
+  }
+
+  long get(int row, int column) {
+    return pages.get(row >> PAGE_SHIFT)[(row & PAGE_MASK) * columnCount + column];
+  }
+
+  int getInt(int row, int column) {
+    return (int) get(row, column);
+  }
+
+  void set(int row, int column, long value) {
+    pages.get(row >> PAGE_SHIFT)[(row & PAGE_MASK) * columnCount + column] = value;
+  }
+
+  long getUsedBytes() {
+    return (long) rowCount * columnCount * Long.BYTES;
+  }
+}

@@ -1,0 +1,182 @@
+package io.pomelo.broker.transaction;
+
+import static io.pomelo.broker.transaction.RowPool.NO_ROW;
+
+import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.frame.ClientConnection;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.Frames;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.LongArrayQueue;
+import org.agrona.collections.LongHashSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Asks producers about their open transactions, for one term of leadership. It writes nothing to
+ * the log and never decides. A due transaction waits, without backoff, until a member of its
+ * producer group has a credit, so a returning fleet is asked at once.
+ */
+final class TransactionChecker {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TransactionChecker.class);
+  private static final long LONG_OPEN_MS = TimeUnit.MINUTES.toMillis(15);
+  private static final long ALERT_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  /** Closed sessions are collected for this long, so that a fleet restart costs few scans. */
+  private static final long SESSION_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final int MAX_ENTRIES_PER_POLL = 4096;
+  private static final int MAX_READS_IN_FLIGHT = 4;
+
+  /** A producer group's due transactions, and its members that have credits, in turn order. */
+  private static final class ProducerGroup {
+    final LongArrayQueue duePositions = new LongArrayQueue();
+    final SequencedMap<ClientConnection, Integer> credits = new LinkedHashMap<>();
+  }
+
+  private final Clock clock;
+  private final OpenTransactions transactions;
+  private final TransactionDescriber describer;
+  private final CheckSchedule schedule;
+  private final Map<String, ProducerGroup> groups = new HashMap<>();
+
+  /** The groups that have both a due transaction and a credit, in turn order. */
+  private final SequencedSet<String> readyGroups = new LinkedHashSet<>();
+
+  private final LongHashSet closedSessionIds = new LongHashSet();
+  private long nextSessionScanNanos;
+  private long nextAlertNanos;
+  private int readsInFlight;
+
+  TransactionChecker(Clock clock, OpenTransactions transactions, TransactionDescriber describer) {
+    this.clock = clock;
+    this.transactions = transactions;
+    this.describer = describer;
+    schedule = new CheckSchedule(transactions);
+    long nowNanos = clock.getMonotonicNanos();
+    nextSessionScanNanos = nowNanos;
+    nextAlertNanos = nowNanos;
+    for (int transaction = transactions.getOldest();
+        transaction != NO_ROW;
+        transaction = transactions.getNext(transaction)) {
+      transactions.setCheckCount(transaction, 0);
+      schedule.scheduleFirstCheck(transaction, nowNanos, getAgeMs(transaction));
+    }
+  }
+
+  void onTransactionOpened(int transaction) {
+    schedule.scheduleFirstCheck(transaction, clock.getMonotonicNanos(), 0);
+  }
+
+  void onSessionDisconnected(long sessionId) {
+    closedSessionIds.add(sessionId);
+  }
+
+  void onConnectionClosed(ClientConnection connection) {
+    List.copyOf(groups.keySet()).forEach(name -> setCredits(name, connection, 0));
+  }
+
+  void setCredits(String groupName, ClientConnection connection, int credits) {
+    ProducerGroup group = getGroup(groupName);
+    if (credits == 0) {
+      group.credits.remove(connection);
+    } else {
+      group.credits.put(connection, credits);
+    }
+    updateGroup(groupName, group);
+  }
+
+  void poll() {
+    long nowNanos = clock.getMonotonicNanos();
+    if (!closedSessionIds.isEmpty() && nowNanos - nextSessionScanNanos >= 0) {
+      schedule.takeUncheckedTransactions(closedSessionIds, this::markDue);
+      closedSessionIds.clear();
+      nextSessionScanNanos = nowNanos + SESSION_SCAN_INTERVAL_NANOS;
+    }
+    schedule.takeDueTransactions(nowNanos, MAX_ENTRIES_PER_POLL, this::markDue);
+    while (readsInFlight < MAX_READS_IN_FLIGHT && !readyGroups.isEmpty()) {
+      sendChecks(readyGroups.removeFirst(), nowNanos);
+    }
+    if (nowNanos - nextAlertNanos >= 0) {
+      nextAlertNanos = nowNanos + ALERT_INTERVAL_NANOS;
+      alertOnLongOpenTransaction();
+    }
+  }
+
+  private void markDue(int transaction) {
+    String groupName = transactions.getProducerGroup(transaction);
+    ProducerGroup group = getGroup(groupName);
+    group.duePositions.addLong(transactions.getPosition(transaction));
+    updateGroup(groupName, group);
+  }
+
+  /** Sends one batch to the group's next member, which then moves to the end of the turn order. */
+  private void sendChecks(String groupName, long nowNanos) {
+    ProducerGroup group = getGroup(groupName);
+    Map.Entry<ClientConnection, Integer> member =
+        Objects.requireNonNull(group.credits.pollFirstEntry());
+    ClientConnection connection = member.getKey();
+    // A member that is not reading loses its credits until it grants them again.
+    int credits = connection.isWritable() ? member.getValue() : 0;
+    TransactionDescriber.Batch batch = describer.newBatch();
+    while (!group.duePositions.isEmpty() && batch.getSize() < credits && !batch.isFull()) {
+      int transaction = transactions.findTransaction(group.duePositions.pollLong());
+      if (transaction != NO_ROW) {
+        transactions.setCheckCount(transaction, transactions.getCheckCount(transaction) + 1);
+        schedule.scheduleNextCheck(transaction, nowNanos, getAgeMs(transaction) >= LONG_OPEN_MS);
+        batch.addTransaction(transaction);
+      }
+    }
+    setCredits(groupName, connection, credits - batch.getSize());
+    if (batch.getSize() > 0) {
+      readsInFlight++;
+      batch.readDescriptions(
+          checks -> {
+            readsInFlight--;
+            connection.send(
+                Frames.encodeFrame(
+                    connection.getAllocator(),
+                    FrameType.CHECK_TRANSACTIONS,
+                    Frames.NO_REQUEST_ID,
+                    checks));
+          });
+    }
+  }
+
+  private ProducerGroup getGroup(String groupName) {
+    return groups.computeIfAbsent(groupName, _ -> new ProducerGroup());
+  }
+
+  private void updateGroup(String groupName, ProducerGroup group) {
+    if (group.duePositions.isEmpty() || group.credits.isEmpty()) {
+      readyGroups.remove(groupName);
+    } else {
+      readyGroups.add(groupName);
+    }
+    if (group.duePositions.isEmpty() && group.credits.isEmpty()) {
+      groups.remove(groupName);
+    }
+  }
+
+  private void alertOnLongOpenTransaction() {
+    int oldest = transactions.getOldest();
+    if (oldest != NO_ROW && getAgeMs(oldest) >= LONG_OPEN_MS) {
+      LOGGER.warn(
+          "A transaction of producer group {} has been open for {} minutes and may block its key; see 'pomelo transaction list'",
+          transactions.getProducerGroup(oldest),
+          TimeUnit.MILLISECONDS.toMinutes(getAgeMs(oldest)));
+    }
+  }
+
+  private long getAgeMs(int transaction) {
+    return clock.getWallTimeMs() - transactions.getPreparedAtMs(transaction);
+  }
+}

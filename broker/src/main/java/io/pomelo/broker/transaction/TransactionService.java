@@ -1,0 +1,330 @@
+package io.pomelo.broker.transaction;
+
+import static io.pomelo.broker.transaction.RowPool.NO_ROW;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.core.BrokerComponent;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.core.Command;
+import io.pomelo.broker.core.Dispatcher;
+import io.pomelo.broker.queue.OrderKey;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.broker.timer.TimerService;
+import io.pomelo.broker.transaction.HeldMessages.State;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.frame.ClientConnection;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.metadata.TransactionOrder;
+import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.protocol.transaction.DecideTransactionsRequest;
+import io.pomelo.protocol.transaction.DecideTransactionsResponse;
+import io.pomelo.protocol.transaction.GrantCheckCreditsRequest;
+import io.pomelo.protocol.transaction.ListTransactionsRequest;
+import io.pomelo.storage.checkpoint.Checkpoint;
+import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds half messages until their first durable decision, and keeps later messages of the same key
+ * behind them. A commit indexes the half message's own record; no body is written twice.
+ */
+public final class TransactionService implements BrokerComponent {
+  /** The number of held messages of one key at which further ones are rejected. */
+  public static final int MAX_KEY_BACKLOG = 65_536;
+
+  private static final int DECIDE_TRANSACTIONS = 32;
+  private static final int RELEASE_MESSAGES = 33;
+  private static final String OPEN_SECTION = "open-transactions";
+  private static final String HISTORY_SECTION = "transaction-decisions";
+  private static final int MAX_RELEASES_PER_COMMAND = 8192;
+
+  private final BrokerContext context;
+  private final QueueTable queues;
+  private final TimerService timers;
+  private final HeldMessages messages = new HeldMessages();
+  private final OpenTransactions transactions = new OpenTransactions(messages);
+  private final KeyFifos fifos = new KeyFifos(messages);
+  private final DecisionHistory history = new DecisionHistory();
+  private final TransactionDescriber describer;
+
+  // Leader state.
+  private @Nullable TransactionChecker checker;
+  private boolean releaseProposed;
+
+  public TransactionService(
+      BrokerContext context, Checkpoint checkpoint, QueueTable queues, TimerService timers) {
+    this.context = context;
+    this.queues = queues;
+    this.timers = timers;
+    describer = new TransactionDescriber(context.recordReader(), queues, transactions, messages);
+    ByteBuf openSection = checkpoint.getSection(OPEN_SECTION);
+    if (openSection != null) {
+      fifos.restore(openSection, transactions.restore(openSection));
+      history.restore(Objects.requireNonNull(checkpoint.getSection(HISTORY_SECTION)));
+    }
+    Dispatcher dispatcher = context.dispatcher();
+    dispatcher.registerRequestHandler(
+        FrameType.DECIDE_TRANSACTIONS,
+        (request, body) ->
+            context
+                .proposer()
+                .proposeRequest(
+                    request, DECIDE_TRANSACTIONS, DecideTransactionsRequest.decode(body)));
+    dispatcher.registerRequestHandler(FrameType.GRANT_CHECK_CREDITS, this::handleGrantCredits);
+    dispatcher.registerRequestHandler(FrameType.LIST_TRANSACTIONS, this::handleList);
+    dispatcher.registerCommandHandler(DECIDE_TRANSACTIONS, this::applyDecisions);
+    dispatcher.registerCommandHandler(RELEASE_MESSAGES, _ -> applyRelease());
+  }
+
+  /**
+   * Opens the transaction whose records start at {@code index} in {@code buffer} and at log {@code
+   * position}.
+   */
+  public void openTransaction(
+      ByteBuf buffer, int index, long position, long sessionId, String producerGroup) {
+    int firstMessage = holdHalfMessage(buffer, index, position);
+    int message = firstMessage;
+    int recordIndex = index;
+    while (MessageRecord.hasFlag(buffer, recordIndex, MessageRecord.FLAG_TRANSACTION_CONTINUES)) {
+      recordIndex += messages.getSize(message);
+      int next = holdHalfMessage(buffer, recordIndex, position + (recordIndex - index));
+      messages.setNextInTransaction(message, next);
+      message = next;
+    }
+    int transaction =
+        transactions.addTransaction(
+            firstMessage, sessionId, producerGroup, context.dispatcher().getCommandTimestampMs());
+    if (checker != null) {
+      checker.onTransactionOpened(transaction);
+    }
+  }
+
+  /** Returns the number of held messages that the record at {@code index} would wait behind. */
+  public int getKeyBacklog(ByteBuf buffer, int index) {
+    return fifos.isEmpty() || !isOrdered(buffer, index)
+        ? 0
+        : fifos.getLength(OrderKey.ofRecord(buffer, index));
+  }
+
+  /** Holds a plain message whose key has a backlog, until that backlog is released. */
+  public void holdMessage(ByteBuf buffer, int index, long position) {
+    int message = messages.addMessage(buffer, index, position);
+    messages.setState(message, State.DELIVERABLE);
+    fifos.appendMessage(message);
+  }
+
+  /**
+   * Has the session's unchecked transactions checked at once: their sender will not decide them.
+   */
+  public void onSessionDisconnected(long sessionId) {
+    if (checker != null) {
+      checker.onSessionDisconnected(sessionId);
+    }
+  }
+
+  public int getOpenCount() {
+    return transactions.getCount();
+  }
+
+  /** Returns the estimated heap bytes of open transactions and held messages. */
+  public long getUsedBytes() {
+    return messages.getUsedBytes() + transactions.getUsedBytes() + fifos.getUsedBytes();
+  }
+
+  /** Returns a lower bound of the held messages' positions, or Long.MAX_VALUE if there are none. */
+  public long getLowestHeldPosition() {
+    // Unless a release is under way, every held message follows an open transaction's first record.
+    if (fifos.hasReleasableMessage()) {
+      return 0;
+    }
+    int oldest = transactions.getOldest();
+    return oldest == NO_ROW ? Long.MAX_VALUE : transactions.getPosition(oldest);
+  }
+
+  @Override
+  public void poll() {
+    if (checker == null) {
+      return;
+    }
+    checker.poll();
+    if (fifos.hasReleasableMessage() && !releaseProposed) {
+      releaseProposed = true;
+      context.proposer().proposeCommand(RELEASE_MESSAGES, Encodable.EMPTY);
+    }
+  }
+
+  @Override
+  public void onLeadershipGained() {
+    checker = new TransactionChecker(context.clock(), transactions, describer);
+    releaseProposed = false;
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    checker = null;
+  }
+
+  @Override
+  public void onConnectionClosed(ClientConnection connection) {
+    if (checker != null) {
+      checker.onConnectionClosed(connection);
+    }
+  }
+
+  @Override
+  public void captureCheckpoint(CheckpointBuilder builder) {
+    context.addSection(
+        builder,
+        OPEN_SECTION,
+        target -> {
+          transactions.encode(target);
+          fifos.encode(target);
+        });
+    Encodable decisions = history.captureState();
+    builder.addSection(
+        HISTORY_SECTION,
+        _ -> {
+          ByteBuf section = context.allocator().buffer();
+          decisions.encode(section);
+          return section;
+        });
+  }
+
+  private static boolean isOrdered(ByteBuf buffer, int index) {
+    return MessageRecord.getKeyHash(buffer, index) != KeyHash.NO_KEY
+        && MessageRecord.getDeliverAtMs(buffer, index) == MessageRecord.NOT_DELAYED;
+  }
+
+  private int holdHalfMessage(ByteBuf buffer, int index, long position) {
+    int message = messages.addMessage(buffer, index, position);
+    TopicMetadata topic = Objects.requireNonNull(queues.findTopic(messages.getQueueId(message)));
+    if (messages.isDelayed(message)) {
+      timers.holdTimer(position);
+    } else if (isOrdered(buffer, index)
+        && topic.config().transactionOrder() == TransactionOrder.PREPARE) {
+      fifos.appendMessage(message);
+    }
+    return message;
+  }
+
+  private void handleGrantCredits(Request request, ByteBuf body) {
+    GrantCheckCreditsRequest grant = GrantCheckCreditsRequest.decode(body);
+    if (context.proposer().checkLeadership(request)) {
+      Objects.requireNonNull(checker)
+          .setCredits(grant.producerGroup(), request.connection(), grant.credits());
+      request.sendResponse(Encodable.EMPTY);
+    }
+  }
+
+  private void handleList(Request request, ByteBuf body) {
+    long afterPosition = ListTransactionsRequest.decode(body).afterPosition();
+    if (context.proposer().checkLeadership(request)) {
+      TransactionDescriber.Batch batch = describer.newBatch();
+      for (int transaction = transactions.findTransactionAfter(afterPosition);
+          transaction != NO_ROW && !batch.isFull();
+          transaction = transactions.getNext(transaction)) {
+        batch.addTransaction(transaction);
+      }
+      batch.readDescriptions(request::sendResponse);
+    }
+  }
+
+  private boolean applyDecisions(Command command) {
+    if (!queues.hasCapacity() || !timers.hasCapacity()) {
+      return false;
+    }
+    List<ErrorCode> results = new ArrayList<>();
+    for (DecideTransactionsRequest.Decision decision :
+        DecideTransactionsRequest.decode(command.body()).decisions()) {
+      results.add(decideTransaction(decision.position(), decision.commit()));
+    }
+    releaseMessages();
+    command.sendResponse(new DecideTransactionsResponse(results));
+    return true;
+  }
+
+  private ErrorCode decideTransaction(long position, boolean commit) {
+    int transaction = transactions.findTransaction(position);
+    if (transaction == NO_ROW) {
+      if (history.containsDecision(position, commit)) {
+        return ErrorCode.NONE;
+      }
+      return history.containsDecision(position, !commit)
+          ? ErrorCode.TRANSACTION_CONFLICT
+          : ErrorCode.TRANSACTION_NOT_FOUND;
+    }
+    int message = transactions.getFirstMessage(transaction);
+    transactions.removeTransaction(transaction);
+    history.addDecision(position, commit);
+    while (message != NO_ROW) {
+      int next = messages.getNextInTransaction(message);
+      decideMessage(message, commit);
+      message = next;
+    }
+    return ErrorCode.NONE;
+  }
+
+  private void decideMessage(int message, boolean commit) {
+    if (messages.isInFifo(message)) {
+      fifos.decideMessage(message, commit);
+      return;
+    }
+    messages.setState(message, commit ? State.DELIVERABLE : State.ROLLED_BACK);
+    // A message that is positioned at its commit can meet a backlog once its topic was altered.
+    if (commit
+        && !messages.isDelayed(message)
+        && fifos.getLength(OrderKey.of(messages.getQueueId(message), messages.getKeyHash(message)))
+            > 0) {
+      fifos.appendMessage(message);
+    } else {
+      releaseMessage(message);
+    }
+  }
+
+  private boolean applyRelease() {
+    if (!queues.hasCapacity()) {
+      return false;
+    }
+    releaseProposed = false;
+    releaseMessages();
+    return true;
+  }
+
+  private void releaseMessages() {
+    for (int count = 0; count < MAX_RELEASES_PER_COMMAND && fifos.hasReleasableMessage(); count++) {
+      releaseMessage(fifos.takeReleasableMessage());
+    }
+  }
+
+  /** Passes a decided message that nothing precedes to its queue or timer, or drops it. */
+  private void releaseMessage(int message) {
+    long position = messages.getPosition(message);
+    int queueId = messages.getQueueId(message);
+    int keyHash = (int) messages.getKeyHash(message);
+    boolean deliverable = messages.getState(message) == State.DELIVERABLE;
+    if (messages.isDelayed(message)) {
+      if (deliverable) {
+        timers.scheduleTimer(
+            messages.getDeliverAtMs(message),
+            queueId,
+            position,
+            messages.getSize(message),
+            messages.getTagHash(message),
+            keyHash);
+      } else {
+        timers.dropHeldTimer(position);
+      }
+    } else if (deliverable) {
+      queues.publishMessage(
+          queueId, position, messages.getSize(message), messages.getTagHash(message), keyHash);
+    }
+    messages.freeMessage(message);
+  }
+}

@@ -1,0 +1,107 @@
+package io.pomelo.broker;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.pomelo.raft.machine.LocalReplicatedLog;
+import io.pomelo.storage.ManualExecutors;
+import io.pomelo.storage.log.LogRetention;
+import io.pomelo.storage.log.ReadCallback;
+import io.pomelo.storage.log.RecordReader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** The broker's view of storage, over a {@link LocalReplicatedLog}. */
+public final class LocalLogStorage implements RecordReader, LogRetention {
+  private static final int SEGMENT_SIZE = 64 << 10;
+
+  private final LocalReplicatedLog log;
+  private final ManualExecutors executors;
+  private final List<Long> prefetchedPositions = new ArrayList<>();
+  private long startPosition;
+  private long cacheStartPosition;
+  private long usableDiskBytes = 1L << 40;
+  private boolean damaged;
+
+  LocalLogStorage(LocalReplicatedLog log, ManualExecutors executors) {
+    this.log = log;
+    this.executors = executors;
+  }
+
+  @Override
+  public boolean copyCached(long position, int size, ByteBuf target) {
+    if (position < Math.max(startPosition, cacheStartPosition)) {
+      return false;
+    }
+    target.writeBytes(log.readBytes(position, size));
+    return true;
+  }
+
+  @Override
+  public void readRecords(long[] positions, int[] sizes, int count, ReadCallback callback) {
+    ByteBuf records = Unpooled.buffer();
+    for (int i = 0; i < count; i++) {
+      if (damaged || positions[i] < startPosition) {
+        IOException failure = new IOException("log position " + positions[i] + " is unreadable");
+        completeRead(() -> callback.onFailure(failure));
+        return;
+      }
+      records.writeBytes(log.readBytes(positions[i], sizes[i]));
+    }
+    completeRead(() -> callback.onRead(records));
+  }
+
+  @Override
+  public void prefetchRecords(long[] positions, int[] sizes, int count, Runnable onComplete) {
+    Arrays.stream(positions, 0, count).forEach(prefetchedPositions::add);
+    completeRead(onComplete);
+  }
+
+  @Override
+  public long getStartPosition() {
+    return startPosition;
+  }
+
+  @Override
+  public long getEndPosition() {
+    return log.getEndPosition();
+  }
+
+  @Override
+  public long getSegmentSize() {
+    return SEGMENT_SIZE;
+  }
+
+  @Override
+  public long getUsableDiskBytes() {
+    return usableDiskBytes;
+  }
+
+  public void setUsableDiskBytes(long usableDiskBytes) {
+    this.usableDiskBytes = usableDiskBytes;
+  }
+
+  /** Makes every record written so far need a cold read. */
+  public void evictCache() {
+    cacheStartPosition = log.getEndPosition();
+  }
+
+  /** Makes cold reads fail. */
+  public void setDamaged(boolean damaged) {
+    this.damaged = damaged;
+  }
+
+  public List<Long> getPrefetchedPositions() {
+    return prefetchedPositions;
+  }
+
+  /** Deletes exactly up to {@code position}, so that a retained position that is too high shows. */
+  void deletePrefix(long position) {
+    startPosition = Math.max(startPosition, position);
+  }
+
+  private void completeRead(Runnable completion) {
+    executors.coldRead.execute(() -> executors.replica.execute(completion));
+  }
+}

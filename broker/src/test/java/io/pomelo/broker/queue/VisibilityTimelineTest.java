@@ -1,0 +1,34 @@
+package io.pomelo.broker.queue;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import org.junit.jupiter.api.Test;
+
+class VisibilityTimelineTest {
+  private static final long STEP_BYTES = 100_000;
+  private static final int MESSAGE_COUNT = 200_000;
+  private static final long TOLERANCE_BYTES = STEP_BYTES * MESSAGE_COUNT / 500;
+
+  @Test
+  void staysSmallAndErrsTowardRetaining() {
+    VisibilityTimeline timeline = new VisibilityTimeline();
+    for (int i = 1; i <= MESSAGE_COUNT; i++) {
+      // Message 150,000 is a timer whose record is far behind.
+      timeline.addMessage(i * STEP_BYTES, (i == 150_000 ? 1000 : i) * STEP_BYTES, i);
+    }
+    ByteBuf encoded = Unpooled.buffer();
+    timeline.encode(encoded);
+
+    assertThat(encoded.readableBytes()).isLessThan(100_000);
+    assertThat(timeline.findPositionByTime(70_000))
+        .isBetween(70_000 * STEP_BYTES - TOLERANCE_BYTES, 70_000 * STEP_BYTES);
+    long cutoff = timeline.findPositionByRecord(2000 * STEP_BYTES);
+    assertThat(cutoff).isBetween(150_001 * STEP_BYTES, 150_001 * STEP_BYTES + TOLERANCE_BYTES);
+    timeline.discardBefore(150_000 * STEP_BYTES);
+    assertThat(timeline.findLowestRecordPosition()).isEqualTo(1000 * STEP_BYTES);
+    timeline.discardBefore(cutoff);
+    assertThat(timeline.findLowestRecordPosition()).isEqualTo(cutoff);
+  }
+}

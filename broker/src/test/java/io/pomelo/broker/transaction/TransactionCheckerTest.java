@@ -1,0 +1,133 @@
+package io.pomelo.broker.transaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.broker.BrokerFixture;
+import io.pomelo.broker.TestMessage;
+import io.pomelo.broker.TestProducer;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.RecordingConnection;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.transaction.GrantCheckCreditsRequest;
+import io.pomelo.protocol.transaction.ListTransactionsRequest;
+import io.pomelo.protocol.transaction.TransactionDescription;
+import io.pomelo.protocol.transaction.TransactionList;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class TransactionCheckerTest {
+  @AutoClose private final BrokerFixture fixture = new BrokerFixture();
+  private final TopicMetadata orders = fixture.createTopic("orders", 1);
+  private final TestProducer producer = fixture.newProducer("checkout");
+  private final RecordingConnection member = new RecordingConnection();
+
+  @Test
+  void firstCheckComesAfterThreeSecondsAndWritesNothing() {
+    long preparedAtMs = fixture.clock.getWallTimeMs();
+    long position = prepareOrder("order-1");
+    producer.commit(prepareOrder("order-2"));
+    grantCredits("checkout", 10);
+    long endPosition = fixture.log.getEndPosition();
+
+    fixture.advanceMs(2990);
+    assertThat(takeChecks()).isEmpty();
+    fixture.advanceMs(10);
+    assertThat(takeChecks())
+        .containsExactly(
+            new TransactionDescription(
+                position, "checkout", "orders", "order-1", 1, preparedAtMs, 1));
+    fixture.advanceMs(7000);
+    assertThat(takeChecks())
+        .extracting(TransactionDescription::checkCount)
+        .containsExactly(2, 3, 4);
+    assertThat(fixture.log.getEndPosition()).isEqualTo(endPosition);
+  }
+
+  @Test
+  void closedConnectionHasItsOwnTransactionsCheckedAtOnce() {
+    prepareOrder("orphaned");
+    fixture.newProducer("checkout").prepare(TestMessage.of(orders, "running", "body"));
+    grantCredits("checkout", 10);
+
+    fixture.closeConnection(producer.connection);
+
+    assertThat(takeChecks()).extracting(TransactionDescription::key).containsExactly("orphaned");
+  }
+
+  @Test
+  void returningProducerGroupIsCheckedUnderItsCreditsAfterAnyOutage() {
+    IntStream.range(0, 700).forEach(i -> prepareOrder("order-" + i));
+    grantCredits("other-group", 1000);
+    fixture.clock.advanceMs(Duration.ofDays(30).toMillis());
+    fixture.advanceMs(100);
+    fixture.publishCheckpoint();
+    fixture.restart();
+    assertThat(takeChecks()).isEmpty();
+
+    grantCredits("checkout", 300);
+    assertThat(takeChecks()).hasSize(300);
+    grantCredits("checkout", 1000);
+    List<TransactionDescription> remaining = takeChecks();
+    assertThat(remaining).hasSize(400);
+    producer.commit(remaining.getLast().position());
+    assertThat(fixture.readBodies("orders")).containsExactly("order-699");
+  }
+
+  @Test
+  void unreadableRecordIsStillChecked() {
+    long position = prepareOrder("order-1");
+    fixture.storage.setDamaged(true);
+    grantCredits("checkout", 1);
+    fixture.advanceMs(3000);
+
+    assertThat(takeChecks()).extracting(TransactionDescription::position).containsExactly(position);
+  }
+
+  @Test
+  void listingContinuesAfterItsCursorIsDecided() {
+    List<Long> expected =
+        IntStream.range(0, 600).mapToObj(i -> prepareOrder("order-" + i)).toList();
+    List<Long> listed = new ArrayList<>();
+    List<TransactionDescription> page;
+    do {
+      page =
+          fixture
+              .executeRequest(
+                  member,
+                  FrameType.LIST_TRANSACTIONS,
+                  new ListTransactionsRequest(listed.isEmpty() ? -1 : listed.getLast()))
+              .decodeBody(TransactionList::decode)
+              .transactions();
+      page.forEach(transaction -> listed.add(transaction.position()));
+      producer.commit(listed.getLast());
+    } while (!page.isEmpty());
+
+    assertThat(listed).isEqualTo(expected);
+  }
+
+  private long prepareOrder(String key) {
+    return producer.prepare(TestMessage.of(orders, key, key));
+  }
+
+  private void grantCredits(String producerGroup, int credits) {
+    assertThat(
+            fixture
+                .executeRequest(
+                    member,
+                    FrameType.GRANT_CHECK_CREDITS,
+                    new GrantCheckCreditsRequest(producerGroup, credits))
+                .errorCode())
+        .isEqualTo(ErrorCode.NONE);
+  }
+
+  private List<TransactionDescription> takeChecks() {
+    return member.takePushes(FrameType.CHECK_TRANSACTIONS).stream()
+        .flatMap(frame -> frame.decodeBody(TransactionList::decode).transactions().stream())
+        .toList();
+  }
+}
