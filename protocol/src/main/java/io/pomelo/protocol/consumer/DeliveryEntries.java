@@ -8,7 +8,7 @@ import io.pomelo.protocol.record.MessageRecord;
  * and the whole body of a FETCH response. A push without entries is a keep-alive.
  *
  * <pre>
- * record:  i64 offset                    | message record, which contains the queue id
+ * record:  i64 offset                    | i64 position | message record, which contains the queue id
  * gap:     i64 complement of startOffset | i32 queueId | i64 endOffset
  * </pre>
  *
@@ -18,7 +18,7 @@ import io.pomelo.protocol.record.MessageRecord;
  * offset < endOffset}. Any other entry was in flight when the queue was removed or repositioned.
  */
 public final class DeliveryEntries {
-  public static final int RECORD_PREFIX_SIZE = Long.BYTES;
+  public static final int RECORD_PREFIX_SIZE = 2 * Long.BYTES;
   public static final int GAP_SIZE = Long.BYTES + Integer.BYTES + Long.BYTES;
 
   private static final int NO_RECORD = -1;
@@ -27,6 +27,7 @@ public final class DeliveryEntries {
   private int queueId;
   private long startOffset;
   private long endOffset;
+  private long position;
   private int recordIndex = NO_RECORD;
 
   /** Iterates over the readable bytes of {@code source}, and consumes them. */
@@ -35,8 +36,8 @@ public final class DeliveryEntries {
   }
 
   /** Starts a record entry; the caller appends the record. */
-  public static void writeRecordPrefix(ByteBuf target, long offset) {
-    target.writeLong(offset);
+  public static void writeRecordPrefix(ByteBuf target, long offset, long position) {
+    target.writeLong(offset).writeLong(position);
   }
 
   public static void writeGap(ByteBuf target, int queueId, long startOffset, long endOffset) {
@@ -55,6 +56,7 @@ public final class DeliveryEntries {
       queueId = source.readInt();
       endOffset = source.readLong();
     } else {
+      position = source.readLong();
       recordIndex = source.readerIndex();
       startOffset = prefix;
       endOffset = prefix + 1;
@@ -80,6 +82,11 @@ public final class DeliveryEntries {
 
   public boolean isRecord() {
     return recordIndex != NO_RECORD;
+  }
+
+  /** Returns the record's log position, which identifies the message within its broker group. */
+  public long getPosition() {
+    return position;
   }
 
   /**

@@ -200,7 +200,7 @@ final class BatchRead {
       if (!records.isReadable()) {
         return false;
       }
-      DeliveryEntries.writeRecordPrefix(frame, offset);
+      DeliveryEntries.writeRecordPrefix(frame, offset, position);
       frame.writeBytes(records, size);
       return true;
     }

@@ -74,7 +74,7 @@ final class CachedReader implements QueueCursor.EntryVisitor {
     StreamOutput target = Objects.requireNonNull(output);
     ByteBuf frame = target.reserveFrame(DeliveryEntries.RECORD_PREFIX_SIZE + size);
     int entryIndex = frame.writerIndex();
-    DeliveryEntries.writeRecordPrefix(frame, offset);
+    DeliveryEntries.writeRecordPrefix(frame, offset, position);
     if (!recordReader.copyCached(position, size, frame)) {
       frame.writerIndex(entryIndex);
       hasMissedCache = true;
