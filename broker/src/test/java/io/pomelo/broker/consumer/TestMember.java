@@ -1,0 +1,185 @@
+package io.pomelo.broker.consumer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.pomelo.broker.BrokerFixture;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.consumer.AssignmentUpdate;
+import io.pomelo.protocol.consumer.CommitProgressRequest;
+import io.pomelo.protocol.consumer.CommitProgressResponse;
+import io.pomelo.protocol.consumer.HeartbeatRequest;
+import io.pomelo.protocol.consumer.JoinGroupRequest;
+import io.pomelo.protocol.consumer.LeaveGroupRequest;
+import io.pomelo.protocol.consumer.OffsetRange;
+import io.pomelo.protocol.consumer.QueueCommit;
+import io.pomelo.protocol.consumer.QueueGrant;
+import io.pomelo.protocol.consumer.QueueProgress;
+import io.pomelo.protocol.consumer.StartPosition;
+import io.pomelo.protocol.consumer.StreamQueue;
+import io.pomelo.protocol.consumer.TopicSubscription;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.RecordingConnection;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** One consumer's membership, driven request by request on its own connection. */
+public final class TestMember {
+  public final RecordingConnection connection = new RecordingConnection();
+
+  private final BrokerFixture fixture;
+  private final JoinGroupRequest joinRequest;
+  private final NavigableMap<Integer, QueueGrant> grantsByQueueId = new TreeMap<>();
+  private final Set<Integer> revokedQueueIds = new TreeSet<>();
+  private long membershipId;
+  private int version;
+
+  private TestMember(BrokerFixture fixture, JoinGroupRequest joinRequest) {
+    this.fixture = fixture;
+    this.joinRequest = joinRequest;
+  }
+
+  /** Joins from the earliest message, without a tag filter. */
+  public static TestMember joinGroup(
+      BrokerFixture fixture, String consumerGroup, long memberId, TopicMetadata... topics) {
+    return joinGroup(
+        fixture,
+        newJoinRequest(consumerGroup, memberId, StartPosition.EARLIEST, List.of(), topics));
+  }
+
+  public static TestMember joinGroup(BrokerFixture fixture, JoinGroupRequest request) {
+    TestMember member = new TestMember(fixture, request);
+    member.sendJoin();
+    return member;
+  }
+
+  public static JoinGroupRequest newJoinRequest(
+      String consumerGroup,
+      long memberId,
+      StartPosition startPosition,
+      List<String> tags,
+      TopicMetadata... topics) {
+    return new JoinGroupRequest(
+        consumerGroup,
+        memberId,
+        0,
+        startPosition,
+        Arrays.stream(topics).map(topic -> new TopicSubscription(topic.topicId(), tags)).toList());
+  }
+
+  public static void assertRefused(ErrorCode expected, Runnable request) {
+    assertThatExceptionOfType(PomeloException.class)
+        .isThrownBy(request::run)
+        .extracting(PomeloException::getErrorCode)
+        .isEqualTo(expected);
+  }
+
+  /** Advances time while only {@code members} send heartbeats. */
+  public static void advanceWithHeartbeats(
+      BrokerFixture fixture, long durationMs, TestMember... members) {
+    for (long remainingMs = durationMs;
+        remainingMs > 0;
+        remainingMs -= HeartbeatRequest.INTERVAL_MS) {
+      fixture.advanceMs(Math.min(remainingMs, HeartbeatRequest.INTERVAL_MS));
+      Arrays.stream(members).forEach(TestMember::sendHeartbeat);
+    }
+  }
+
+  public long getMembershipId() {
+    return membershipId;
+  }
+
+  public List<Integer> getQueueIds() {
+    return List.copyOf(grantsByQueueId.keySet());
+  }
+
+  public List<Integer> getRevokedQueueIds() {
+    return List.copyOf(revokedQueueIds);
+  }
+
+  public QueueGrant getGrant(int queueId) {
+    return Objects.requireNonNull(
+        grantsByQueueId.get(queueId), "queue " + queueId + " is not granted");
+  }
+
+  public AssignmentUpdate sendJoin() {
+    return requestAssignment(FrameType.JOIN_GROUP, joinRequest);
+  }
+
+  public AssignmentUpdate sendHeartbeat() {
+    return requestAssignment(FrameType.HEARTBEAT, new HeartbeatRequest(membershipId, version));
+  }
+
+  /** Commits one granted queue, and returns the rejected queue ids. */
+  public List<Integer> commitProgress(int queueId, long watermark, OffsetRange... ranges) {
+    return sendCommits(
+        List.of(
+            new QueueCommit(
+                queueId,
+                getGrant(queueId).epoch(),
+                new QueueProgress(watermark, List.of(ranges)),
+                false)));
+  }
+
+  /** Returns the rejected queue ids. */
+  public List<Integer> sendCommits(List<QueueCommit> commits) {
+    return fixture
+        .executeRequest(
+            connection, FrameType.COMMIT_PROGRESS, new CommitProgressRequest(membershipId, commits))
+        .decodeBody(CommitProgressResponse::decode)
+        .rejectedQueueIds();
+  }
+
+  /** Sends a heartbeat, then releases the revoked queues without further progress. */
+  public void releaseRevokedQueues() {
+    sendHeartbeat();
+    List<QueueCommit> commits =
+        revokedQueueIds.stream()
+            .map(this::getGrant)
+            .map(grant -> new QueueCommit(grant.queueId(), grant.epoch(), grant.progress(), true))
+            .toList();
+    assertThat(sendCommits(commits)).isEmpty();
+    grantsByQueueId.keySet().removeAll(revokedQueueIds);
+    revokedQueueIds.clear();
+  }
+
+  public void leaveGroup() {
+    assertThat(
+            fixture
+                .executeRequest(
+                    connection, FrameType.LEAVE_GROUP, new LeaveGroupRequest(membershipId))
+                .errorCode())
+        .isEqualTo(ErrorCode.NONE);
+  }
+
+  /** Opens a stream of all granted queues, from the watermarks of their grants. */
+  public TestStream openStream(int creditBytes) {
+    TestStream stream = new TestStream(fixture, membershipId, creditBytes);
+    stream.addQueues(
+        grantsByQueueId.values().stream()
+            .map(
+                grant ->
+                    new StreamQueue(grant.queueId(), grant.epoch(), grant.progress().watermark()))
+            .toArray(StreamQueue[]::new));
+    return stream;
+  }
+
+  private AssignmentUpdate requestAssignment(FrameType type, Encodable request) {
+    AssignmentUpdate update =
+        fixture.executeRequest(connection, type, request).decodeBody(AssignmentUpdate::decode);
+    membershipId = update.membershipId();
+    version = update.version();
+    update.grants().forEach(grant -> grantsByQueueId.put(grant.queueId(), grant));
+    grantsByQueueId.values().removeIf(grant -> update.deletedTopicIds().contains(grant.topicId()));
+    revokedQueueIds.addAll(update.revokedQueueIds());
+    return update;
+  }
+}

@@ -1,0 +1,142 @@
+package io.pomelo.broker.consumer.group;
+
+import static io.pomelo.broker.consumer.TestMember.advanceWithHeartbeats;
+import static io.pomelo.broker.consumer.TestMember.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.broker.BrokerFixture;
+import io.pomelo.broker.TestMessage;
+import io.pomelo.broker.TestProducer;
+import io.pomelo.broker.consumer.TestEntry;
+import io.pomelo.broker.consumer.TestMember;
+import io.pomelo.broker.consumer.TestStream;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.consumer.FetchRequest;
+import io.pomelo.protocol.consumer.HeartbeatRequest;
+import io.pomelo.protocol.consumer.StartPosition;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class LeaseTest {
+  private static final int EXPIRY_MS = LeaseTable.LEASE_MS + LeaseTable.EXPIRY_MARGIN_MS;
+
+  @AutoClose private final BrokerFixture fixture = new BrokerFixture();
+  private final TopicMetadata orders = fixture.createTopic("orders", 1);
+  private final TestMember owner = TestMember.joinGroup(fixture, "stock", 1, orders);
+  private final TestMember standby = TestMember.joinGroup(fixture, "stock", 2, orders);
+
+  @Test
+  void disconnectedMemberKeepsItsQueuesUntilItsLeaseHasEnded() {
+    fixture.closeConnection(owner.connection);
+
+    advanceWithHeartbeats(fixture, LeaseTable.LEASE_MS, standby);
+    assertThat(standby.getQueueIds()).isEmpty();
+    advanceWithHeartbeats(fixture, LeaseTable.EXPIRY_MARGIN_MS, standby);
+    assertThat(standby.getQueueIds()).containsExactly(0);
+  }
+
+  @Test
+  void newLeaderWaitsAFullLease() {
+    advanceWithHeartbeats(fixture, LeaseTable.LEASE_MS, standby);
+    fixture.setLeader(false);
+    fixture.advanceMs(500);
+    assertRefused(ErrorCode.NOT_LEADER, standby::sendHeartbeat);
+    fixture.setLeader(true);
+
+    advanceWithHeartbeats(fixture, LeaseTable.LEASE_MS, standby);
+    assertThat(standby.getQueueIds()).isEmpty();
+    advanceWithHeartbeats(fixture, LeaseTable.EXPIRY_MARGIN_MS, standby);
+    assertThat(standby.getQueueIds()).containsExactly(0);
+  }
+
+  @Test
+  void heartbeatsWriteNothingToTheLog() {
+    long endPosition = fixture.log.getEndPosition();
+
+    advanceWithHeartbeats(fixture, 3 * EXPIRY_MS, owner, standby);
+
+    assertThat(fixture.log.getEndPosition()).isEqualTo(endPosition);
+  }
+
+  @Test
+  void unconfirmedLeaderRenewsNoLease() {
+    Request heartbeat =
+        fixture.sendRequest(
+            owner.connection,
+            FrameType.HEARTBEAT,
+            new HeartbeatRequest(owner.getMembershipId(), 0));
+    assertThat(owner.connection.takeResponse(heartbeat)).isEmpty();
+
+    fixture.setLeader(false);
+    fixture.runUntilIdle();
+
+    assertThat(owner.connection.takeResponse(heartbeat).orElseThrow().errorCode())
+        .isEqualTo(ErrorCode.NOT_LEADER);
+  }
+
+  @Test
+  void memberWhoseRemovalIsProposedGetsNoLease() {
+    advanceWithHeartbeats(fixture, EXPIRY_MS - 1, standby);
+    Request repeatedJoin =
+        fixture.sendRequest(
+            owner.connection,
+            FrameType.JOIN_GROUP,
+            TestMember.newJoinRequest("stock", 1, StartPosition.EARLIEST, List.of(), orders));
+
+    fixture.advanceMs(1);
+
+    assertThat(owner.connection.takeResponse(repeatedJoin).orElseThrow().errorCode())
+        .isEqualTo(ErrorCode.UNKNOWN_MEMBER);
+    assertThat(standby.sendHeartbeat().grants()).hasSize(1);
+  }
+
+  @Test
+  void truncatedRemovalLeavesTheMembershipIntact() {
+    advanceWithHeartbeats(fixture, EXPIRY_MS - 1, standby);
+    fixture.clock.advanceMs(1);
+    fixture.getBroker().poll();
+    assertThat(fixture.log.getUnappliedBytes()).isPositive();
+
+    fixture.setLeader(false);
+    fixture.log.truncateUnapplied();
+    fixture.setLeader(true);
+
+    advanceWithHeartbeats(fixture, 2 * EXPIRY_MS, owner, standby);
+    assertThat(standby.getQueueIds()).isEmpty();
+  }
+
+  @Test
+  void pausedLeaderExpiresNoMember() {
+    fixture.clock.advanceMs(60_000);
+
+    advanceWithHeartbeats(fixture, EXPIRY_MS, owner, standby);
+
+    assertThat(standby.getQueueIds()).isEmpty();
+  }
+
+  @Test
+  void consumerPausedPastReassignmentAndLeaderChangeIsFenced() {
+    TestProducer producer = fixture.newProducer("");
+    TestStream stream = owner.openStream(TestStream.UNLIMITED_CREDIT);
+    advanceWithHeartbeats(fixture, EXPIRY_MS, standby);
+    fixture.setLeader(false);
+    fixture.setLeader(true);
+    producer.send(TestMessage.of(orders, "a", "created"));
+
+    assertThat(stream.takeBodies()).isEmpty();
+    assertThat(stream.takeCloseCodes()).containsExactly(ErrorCode.UNKNOWN_MEMBER);
+    assertRefused(ErrorCode.UNKNOWN_MEMBER, owner::sendHeartbeat);
+    assertRefused(ErrorCode.UNKNOWN_MEMBER, () -> owner.commitProgress(0, 1));
+    assertRefused(ErrorCode.UNKNOWN_MEMBER, () -> owner.openStream(1));
+    FetchRequest fetch =
+        new FetchRequest(
+            owner.getMembershipId(), owner.getGrant(0).epoch(), 0, 0, 1, KeyHash.NO_KEY, 1);
+    assertRefused(ErrorCode.UNKNOWN_MEMBER, () -> TestEntry.fetchEntries(fixture, fetch));
+    assertThat(standby.openStream(1).takeBodies()).containsExactly("created");
+  }
+}
