@@ -1,0 +1,241 @@
+package io.pomelo.client.cluster;
+
+import io.pomelo.client.runtime.ClientRuntime;
+import io.pomelo.client.runtime.PeriodicTask;
+import io.pomelo.client.runtime.ServerAddress;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.GetMetadataRequest;
+import io.pomelo.protocol.metadata.MetadataUpdate;
+import io.pomelo.protocol.metadata.WatchMetadataRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * The client's copy of the cluster metadata.
+ *
+ * <p>Concurrent lookups share a round. A round asks a broker, and then the controller only if the
+ * broker's copy does not satisfy a lookup: the copy may lack a topic that was created a moment ago.
+ * Without a controller, the broker's copy is the answer.
+ */
+public final class MetadataCache {
+  private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
+  private static final Duration BROKER_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Longer than an election of the controller. */
+  private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(2);
+
+  /** The number of known nodes, and of configured servers, that one round asks at most. */
+  private static final int SOURCES_PER_ROUND = 3;
+
+  private record Lookup(
+      Predicate<ClusterMetadata> condition,
+      long deadlineNanos,
+      long firstRound,
+      Callback<ClusterMetadata> callback) {}
+
+  private final ClusterClient cluster;
+  private final ClientRuntime runtime;
+  private final List<ServerAddress> servers;
+  private final PeriodicTask retryTask;
+  private final PeriodicTask refreshTask;
+  private List<Lookup> lookups = new ArrayList<>();
+  private volatile ClusterMetadata metadata = ClusterMetadata.EMPTY;
+  private long round;
+  private long lastAnsweredRound;
+  private boolean roundRunning;
+  private String lastFailure = "no response";
+
+  MetadataCache(ClusterClient cluster, ClientRuntime runtime, List<ServerAddress> servers) {
+    this.cluster = cluster;
+    this.runtime = runtime;
+    this.servers = servers;
+    retryTask = new PeriodicTask(runtime, RETRY_INTERVAL, this::retryLookups);
+    refreshTask =
+        new PeriodicTask(
+            runtime,
+            REFRESH_INTERVAL,
+            () -> {
+              startRound();
+              return true;
+            });
+  }
+
+  /** Returns the cached copy, which is empty before the first lookup. Any thread may call this. */
+  public ClusterMetadata getMetadata() {
+    return metadata;
+  }
+
+  /** Reports metadata of any version, from the cache if possible. */
+  public void loadAny(Duration timeout, Callback<ClusterMetadata> callback) {
+    loadMetadata(candidate -> true, timeout, callback);
+  }
+
+  /** Reports the controller's current metadata, or a broker's if the controller is unreachable. */
+  public void loadLatest(Duration timeout, Callback<ClusterMetadata> callback) {
+    loadMetadata(candidate -> false, timeout, callback);
+  }
+
+  /** Reports metadata that contains those of {@code topics} that exist. */
+  public void loadTopics(
+      Collection<String> topics, Duration timeout, Callback<ClusterMetadata> callback) {
+    loadMetadata(
+        candidate -> topics.stream().allMatch(topic -> candidate.findTopic(topic) != null),
+        timeout,
+        callback);
+  }
+
+  /** Reports the first metadata that satisfies {@code condition}, or else the latest. */
+  public void loadMetadata(
+      Predicate<ClusterMetadata> condition, Duration timeout, Callback<ClusterMetadata> callback) {
+    ClusterMetadata cached = metadata;
+    if (cached.getVersion() > 0 && condition.test(cached)) {
+      runtime.execute(() -> callback.onResponse(cached));
+      return;
+    }
+    // A round that is already running may have been answered before the caller's topic existed.
+    lookups.add(
+        new Lookup(
+            condition,
+            runtime.getClock().getMonotonicNanos() + timeout.toNanos(),
+            round + 1,
+            callback));
+    retryTask.ensureScheduled();
+    startRound();
+  }
+
+  private void startRound() {
+    if (!roundRunning) {
+      roundRunning = true;
+      round++;
+      new HedgedRequest<>(
+              runtime,
+              listSources(),
+              Callback.of(this::handleBrokerUpdate, failure -> failRound(failure.getMessage())))
+          .start();
+    }
+  }
+
+  /** Prefers connected brokers. The configured servers serve the first round, and as a fallback. */
+  private List<Consumer<Callback<MetadataUpdate>>> listSources() {
+    ConnectionPool connections = cluster.getConnections();
+    Call<MetadataUpdate> call =
+        new Call<>(
+            FrameType.GET_METADATA,
+            new GetMetadataRequest(metadata.getVersion()),
+            MetadataUpdate::decode);
+    List<Consumer<Callback<MetadataUpdate>>> sources = new ArrayList<>();
+    shuffleCopy(metadata.getNodes()).stream()
+        .filter(node -> node.groupId() >= 0)
+        .sorted(Comparator.comparing(node -> !connections.isConnected(node.nodeId())))
+        .limit(SOURCES_PER_ROUND)
+        .forEach(
+            node ->
+                sources.add(
+                    callback ->
+                        connections.sendRequest(node.nodeId(), call, BROKER_TIMEOUT, callback)));
+    shuffleCopy(servers).stream()
+        .limit(SOURCES_PER_ROUND)
+        .forEach(
+            server ->
+                sources.add(
+                    callback -> connections.sendRequest(server, call, BROKER_TIMEOUT, callback)));
+    return sources;
+  }
+
+  private <T> List<T> shuffleCopy(List<T> elements) {
+    List<T> copy = new ArrayList<>(elements);
+    Collections.shuffle(copy, new Random(runtime.getRandom().nextLong()));
+    return copy;
+  }
+
+  private void handleBrokerUpdate(MetadataUpdate update) {
+    metadata = metadata.applyUpdate(update);
+    if (update.version() == 0) {
+      failRound("the node has no metadata yet");
+      return;
+    }
+    if (!update.clusterId().equals(metadata.getClusterId())) {
+      failRound(
+          "the node belongs to cluster " + update.clusterId() + ", not " + metadata.getClusterId());
+      return;
+    }
+    lastAnsweredRound = round;
+    refreshTask.ensureScheduled();
+    completeLookups(lookup -> lookup.condition().test(metadata));
+    if (lookups.stream().noneMatch(lookup -> lookup.firstRound() <= round)) {
+      finishRound();
+      return;
+    }
+    cluster
+        .getControllerLeader()
+        .sendWithRetries(
+            new Call<>(
+                FrameType.WATCH_METADATA,
+                new WatchMetadataRequest(metadata.getClusterId(), metadata.getVersion(), 0),
+                MetadataUpdate::decode),
+            CONTROLLER_TIMEOUT,
+            Callback.of(
+                latest -> {
+                  metadata = metadata.applyUpdate(latest);
+                  finishRound();
+                },
+                failure -> finishRound()));
+  }
+
+  private void finishRound() {
+    completeLookups(lookup -> lookup.firstRound() <= round || lookup.condition().test(metadata));
+    roundRunning = false;
+    if (!lookups.isEmpty()) {
+      startRound();
+    }
+  }
+
+  private void failRound(String reason) {
+    lastFailure = reason;
+    roundRunning = false;
+  }
+
+  private boolean retryLookups() {
+    long nowNanos = runtime.getClock().getMonotonicNanos();
+    for (Lookup lookup : takeLookups(candidate -> nowNanos - candidate.deadlineNanos() >= 0)) {
+      if (lookup.firstRound() <= lastAnsweredRound) {
+        lookup.callback().onResponse(metadata);
+      } else {
+        lookup
+            .callback()
+            .onFailure(
+                new RequestException(
+                    ErrorCode.TIMEOUT,
+                    "timed out loading the cluster metadata: " + lastFailure,
+                    false));
+      }
+    }
+    if (lookups.isEmpty()) {
+      return false;
+    }
+    startRound();
+    return true;
+  }
+
+  private void completeLookups(Predicate<Lookup> filter) {
+    takeLookups(filter).forEach(lookup -> lookup.callback().onResponse(metadata));
+  }
+
+  private List<Lookup> takeLookups(Predicate<Lookup> filter) {
+    List<Lookup> taken = new ArrayList<>();
+    List<Lookup> remaining = new ArrayList<>();
+    lookups.forEach(lookup -> (filter.test(lookup) ? taken : remaining).add(lookup));
+    lookups = remaining;
+    return taken;
+  }
+}

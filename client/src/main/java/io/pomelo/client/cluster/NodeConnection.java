@@ -1,0 +1,197 @@
+package io.pomelo.client.cluster;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.client.runtime.ClientRuntime;
+import io.pomelo.client.runtime.Connection;
+import io.pomelo.client.runtime.PeriodicTask;
+import io.pomelo.client.runtime.ServerAddress;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.frame.ErrorResponse;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.Frames;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Matches responses to requests on one connection, and detects timeouts. It never reconnects. */
+final class NodeConnection implements Connection.Listener {
+  private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofMillis(50);
+
+  /** A connection that owes a response and is silent for this long is presumed broken. */
+  private static final long SILENCE_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** Extends that limit by the time to transmit the request at 1 Mbit/s. */
+  private static final long TRANSMISSION_NANOS_PER_BYTE = 8_000;
+
+  private static final class PendingRequest<T> {
+    final Function<ByteBuf, T> decoder;
+    final long sentAtNanos;
+    final Duration timeout;
+    final int frameSize;
+
+    /** Null after a timeout. The request stays pending, as evidence of the node's silence. */
+    @Nullable Callback<T> callback;
+
+    PendingRequest(
+        Function<ByteBuf, T> decoder,
+        long sentAtNanos,
+        Duration timeout,
+        int frameSize,
+        Callback<T> callback) {
+      this.decoder = decoder;
+      this.sentAtNanos = sentAtNanos;
+      this.timeout = timeout;
+      this.frameSize = frameSize;
+      this.callback = callback;
+    }
+
+    void reportFailure(RequestException failure) {
+      Callback<T> receiver = callback;
+      callback = null;
+      if (receiver != null) {
+        receiver.onFailure(failure);
+      }
+    }
+  }
+
+  private final ClientRuntime runtime;
+  private final int nodeId;
+  private final ServerAddress address;
+  private final NodeListener listener;
+  private final Map<Integer, PendingRequest<?>> pendingRequests = new LinkedHashMap<>();
+  private final PeriodicTask timeoutCheck;
+  private final Connection connection;
+  private int lastRequestId;
+  private long lastReceivedNanos;
+  private boolean connected;
+  private boolean closed;
+
+  NodeConnection(ClientRuntime runtime, int nodeId, ServerAddress address, NodeListener listener) {
+    this.runtime = runtime;
+    this.nodeId = nodeId;
+    this.address = address;
+    this.listener = listener;
+    timeoutCheck = new PeriodicTask(runtime, TIMEOUT_CHECK_INTERVAL, this::checkTimeouts);
+    lastReceivedNanos = runtime.getClock().getMonotonicNanos();
+    connection = runtime.connect(address, this);
+  }
+
+  boolean isConnected() {
+    return connected && !closed;
+  }
+
+  <T> void sendRequest(Call<T> call, Duration timeout, Callback<T> callback) {
+    lastRequestId = lastRequestId % Integer.MAX_VALUE + 1;
+    ByteBuf frame =
+        Frames.encodeFrame(runtime.getAllocator(), call.type(), lastRequestId, call.body());
+    pendingRequests.put(
+        lastRequestId,
+        new PendingRequest<>(
+            call.decoder(),
+            runtime.getClock().getMonotonicNanos(),
+            timeout,
+            frame.readableBytes(),
+            callback));
+    timeoutCheck.ensureScheduled();
+    connection.send(frame);
+  }
+
+  void sendOneWay(FrameType type, Encodable body) {
+    connection.send(Frames.encodeFrame(runtime.getAllocator(), type, Frames.NO_REQUEST_ID, body));
+  }
+
+  /** Closes the connection and fails its requests with {@code reason}. */
+  void close(String reason) {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    connection.close();
+    listener.onDisconnected(nodeId);
+    String event = connected ? "lost the connection to " : "cannot connect to ";
+    RequestException failure =
+        new RequestException(
+            ErrorCode.CONNECTION_FAILED, event + address + ": " + reason, connected);
+    List<PendingRequest<?>> requests = List.copyOf(pendingRequests.values());
+    pendingRequests.clear();
+    requests.forEach(request -> request.reportFailure(failure));
+  }
+
+  @Override
+  public void onConnected() {
+    connected = true;
+  }
+
+  @Override
+  public void onClosed(String reason) {
+    close(reason);
+  }
+
+  @Override
+  public void onFrame(ByteBuf frame) {
+    lastReceivedNanos = runtime.getClock().getMonotonicNanos();
+    int requestId = Frames.getRequestId(frame);
+    ErrorCode errorCode = Frames.getErrorCode(frame);
+    ByteBuf body = Frames.getBody(frame);
+    PendingRequest<?> request = pendingRequests.get(requestId);
+    if (request != null) {
+      completeRequest(requestId, request, errorCode, body);
+    } else if (errorCode != ErrorCode.NONE) {
+      close(ErrorResponse.decode(body).message());
+    } else if (requestId == Frames.NO_REQUEST_ID) {
+      listener.onPush(nodeId, Frames.getType(frame), body);
+    } else {
+      throw Wire.newMalformedException("response to the unknown request id " + requestId);
+    }
+  }
+
+  /**
+   * Decodes before it removes the request, so a malformed response fails it with the connection.
+   */
+  private <T> void completeRequest(
+      int requestId, PendingRequest<T> request, ErrorCode errorCode, ByteBuf body) {
+    Callback<T> callback = request.callback;
+    if (callback == null) {
+      pendingRequests.remove(requestId);
+    } else if (errorCode == ErrorCode.NONE) {
+      T response = request.decoder.apply(body);
+      pendingRequests.remove(requestId);
+      callback.onResponse(response);
+    } else {
+      ErrorResponse error = ErrorResponse.decode(body);
+      pendingRequests.remove(requestId);
+      callback.onFailure(new RequestException(errorCode, error));
+    }
+  }
+
+  private boolean checkTimeouts() {
+    if (pendingRequests.isEmpty()) {
+      return false;
+    }
+    long nowNanos = runtime.getClock().getMonotonicNanos();
+    List<PendingRequest<?>> requests = List.copyOf(pendingRequests.values());
+    PendingRequest<?> oldest = requests.get(0);
+    long silenceNanos = Math.min(nowNanos - oldest.sentAtNanos, nowNanos - lastReceivedNanos);
+    if (silenceNanos > SILENCE_LIMIT_NANOS + oldest.frameSize * TRANSMISSION_NANOS_PER_BYTE) {
+      close("no response for " + TimeUnit.NANOSECONDS.toMillis(silenceNanos) + " ms");
+      return false;
+    }
+    for (PendingRequest<?> request : requests) {
+      if (request.callback != null && nowNanos - request.sentAtNanos >= request.timeout.toNanos()) {
+        // The frame is still queued if the connection is not open yet, so it may arrive either way.
+        request.reportFailure(
+            new RequestException(
+                ErrorCode.TIMEOUT,
+                "no response from " + address + " within " + request.timeout.toMillis() + " ms",
+                true));
+      }
+    }
+    return true;
+  }
+}

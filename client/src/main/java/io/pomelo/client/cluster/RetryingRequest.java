@@ -1,0 +1,63 @@
+package io.pomelo.client.cluster;
+
+import io.pomelo.client.runtime.ClientRuntime;
+import io.pomelo.protocol.ErrorCode;
+import java.time.Duration;
+
+/** The attempts of one idempotent request to a leader. */
+final class RetryingRequest<T> implements Callback<T> {
+  private final ClientRuntime runtime;
+  private final LeaderChannel leader;
+  private final Call<T> call;
+  private final Callback<T> callback;
+  private final long deadlineNanos;
+  private int failureCount;
+  private boolean outcomeUnknown;
+
+  RetryingRequest(
+      ClientRuntime runtime,
+      LeaderChannel leader,
+      Call<T> call,
+      Duration timeout,
+      Callback<T> callback) {
+    this.runtime = runtime;
+    this.leader = leader;
+    this.call = call;
+    this.callback = callback;
+    deadlineNanos = runtime.getClock().getMonotonicNanos() + timeout.toNanos();
+  }
+
+  void sendAttempt() {
+    leader.sendRequest(call, getRemainingTime(), this);
+  }
+
+  @Override
+  public void onResponse(T response) {
+    callback.onResponse(response);
+  }
+
+  @Override
+  public void onFailure(RequestException failure) {
+    outcomeUnknown |= failure.isOutcomeUnknown();
+    Duration delay = failure.getRetryDelay(failureCount++, runtime.getRandom());
+    if (!failure.isRetryable()) {
+      callback.onFailure(
+          new RequestException(failure.getErrorCode(), failure.getMessage(), outcomeUnknown));
+    } else if (delay.compareTo(getRemainingTime()) < 0) {
+      runtime.schedule(delay, this::sendAttempt);
+    } else {
+      callback.onFailure(
+          new RequestException(
+              ErrorCode.TIMEOUT,
+              call.type()
+                  + " timed out"
+                  + (outcomeUnknown ? " and may have taken effect: " : ": ")
+                  + failure.getMessage(),
+              outcomeUnknown));
+    }
+  }
+
+  private Duration getRemainingTime() {
+    return Duration.ofNanos(deadlineNanos - runtime.getClock().getMonotonicNanos());
+  }
+}

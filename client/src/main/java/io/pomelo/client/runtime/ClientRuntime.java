@@ -1,0 +1,40 @@
+package io.pomelo.client.runtime;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.pomelo.protocol.Clock;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * The environment of one client. As an {@link Executor} it is the client's event loop: a single
+ * thread that owns all protocol state and runs tasks in submission order.
+ */
+public interface ClientRuntime extends Executor {
+  Clock getClock();
+
+  /** Returns a generator that only the event loop may use. */
+  RandomGenerator getRandom();
+
+  ByteBufAllocator getAllocator();
+
+  boolean isEventLoopThread();
+
+  /** Runs {@code task} on the event loop. A closed runtime discards it. */
+  @Override
+  void execute(Runnable task);
+
+  /** Runs {@code task} on the event loop after {@code delay}. A closed runtime discards it. */
+  void schedule(Duration delay, Runnable task);
+
+  /** Returns an executor without a concurrency limit, for tasks that may block. */
+  Executor getBlockingExecutor();
+
+  /**
+   * Starts to connect. Call it on the event loop; it calls {@code listener} only after returning.
+   */
+  Connection connect(ServerAddress address, Connection.Listener listener);
+
+  /** Closes all connections and stops the threads, without waiting. */
+  void close();
+}

@@ -1,0 +1,168 @@
+package io.pomelo.client.runtime;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.frame.Frames;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A TCP connection. The frames that are sent in one pass of the event loop share a system call. */
+final class NettyConnection extends ByteToMessageDecoder implements Connection {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NettyConnection.class);
+  private static final int MIN_READ_BYTES = 2 << 10;
+  private static final int MAX_READ_BYTES = 512 << 10;
+
+  private final ClientRuntime runtime;
+  private final EventLoop eventLoop;
+  private final Listener listener;
+  private final ArrayDeque<ByteBuf> unwrittenFrames = new ArrayDeque<>();
+  private @Nullable Channel channel;
+  private boolean connected;
+  private boolean closed;
+
+  NettyConnection(ClientRuntime runtime, EventLoop eventLoop, Listener listener) {
+    this.runtime = runtime;
+    this.eventLoop = eventLoop;
+    this.listener = listener;
+  }
+
+  /** Name resolution blocks, so it runs off the event loop. */
+  void resolveAndConnect(ServerAddress address) {
+    runtime
+        .getBlockingExecutor()
+        .execute(
+            () -> {
+              InetSocketAddress socketAddress =
+                  new InetSocketAddress(address.host(), address.port());
+              runtime.execute(() -> openChannel(socketAddress));
+            });
+  }
+
+  @Override
+  public void send(ByteBuf frame) {
+    if (closed) {
+      frame.release();
+      return;
+    }
+    if (connected && unwrittenFrames.isEmpty()) {
+      runtime.execute(this::writeFrames);
+    }
+    unwrittenFrames.add(frame);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    unwrittenFrames.forEach(ByteBuf::release);
+    unwrittenFrames.clear();
+    if (channel != null && channel.isRegistered()) {
+      var unused = channel.close();
+    }
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    channel = context.channel();
+    connected = true;
+    listener.onConnected();
+    writeFrames();
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf stream, List<Object> output) {
+    if (closed) {
+      stream.skipBytes(stream.readableBytes());
+    } else if (stream.readableBytes() >= Frames.HEADER_SIZE) {
+      int frameSize = Frames.getValidatedSize(stream);
+      if (stream.readableBytes() >= frameSize) {
+        listener.onFrame(stream.readSlice(frameSize));
+      }
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    closeAndNotify("closed by the node");
+    super.channelInactive(context);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    Throwable cause =
+        failure instanceof DecoderException
+            ? Objects.requireNonNullElse(failure.getCause(), failure)
+            : failure;
+    if (!(cause instanceof IOException || cause instanceof PomeloException)) {
+      LOGGER.error("Could not process a frame from {}", context.channel().remoteAddress(), cause);
+    }
+    closeAndNotify(describeFailure(cause));
+  }
+
+  private void openChannel(InetSocketAddress address) {
+    if (closed) {
+      return;
+    }
+    if (address.isUnresolved()) {
+      closeAndNotify("unknown host");
+      return;
+    }
+    ChannelFuture connecting =
+        new Bootstrap()
+            .group(eventLoop)
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.TCP_NODELAY, true)
+            .option(ChannelOption.SO_KEEPALIVE, true)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES))
+            .disableResolver()
+            .handler(this)
+            .connect(address);
+    channel = connecting.channel();
+    connecting.addListener(
+        result -> {
+          if (!result.isSuccess()) {
+            // Netty reports a failure to create the socket on a thread of its own.
+            runtime.execute(() -> closeAndNotify(describeFailure(result.cause())));
+          }
+        });
+  }
+
+  private void writeFrames() {
+    Channel target = Objects.requireNonNull(channel);
+    while (!unwrittenFrames.isEmpty()) {
+      var unused = target.write(unwrittenFrames.remove(), target.voidPromise());
+    }
+    target.flush();
+  }
+
+  private void closeAndNotify(String reason) {
+    if (!closed) {
+      close();
+      listener.onClosed(reason);
+    }
+  }
+
+  private static String describeFailure(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return cause != null
+        ? describeFailure(cause)
+        : Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+  }
+}
