@@ -7,13 +7,17 @@ package io.pomelo.broker.core;
  * @param diskBudgetBytes for the log, the indexes and the schedule queues together
  */
 public record BrokerOptions(long memoryBudgetBytes, long diskBudgetBytes) {
-  /** Returns the off-heap budget of index tails. */
+  /**
+   * Returns the off-heap budget of index tails. Their journal takes three times as much disk, so
+   * the disk budget bounds it too.
+   */
   public long getIndexMemoryBytes() {
-    return memoryBudgetBytes / 4;
+    return Math.min(memoryBudgetBytes / 4, diskBudgetBytes / 24);
   }
 
+  /** Returns the same as {@link #getIndexMemoryBytes} for schedule queues. */
   public long getTimerMemoryBytes() {
-    return memoryBudgetBytes / 32;
+    return Math.min(memoryBudgetBytes / 32, diskBudgetBytes / 96);
   }
 
   public long getDeliveryMemoryBytes() {

@@ -1,0 +1,182 @@
+package io.pomelo.broker.retention;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.pomelo.broker.BrokerFixture;
+import io.pomelo.broker.TestMessage;
+import io.pomelo.broker.TestProducer;
+import io.pomelo.broker.core.BrokerOptions;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.consumer.AssignmentUpdate;
+import io.pomelo.protocol.consumer.CommitProgressRequest;
+import io.pomelo.protocol.consumer.JoinGroupRequest;
+import io.pomelo.protocol.consumer.QueueCommit;
+import io.pomelo.protocol.consumer.QueueGrant;
+import io.pomelo.protocol.consumer.QueueProgress;
+import io.pomelo.protocol.consumer.StartPosition;
+import io.pomelo.protocol.consumer.TopicSubscription;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.RecordingConnection;
+import io.pomelo.protocol.metadata.TopicConfig;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.metadata.TransactionOrder;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class RetentionServiceTest {
+  private static final long DISK_BUDGET_BYTES = 8 << 20;
+  private static final String LARGE_BODY = "x".repeat(64 << 10);
+  private static final long RETENTION_MS = TopicConfig.DEFAULT.retentionMs();
+
+  @AutoClose
+  private final BrokerFixture fixture =
+      new BrokerFixture(new BrokerOptions(256L << 20, DISK_BUDGET_BYTES));
+
+  private final TopicMetadata orders = fixture.createTopic("orders", 1);
+  private final TestProducer producer = fixture.newProducer("checkout");
+
+  @Test
+  void eachTopicExpiresAtItsOwnAge() {
+    TopicMetadata clicks =
+        fixture.createTopic("clicks", 1, new TopicConfig(60_000, TransactionOrder.PREPARE));
+    producer.send(TestMessage.of(clicks, "a", "click"), TestMessage.of(orders, "a", "order"));
+
+    advanceAndReclaim(30_000);
+    assertThat(fixture.readBodies("clicks")).containsExactly("click");
+    advanceAndReclaim(30_000);
+    assertThat(fixture.readBodies("clicks")).isEmpty();
+    assertThat(fixture.readBodies("orders")).containsExactly("order");
+    advanceAndReclaim(RETENTION_MS);
+    fixture.restart();
+    assertThat(fixture.readBodies("orders")).isEmpty();
+    assertThat(fixture.getBroker().getRetainedPosition()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void messageOutlivesItsAgeUntilEverySubscriptionAcknowledgesIt() {
+    for (String body : List.of("0", "1", "2")) {
+      producer.send(TestMessage.of(orders, "a", body));
+    }
+    acknowledgeUpTo("payment", 3);
+    acknowledgeUpTo("stock", 1);
+
+    advanceAndReclaim(2 * RETENTION_MS);
+
+    assertThat(fixture.readBodies("orders")).containsExactly("1", "2");
+  }
+
+  @Test
+  void timerAgesFromItsFiring() {
+    producer.send(
+        TestMessage.of(orders, "a", "timer")
+            .withDeliverAtMs(fixture.clock.getWallTimeMs() + 3 * RETENTION_MS));
+    advanceAndReclaim(2 * RETENTION_MS);
+    advanceAndReclaim(RETENTION_MS);
+    advanceAndReclaim(RETENTION_MS / 2);
+
+    assertThat(fixture.readBodies("orders")).containsExactly("timer");
+  }
+
+  @Test
+  void openHalfMessageAndItsSuccessorOutliveTheirAge() {
+    long transaction = producer.prepare(TestMessage.of(orders, "a", "created"));
+    producer.send(TestMessage.of(orders, "a", "paid"));
+    advanceAndReclaim(2 * RETENTION_MS);
+    producer.commit(transaction);
+    advanceAndReclaim(RETENTION_MS / 2);
+
+    assertThat(fixture.readBodies("orders")).containsExactly("created", "paid");
+  }
+
+  @Test
+  void acknowledgedTrafficOfTenBudgetsStaysWithinTheBudget() {
+    fixture.createTopic("empty-and-unsubscribed", 1);
+    for (int count = 1; fixture.log.getEndPosition() < 10 * DISK_BUDGET_BYTES; count++) {
+      producer.send(TestMessage.of(orders, "a", LARGE_BODY));
+      acknowledgeUpTo("stock", count);
+      fixture.advanceMs(50);
+      fixture.publishCheckpoint();
+    }
+
+    assertThat(fixture.log.getEndPosition() - fixture.storage.getStartPosition())
+        .isBetween(DISK_BUDGET_BYTES / 2, DISK_BUDGET_BYTES * 3 / 4);
+  }
+
+  @Test
+  void backlogAtTheBudgetRefusesSendsUntilItIsAcknowledged() {
+    acknowledgeUpTo("stock", 0);
+    assertThatThrownBy(this::sendOneBudget)
+        .isInstanceOfSatisfying(
+            PomeloException.class,
+            e -> assertThat(e.getErrorCode()).isEqualTo(ErrorCode.DISK_FULL));
+    long sentCount = fixture.getBroker().getQueues().getIndexStore().getEndOffset(0);
+    advanceAndReclaim(0);
+    assertThat(fixture.readBodies("orders").size()).isEqualTo(sentCount);
+
+    acknowledgeUpTo("stock", sentCount);
+    advanceAndReclaim(0);
+
+    producer.send(TestMessage.of(orders, "a", "resumed"));
+    assertThat(fixture.readBodies("orders").getLast()).isEqualTo("resumed");
+  }
+
+  @Test
+  void subscriptionCreatedDuringAScanCancelsItsExpiry() {
+    producer.send(TestMessage.of(orders, "a", "old"));
+    fixture.clock.advanceMs(2 * RETENTION_MS);
+    fixture.sendRequest(new RecordingConnection(), FrameType.JOIN_GROUP, newJoinRequest("stock"));
+    long endPosition = fixture.log.getEndPosition();
+    fixture.getBroker().poll();
+    assertThat(fixture.log.getEndPosition())
+        .as("end position after the expiry proposal")
+        .isGreaterThan(endPosition);
+
+    fixture.runUntilIdle();
+
+    assertThat(fixture.readBodies("orders")).containsExactly("old");
+  }
+
+  private void sendOneBudget() {
+    for (long i = DISK_BUDGET_BYTES / LARGE_BODY.length(); i > 0; i--) {
+      producer.send(TestMessage.of(orders, "a", LARGE_BODY));
+    }
+  }
+
+  private void advanceAndReclaim(long durationMs) {
+    fixture.clock.advanceMs(durationMs);
+    fixture.advanceMs(6000);
+    fixture.publishCheckpoint();
+  }
+
+  private JoinGroupRequest newJoinRequest(String group) {
+    return new JoinGroupRequest(
+        group,
+        1,
+        0,
+        StartPosition.EARLIEST,
+        List.of(new TopicSubscription(orders.topicId(), List.of())));
+  }
+
+  private void acknowledgeUpTo(String group, long offset) {
+    RecordingConnection connection = new RecordingConnection();
+    AssignmentUpdate assignment =
+        fixture
+            .executeRequest(connection, FrameType.JOIN_GROUP, newJoinRequest(group))
+            .decodeBody(AssignmentUpdate::decode);
+    QueueGrant grant = assignment.grants().getFirst();
+    QueueCommit commit =
+        new QueueCommit(
+            grant.queueId(), grant.epoch(), new QueueProgress(offset, List.of()), false);
+    assertThat(
+            fixture
+                .executeRequest(
+                    connection,
+                    FrameType.COMMIT_PROGRESS,
+                    new CommitProgressRequest(assignment.membershipId(), List.of(commit)))
+                .errorCode())
+        .isEqualTo(ErrorCode.NONE);
+  }
+}
