@@ -1,0 +1,46 @@
+package io.pomelo.bench.checker;
+
+import java.nio.ByteBuffer;
+import java.util.SplittableRandom;
+import java.util.zip.CRC32C;
+
+/** The self-verifying body: {@code i32 CRC32C of the rest | i32 runId | i64 messageId | random}. */
+public final class MessageBody {
+  public static final int MIN_SIZE = 16;
+
+  private static final int RUN_ID_OFFSET = 4;
+  private static final int MESSAGE_ID_OFFSET = 8;
+
+  private MessageBody() {}
+
+  static byte[] createBody(int runId, long messageId, int size) {
+    byte[] body = new byte[size];
+    ByteBuffer buffer = ByteBuffer.wrap(body);
+    SplittableRandom random = new SplittableRandom(((long) runId << 32) + messageId);
+    // Filling backward lets the header overwrite the word that crosses into it.
+    for (int index = size - Long.BYTES; index > MESSAGE_ID_OFFSET; index -= Long.BYTES) {
+      buffer.putLong(index, random.nextLong());
+    }
+    buffer.putInt(RUN_ID_OFFSET, runId).putLong(MESSAGE_ID_OFFSET, messageId);
+    buffer.putInt(0, computeChecksum(body));
+    return body;
+  }
+
+  static boolean isIntact(byte[] body) {
+    return body.length >= MIN_SIZE && ByteBuffer.wrap(body).getInt(0) == computeChecksum(body);
+  }
+
+  static int getRunId(byte[] body) {
+    return ByteBuffer.wrap(body).getInt(RUN_ID_OFFSET);
+  }
+
+  static long getMessageId(byte[] body) {
+    return ByteBuffer.wrap(body).getLong(MESSAGE_ID_OFFSET);
+  }
+
+  private static int computeChecksum(byte[] body) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(body, RUN_ID_OFFSET, body.length - RUN_ID_OFFSET);
+    return (int) checksum.getValue();
+  }
+}

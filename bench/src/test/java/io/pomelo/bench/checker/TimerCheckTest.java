@@ -1,0 +1,139 @@
+package io.pomelo.bench.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TimerCheckTest {
+  private static final long DELAY_MS = 20_000;
+
+  private final History history = new History();
+  private final PromiseChecker checker = history.checker;
+
+  @ParameterizedTest
+  @CsvSource({"-1,EARLY", "0,", "5000,", "5001,LATE"})
+  void checksArrivalTime(long latenessMs, ViolationType expected) {
+    TrackedMessage timer = history.sendTimer(DELAY_MS);
+    history.nowMs += DELAY_MS + latenessMs;
+    history.deliverToAll(timer);
+    assertThat(history.finishHistory()).isEqualTo(expected == null ? Set.of() : Set.of(expected));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-9000,-1,LATE", "-9000,0,", "1000,2000,", "5000,6000,", "5001,9000,LATE"})
+  void excusesLatenessOnlyIfAnOutageOverlapsTheFiveSeconds(
+      long startMs, long endMs, ViolationType expected) {
+    TrackedMessage timer = history.sendTimer(DELAY_MS);
+    history.nowMs = timer.dueAtMs + startMs;
+    try (Outage _ = checker.beginMajorityOutage()) {
+      history.nowMs = timer.dueAtMs + endMs;
+    }
+    history.nowMs = timer.dueAtMs + 10_000;
+    history.deliverToAll(timer);
+    assertThat(history.finishHistory()).isEqualTo(expected == null ? Set.of() : Set.of(expected));
+  }
+
+  @Test
+  void excusesOnlyTheOfflineGroup() {
+    TrackedMessage timer = history.sendTimer(DELAY_MS);
+    try (Outage _ = checker.beginConsumerOutage(0)) {
+      history.nowMs += 2 * DELAY_MS;
+      history.deliverToAll(timer);
+    }
+    assertThat(checker.getViolations().getExamples())
+        .singleElement()
+        .asString()
+        .contains("LATE", "payment");
+  }
+
+  @Test
+  void outageExcusesNeitherEarlyNorLostTimers() {
+    try (Outage _ = checker.beginMajorityOutage()) {
+      history.deliverToAll(history.sendTimer(DELAY_MS));
+      history.sendTimer(DELAY_MS);
+      history.nowMs += 2 * DELAY_MS;
+    }
+    history.assertViolations(ViolationType.EARLY, ViolationType.LOST);
+  }
+
+  @Test
+  void countsTimerThatCanStillArriveAsPending() {
+    TrackedMessage timer = history.sendTimer(DELAY_MS);
+    assertThat(checker.hasMissingDeliveries(timer.dueAtMs - 1)).isFalse();
+    assertThat(checker.hasMissingDeliveries(timer.dueAtMs)).isTrue();
+    assertThat(checker.countPendingTimers()).isEqualTo(1);
+    history.assertLegal();
+  }
+
+  @Test
+  void acceptsDueTimeOrderAndEventsThatPassTimers() {
+    TrackedMessage later = history.sendTimer(DELAY_MS);
+    TrackedMessage earlier = history.sendTimer(DELAY_MS - 1);
+    history.deliverToAll(history.sendMessage());
+    history.nowMs += DELAY_MS;
+    history.deliverToAll(earlier, later);
+    history.assertLegal();
+  }
+
+  @Test
+  void rejectsTimersOutOfDueTimeOrder() {
+    TrackedMessage later = history.sendTimer(DELAY_MS);
+    TrackedMessage earlier = history.sendTimer(DELAY_MS - 1);
+    history.nowMs += DELAY_MS;
+    history.deliverToAll(later, earlier);
+    history.assertViolations(ViolationType.REORDERED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,5000,", "true,5001,LATE", "false,5000,", "false,5001,LATE"})
+  void countsLatenessFromACommitAfterTheDueTime(
+      boolean reported, long latenessMs, ViolationType expected) {
+    TrackedTransaction transaction = new TrackedTransaction();
+    TrackedMessage created = history.prepareMessage(transaction, TrackedMessage.NOT_DELAYED);
+    TrackedMessage overdue = history.prepareMessage(transaction, history.nowMs + 1_000);
+    TrackedMessage other = history.sendTimer(DELAY_MS);
+    history.nowMs += DELAY_MS;
+    history.deliverToAll(other);
+    checker.recordDecision(transaction, true);
+    if (reported) {
+      checker.recordCommitAcknowledgement(transaction);
+    } else {
+      history.deliverToAll(created);
+    }
+    history.nowMs += latenessMs;
+    history.deliverToAll(created, overdue);
+    assertThat(history.finishHistory()).isEqualTo(expected == null ? Set.of() : Set.of(expected));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "CANCELLED,false,",
+    "CANCELLED,true,CANCELLED_BUT_DELIVERED",
+    "ALREADY_FIRED,true,",
+    "ALREADY_FIRED,false,LOST",
+    "UNKNOWN,true,",
+    "UNKNOWN,false,"
+  })
+  void checksCancellation(CancelOutcome outcome, boolean delivered, ViolationType expected) {
+    TrackedMessage timer = history.sendTimer(DELAY_MS);
+    checker.recordCancelOutcome(timer, outcome);
+    history.nowMs += DELAY_MS;
+    if (delivered) {
+      history.deliverToAll(timer);
+    }
+    history.nowMs += DELAY_MS;
+    assertThat(history.finishHistory()).isEqualTo(expected == null ? Set.of() : Set.of(expected));
+  }
+
+  @Test
+  void rejectsCancellationOfDeliveredTimer() {
+    TrackedMessage timer = history.sendTimer(DELAY_MS);
+    history.nowMs += DELAY_MS;
+    history.deliverToAll(timer);
+    checker.recordCancelOutcome(timer, CancelOutcome.CANCELLED);
+    history.assertViolations(ViolationType.CANCELLED_BUT_DELIVERED);
+  }
+}
