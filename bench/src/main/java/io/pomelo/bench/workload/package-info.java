@@ -1,0 +1,5 @@
+/** Workload definitions and their YAML files. The keys are documented in docs/benchmark.md. */
+@NullMarked
+package io.pomelo.bench.workload;
+
+import org.jspecify.annotations.NullMarked;
