@@ -1,0 +1,50 @@
+package io.pomelo.bench.driver;
+
+import io.pomelo.bench.checker.Delivery;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The system under test. Implementations and the objects that they return are thread-safe. */
+public interface BrokerDriver extends AutoCloseable {
+  /** A topic to create; {@code queueCount} is the total over all broker groups. */
+  record TopicSpec(String name, int queueCount, @Nullable Duration retention) {}
+
+  /** Processes one delivery. An exception makes the driver deliver it again. */
+  @FunctionalInterface
+  interface DeliveryHandler {
+    void handleDelivery(Delivery delivery) throws InterruptedException;
+  }
+
+  /** One member of a consumer group. */
+  interface GroupMember extends AutoCloseable {
+    int getAssignedQueueCount();
+
+    /** Leaves the group, and returns when no handler is running. */
+    @Override
+    void close();
+  }
+
+  int getGroupCount();
+
+  void createTopic(TopicSpec topic);
+
+  /** Deletes the topic and its subscriptions. */
+  void deleteTopic(String name);
+
+  /**
+   * Opens a client that shares no connection with another.
+   *
+   * @param checkHandler answers the broker's check of a transaction id with true for a commit, and
+   *     may block; null if the client sends no transaction
+   */
+  DriverProducer openProducer(
+      String producerGroup, Duration sendTimeout, @Nullable Predicate<String> checkHandler);
+
+  /** Starts an ordered consumer with its own connections, which reads from the earliest message. */
+  GroupMember startMember(String consumerGroup, List<String> topics, DeliveryHandler handler);
+
+  @Override
+  void close();
+}

@@ -1,0 +1,231 @@
+package io.pomelo.bench.generator;
+
+import io.pomelo.bench.checker.Outage;
+import io.pomelo.bench.checker.PromiseChecker;
+import io.pomelo.bench.driver.BrokerDriver;
+import io.pomelo.bench.ledger.Ledger;
+import io.pomelo.bench.report.BenchReport;
+import io.pomelo.bench.report.BenchReport.RunDescription;
+import io.pomelo.bench.report.CountMetric;
+import io.pomelo.bench.report.Measurements;
+import io.pomelo.bench.report.ReportBuilder;
+import io.pomelo.bench.report.Timeline;
+import io.pomelo.bench.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One run of a workload: set-up, warm-up, measurement, drain and clean-up. The load runs in the
+ * background, so that the caller can inject faults:
+ *
+ * <pre>{@code
+ * try (BrokerDriver driver = new PomeloDriver(servers);
+ *     BenchRun run = BenchRun.start(driver, options)) {
+ *   run.awaitAcknowledgements(1_000);
+ *   cluster.killNode(leaderId);
+ *   run.awaitAcknowledgements(1_000);
+ *   run.stopSending();
+ *   BenchReport report = run.awaitReport();
+ * }
+ * }</pre>
+ */
+public final class BenchRun implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(BenchRun.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  private final Deque<AutoCloseable> resources;
+  private final RunContext context;
+  private final RunMonitor monitor;
+  private final CompletableFuture<BenchReport> report;
+
+  private BenchRun(BrokerDriver driver, RunOptions options, Deque<AutoCloseable> resources)
+      throws IOException, InterruptedException {
+    this.resources = resources;
+    Workload workload = options.workload;
+    // Independent of the seed, so that runs with one seed can follow or overlap each other.
+    int runId = ThreadLocalRandom.current().nextInt();
+    String namePrefix = "bench-" + HexFormat.of().toHexDigits(runId) + "-";
+    CompletableFuture<BenchReport> result = new CompletableFuture<>();
+    report = result;
+    context = createContext(options, runId, (_, failure) -> result.completeExceptionally(failure));
+
+    TransactionDecider decider =
+        new TransactionDecider(context, openLedger(options.ledgerDirectory, namePrefix, resources));
+    int groupCount = driver.getGroupCount();
+    RunTopics topics = new RunTopics(driver, options, namePrefix, groupCount);
+    resources.push(topics);
+    topics.createTopics();
+    List<ConsumerGroupRunner> consumerGroups = new ArrayList<>();
+    for (int index = 0; index < workload.consumerGroups().size(); index++) {
+      consumerGroups.add(new ConsumerGroupRunner(context, driver, topics, namePrefix, index));
+      resources.push(consumerGroups.getLast());
+    }
+    ParallelTasks.runForEach(consumerGroups, ConsumerGroupRunner::startMembers);
+    ProducerFleet producers = new ProducerFleet(context, topics, decider);
+    resources.push(producers);
+    producers.openClients(driver, namePrefix + "producers");
+    for (ConsumerGroupRunner consumerGroup : consumerGroups) {
+      consumerGroup.awaitAssignment();
+    }
+
+    context.timeline().startWarmUp();
+    producers.startSending(groupCount);
+    consumerGroups.forEach(ConsumerGroupRunner::startOfflinePeriods);
+    monitor = new RunMonitor(context, producers, decider, consumerGroups);
+    RunDescription description =
+        new RunDescription(
+            workload.name(),
+            options.getRate(groupCount),
+            options.warmUp.toMillis() / 1e3,
+            options.seed,
+            groupCount,
+            topics.getQueueCount(),
+            options.bodySize.meanBytes());
+    Thread monitorThread =
+        Thread.ofPlatform()
+            .name("bench-monitor")
+            .daemon()
+            .uncaughtExceptionHandler(context.failureHandler())
+            .start(() -> produceReport(description));
+    resources.push(monitorThread::interrupt);
+  }
+
+  /** Creates the run's topics and clients, and returns when the warm-up starts. */
+  public static BenchRun start(BrokerDriver driver, RunOptions options)
+      throws IOException, InterruptedException {
+    Deque<AutoCloseable> resources = new ArrayDeque<>();
+    try {
+      return new BenchRun(driver, options, resources);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      closeResources(resources);
+      throw e;
+    }
+  }
+
+  /** Runs the workload to its end and cleans up. */
+  public static BenchReport runWorkload(BrokerDriver driver, RunOptions options)
+      throws IOException, InterruptedException {
+    try (BenchRun run = start(driver, options)) {
+      return run.awaitReport();
+    }
+  }
+
+  /**
+   * Waits until {@code count} more messages have been acknowledged.
+   *
+   * @throws IllegalStateException if the run ends first
+   */
+  public void awaitAcknowledgements(long count) throws InterruptedException {
+    awaitCount(CountMetric.ACKNOWLEDGED, count);
+  }
+
+  /** Waits for {@code count} more events; see {@link #awaitAcknowledgements}. */
+  public void awaitCount(CountMetric metric, long count) throws InterruptedException {
+    long expectedTotal = context.measurements().getTotalCount(metric) + count;
+    while (context.measurements().getTotalCount(metric) < expectedTotal) {
+      if (report.isDone()) {
+        throw new IllegalStateException(
+            "the run ended before "
+                + count
+                + " more "
+                + metric
+                + " events, with "
+                + awaitReport().counts());
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /**
+   * Declares that a broker group lacks a majority, which excuses late timers. Call it before the
+   * fault, and close the result once the group has a leader again.
+   */
+  public Outage beginMajorityOutage() {
+    return context.checker().beginMajorityOutage();
+  }
+
+  /** Ends the measured period now, and starts the drain. */
+  public void stopSending() {
+    context.timeline().endMeasurement();
+  }
+
+  /** Waits for the end of the drain. Throws the exception of a generator thread that failed. */
+  public BenchReport awaitReport() throws InterruptedException {
+    try {
+      return report.get();
+    } catch (ExecutionException e) {
+      throw new IllegalStateException("the run failed: " + e.getCause(), e);
+    }
+  }
+
+  /** Stops the clients, and deletes the run's topics, subscriptions and ledger. */
+  @Override
+  public synchronized void close() {
+    report.cancel(false);
+    closeResources(resources);
+  }
+
+  private void produceReport(RunDescription description) {
+    try {
+      monitor.awaitDrain();
+      report.complete(
+          ReportBuilder.buildReport(
+              description,
+              context.options().workload.thresholds(),
+              context.measurements(),
+              context.checker()));
+    } catch (InterruptedException e) {
+      report.completeExceptionally(e);
+    }
+  }
+
+  private static RunContext createContext(
+      RunOptions options, int runId, Thread.UncaughtExceptionHandler failureHandler) {
+    List<String> groups =
+        options.workload.consumerGroups().stream().map(Workload.ConsumerGroupSpec::name).toList();
+    Timeline timeline = new Timeline(options.warmUp, options.duration);
+    return new RunContext(
+        options,
+        timeline,
+        new Measurements(timeline, groups.size()),
+        new PromiseChecker(runId, groups),
+        failureHandler);
+  }
+
+  private static Ledger openLedger(
+      Path directory, String namePrefix, Deque<AutoCloseable> resources) throws IOException {
+    Path file = Files.createDirectories(directory).resolve(namePrefix + "ledger");
+    resources.push(() -> Files.deleteIfExists(file));
+    Ledger ledger = Ledger.open(file);
+    resources.push(ledger);
+    return ledger;
+  }
+
+  /** A failed clean-up must not hide the run's result, and an interrupted run still cleans up. */
+  private static void closeResources(Deque<AutoCloseable> resources) {
+    boolean interrupted = Thread.interrupted();
+    while (!resources.isEmpty()) {
+      try {
+        resources.pop().close();
+      } catch (Exception e) {
+        interrupted |= e instanceof InterruptedException;
+        LOG.warn("clean-up failed, so topics named bench-* may remain: {}", e.toString());
+      }
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

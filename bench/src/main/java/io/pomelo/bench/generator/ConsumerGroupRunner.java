@@ -1,0 +1,141 @@
+package io.pomelo.bench.generator;
+
+import io.pomelo.bench.checker.Delivery;
+import io.pomelo.bench.checker.Outage;
+import io.pomelo.bench.driver.BrokerDriver;
+import io.pomelo.bench.driver.BrokerDriver.GroupMember;
+import io.pomelo.bench.report.Timeline;
+import io.pomelo.bench.workload.Workload.ConsumerGroupSpec;
+import io.pomelo.bench.workload.Workload.OfflinePeriod;
+import io.pomelo.protocol.Units;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** The members of one consumer group, their handler and their offline periods. */
+final class ConsumerGroupRunner implements AutoCloseable {
+  private static final Duration ASSIGNMENT_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  private final RunContext context;
+  private final BrokerDriver driver;
+  private final RunTopics topics;
+  private final int groupIndex;
+  private final ConsumerGroupSpec spec;
+  private final String groupName;
+  private final List<GroupMember> members = new CopyOnWriteArrayList<>();
+  private final Thread offlineScheduler;
+
+  ConsumerGroupRunner(
+      RunContext context,
+      BrokerDriver driver,
+      RunTopics topics,
+      String namePrefix,
+      int groupIndex) {
+    this.context = context;
+    this.driver = driver;
+    this.topics = topics;
+    this.groupIndex = groupIndex;
+    this.spec = context.options().workload.consumerGroups().get(groupIndex);
+    this.groupName = namePrefix + spec.name();
+    this.offlineScheduler =
+        Thread.ofVirtual()
+            .uncaughtExceptionHandler(context.failureHandler())
+            .unstarted(this::runOfflinePeriods);
+  }
+
+  void startMembers() {
+    List<String> topicNames = topics.getNames();
+    ParallelTasks.runCopies(
+        spec.memberCount(),
+        () -> members.add(driver.startMember(groupName, topicNames, this::handleDelivery)));
+  }
+
+  /** Waits until the members own all queues, and each owns one if there are enough. */
+  void awaitAssignment() throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + ASSIGNMENT_TIMEOUT.toNanos();
+    long queueCount = topics.getQueueCount();
+    while (true) {
+      int[] counts = members.stream().mapToInt(GroupMember::getAssignedQueueCount).toArray();
+      long activeMemberCount = Arrays.stream(counts).filter(count -> count > 0).count();
+      if (Arrays.stream(counts).sum() == queueCount
+          && activeMemberCount == Math.min(counts.length, queueCount)) {
+        return;
+      }
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IllegalStateException(
+            "after "
+                + Units.formatDuration(ASSIGNMENT_TIMEOUT)
+                + ", the members of consumer group "
+                + groupName
+                + " own "
+                + Arrays.toString(counts)
+                + " of "
+                + queueCount
+                + " queues");
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /** Call it after the timeline has started. */
+  void startOfflinePeriods() {
+    offlineScheduler.start();
+  }
+
+  /** Returns whether the group is in an offline period, which the drain must not time out. */
+  boolean isOffline() {
+    return members.isEmpty();
+  }
+
+  @Override
+  public void close() throws InterruptedException {
+    offlineScheduler.interrupt();
+    offlineScheduler.join();
+    stopMembers();
+  }
+
+  private void handleDelivery(Delivery delivery) throws InterruptedException {
+    // A failed call is not recorded, so the checker requires the message to come again, in order.
+    if (spec.failureRate() > 0 && ThreadLocalRandom.current().nextDouble() < spec.failureRate()) {
+      throw new IllegalStateException(
+          "handler failure injected by failure-rate " + spec.failureRate());
+    }
+    context.checker().recordDelivery(groupIndex, delivery);
+    Duration handlerTime =
+        KeySpace.isOrderKey(delivery.key())
+            ? spec.handlerTime().plus(spec.orderHandlerTime())
+            : spec.handlerTime();
+    if (handlerTime.isPositive()) {
+      Thread.sleep(handlerTime);
+    }
+  }
+
+  private void runOfflinePeriods() {
+    Timeline timeline = context.timeline();
+    try {
+      for (OfflinePeriod period : spec.offlinePeriods()) {
+        timeline.sleepUntil(period.start().toNanos());
+        try (Outage _ = context.checker().beginConsumerOutage(groupIndex)) {
+          stopMembers();
+          timeline.sleepUntil(
+              Math.min(period.start().plus(period.duration()).toNanos(), timeline.getEndNanos()));
+          startMembers();
+          long sentCount = context.checker().getSentCount();
+          while (context.checker().hasBacklog(groupIndex, sentCount)) {
+            Thread.sleep(POLL_INTERVAL);
+          }
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void stopMembers() {
+    ParallelTasks.runForEach(members, GroupMember::close);
+    members.clear();
+  }
+}

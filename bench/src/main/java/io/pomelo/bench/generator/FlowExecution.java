@@ -1,0 +1,59 @@
+package io.pomelo.bench.generator;
+
+import io.pomelo.bench.checker.KeyHistory;
+import io.pomelo.bench.checker.TrackedMessage;
+import io.pomelo.bench.driver.DriverProducer.PendingTimer;
+import io.pomelo.bench.workload.Flow;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** One order or SKU update on its way through the steps of its flow. */
+final class FlowExecution {
+  /** A timer that a later step may cancel. */
+  record CancellableTimer(TrackedMessage message, PendingTimer timer) {}
+
+  final Flow flow;
+  final KeyHistory key;
+  private final KeySpace keySpace;
+  private final long keyNumber;
+  volatile boolean anySendFailed;
+
+  // Owned by the pacer.
+  int nextStepIndex;
+  long nextStepNanos;
+  @Nullable Thread previousCaller;
+  @Nullable StepExecutor pipelinedExecutor;
+
+  // Owned by the running step; each step starts after the previous one has ended.
+  final SplittableRandom random;
+
+  @Nullable CancellableTimer latestTimer;
+  final List<String> unreportedTransactionIds = new ArrayList<>();
+  private Map<Integer, KeyHistory> otherKeysByTopicSet = Map.of();
+
+  FlowExecution(
+      Flow flow, KeySpace keySpace, long executionId, long startNanos, SplittableRandom random) {
+    this.flow = flow;
+    this.keySpace = keySpace;
+    this.random = random;
+    this.keyNumber = keySpace.drawKeyNumber(executionId, random);
+    this.key = keySpace.drawKeyHistory(keyNumber, flow.topicSetIndex(), random);
+    this.nextStepNanos = startNanos + flow.steps().getFirst().gap().toNanos();
+  }
+
+  /** Returns this execution's key in the topic that it uses in the given set. */
+  KeyHistory getKey(int topicSetIndex) {
+    if (topicSetIndex == flow.topicSetIndex()) {
+      return key;
+    }
+    if (otherKeysByTopicSet.isEmpty()) {
+      otherKeysByTopicSet = new HashMap<>();
+    }
+    return otherKeysByTopicSet.computeIfAbsent(
+        topicSetIndex, index -> keySpace.drawKeyHistory(keyNumber, index, random));
+  }
+}
