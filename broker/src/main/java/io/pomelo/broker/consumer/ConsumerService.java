@@ -21,6 +21,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   private final GroupCoordinator coordinator;
   private final ReadScheduler readScheduler;
   private final StreamService streams;
+  private final FetchService fetches;
 
   public ConsumerService(BrokerContext context, Checkpoint checkpoint, QueueTable queueTable) {
     groups = new GroupState(context.groupId(), checkpoint, queueTable);
@@ -28,8 +29,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
     readScheduler = new ReadScheduler(context, queueTable);
     ReplicaHealth health = new ReplicaHealth(context);
     streams = new StreamService(context, queueTable, groups, readScheduler, health);
-    new FetchService(queueTable, groups, readScheduler, health, context.groupId())
-        .registerHandlers(context.dispatcher());
+    fetches = new FetchService(context, queueTable, groups, readScheduler, health);
     queueTable.addListener(this);
   }
 
@@ -56,6 +56,8 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   @Override
   public void poll() {
     coordinator.poll();
+    // Waiting reads go first, or cached records could keep their connection unwritable forever.
+    readScheduler.poll();
     streams.poll();
     readScheduler.poll();
   }
@@ -73,6 +75,8 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   @Override
   public void onConnectionClosed(ClientConnection connection) {
     streams.onConnectionClosed(connection);
+    fetches.onConnectionClosed(connection);
+    readScheduler.onConnectionClosed(connection);
   }
 
   @Override

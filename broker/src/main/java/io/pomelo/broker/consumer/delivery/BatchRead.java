@@ -3,7 +3,6 @@ package io.pomelo.broker.consumer.delivery;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.broker.queue.QueueTable;
-import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.consumer.DeliveryEntries;
 import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.index.QueueIndexStore;
@@ -32,10 +31,8 @@ final class BatchRead {
     /** Reports success. {@link #writeEntries} may be called once, during this call. */
     void onLoaded(BatchRead read);
 
-    /**
-     * Reports STORAGE_FAILURE, or OVERLOADED if the connection was not writable. No cursor moved.
-     */
-    void onFailed(ErrorCode errorCode, String message);
+    /** Reports that an index entry or record is unreadable. No cursor has moved. */
+    void onFailed(String message);
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(BatchRead.class);
@@ -91,11 +88,6 @@ final class BatchRead {
 
   void start() {
     parts.forEach(this::loadEntries);
-  }
-
-  void fail(ErrorCode errorCode, String message) {
-    listener.onFailed(errorCode, message);
-    onFinished.run();
   }
 
   /** Returns an upper bound of the bytes that {@link #writeEntries} appends. */
@@ -189,8 +181,8 @@ final class BatchRead {
 
   private void reportStorageFailure(IOException failure) {
     LOGGER.warn("Cannot read messages for a consumer: {}", failure.toString());
-    fail(
-        ErrorCode.STORAGE_FAILURE, "the replica cannot read the messages: " + failure.getMessage());
+    listener.onFailed("the replica cannot read the messages: " + failure.getMessage());
+    onFinished.run();
   }
 
   /** Writes entries until it has used all of {@code records}. */

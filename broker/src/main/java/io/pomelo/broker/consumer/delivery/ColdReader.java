@@ -109,11 +109,8 @@ final class ColdReader {
     }
 
     @Override
-    public void onFailed(ErrorCode errorCode, String message) {
-      finishRead();
-      if (errorCode != ErrorCode.OVERLOADED) {
-        stream.fail(errorCode, message);
-      }
+    public void onFailed(String message) {
+      stream.fail(ErrorCode.STORAGE_FAILURE, message);
     }
 
     /**

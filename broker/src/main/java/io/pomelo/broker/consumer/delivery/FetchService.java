@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.consumer.group.GroupState;
 import io.pomelo.broker.consumer.group.TagFilter;
 import io.pomelo.broker.consumer.group.TopicLookup;
+import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.Encodable;
@@ -34,22 +35,24 @@ public final class FetchService {
   private final Map<ClientConnection, Integer> pendingFetchCounts = new HashMap<>();
 
   public FetchService(
+      BrokerContext context,
       QueueTable queueTable,
       GroupState groups,
       ReadScheduler readScheduler,
-      ReplicaHealth health,
-      int brokerGroupId) {
+      ReplicaHealth health) {
     this.queueTable = queueTable;
     this.groups = groups;
     this.readScheduler = readScheduler;
     this.health = health;
-    this.brokerGroupId = brokerGroupId;
+    brokerGroupId = context.groupId();
     indexStore = queueTable.getIndexStore();
-  }
-
-  public void registerHandlers(Dispatcher dispatcher) {
+    Dispatcher dispatcher = context.dispatcher();
     dispatcher.registerRequestHandler(FrameType.FETCH, this::handleFetch);
     dispatcher.registerRequestHandler(FrameType.DESCRIBE_QUEUES, this::handleDescribeQueues);
+  }
+
+  public void onConnectionClosed(ClientConnection connection) {
+    pendingFetchCounts.remove(connection);
   }
 
   private void handleFetch(Request request, ByteBuf body) {
@@ -138,9 +141,9 @@ public final class FetchService {
     }
 
     @Override
-    public void onFailed(ErrorCode errorCode, String message) {
+    public void onFailed(String message) {
       decrementPendingCount();
-      request.sendError(errorCode, message);
+      request.sendError(ErrorCode.STORAGE_FAILURE, message);
     }
 
     private void decrementPendingCount() {

@@ -2,24 +2,25 @@ package io.pomelo.broker.consumer.delivery;
 
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueTable;
-import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.storage.log.RecordReader;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 
-/** Starts batch reads in order of submission, and limits how many hold memory at once. */
+/** Starts batch reads, round-robin over connections, and limits how many hold memory at once. */
 public final class ReadScheduler {
   private static final int MAX_READ_BYTES = BatchRead.MAX_BYTES + MessageRecord.MAX_SIZE;
   private static final int MIN_CONCURRENT_READS = 2;
-  private static final int MAX_CONCURRENT_READS = 16;
 
-  private record WaitingRead(BatchRead read, ClientConnection connection) {}
+  /** Keeps the results that one connection can receive at once below its 64 MiB outbound limit. */
+  private static final int MAX_CONCURRENT_READS = 12;
 
   private final QueueTable queueTable;
   private final RecordReader recordReader;
   private final int maxRunningCount;
-  private final ArrayDeque<WaitingRead> waitingReads = new ArrayDeque<>();
+  private final LinkedHashMap<ClientConnection, ArrayDeque<BatchRead>> waitingReads =
+      new LinkedHashMap<>();
   private int runningCount;
 
   public ReadScheduler(BrokerContext context, QueueTable queueTable) {
@@ -32,24 +33,35 @@ public final class ReadScheduler {
             MAX_CONCURRENT_READS);
   }
 
-  /** Starts waiting reads. Every completion is followed by a poll, so none is left waiting. */
+  /** Starts the reads of writable connections. A poll follows every completion. */
   public void poll() {
-    while (runningCount < maxRunningCount && !waitingReads.isEmpty()) {
-      WaitingRead next = waitingReads.remove();
-      runningCount++;
-      if (next.connection().isWritable()) {
-        next.read().start();
+    int consecutiveBlockedCount = 0;
+    while (runningCount < maxRunningCount && consecutiveBlockedCount < waitingReads.size()) {
+      ClientConnection connection = waitingReads.firstEntry().getKey();
+      ArrayDeque<BatchRead> reads = waitingReads.pollFirstEntry().getValue();
+      if (connection.isWritable()) {
+        runningCount++;
+        reads.remove().start();
+        consecutiveBlockedCount = 0;
       } else {
-        next.read().fail(ErrorCode.OVERLOADED, "the connection's outbound buffer is full");
+        consecutiveBlockedCount++;
+      }
+      if (!reads.isEmpty()) {
+        waitingReads.putLast(connection, reads);
       }
     }
+  }
+
+  /** Drops the connection's reads that have not started, without calling their listeners. */
+  public void onConnectionClosed(ClientConnection connection) {
+    waitingReads.remove(connection);
   }
 
   /** Returns a new read, to which the caller adds at least one cursor before the next poll. */
   BatchRead submitRead(ClientConnection connection, int maxBytes, BatchRead.Listener listener) {
     BatchRead read =
         new BatchRead(queueTable, recordReader, maxBytes, listener, () -> runningCount--);
-    waitingReads.add(new WaitingRead(read, connection));
+    waitingReads.computeIfAbsent(connection, _ -> new ArrayDeque<>()).add(read);
     return read;
   }
 }

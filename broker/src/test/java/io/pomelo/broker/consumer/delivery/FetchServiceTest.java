@@ -18,6 +18,7 @@ import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
+import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -92,9 +93,20 @@ class FetchServiceTest {
         .isEqualTo(ErrorCode.OVERLOADED);
     assertThat(fixture.executeRequest(connection, FrameType.FETCH, fetch).errorCode())
         .isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  void fetchWaitsForAnUnwritableConnectionAndDelaysNoOther() {
+    FetchRequest fetch = FetchRequest.withoutGroup(1, 0, MAX_BYTES);
     connection.setWritable(false);
-    assertThat(fixture.executeRequest(connection, FrameType.FETCH, fetch).errorCode())
-        .isEqualTo(ErrorCode.OVERLOADED);
+    Request waiting = fixture.sendRequest(connection, FrameType.FETCH, fetch);
+
+    assertThat(fetchEntries(fixture, fetch)).hasSize(6);
+    assertThat(connection.takeResponse(waiting)).isEmpty();
+    connection.setWritable(true);
+    fixture.runUntilIdle();
+    assertThat(connection.takeResponse(waiting).orElseThrow().decodeBody(TestEntry::decodeEntries))
+        .hasSize(6);
   }
 
   @Test
