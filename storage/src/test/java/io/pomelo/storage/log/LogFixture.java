@@ -74,6 +74,12 @@ final class LogFixture {
     return openLog(checkpointPoint);
   }
 
+  void closeAndCheckForLeaks() {
+    log.close();
+    assertThat(fileSystem.getOpenHandleCount()).isZero();
+    assertThat(allocator.metric().usedDirectMemory()).isZero();
+  }
+
   LogPoint appendEntry(long term, int payloadSize) {
     return log.append(createEntry(log.getLast(), term, payloadSize), 0);
   }
