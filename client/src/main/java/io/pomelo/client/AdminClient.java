@@ -1,0 +1,86 @@
+package io.pomelo.client;
+
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.CreateTopicRequest;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.node.NodeStatus;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Administers topics and transactions, and inspects the cluster. It is thread-safe and needs no
+ * closing. Failures are {@link io.pomelo.protocol.PomeloException}s.
+ */
+public interface AdminClient {
+  /** A {@code queueCount} that gives the topic 8 queues in each broker group. */
+  int DEFAULT_QUEUE_COUNT = CreateTopicRequest.DEFAULT_QUEUE_COUNT;
+
+  /**
+   * Creates a topic with {@code queueCount} queues over all broker groups, or fails with
+   * TOPIC_EXISTS. Every client can use the topic as soon as this returns.
+   */
+  TopicMetadata createTopic(String name, int queueCount, TopicSettings settings);
+
+  default TopicMetadata createTopic(String name, int queueCount) {
+    return createTopic(name, queueCount, TopicSettings.NONE);
+  }
+
+  default TopicMetadata createTopic(String name) {
+    return createTopic(name, DEFAULT_QUEUE_COUNT);
+  }
+
+  CompletableFuture<TopicMetadata> createTopicAsync(
+      String name, int queueCount, TopicSettings settings);
+
+  TopicMetadata alterTopic(String name, TopicSettings settings);
+
+  CompletableFuture<TopicMetadata> alterTopicAsync(String name, TopicSettings settings);
+
+  /** Deletes a topic with its messages, timers and subscriptions. */
+  void deleteTopic(String name);
+
+  CompletableFuture<Void> deleteTopicAsync(String name);
+
+  /** Returns the topic {@code name}, or fails with TOPIC_NOT_FOUND. */
+  default TopicMetadata describeTopic(String name) {
+    return describeCluster().getTopic(name);
+  }
+
+  default CompletableFuture<TopicMetadata> describeTopicAsync(String name) {
+    return describeClusterAsync().thenApply(metadata -> metadata.getTopic(name));
+  }
+
+  /** Returns all topics, by name. */
+  default List<TopicMetadata> listTopics() {
+    return describeCluster().listTopics();
+  }
+
+  default CompletableFuture<List<TopicMetadata>> listTopicsAsync() {
+    return describeClusterAsync().thenApply(ClusterMetadata::listTopics);
+  }
+
+  /** Returns the controller's metadata, or a broker's copy if the controller is unreachable. */
+  ClusterMetadata describeCluster();
+
+  CompletableFuture<ClusterMetadata> describeClusterAsync();
+
+  /** Asks one node for its roles and log positions, without retrying. */
+  NodeStatus getNodeStatus(int nodeId);
+
+  CompletableFuture<NodeStatus> getNodeStatusAsync(int nodeId);
+
+  /** Returns the open transactions of all broker groups, oldest first. */
+  List<OpenTransaction> listTransactions();
+
+  CompletableFuture<List<OpenTransaction>> listTransactionsAsync();
+
+  /** Has the same effect as {@link Transaction#commit}. */
+  void commitTransaction(String transactionId);
+
+  CompletableFuture<Void> commitTransactionAsync(String transactionId);
+
+  /** Has the same effect as {@link Transaction#rollback}. */
+  void rollbackTransaction(String transactionId);
+
+  CompletableFuture<Void> rollbackTransactionAsync(String transactionId);
+}

@@ -1,0 +1,140 @@
+package io.pomelo.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.protocol.record.RecordContent;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+
+/** An immutable message to send. It may be sent any number of times. */
+public final class Message {
+  private final String topic;
+  private final RecordContent content;
+  private final long delayMs;
+  private final long deliverAtMs;
+
+  private Message(Builder builder, RecordContent content) {
+    this.content = content;
+    topic = builder.topic;
+    delayMs = builder.delayMs;
+    deliverAtMs = builder.deliverAtMs;
+  }
+
+  public static Builder builder(String topic) {
+    return new Builder(topic);
+  }
+
+  public String getTopic() {
+    return topic;
+  }
+
+  /** Returns the key, tag, properties and body in their wire form. */
+  public RecordContent getContent() {
+    return content;
+  }
+
+  /** Returns the due time of a send at {@code sendTimeMs}, or 0 if the message is not delayed. */
+  public long getDeliverAtMs(long sendTimeMs) {
+    return delayMs > 0 ? sendTimeMs + delayMs : deliverAtMs;
+  }
+
+  /** Collects a message's fields, all of which are optional. Not thread-safe. */
+  public static final class Builder {
+    private static final byte[] EMPTY_BODY = {};
+
+    private final String topic;
+    private String key = "";
+    private String tag = "";
+    private Map<String, String> properties = Map.of();
+    private byte[] body = EMPTY_BODY;
+    private long delayMs;
+    private long deliverAtMs = MessageRecord.NOT_DELAYED;
+
+    private Builder(String topic) {
+      this.topic = Objects.requireNonNull(topic, "topic");
+    }
+
+    /** Sets the order key. Messages with an empty key are spread over all queues, in no order. */
+    public Builder key(String key) {
+      this.key = Objects.requireNonNull(key, "key");
+      return this;
+    }
+
+    /** Sets the tag by which subscriptions can filter. */
+    public Builder tag(String tag) {
+      this.tag = Objects.requireNonNull(tag, "tag");
+      return this;
+    }
+
+    public Builder property(String name, String value) {
+      if (properties.isEmpty()) {
+        properties = new LinkedHashMap<>();
+      }
+      properties.put(Objects.requireNonNull(name, "name"), Objects.requireNonNull(value, "value"));
+      return this;
+    }
+
+    /** Adds all of {@code properties}. */
+    public Builder properties(Map<String, String> properties) {
+      properties.forEach(this::property);
+      return this;
+    }
+
+    /** Sets the body without copying it. Do not modify the array until the send has completed. */
+    public Builder body(byte[] body) {
+      this.body = Objects.requireNonNull(body, "body");
+      return this;
+    }
+
+    /** Sets the body to the UTF-8 encoding of {@code body}. */
+    public Builder body(String body) {
+      return body(body.getBytes(UTF_8));
+    }
+
+    /** Delivers the message no earlier than {@code delay} after the send call. */
+    public Builder delay(Duration delay) {
+      delayMs = convertToMillis("delay", delay);
+      deliverAtMs = MessageRecord.NOT_DELAYED;
+      return this;
+    }
+
+    /** Delivers the message no earlier than {@code dueTime}, and at once if that has passed. */
+    public Builder deliverAt(Instant dueTime) {
+      deliverAtMs =
+          convertToMillis(
+              "due time", Duration.ofSeconds(dueTime.getEpochSecond(), dueTime.getNano()));
+      delayMs = 0;
+      return this;
+    }
+
+    /** Returns the message, or throws {@link SendRefusedException} if a field exceeds its limit. */
+    public Message build() {
+      try {
+        Limits.checkLimit("delay", delayMs, Limits.MAX_DELAY_MS, "ms");
+        return new Message(this, new RecordContent(key, tag, properties, body));
+      } catch (PomeloException e) {
+        throw new SendRefusedException(e);
+      }
+    }
+
+    /** Rounds up, so that no message is early, and saturates. */
+    private static long convertToMillis(String name, Duration value) {
+      long millis = TimeUnit.MILLISECONDS.convert(value);
+      if (value.isNegative()) {
+        throw new SendRefusedException(
+            ErrorCode.INVALID_ARGUMENT, name + " is " + millis + " ms, but must not be negative");
+      }
+      return millis < Long.MAX_VALUE && Duration.ofMillis(millis).compareTo(value) < 0
+          ? millis + 1
+          : millis;
+    }
+  }
+}

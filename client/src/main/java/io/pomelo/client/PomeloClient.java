@@ -1,0 +1,118 @@
+package io.pomelo.client;
+
+import io.pomelo.client.admin.ClusterAdminClient;
+import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.client.producer.BatchingProducer;
+import io.pomelo.client.producer.BatchingTransactionProducer;
+import io.pomelo.client.runtime.ClientFuture;
+import io.pomelo.client.runtime.ClientRuntime;
+import io.pomelo.client.runtime.NettyRuntime;
+import io.pomelo.client.runtime.ServerAddress;
+import io.pomelo.protocol.Limits;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection to a cluster, and the factory of its producers and consumers, which share one event
+ * loop thread and one socket per node. It is thread-safe, and most applications need only one.
+ */
+public final class PomeloClient implements AutoCloseable {
+  private final ClusterClient cluster;
+
+  private PomeloClient(ClusterClient cluster) {
+    this.cluster = cluster;
+  }
+
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  public Producer newProducer() {
+    return newProducer(ProducerOptions.DEFAULT);
+  }
+
+  public Producer newProducer(ProducerOptions options) {
+    return new BatchingProducer(cluster, options);
+  }
+
+  /**
+   * Returns a member of {@code producerGroup}, which answers checks from now on. The members of a
+   * group must share the database that {@code checker} reads.
+   */
+  public TransactionProducer newTransactionProducer(
+      String producerGroup, TransactionChecker checker) {
+    return newTransactionProducer(producerGroup, checker, ProducerOptions.DEFAULT);
+  }
+
+  public TransactionProducer newTransactionProducer(
+      String producerGroup, TransactionChecker checker, ProducerOptions options) {
+    Limits.checkName("producer group", producerGroup);
+    return BatchingTransactionProducer.start(
+        cluster, options, producerGroup, Objects.requireNonNull(checker, "checker"));
+  }
+
+  public AdminClient newAdminClient() {
+    return new ClusterAdminClient(cluster);
+  }
+
+  /** Closes all consumers, waits for incomplete sends and requests, and closes the connections. */
+  @Override
+  public void close() {
+    ClientFuture.runBlocking(cluster.getRuntime(), this::closeAsync);
+  }
+
+  public CompletableFuture<Void> closeAsync() {
+    return cluster.closeAsync();
+  }
+
+  /** Configures a client. Only {@link #servers} is required. */
+  public static final class Builder {
+    private List<ServerAddress> servers = List.of();
+    private Duration requestTimeout = Timeouts.DEFAULT;
+    private @Nullable ClientRuntime runtime;
+
+    private Builder() {}
+
+    /** Sets the nodes through which the others are discovered, as {@code HOST:PORT[,HOST:PORT]}. */
+    public Builder servers(String... servers) {
+      this.servers =
+          Arrays.stream(servers)
+              .flatMap(list -> Arrays.stream(list.split(",", -1)))
+              .filter(server -> !server.isBlank())
+              .map(ServerAddress::parse)
+              .distinct()
+              .toList();
+      return this;
+    }
+
+    /**
+     * Limits decisions, timer cancellations and administrative calls, retries included. The default
+     * is 10 s. Sends have {@link ProducerOptions#sendTimeout} instead.
+     */
+    public Builder requestTimeout(Duration requestTimeout) {
+      Timeouts.checkTimeout("request timeout", requestTimeout);
+      this.requestTimeout = requestTimeout;
+      return this;
+    }
+
+    /** Replaces the client's threads, clock and sockets, for simulation. The client closes it. */
+    public Builder runtime(ClientRuntime runtime) {
+      this.runtime = runtime;
+      return this;
+    }
+
+    /** Returns a client, which connects when it is first used. */
+    public PomeloClient build() {
+      if (servers.isEmpty()) {
+        throw new IllegalArgumentException("servers must contain at least one HOST:PORT address");
+      }
+      return new PomeloClient(
+          new ClusterClient(
+              runtime == null ? new NettyRuntime() : runtime, servers, requestTimeout));
+    }
+  }
+}

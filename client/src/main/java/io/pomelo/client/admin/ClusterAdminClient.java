@@ -1,0 +1,217 @@
+package io.pomelo.client.admin;
+
+import io.pomelo.client.AdminClient;
+import io.pomelo.client.OpenTransaction;
+import io.pomelo.client.TopicSettings;
+import io.pomelo.client.cluster.Call;
+import io.pomelo.client.cluster.Callback;
+import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.client.cluster.RequestException;
+import io.pomelo.client.runtime.ClientFuture;
+import io.pomelo.client.transaction.TransactionDecider;
+import io.pomelo.client.transaction.TransactionListing;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.metadata.AlterTopicRequest;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.CreateTopicRequest;
+import io.pomelo.protocol.metadata.DeleteTopicRequest;
+import io.pomelo.protocol.metadata.TopicChangeRequest;
+import io.pomelo.protocol.metadata.TopicChangeResponse;
+import io.pomelo.protocol.metadata.TopicConfig;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.node.NodeStatus;
+import io.pomelo.protocol.node.NodeStatusRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** Sends topic changes to the controller, and the other requests to broker groups and nodes. */
+public final class ClusterAdminClient implements AdminClient {
+  private final ClusterClient cluster;
+  private final Duration timeout;
+  private final TransactionDecider decider;
+
+  public ClusterAdminClient(ClusterClient cluster) {
+    this.cluster = cluster;
+    timeout = cluster.getRequestTimeout();
+    decider = new TransactionDecider(cluster);
+  }
+
+  @Override
+  public TopicMetadata createTopic(String name, int queueCount, TopicSettings settings) {
+    return runBlocking(() -> createTopicAsync(name, queueCount, settings));
+  }
+
+  @Override
+  public CompletableFuture<TopicMetadata> createTopicAsync(
+      String name, int queueCount, TopicSettings settings) {
+    return changeTopic(
+            FrameType.CREATE_TOPIC,
+            operationId ->
+                new CreateTopicRequest(
+                    operationId,
+                    name,
+                    queueCount,
+                    toAlterRequest(operationId, name, settings)
+                        .overrideSettings(TopicConfig.DEFAULT)))
+        .thenApply(metadata -> metadata.getTopic(name));
+  }
+
+  @Override
+  public TopicMetadata alterTopic(String name, TopicSettings settings) {
+    return runBlocking(() -> alterTopicAsync(name, settings));
+  }
+
+  @Override
+  public CompletableFuture<TopicMetadata> alterTopicAsync(String name, TopicSettings settings) {
+    return changeTopic(
+            FrameType.ALTER_TOPIC, operationId -> toAlterRequest(operationId, name, settings))
+        .thenApply(metadata -> metadata.getTopic(name));
+  }
+
+  @Override
+  public void deleteTopic(String name) {
+    runBlocking(() -> deleteTopicAsync(name));
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteTopicAsync(String name) {
+    return changeTopic(
+            FrameType.DELETE_TOPIC, operationId -> new DeleteTopicRequest(operationId, name))
+        .thenAccept(metadata -> {});
+  }
+
+  @Override
+  public ClusterMetadata describeCluster() {
+    return runBlocking(this::describeClusterAsync);
+  }
+
+  @Override
+  public CompletableFuture<ClusterMetadata> describeClusterAsync() {
+    return cluster.submitOperation(
+        callback -> cluster.getMetadataCache().loadLatest(timeout, callback));
+  }
+
+  @Override
+  public NodeStatus getNodeStatus(int nodeId) {
+    return runBlocking(() -> getNodeStatusAsync(nodeId));
+  }
+
+  @Override
+  public CompletableFuture<NodeStatus> getNodeStatusAsync(int nodeId) {
+    Call<NodeStatus> call =
+        new Call<>(FrameType.GET_NODE_STATUS, new NodeStatusRequest(false), NodeStatus::decode);
+    return cluster.submitOperation(
+        callback ->
+            cluster
+                .getMetadataCache()
+                .loadMetadata(
+                    metadata -> metadata.findNode(nodeId) != null,
+                    timeout,
+                    Callback.of(
+                        metadata ->
+                            cluster.getConnections().sendRequest(nodeId, call, timeout, callback),
+                        callback::onFailure)));
+  }
+
+  @Override
+  public List<OpenTransaction> listTransactions() {
+    return runBlocking(this::listTransactionsAsync);
+  }
+
+  @Override
+  public CompletableFuture<List<OpenTransaction>> listTransactionsAsync() {
+    return cluster.submitOperation(callback -> new TransactionListing(cluster, callback).start());
+  }
+
+  @Override
+  public void commitTransaction(String transactionId) {
+    runBlocking(() -> commitTransactionAsync(transactionId));
+  }
+
+  @Override
+  public CompletableFuture<Void> commitTransactionAsync(String transactionId) {
+    return decider.decideTransaction(transactionId, true);
+  }
+
+  @Override
+  public void rollbackTransaction(String transactionId) {
+    runBlocking(() -> rollbackTransactionAsync(transactionId));
+  }
+
+  @Override
+  public CompletableFuture<Void> rollbackTransactionAsync(String transactionId) {
+    return decider.decideTransaction(transactionId, false);
+  }
+
+  /** Applies a change once, whatever is retried, and returns metadata that includes it. */
+  private CompletableFuture<ClusterMetadata> changeTopic(
+      FrameType type, Function<UUID, TopicChangeRequest> requestFactory) {
+    return cluster.submitOperation(
+        callback -> {
+          RandomGenerator random = cluster.getRuntime().getRandom();
+          TopicChangeRequest request =
+              requestFactory.apply(new UUID(random.nextLong(), random.nextLong()));
+          Call<TopicChangeResponse> call = new Call<>(type, request, TopicChangeResponse::decode);
+          cluster
+              .getMetadataCache()
+              .loadAny(
+                  timeout,
+                  Callback.of(metadata -> sendChange(call, callback), callback::onFailure));
+        });
+  }
+
+  private void sendChange(Call<TopicChangeResponse> call, Callback<ClusterMetadata> callback) {
+    cluster
+        .getControllerLeader()
+        .sendWithRetries(
+            call,
+            timeout,
+            Callback.of(
+                response -> loadVersion(response.metadataVersion(), callback),
+                callback::onFailure));
+  }
+
+  private void loadVersion(long version, Callback<ClusterMetadata> callback) {
+    cluster
+        .getMetadataCache()
+        .loadMetadata(
+            metadata -> metadata.getVersion() >= version,
+            timeout,
+            Callback.of(
+                metadata -> {
+                  if (metadata.getVersion() >= version) {
+                    callback.onResponse(metadata);
+                  } else {
+                    callback.onFailure(
+                        new RequestException(
+                            ErrorCode.TIMEOUT,
+                            "the change is committed as metadata version "
+                                + version
+                                + ", but takes effect only when the controller is reachable again",
+                            true));
+                  }
+                },
+                callback::onFailure));
+  }
+
+  private static AlterTopicRequest toAlterRequest(
+      UUID operationId, String name, TopicSettings settings) {
+    Duration retention = settings.retention();
+    return new AlterTopicRequest(
+        operationId,
+        name,
+        retention == null ? null : TimeUnit.MILLISECONDS.convert(retention),
+        settings.transactionOrder());
+  }
+
+  private <T> T runBlocking(Supplier<CompletableFuture<T>> operation) {
+    return ClientFuture.runBlocking(cluster.getRuntime(), operation);
+  }
+}

@@ -1,0 +1,5 @@
+/** Administrative requests. */
+@NullMarked
+package io.pomelo.client.admin;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,102 @@
+package io.pomelo.client.producer;
+
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.locks.Condition;
+import java.util.function.Predicate;
+
+/**
+ * The untransmitted batches of one broker group; calling threads append to the last. Its size
+ * includes the batches that the group's session has taken and not yet released.
+ */
+final class BatchQueue extends SendQueue {
+  /** What the session can transmit next. Nothing else wakes the event loop. */
+  enum Demand {
+    NONE,
+    FULL_BATCH,
+    ANY_BATCH
+  }
+
+  private final ByteBufAllocator allocator;
+  private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+  private Demand demand = Demand.ANY_BATCH;
+  private int previousBatchBytes;
+  private boolean groupFailing;
+
+  BatchQueue(Condition stateChanged, ByteBufAllocator allocator) {
+    super(stateChanged);
+    this.allocator = allocator;
+  }
+
+  boolean isGroupFailing() {
+    return groupFailing;
+  }
+
+  void setGroupFailing(boolean groupFailing) {
+    this.groupFailing = groupFailing;
+  }
+
+  /** Encodes {@code send}, and returns whether the caller must notify the session. */
+  boolean addSend(PendingSend send, Route route) {
+    Batch batch = batches.peekLast();
+    if (batch == null || !batch.canAccept(send)) {
+      // Batches that are closed by their deadline accumulate during an outage, and must be small.
+      int expectedBytes = batch == null ? previousBatchBytes : batch.getRecordBytes();
+      batch =
+          new Batch(
+              allocator.heapBuffer(expectedBytes + send.getRecordBytes()), send.getDeadlineNanos());
+      batches.add(batch);
+    }
+    batch.addSend(send, route);
+    reserveBytes(send.getBufferBytes());
+    return demand != Demand.NONE && checkDemand(demand);
+  }
+
+  /** Returns whether a batch satisfies {@code newDemand}; if not, the first that does notifies. */
+  boolean checkDemand(Demand newDemand) {
+    Batch first = batches.peek();
+    boolean satisfied = first != null && (newDemand == Demand.ANY_BATCH || first.isFull());
+    demand = satisfied ? Demand.NONE : newDemand;
+    return satisfied;
+  }
+
+  Batch takeBatch() {
+    previousBatchBytes = batches.element().getRecordBytes();
+    return batches.remove();
+  }
+
+  List<Batch> takeExpiredBatches(long nowNanos) {
+    List<Batch> expiredBatches = new ArrayList<>();
+    while (!batches.isEmpty() && batches.element().hasExpired(nowNanos)) {
+      expiredBatches.add(takeBatch());
+    }
+    return expiredBatches;
+  }
+
+  /** Puts a taken batch that is certainly not stored back at the head. */
+  void returnBatch(Batch batch) {
+    batches.addFirst(batch);
+  }
+
+  @Override
+  void collectSends(List<PendingSend> target) {
+    batches.forEach(batch -> target.addAll(batch.getSends()));
+  }
+
+  @Override
+  void removeSends(Predicate<PendingSend> filter) {
+    for (Iterator<Batch> iterator = batches.iterator(); iterator.hasNext(); ) {
+      Batch batch = iterator.next();
+      long previousBytes = batch.getBufferBytes();
+      batch.removeSends(filter);
+      releaseBytes(previousBytes - batch.getBufferBytes());
+      if (batch.getSends().isEmpty()) {
+        iterator.remove();
+        batch.releaseRecords();
+      }
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package io.pomelo.client.producer;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.client.CrossGroupTransactionException;
+import io.pomelo.client.Message;
+import io.pomelo.client.SendRefusedException;
+import io.pomelo.client.SendResult;
+import io.pomelo.client.cluster.MessageId;
+import io.pomelo.client.runtime.ClientFuture;
+import io.pomelo.client.runtime.ClientRuntime;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.record.MessageRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One message or one transaction, from its send call to its outcome. It is its own future, which
+ * saves an allocation per message, and succeeds with the result of its first message.
+ */
+final class PendingSend extends ClientFuture<SendResult> {
+  /** The heap objects of one incomplete message, so that tiny messages also fill the buffer. */
+  private static final int OVERHEAD_BYTES = 256;
+
+  private final List<Message> messages;
+  private final boolean transactional;
+  private final long createdAtMs;
+  private final long deadlineNanos;
+  private final long recordBytes;
+
+  /** Set before the future fails, while the key's later sends are being removed. */
+  private @Nullable PomeloException failure;
+
+  PendingSend(
+      ClientRuntime runtime, List<Message> messages, boolean transactional, long timeoutNanos) {
+    super(runtime);
+    this.messages = messages;
+    this.transactional = transactional;
+    createdAtMs = runtime.getClock().getWallTimeMs();
+    deadlineNanos = runtime.getClock().getMonotonicNanos() + timeoutNanos;
+    long byteCount = 0;
+    for (int i = 0; i < messages.size(); i++) {
+      byteCount += messages.get(i).getContent().getRecordSize();
+    }
+    recordBytes = byteCount;
+  }
+
+  List<Message> getMessages() {
+    return messages;
+  }
+
+  long getDeadlineNanos() {
+    return deadlineNanos;
+  }
+
+  /** Returns the size of the encoded records of a send that has passed {@link #checkLimits}. */
+  int getRecordBytes() {
+    return (int) recordBytes;
+  }
+
+  /** Returns what the send counts toward the producer's {@code bufferBytes}. */
+  long getBufferBytes() {
+    return recordBytes + (long) OVERHEAD_BYTES * messages.size();
+  }
+
+  /** Checks the limits that building a single message cannot. */
+  void checkLimits() {
+    if (messages.isEmpty()) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT, "a transaction needs at least one message");
+    }
+    Limits.checkLimit(
+        "transaction size", messages.size(), Limits.MAX_TRANSACTION_MESSAGES, "messages");
+    Limits.checkLimit("transaction size", recordBytes, Limits.MAX_BATCH_BYTES, "bytes");
+    for (int i = 0; i < messages.size(); i++) {
+      Limits.checkLimit("delay", getDeliverAtMs(i) - createdAtMs, Limits.MAX_DELAY_MS, "ms");
+    }
+  }
+
+  void writeRecords(ByteBuf target, Route route) {
+    for (int i = 0; i < messages.size(); i++) {
+      int flags = transactional ? MessageRecord.FLAG_TRANSACTIONAL : 0;
+      if (i < messages.size() - 1) {
+        flags |= MessageRecord.FLAG_TRANSACTION_CONTINUES;
+      }
+      messages
+          .get(i)
+          .getContent()
+          .writeRecord(target, route.getQueueId(i), flags, getDeliverAtMs(i), createdAtMs);
+    }
+  }
+
+  void reportStored(MessageId firstMessageId) {
+    complete(new StoredMessage(firstMessageId, getDeliverAtMs(0)));
+  }
+
+  /** Returns the results of all messages, given the result of this future. */
+  List<StoredMessage> listResults(SendResult firstResult) {
+    List<StoredMessage> results = new ArrayList<>(messages.size());
+    MessageId id = ((StoredMessage) firstResult).id();
+    for (int i = 0; i < messages.size(); i++) {
+      results.add(new StoredMessage(id, getDeliverAtMs(i)));
+      id = id.addOffset(messages.get(i).getContent().getRecordSize());
+    }
+    return results;
+  }
+
+  void setFailure(PomeloException failure) {
+    this.failure = failure;
+  }
+
+  @Nullable PomeloException getFailure() {
+    return failure;
+  }
+
+  /** Sets a failure that was found before anything was transmitted. */
+  void setRefusal(PomeloException cause) {
+    failure =
+        cause instanceof CrossGroupTransactionException ? cause : new SendRefusedException(cause);
+  }
+
+  void reportFailure() {
+    completeExceptionally(Objects.requireNonNull(failure));
+  }
+
+  private long getDeliverAtMs(int messageIndex) {
+    return messages.get(messageIndex).getDeliverAtMs(createdAtMs);
+  }
+}

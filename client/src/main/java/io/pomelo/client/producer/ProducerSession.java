@@ -1,0 +1,378 @@
+package io.pomelo.client.producer;
+
+import io.pomelo.client.SendOutcomeUnknownException;
+import io.pomelo.client.SendRefusedException;
+import io.pomelo.client.cluster.Call;
+import io.pomelo.client.cluster.Callback;
+import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.client.cluster.LeaderChannel;
+import io.pomelo.client.cluster.MessageId;
+import io.pomelo.client.cluster.MetadataCache;
+import io.pomelo.client.cluster.RequestException;
+import io.pomelo.client.producer.BatchQueue.Demand;
+import io.pomelo.client.runtime.ClientRuntime;
+import io.pomelo.client.runtime.PeriodicTask;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.Units;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.producer.CloseSessionRequest;
+import io.pomelo.protocol.producer.OpenSessionRequest;
+import io.pomelo.protocol.producer.OpenSessionResponse;
+import io.pomelo.protocol.producer.ProduceBatch;
+import io.pomelo.protocol.producer.ProduceResponse;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Transmits one producer's batches to one broker group, on the event loop.
+ *
+ * <ul>
+ *   <li>A batch gets its sequence when it enters the window, and every retry repeats the same
+ *       bytes. The broker stores only the next sequence and answers a duplicate with the original
+ *       response.
+ *   <li>When the oldest batch times out, the whole window fails with it. A fence then raises the
+ *       epoch before anything else is sent, so no abandoned batch is stored after a later one.
+ *   <li>Failures are reported only while the window is empty. All later sends of the failed keys
+ *       are then either failed already or still in the buffer, where they can be withdrawn.
+ * </ul>
+ */
+final class ProducerSession {
+  /**
+   * Beyond this many batches in flight, only full ones are sent. That wait is what batches sends.
+   */
+  private static final int PARTIAL_BATCH_WINDOW = 4;
+
+  private static final int FULL_BATCH_WINDOW = ProduceBatch.MAX_UNANSWERED_BATCHES / 2;
+  private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofMillis(25);
+
+  private static final class SequencedBatch {
+    final Batch batch;
+    final Call<ProduceResponse> call;
+    boolean transmitted;
+
+    /** Whether any attempt ended without a response. */
+    boolean possiblyStored;
+
+    /** A retry can be answered before the retry of an earlier batch. */
+    @Nullable ProduceResponse response;
+
+    SequencedBatch(Batch batch, Call<ProduceResponse> call) {
+      this.batch = batch;
+      this.call = call;
+    }
+  }
+
+  private final ClusterClient cluster;
+  private final ClientRuntime runtime;
+  private final SendBuffer buffer;
+  private final int groupId;
+  private final String producerGroup;
+  private final Duration sendTimeout;
+  private final LeaderChannel leader;
+  private final PeriodicTask timeoutCheck;
+  private final ArrayDeque<SequencedBatch> window = new ArrayDeque<>();
+  private final List<PendingSend> failedSends = new ArrayList<>();
+  private long sessionId = OpenSessionRequest.NEW_SESSION;
+  private int epoch = 1;
+  private boolean epochConfirmed;
+  private long lastSequence;
+  private int requestsInFlight;
+
+  /** Set from a failed attempt until all others have ended and the backoff has passed. */
+  private boolean retryPending;
+
+  /** The cause and number of the retries since the last progress. */
+  private @Nullable RequestException lastFailure;
+
+  private int retryCount;
+
+  ProducerSession(
+      ClusterClient cluster,
+      SendBuffer buffer,
+      int groupId,
+      String producerGroup,
+      Duration sendTimeout) {
+    this.cluster = cluster;
+    this.buffer = buffer;
+    this.groupId = groupId;
+    this.producerGroup = producerGroup;
+    this.sendTimeout = sendTimeout;
+    runtime = cluster.getRuntime();
+    leader = cluster.getGroupLeader(groupId);
+    timeoutCheck = new PeriodicTask(runtime, TIMEOUT_CHECK_INTERVAL, this::checkTimeouts);
+  }
+
+  /** Transmits whatever the session's state allows. */
+  void sendBatches() {
+    timeoutCheck.ensureScheduled();
+    if (retryPending) {
+      return;
+    }
+    if (!epochConfirmed) {
+      if (requestsInFlight == 0 && buffer.hasBatch(groupId)) {
+        openSession();
+      }
+      return;
+    }
+    // A retry sends one batch, since the successors of a batch that fails again would be discarded.
+    int windowLimit = retryCount > 0 ? 1 : FULL_BATCH_WINDOW;
+    for (SequencedBatch entry : window) {
+      if (!entry.transmitted && requestsInFlight < windowLimit) {
+        transmitBatch(entry);
+      }
+    }
+    while (failedSends.isEmpty() && window.size() < windowLimit) {
+      Optional<Batch> batch =
+          buffer.takeBatch(
+              groupId, window.size() < PARTIAL_BATCH_WINDOW ? Demand.ANY_BATCH : Demand.FULL_BATCH);
+      if (batch.isEmpty()) {
+        return;
+      }
+      transmitBatch(assignSequence(batch.get()));
+    }
+  }
+
+  /** Adds the incomplete sends that have left the buffer to {@code target}. */
+  void collectSends(List<PendingSend> target) {
+    target.addAll(failedSends);
+    window.forEach(entry -> target.addAll(entry.batch.getSends()));
+  }
+
+  /** Frees the broker's session, which would otherwise expire. No send may be incomplete. */
+  void close() {
+    if (sessionId != OpenSessionRequest.NEW_SESSION) {
+      cluster
+          .getConnections()
+          .sendOneWay(
+              leader.getLeaderId(), FrameType.CLOSE_SESSION, new CloseSessionRequest(sessionId));
+    }
+  }
+
+  private void openSession() {
+    Call<OpenSessionResponse> call =
+        new Call<>(
+            FrameType.OPEN_SESSION,
+            new OpenSessionRequest(sessionId, epoch, producerGroup),
+            OpenSessionResponse::decode);
+    sendRequest(
+        call,
+        response -> {
+          sessionId = response.sessionId();
+          lastSequence = response.lastAppliedSequence();
+          epochConfirmed = true;
+          // After an outage, the oldest batch is always about to expire. Transmitting it would only
+          // abandon another window, and continuous traffic could repeat that forever.
+          failExpiredSends(runtime.getClock().getMonotonicNanos() + sendTimeout.toNanos() / 10);
+          resetRetries();
+        },
+        failure -> {
+          if (isSessionLost(failure)) {
+            sessionId = OpenSessionRequest.NEW_SESSION;
+          }
+          requestRetry(failure);
+        });
+  }
+
+  private SequencedBatch assignSequence(Batch batch) {
+    long acknowledgedSequence = lastSequence - window.size();
+    SequencedBatch entry =
+        new SequencedBatch(
+            batch, batch.createCall(sessionId, epoch, ++lastSequence, acknowledgedSequence));
+    window.add(entry);
+    return entry;
+  }
+
+  private void transmitBatch(SequencedBatch entry) {
+    entry.transmitted = true;
+    sendRequest(
+        entry.call,
+        response -> handleResponse(entry, response),
+        failure -> handleFailure(entry, failure));
+  }
+
+  /** Sends one attempt, whose outcome is ignored if the epoch has ended meanwhile. */
+  private <T> void sendRequest(
+      Call<T> call, Consumer<T> responseHandler, Consumer<RequestException> failureHandler) {
+    int requestEpoch = epoch;
+    requestsInFlight++;
+    leader.sendRequest(
+        call,
+        sendTimeout,
+        Callback.of(
+            response -> finishRequest(requestEpoch, () -> responseHandler.accept(response)),
+            failure -> finishRequest(requestEpoch, () -> failureHandler.accept(failure))));
+  }
+
+  private void finishRequest(int requestEpoch, Runnable outcomeHandler) {
+    if (requestEpoch != epoch) {
+      return;
+    }
+    requestsInFlight--;
+    outcomeHandler.run();
+    if (!retryPending) {
+      sendBatches();
+    } else if (requestsInFlight == 0) {
+      scheduleRetry();
+    }
+  }
+
+  private void handleResponse(SequencedBatch entry, ProduceResponse response) {
+    entry.response = response;
+    while (!window.isEmpty() && window.element().response != null) {
+      completeBatch(window.remove());
+      if (!retryPending) {
+        resetRetries();
+      }
+    }
+    reportFailures();
+  }
+
+  private void completeBatch(SequencedBatch entry) {
+    ProduceResponse response = Objects.requireNonNull(entry.response);
+    MetadataCache metadataCache = cluster.getMetadataCache();
+    buffer.releaseBatch(groupId, entry.batch);
+    entry.batch.applyResponse(
+        response,
+        new MessageId(
+            metadataCache.getMetadata().getClusterId(), groupId, response.firstRecordPosition()),
+        failedSends);
+    if (response.rejections().stream()
+        .anyMatch(rejection -> rejection.errorCode() == ErrorCode.TOPIC_NOT_FOUND)) {
+      metadataCache.loadLatest(sendTimeout, Callback.of(metadata -> {}, failure -> {}));
+    }
+  }
+
+  private void handleFailure(SequencedBatch entry, RequestException failure) {
+    entry.transmitted = false;
+    entry.possiblyStored |= failure.isOutcomeUnknown();
+    // A permanent failure of a later batch recurs when that batch is the oldest.
+    if (failure.isRetryable() || !entry.equals(window.element())) {
+      requestRetry(failure);
+      return;
+    }
+    if (isSessionLost(failure)) {
+      sessionId = OpenSessionRequest.NEW_SESSION;
+    }
+    if (isSessionLost(failure) && !entry.possiblyStored) {
+      while (!window.isEmpty()) {
+        buffer.returnBatch(groupId, window.removeLast().batch);
+      }
+      beginEpoch();
+    } else {
+      abandonWindow(failure.getErrorCode(), failure.getMessage());
+    }
+    reportFailures();
+  }
+
+  private static boolean isSessionLost(RequestException failure) {
+    return failure.getErrorCode() == ErrorCode.SESSION_EXPIRED
+        || failure.getErrorCode() == ErrorCode.SESSION_FENCED;
+  }
+
+  /** Keeps the first failure, because the following ones are its consequences. */
+  private void requestRetry(RequestException failure) {
+    if (!retryPending) {
+      retryPending = true;
+      lastFailure = failure;
+    }
+  }
+
+  private void scheduleRetry() {
+    int retryEpoch = epoch;
+    buffer.setGroupFailing(groupId, true);
+    runtime.schedule(
+        Objects.requireNonNull(lastFailure).getRetryDelay(retryCount++, runtime.getRandom()),
+        () -> {
+          if (retryEpoch == epoch) {
+            retryPending = false;
+            sendBatches();
+          }
+        });
+  }
+
+  private void resetRetries() {
+    lastFailure = null;
+    if (retryCount > 0) {
+      retryCount = 0;
+      buffer.setGroupFailing(groupId, false);
+    }
+  }
+
+  private boolean checkTimeouts() {
+    long nowNanos = runtime.getClock().getMonotonicNanos();
+    if (!window.isEmpty() && !window.element().batch.hasExpired(nowNanos)) {
+      return true;
+    }
+    failExpiredSends(nowNanos);
+    if (retryPending || !window.isEmpty() || buffer.hasBatch(groupId)) {
+      sendBatches();
+      return true;
+    }
+    resetRetries();
+    return false;
+  }
+
+  /** Fails the whole window, and the buffered batches that expire by {@code timeNanos}. */
+  private void failExpiredSends(long timeNanos) {
+    List<Batch> untransmittedBatches = buffer.takeExpiredBatches(groupId, timeNanos);
+    if (window.isEmpty() && untransmittedBatches.isEmpty()) {
+      return;
+    }
+    ErrorCode errorCode = lastFailure == null ? ErrorCode.TIMEOUT : lastFailure.getErrorCode();
+    String message =
+        "send to group "
+            + groupId
+            + " timed out after "
+            + Units.formatDuration(sendTimeout)
+            + ": "
+            + (lastFailure == null ? "no response" : lastFailure.getMessage());
+    if (!window.isEmpty()) {
+      abandonWindow(errorCode, message);
+    }
+    untransmittedBatches.forEach(
+        batch -> failBatch(batch, new SendRefusedException(errorCode, message)));
+    reportFailures();
+  }
+
+  private void abandonWindow(ErrorCode errorCode, String message) {
+    // Once one batch is certainly not stored, none of its successors can be.
+    boolean possiblyStored = true;
+    while (!window.isEmpty()) {
+      SequencedBatch entry = window.remove();
+      possiblyStored &= entry.transmitted || entry.possiblyStored;
+      failBatch(
+          entry.batch,
+          possiblyStored
+              ? new SendOutcomeUnknownException(errorCode, message)
+              : new SendRefusedException(errorCode, message));
+    }
+    beginEpoch();
+  }
+
+  private void beginEpoch() {
+    epoch++;
+    epochConfirmed = false;
+    requestsInFlight = 0;
+    retryPending = false;
+  }
+
+  private void failBatch(Batch batch, PomeloException failure) {
+    batch.getSends().forEach(send -> send.setFailure(failure));
+    failedSends.addAll(batch.getSends());
+    buffer.releaseBatch(groupId, batch);
+  }
+
+  private void reportFailures() {
+    if (window.isEmpty() && !failedSends.isEmpty()) {
+      buffer.failSends(groupId, failedSends);
+      failedSends.clear();
+    }
+  }
+}

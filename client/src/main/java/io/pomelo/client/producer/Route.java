@@ -1,0 +1,122 @@
+package io.pomelo.client.producer;
+
+import io.pomelo.client.CrossGroupTransactionException;
+import io.pomelo.client.Message;
+import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.QueueRange;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.IntPredicate;
+
+/** The group and queues of one send. A producer reuses one instance, under its buffer's lock. */
+final class Route {
+  /** 2^64 divided by the golden ratio, whose multiples cover the hash space evenly. */
+  private static final long KEYLESS_HASH_STEP = 0x9e3779b97f4a7c15L;
+
+  private static final int NO_GROUP = -1;
+
+  private final IntPredicate isGroupAvailable;
+  private final int[] queueIds = new int[Limits.MAX_TRANSACTION_MESSAGES];
+  private long keylessHash;
+  private int groupId;
+  private long requiredMetadataVersion;
+
+  /** Different values of {@code seed} keep short-lived producers from all using the same queue. */
+  Route(long seed, IntPredicate isGroupAvailable) {
+    this.isGroupAvailable = isGroupAvailable;
+    keylessHash = seed * KEYLESS_HASH_STEP;
+  }
+
+  int getGroupId() {
+    return groupId;
+  }
+
+  int getQueueId(int messageIndex) {
+    return queueIds[messageIndex];
+  }
+
+  long getRequiredMetadataVersion() {
+    return requiredMetadataVersion;
+  }
+
+  /**
+   * Routes {@code messages}.
+   *
+   * @throws io.pomelo.protocol.PomeloException if {@code metadata} lacks one of their topics
+   * @throws CrossGroupTransactionException if they cannot share a group
+   */
+  void routeMessages(ClusterMetadata metadata, List<Message> messages) {
+    groupId = NO_GROUP;
+    requiredMetadataVersion = 0;
+    int firstIndex = messages.size() == 1 ? 0 : findMostConstrained(metadata, messages);
+    groupId = routeMessage(metadata, messages, firstIndex);
+    for (int i = 0; i < messages.size(); i++) {
+      int messageGroupId = i == firstIndex ? groupId : routeMessage(metadata, messages, i);
+      if (messageGroupId != groupId) {
+        throw new CrossGroupTransactionException(
+            String.format(
+                Locale.ROOT,
+                "message %d (topic '%s') routes to group %d, but message %d (topic '%s') to group %d;"
+                    + " use one key, and topics that have a queue in every group",
+                firstIndex,
+                messages.get(firstIndex).getTopic(),
+                groupId,
+                i,
+                messages.get(i).getTopic(),
+                messageGroupId));
+      }
+    }
+  }
+
+  /** Returns the index of the message with the fewest possible groups, which selects the group. */
+  private static int findMostConstrained(ClusterMetadata metadata, List<Message> messages) {
+    int bestIndex = 0;
+    int fewestRanges = Integer.MAX_VALUE;
+    for (int i = 0; i < messages.size() && fewestRanges > 1; i++) {
+      Message message = messages.get(i);
+      int rangeCount =
+          message.getContent().getKeyHash() != KeyHash.NO_KEY
+              ? 1
+              : metadata.getTopic(message.getTopic()).queueRanges().size();
+      if (rangeCount < fewestRanges) {
+        bestIndex = i;
+        fewestRanges = rangeCount;
+      }
+    }
+    return bestIndex;
+  }
+
+  /** Selects the queue of one message, and returns its group. */
+  private int routeMessage(ClusterMetadata metadata, List<Message> messages, int index) {
+    TopicMetadata topic = metadata.getTopic(messages.get(index).getTopic());
+    requiredMetadataVersion = Math.max(requiredMetadataVersion, topic.layoutVersion());
+    long keyHash = messages.get(index).getContent().getKeyHash();
+    if (keyHash != KeyHash.NO_KEY) {
+      QueueRange range = topic.routeKey(keyHash);
+      queueIds[index] = range.getQueueId(keyHash);
+      return range.groupId();
+    }
+    keylessHash += KEYLESS_HASH_STEP;
+    QueueRange range = topic.routeKey(keylessHash);
+    int queueIndex = range.getQueueId(keylessHash) - range.firstQueueId();
+    if (!acceptsKeylessMessage(range)) {
+      range =
+          topic.queueRanges().stream()
+              .filter(this::acceptsKeylessMessage)
+              .findFirst()
+              .orElse(range);
+    }
+    queueIds[index] = range.firstQueueId() + queueIndex % range.queueCount();
+    return range.groupId();
+  }
+
+  /** A message without a key follows its transaction, and otherwise avoids a failing group. */
+  private boolean acceptsKeylessMessage(QueueRange range) {
+    return groupId == NO_GROUP
+        ? isGroupAvailable.test(range.groupId())
+        : range.groupId() == groupId;
+  }
+}

@@ -1,0 +1,316 @@
+package io.pomelo.client.producer;
+
+import io.pomelo.client.ProducerOptions;
+import io.pomelo.client.cluster.Callback;
+import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.client.cluster.MetadataCache;
+import io.pomelo.client.cluster.RequestException;
+import io.pomelo.client.producer.BatchQueue.Demand;
+import io.pomelo.client.runtime.ClientRuntime;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The untransmitted sends of one producer, and the only state that calling threads share with the
+ * event loop. One lock guards it, and the order in which sends acquire that lock is their order.
+ */
+final class SendBuffer {
+  private static final long MIN_QUEUE_BYTES = 1 << 20;
+
+  private final ClientRuntime runtime;
+  private final MetadataCache metadataCache;
+  private final ProducerOptions options;
+  private final IntConsumer sessionNotifier;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Map<Integer, BatchQueue> queues = new HashMap<>();
+  private final UnroutedQueue unroutedQueue = new UnroutedQueue(lock.newCondition());
+  private final Route route;
+  private @Nullable FailureSet unreportedFailures;
+  private boolean lookupRunning;
+  private boolean closed;
+
+  /** {@code sessionNotifier} gets, on the event loop, a group id whose demand is satisfied. */
+  SendBuffer(ClusterClient cluster, ProducerOptions options, IntConsumer sessionNotifier) {
+    this.options = options;
+    this.sessionNotifier = sessionNotifier;
+    runtime = cluster.getRuntime();
+    metadataCache = cluster.getMetadataCache();
+    route =
+        new Route(
+            runtime.getClock().getMonotonicNanos(), groupId -> !getQueue(groupId).isGroupFailing());
+  }
+
+  /** Queues {@code send} or fails it. Any thread may call this, and may wait for capacity. */
+  void addSend(PendingSend send) {
+    Runnable notification = null;
+    lock.lock();
+    try {
+      send.checkLimits();
+      notification = admitSend(send);
+    } catch (PomeloException e) {
+      // The caller has not seen the future yet, so no callback runs under the lock.
+      send.setRefusal(e);
+      send.reportFailure();
+    } finally {
+      lock.unlock();
+    }
+    // Waking the event loop is a system call, which is too slow to make under the lock.
+    if (notification != null) {
+      runtime.execute(notification);
+    }
+  }
+
+  /** Refuses further and blocked sends. Any thread may call this. */
+  void close() {
+    runLocked(
+        () -> {
+          closed = true;
+          queues.values().forEach(SendQueue::wakeBlockedThreads);
+          unroutedQueue.wakeBlockedThreads();
+        });
+  }
+
+  void collectSends(List<PendingSend> target) {
+    runLocked(
+        () -> {
+          queues.values().forEach(queue -> queue.collectSends(target));
+          unroutedQueue.collectSends(target);
+        });
+  }
+
+  /** Returns whether the group has a batch. If not, its next send notifies the session. */
+  boolean hasBatch(int groupId) {
+    return callLocked(() -> getQueue(groupId).checkDemand(Demand.ANY_BATCH));
+  }
+
+  /** Takes the group's first batch if it satisfies {@code demand}, and notifies later if not. */
+  Optional<Batch> takeBatch(int groupId, Demand demand) {
+    return callLocked(
+        () -> {
+          BatchQueue queue = getQueue(groupId);
+          return queue.checkDemand(demand) ? Optional.of(queue.takeBatch()) : Optional.empty();
+        });
+  }
+
+  List<Batch> takeExpiredBatches(int groupId, long nowNanos) {
+    return callLocked(() -> getQueue(groupId).takeExpiredBatches(nowNanos));
+  }
+
+  void returnBatch(int groupId, Batch batch) {
+    runLocked(() -> getQueue(groupId).returnBatch(batch));
+  }
+
+  /** Frees the records and the buffer capacity of a taken batch. */
+  void releaseBatch(int groupId, Batch batch) {
+    batch.releaseRecords();
+    runLocked(() -> getQueue(groupId).releaseBytes(batch.getBufferBytes()));
+  }
+
+  /** Sets whether messages without a key avoid the group. */
+  void setGroupFailing(int groupId, boolean failing) {
+    runLocked(() -> getQueue(groupId).setGroupFailing(failing));
+  }
+
+  /**
+   * Reports {@code failedSends}, and fails the later sends of their keys. The group must have no
+   * batch in flight, so that all of those are still in this buffer.
+   */
+  void failSends(int groupId, List<PendingSend> failedSends) {
+    collectAndReportFailures(
+        failures -> {
+          failedSends.forEach(failures::addSend);
+          getQueue(groupId).failSuccessors(failures);
+          unroutedQueue.failSuccessors(failures);
+        });
+  }
+
+  /** Returns the task that the event loop must run for the admitted send, if any. */
+  private @Nullable Runnable admitSend(PendingSend send) {
+    // A blocked send that the event loop has failed is reported there, in call order.
+    while (send.getFailure() == null) {
+      if (closed) {
+        throw new PomeloException(ErrorCode.INVALID_ARGUMENT, "the producer is closed");
+      }
+      PomeloException refusal =
+          unreportedFailures == null ? null : unreportedFailures.findRefusal(send);
+      if (refusal != null) {
+        throw refusal;
+      }
+      ClusterMetadata metadata = metadataCache.getMetadata();
+      if (unroutedQueue.sharesTopicWith(send)
+          || UnroutedQueue.findMissingTopic(send, metadata) != null) {
+        if (checkCapacity(unroutedQueue, options.bufferBytes(), send)) {
+          return deferSend(send);
+        }
+      } else {
+        route.routeMessages(metadata, send.getMessages());
+        if (checkCapacity(
+            getQueue(route.getGroupId()),
+            options.bufferBytes() / metadata.getGroups().size(),
+            send)) {
+          return encodeRoutedSend(send);
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Returns true if {@code queue} has capacity. Otherwise waits and returns false, or throws. */
+  private boolean checkCapacity(SendQueue queue, long shareBytes, PendingSend send) {
+    long limitBytes = Math.max(MIN_QUEUE_BYTES, shareBytes);
+    if (queue.hasCapacity(limitBytes)) {
+      return true;
+    }
+    long remainingNanos = send.getDeadlineNanos() - runtime.getClock().getMonotonicNanos();
+    if (remainingNanos <= 0
+        || !options.blockWhenFull()
+        || runtime.isEventLoopThread()
+        || Thread.currentThread().isInterrupted()) {
+      throw new PomeloException(
+          ErrorCode.OVERLOADED,
+          "the producer's buffer for this message has reached its limit of "
+              + limitBytes
+              + " bytes");
+    }
+    try {
+      queue.awaitChange(send, remainingNanos);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    return false;
+  }
+
+  private @Nullable Runnable encodeRoutedSend(PendingSend send) {
+    int groupId = route.getGroupId();
+    return getQueue(groupId).addSend(send, route) ? () -> sessionNotifier.accept(groupId) : null;
+  }
+
+  private @Nullable Runnable deferSend(PendingSend send) {
+    unroutedQueue.addSend(send);
+    if (lookupRunning) {
+      return null;
+    }
+    lookupRunning = true;
+    return this::startLookup;
+  }
+
+  private void startLookup() {
+    runLocked(
+        () -> {
+          List<PendingSend> sends = new ArrayList<>();
+          unroutedQueue.collectSends(sends);
+          lookupRunning = !sends.isEmpty();
+          if (lookupRunning) {
+            long timeoutNanos =
+                sends.get(0).getDeadlineNanos() - runtime.getClock().getMonotonicNanos();
+            metadataCache.loadTopics(
+                unroutedQueue.copyTopics(),
+                Duration.ofNanos(timeoutNanos),
+                Callback.of(
+                    metadata -> routeDeferredSends(metadata, new HashSet<>(sends)),
+                    this::expireDeferredSends));
+          }
+        });
+  }
+
+  /** Only a lookup that began after a send was called proves that its topic does not exist. */
+  private void routeDeferredSends(ClusterMetadata metadata, Set<PendingSend> sendsBeforeLookup) {
+    finishLookup(
+        send -> {
+          if (UnroutedQueue.findMissingTopic(send, metadata) == null
+              ? unroutedQueue.sharesTopicWith(send)
+              : !sendsBeforeLookup.contains(send)) {
+            return false;
+          }
+          route.routeMessages(metadata, send.getMessages());
+          Runnable notification = encodeRoutedSend(send);
+          if (notification != null) {
+            runtime.execute(notification);
+          }
+          return true;
+        });
+  }
+
+  private void expireDeferredSends(RequestException lookupFailure) {
+    long nowNanos = runtime.getClock().getMonotonicNanos();
+    finishLookup(
+        send -> {
+          if (send.getDeadlineNanos() - nowNanos <= Batch.DEADLINE_TOLERANCE_NANOS) {
+            throw lookupFailure;
+          }
+          return false;
+        });
+  }
+
+  /** {@code tryRoute} returns whether it has routed a deferred send, or throws to refuse it. */
+  private void finishLookup(Predicate<PendingSend> tryRoute) {
+    collectAndReportFailures(
+        failures -> {
+          unroutedQueue.removeSends(
+              send -> {
+                try {
+                  return failures.addIfSuccessor(send) || tryRoute.test(send);
+                } catch (PomeloException e) {
+                  send.setRefusal(e);
+                  failures.addSend(send);
+                  return true;
+                }
+              });
+          unroutedQueue.failBlockedSuccessors(failures);
+        });
+    startLookup();
+  }
+
+  private void collectAndReportFailures(Consumer<FailureSet> collector) {
+    FailureSet failures = new FailureSet();
+    runLocked(
+        () -> {
+          collector.accept(failures);
+          unreportedFailures = failures;
+        });
+    failures.reportFailures();
+    runLocked(() -> unreportedFailures = null);
+  }
+
+  private BatchQueue getQueue(int groupId) {
+    BatchQueue queue = queues.get(groupId);
+    if (queue == null) {
+      queue = new BatchQueue(lock.newCondition(), runtime.getAllocator());
+      queues.put(groupId, queue);
+    }
+    return queue;
+  }
+
+  private void runLocked(Runnable action) {
+    lock.lock();
+    try {
+      action.run();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private <T> T callLocked(Supplier<T> action) {
+    lock.lock();
+    try {
+      return action.get();
+    } finally {
+      lock.unlock();
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package io.pomelo.client.producer;
+
+import io.pomelo.client.CancelResult;
+import io.pomelo.client.cluster.Call;
+import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.client.cluster.RequestBatcher;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.timer.CancelTimersRequest;
+import io.pomelo.protocol.timer.CancelTimersRequest.Timer;
+import io.pomelo.protocol.timer.CancelTimersResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Cancels delayed messages, in batches. Thread-safe. */
+final class TimerCanceller {
+  private final RequestBatcher<Timer> batcher;
+
+  TimerCanceller(ClusterClient cluster) {
+    batcher =
+        new RequestBatcher<>(cluster, CancelTimersRequest.MAX_TIMERS, TimerCanceller::createCall);
+  }
+
+  CompletableFuture<CancelResult> cancelTimer(String timerHandle) {
+    StoredMessage message = StoredMessage.tryParseTimerHandle(timerHandle);
+    if (message == null) {
+      return CompletableFuture.failedFuture(
+          new PomeloException(
+              ErrorCode.INVALID_ARGUMENT,
+              "timer handle '"
+                  + timerHandle
+                  + "' must have the form CLUSTER-GROUP-POSITION-DUE_TIME, such as "
+                  + "1f2e3d4c-0-8236-1800000000000"));
+    }
+    return batcher
+        .submitItem(message.id(), new Timer(message.id().position(), message.deliverAtMs()))
+        .thenApply(result -> toCancelResult(timerHandle, result));
+  }
+
+  private static Call<List<ErrorCode>> createCall(List<Timer> timers) {
+    return new Call<>(
+        FrameType.CANCEL_TIMERS,
+        new CancelTimersRequest(timers),
+        body -> CancelTimersResponse.decode(body).results());
+  }
+
+  private static CancelResult toCancelResult(String timerHandle, ErrorCode result) {
+    return switch (result) {
+      case NONE -> CancelResult.CANCELLED;
+      case TIMER_ALREADY_FIRED -> CancelResult.ALREADY_FIRED;
+      default ->
+          throw new PomeloException(
+              result,
+              "timer " + timerHandle + " does not exist, or its outcome is no longer remembered");
+    };
+  }
+}

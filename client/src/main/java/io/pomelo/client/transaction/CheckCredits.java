@@ -1,0 +1,94 @@
+package io.pomelo.client.transaction;
+
+import io.pomelo.client.cluster.Call;
+import io.pomelo.client.cluster.Callback;
+import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.client.cluster.LeaderChannel;
+import io.pomelo.client.cluster.RequestException;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.transaction.GrantCheckCreditsRequest;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * The checks that one broker group's leader may push for a producer group. Credits end silently
+ * with the connection or the leadership, so the grant is repeated.
+ */
+final class CheckCredits implements Callback<Encodable> {
+  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
+
+  private final ClusterClient cluster;
+  private final LeaderChannel leader;
+  private final String producerGroup;
+  private final int limit;
+
+  /** The log positions of the transactions whose check is queued or running. */
+  private final Set<Long> activePositions = new HashSet<>();
+
+  private long lastGrantNanos;
+  private boolean grantInFlight;
+  private boolean grantOutdated = true;
+  private boolean revoked;
+
+  CheckCredits(ClusterClient cluster, int groupId, String producerGroup, int limit) {
+    this.cluster = cluster;
+    this.producerGroup = producerGroup;
+    this.limit = limit;
+    leader = cluster.getGroupLeader(groupId);
+  }
+
+  /** Spends a credit, or returns false if the transaction's previous check is still active. */
+  boolean tryAcquireCredit(long position) {
+    return activePositions.add(position);
+  }
+
+  void releaseCredit(long position) {
+    activePositions.remove(position);
+    grantOutdated = true;
+    sendGrantIfDue();
+  }
+
+  void sendGrantIfDue() {
+    long nowNanos = cluster.getRuntime().getClock().getMonotonicNanos();
+    if (revoked
+        || grantInFlight
+        || (!grantOutdated && nowNanos - lastGrantNanos < RENEWAL_INTERVAL.toNanos())) {
+      return;
+    }
+    grantInFlight = true;
+    grantOutdated = false;
+    lastGrantNanos = nowNanos;
+    // Checks that cross a grant on the wire can overdraw the limit.
+    int creditCount = Math.max(0, limit - activePositions.size());
+    leader.sendRequest(
+        Call.withEmptyResponse(
+            FrameType.GRANT_CHECK_CREDITS,
+            new GrantCheckCreditsRequest(producerGroup, creditCount)),
+        cluster.getRequestTimeout(),
+        this);
+  }
+
+  void revokeCredits() {
+    revoked = true;
+    cluster
+        .getConnections()
+        .sendOneWay(
+            leader.getLeaderId(),
+            FrameType.GRANT_CHECK_CREDITS,
+            new GrantCheckCreditsRequest(producerGroup, 0));
+  }
+
+  @Override
+  public void onResponse(Encodable response) {
+    grantInFlight = false;
+    sendGrantIfDue();
+  }
+
+  @Override
+  public void onFailure(RequestException failure) {
+    grantInFlight = false;
+    grantOutdated = true;
+  }
+}

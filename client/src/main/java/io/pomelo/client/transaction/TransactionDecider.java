@@ -1,0 +1,70 @@
+package io.pomelo.client.transaction;
+
+import io.pomelo.client.TransactionConflictException;
+import io.pomelo.client.cluster.Call;
+import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.client.cluster.MessageId;
+import io.pomelo.client.cluster.RequestBatcher;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.transaction.DecideTransactionsRequest;
+import io.pomelo.protocol.transaction.DecideTransactionsRequest.Decision;
+import io.pomelo.protocol.transaction.DecideTransactionsResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Commits and rolls back transactions, in batches. Thread-safe. */
+public final class TransactionDecider {
+  private final RequestBatcher<Decision> batcher;
+
+  public TransactionDecider(ClusterClient cluster) {
+    batcher =
+        new RequestBatcher<>(
+            cluster, DecideTransactionsRequest.MAX_DECISIONS, TransactionDecider::createCall);
+  }
+
+  /** Decides the transaction whose id has the text form {@code transactionId}. */
+  public CompletableFuture<Void> decideTransaction(String transactionId, boolean commit) {
+    MessageId parsedId = MessageId.tryParse(transactionId.strip());
+    return parsedId != null
+        ? decideTransaction(parsedId, commit)
+        : CompletableFuture.failedFuture(
+            new PomeloException(
+                ErrorCode.INVALID_ARGUMENT,
+                "transaction id '"
+                    + transactionId
+                    + "' must have the form CLUSTER-GROUP-POSITION, such as 1f2e3d4c-0-8236"));
+  }
+
+  /** Returns a future that succeeds when the decision is durable. */
+  public CompletableFuture<Void> decideTransaction(MessageId transactionId, boolean commit) {
+    return batcher
+        .submitItem(transactionId, new Decision(transactionId.position(), commit))
+        .thenAccept(result -> checkResult(transactionId, commit, result));
+  }
+
+  private static Call<List<ErrorCode>> createCall(List<Decision> decisions) {
+    return new Call<>(
+        FrameType.DECIDE_TRANSACTIONS,
+        new DecideTransactionsRequest(decisions),
+        body -> DecideTransactionsResponse.decode(body).results());
+  }
+
+  private static void checkResult(MessageId transactionId, boolean commit, ErrorCode result) {
+    if (result == ErrorCode.TRANSACTION_CONFLICT) {
+      throw new TransactionConflictException(
+          "transaction "
+              + transactionId
+              + " was already "
+              + (commit ? "rolled back" : "committed"));
+    }
+    if (result != ErrorCode.NONE) {
+      throw new PomeloException(
+          result,
+          "transaction "
+              + transactionId
+              + " does not exist, or its decision is no longer remembered");
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.pomelo.client.transaction;
+
+import io.pomelo.client.OpenTransaction;
+import io.pomelo.client.cluster.Call;
+import io.pomelo.client.cluster.Callback;
+import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.client.cluster.MessageId;
+import io.pomelo.client.cluster.RequestException;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.transaction.ListTransactionsRequest;
+import io.pomelo.protocol.transaction.TransactionDescription;
+import io.pomelo.protocol.transaction.TransactionList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+
+/** Reads all pages of open transactions from the broker groups, in parallel, on the event loop. */
+public final class TransactionListing {
+  private final ClusterClient cluster;
+  private final Callback<List<OpenTransaction>> callback;
+  private final List<OpenTransaction> transactions = new ArrayList<>();
+  private int remainingGroupCount;
+  private boolean failed;
+
+  public TransactionListing(ClusterClient cluster, Callback<List<OpenTransaction>> callback) {
+    this.cluster = cluster;
+    this.callback = callback;
+  }
+
+  public void start() {
+    cluster
+        .getMetadataCache()
+        .loadAny(cluster.getRequestTimeout(), Callback.of(this::readGroups, this::reportFailure));
+  }
+
+  static OpenTransaction toOpenTransaction(
+      MessageId transactionId, TransactionDescription description) {
+    return new OpenTransaction(
+        transactionId.toString(),
+        description.producerGroup(),
+        description.topic(),
+        description.key(),
+        description.messageCount(),
+        description.preparedAtMs(),
+        description.checkCount());
+  }
+
+  private void readGroups(ClusterMetadata metadata) {
+    remainingGroupCount = metadata.getGroups().size();
+    metadata.getGroups().forEach(group -> readPage(group.groupId(), 0));
+  }
+
+  private void readPage(int groupId, long afterPosition) {
+    Call<TransactionList> call =
+        new Call<>(
+            FrameType.LIST_TRANSACTIONS,
+            new ListTransactionsRequest(afterPosition),
+            TransactionList::decode);
+    cluster
+        .getGroupLeader(groupId)
+        .sendWithRetries(
+            call,
+            cluster.getRequestTimeout(),
+            Callback.of(page -> handlePage(groupId, page.transactions()), this::reportFailure));
+  }
+
+  private void handlePage(int groupId, List<TransactionDescription> page) {
+    UUID clusterId = cluster.getMetadataCache().getMetadata().getClusterId();
+    for (TransactionDescription description : page) {
+      transactions.add(
+          toOpenTransaction(
+              new MessageId(clusterId, groupId, description.position()), description));
+    }
+    if (!page.isEmpty()) {
+      readPage(groupId, page.get(page.size() - 1).position());
+    } else if (--remainingGroupCount == 0) {
+      transactions.sort(Comparator.comparingLong(OpenTransaction::preparedAtMs));
+      callback.onResponse(List.copyOf(transactions));
+    }
+  }
+
+  private void reportFailure(RequestException failure) {
+    if (!failed) {
+      failed = true;
+      callback.onFailure(failure);
+    }
+  }
+}
