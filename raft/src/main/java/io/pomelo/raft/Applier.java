@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.storage.log.LogEntry;
 import io.pomelo.storage.log.LogPoint;
+import io.pomelo.storage.log.LogRangeException;
 import io.pomelo.storage.log.ReadCallback;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -118,11 +119,14 @@ final class Applier implements ReadCallback {
     }
   }
 
-  /** Stops the node. Recovery verifies these entries, and fetches damaged ones from the leader. */
+  /**
+   * A read that overlapped a truncation is repeated at the next poll. Any other failure stops the
+   * node, whose recovery verifies these entries and fetches damaged ones from the leader.
+   */
   @Override
   public void onFailure(IOException failure) {
     isReading = false;
-    if (!isClosed && !node.isRebuilding()) {
+    if (!isClosed && !(failure instanceof LogRangeException)) {
       throw new UncheckedIOException(
           "cannot read the committed entry at position "
               + applied.endPosition()

@@ -81,21 +81,22 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     StateLoader<M> stateLoader = new StateLoader<>(directory, environment, factory, hasPeers);
     StoredState state = stateLoader.recoverState();
     LogPoint checkpointPoint = state.getPositions().applied();
-    CommitLog log =
-        CommitLog.open(
+    StoredLog storedLog =
+        StoredLog.open(
             directory.resolve("log"),
             options.log(),
             checkpointPoint,
-            environment.fileSystem(),
-            environment.executors(),
-            environment.allocator(),
-            environment.clock());
+            initialMembership,
+            environment);
+    CommitLog log = storedLog.log();
     try {
-      if (log.getLostPoint() == null && checkpointPoint.index() > log.getLast().index()) {
+      boolean isShortened = checkpointPoint.index() > log.getLast().index();
+      if (isShortened && log.getLostPoint() == null) {
+        // The log was deleted or rolled back together with its sync marker.
+
         persistentState.setRestored(true);
       }
-      if (!hasPeers
-          && (log.getLostPoint() != null || checkpointPoint.index() > log.getLast().index())) {
+      if (!hasPeers && (log.getLostPoint() != null || isShortened)) {
         throw new IOException(
             "the log in "
                 + directory
@@ -106,30 +107,11 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
       String name = "Replica " + directory.getFileName() + " of node " + identity.nodeId();
       RaftNode node =
           new RaftNode(
-              name,
-              identity,
-              options,
-              environment,
-              log,
-              persistentState,
-              readMembership(log, initialMembership));
+              name, identity, options, environment, log, persistentState, storedLog.membership());
       return new Replica<>(node, stateLoader, state);
     } catch (IOException | RuntimeException e) {
       log.close();
       throw e;
-    }
-  }
-
-  private static Membership readMembership(CommitLog log, Membership initialMembership)
-      throws IOException {
-    ByteBuf lastEntry = log.readLastEntry();
-    if (lastEntry == null) {
-      return initialMembership;
-    }
-    try {
-      return EntryPayload.getMembership(lastEntry, lastEntry.readerIndex());
-    } finally {
-      lastEntry.release();
     }
   }
 
@@ -159,7 +141,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     Path oldDirectory = generation.directory();
     generation.close();
     try {
-      generation = startGeneration(stateLoader.openState(directory));
+      generation = startGeneration(StoredState.open(directory, node.environment));
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }

@@ -40,19 +40,17 @@ final class StateLoader<M extends StateMachine> {
   }
 
   StoredState recoverState() throws IOException {
-    return openState(directories.recoverCurrent());
-  }
-
-  StoredState openState(Path directory) throws IOException {
-    try {
-      return StoredState.open(directory, environment);
-    } catch (CorruptionException e) {
-      return replaceCorruptState(directory, e);
-    }
+    return StoredState.open(directories.recoverCurrent(), environment);
   }
 
   LoadedMachine<M> createMachine(StoredState state, ReplicatedLog replica, CommitLog log)
       throws IOException {
+    if (!hasPeers && state.getPositions().applied().endPosition() < log.getStartPosition()) {
+      throw new IOException(
+          "directory "
+              + state.directory()
+              + " has no intact checkpoint, and the group has no other replica to fetch one from");
+    }
     try {
       return callFactory(state, replica, log);
     } catch (CorruptionException e) {

@@ -1,0 +1,147 @@
+package io.pomelo.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.raft.message.VoteRequest;
+import io.pomelo.raft.message.VoteResponse;
+import io.pomelo.raft.simulation.SimulatedNode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class ElectionTest extends ThreeNodeTestBase {
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void killedLeaderIsReplacedWithinOneSecond(long seed) {
+    startGroup(seed);
+    leader.kill();
+    fixture.awaitOtherLeader(leader, 1000);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void pausedLeaderIsReplacedWithinTwoSeconds(long seed) {
+    startGroup(seed);
+    leader.setPaused(true);
+    fixture.awaitOtherLeader(leader, 2000);
+    leader.setPaused(false);
+    assertThat(awaitResult(leader.getReplica()::confirmLeadership)).isFalse();
+    fixture.assertConvergence();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void isolatedLeaderIsReplacedAndStepsDownWithinTwoSeconds(long seed) {
+    startGroup(seed);
+    group.isolateNode(leader);
+    group.runFor(2000 - fixture.awaitOtherLeader(leader, 2000));
+    assertThat(leader.getReplica().isLeader()).isFalse();
+    assertThat(leader.getReplica().getLeaderId()).isEqualTo(-1);
+    assertThat(leader.getReplica().hasRecentLeaderContact()).isFalse();
+  }
+
+  @Test
+  void f04BlockedLinkToOneFollowerLeavesLeadershipStable() {
+    group.getNetwork().blockLink(leader.getNodeId(), follower.getNodeId());
+    fixture.setLoadEnabled(false); // The follower's log stays current, so only stickiness stops it.
+    fixture.assertLeaderStableFor(leader, 10_000);
+    fixture.setLoadEnabled(true);
+    fixture.awaitCommands(100);
+    group.getNetwork().clearFaults();
+    fixture.assertLeaderStableFor(leader, 3000);
+    assertThat(follower.getStatus().term()).isEqualTo(leader.getStatus().term());
+  }
+
+  @Test
+  void pauseOfAllNodesCausesNoElection() {
+    List<VoteRequest> requests = recordMessages(VoteRequest.class);
+    group.getNodes().forEach(node -> node.setPaused(true));
+    group.runFor(10_000);
+    for (SimulatedNode<CheckedMachine> node : group.getNodes()) {
+      node.setPaused(false);
+      node.getReplica().poll();
+    }
+    fixture.assertLeaderStableFor(leader, 3000);
+    assertThat(requests).isEmpty();
+  }
+
+  @Test
+  void closedConnectionToLiveLeaderCausesNoElection() {
+    fixture.setLoadEnabled(false);
+    group.getNetwork().blockDirection(leader.getNodeId(), follower.getNodeId());
+    group.runFor(10);
+    follower.getReplica().onPeerDisconnected(leader.getNodeId());
+    fixture.assertLeaderStableFor(leader, 500);
+    group.getNetwork().clearFaults();
+    fixture.assertLeaderStableFor(leader, 2000);
+    assertThat(follower.getStatus().leaderId()).isEqualTo(leader.getNodeId());
+  }
+
+  @Test
+  void voteIsNotSentBeforeItIsDurable() {
+    fixture.setLoadEnabled(false);
+    follower.getExecutors().markerWriter.setPaused(true);
+    List<VoteResponse> responses = recordMessages(VoteResponse.class);
+    leader.kill();
+    fixture.assertNoLeaderFor(5000);
+    assertThat(responses)
+        .isNotEmpty()
+        .noneMatch(response -> response.isGranted() && !response.isPreVote());
+    follower.clearFaults();
+    fixture.awaitOtherLeader(leader, 3000);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void slowDisksAndNetworkStillElectStableLeader(long seed) {
+    startGroup(seed);
+    group.getNodes().forEach(node -> node.setMaxDiskDelayMs(300));
+    group.getNetwork().setMaxDelayMs(150);
+    leader.kill();
+    fixture.awaitOtherLeader(leader, 20_000);
+    fixture.assertLeaderStableFor(group.awaitLeader(), 10_000);
+  }
+
+  @Test
+  void singleVoterCommitsAndRecovers() {
+    GroupFixture single = new GroupFixture(1, 1);
+    single.awaitCommands(300);
+    SimulatedNode<CheckedMachine> node = single.group.awaitLeader();
+    assertThat(node.getReplica().getMajorityWallTimeMs()).isEqualTo(node.getWallTimeMs());
+    node.cutPower();
+    node.start();
+    single.assertConvergence();
+    node.stop();
+  }
+
+  @Test
+  void transferMakesTargetLeader() {
+    assertThat(transferLeadership(otherFollower.getNodeId())).isTrue();
+    fixture.awaitOtherLeader(leader, 100);
+    assertThat(group.awaitLeader()).isEqualTo(otherFollower);
+    fixture.assertConvergence();
+  }
+
+  @Test
+  void transferBeforeGracefulStopChoosesLiveFollower() {
+    follower.cutPower();
+    group.runFor(200);
+    assertThat(transferLeadership(-1)).isTrue();
+    assertThat(group.awaitLeader()).isEqualTo(otherFollower);
+    leader.stop();
+  }
+
+  @Test
+  void f07TransferToLaggingFollowerIsRefusedWhileCommitsContinue() {
+    follower.getExecutors().logWriter.setPaused(true);
+    fixture.awaitCommands(200);
+    long term = leader.getStatus().term();
+    int commandCount = fixture.history.size();
+    assertThat(transferLeadership(follower.getNodeId())).isFalse();
+    assertThat(leader.getStatus())
+        .extracting(ReplicaStatus::role, ReplicaStatus::term)
+        .containsExactly(Role.LEADER, term);
+    assertThat(fixture.history).hasSizeGreaterThan(commandCount + 50);
+  }
+}

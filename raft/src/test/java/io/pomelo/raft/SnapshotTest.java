@@ -1,0 +1,133 @@
+package io.pomelo.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.raft.message.SnapshotMessage;
+import io.pomelo.raft.simulation.SimulatedGroup;
+import io.pomelo.raft.simulation.SimulatedNode;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class SnapshotTest extends ThreeNodeTestBase {
+  @Test
+  void brieflyAbsentFollowerCatchesUpFromRetainedLog() {
+    long position = follower.getStatus().endPosition();
+    follower.kill();
+    long allowance = SimulatedGroup.SMALL_OPTIONS.catchUpRetentionBytes();
+    group.runUntil(
+        "the allowance is nearly used",
+        10_000,
+        () -> leader.getStatus().endPosition() > position + allowance * 3 / 4);
+    fixture.setLoadEnabled(false);
+    group.runFor(10_000);
+    assertThat(leader.getStatus().startPosition()).isLessThanOrEqualTo(position);
+    assertThat(otherFollower.getStatus().startPosition()).isLessThanOrEqualTo(position);
+    List<SnapshotMessage> snapshotMessages = recordMessages(SnapshotMessage.class);
+    follower.start();
+    fixture.assertConvergence();
+    assertThat(snapshotMessages).isEmpty();
+    awaitDeletion(position);
+  }
+
+  @Test
+  void idleReplicaDeletesLogUpToRetainedPosition() {
+    fixture.awaitCommands(500);
+    fixture.setLoadEnabled(false);
+    group.runFor(10_000);
+    long retainedPosition = leader.getMachine().getRetainedPosition();
+    long segmentSize = SimulatedGroup.SMALL_OPTIONS.log().segmentSize();
+    assertThat(leader.getStatus().startPosition())
+        .isBetween(retainedPosition - 2 * segmentSize, retainedPosition);
+  }
+
+  @Test
+  void followerBehindDeletedLogInstallsSnapshotAndCanLead() {
+    List<SnapshotMessage.Manifest> manifests = recordMessages(SnapshotMessage.Manifest.class);
+    startFollowerBehindDeletedLog();
+    CheckedMachine oldMachine = follower.getMachine();
+    assertThat(follower.getReplica().hasRecentLeaderContact()).isFalse();
+    fixture.assertConvergence();
+    assertThat(manifests).hasSize(1);
+    assertThat(follower.getMachine()).isNotSameAs(oldMachine);
+    assertThat(follower.getFileSystem().exists(SimulatedNode.DIRECTORY.resolve("state-0")))
+        .isFalse();
+    assertThat(transferLeadership(follower.getNodeId())).isTrue();
+    fixture.assertConvergence();
+  }
+
+  @Test
+  void powerLossAtEveryIoCallOfRebuildIsRecovered() {
+    boolean hasCrashed = true;
+    int operationCount = 0;
+    for (; hasCrashed; operationCount++) {
+      startGroup(3);
+      startFollowerBehindDeletedLog();
+      follower.cutPowerAfter(operationCount);
+      group.runUntil(
+          "the rebuild has ended",
+          10_000,
+          () -> !follower.isStarted() || fixture.isVoting(follower));
+      hasCrashed = !follower.isStarted();
+      follower.clearFaults();
+      fixture.assertConvergence();
+    }
+    assertThat(operationCount).isGreaterThan(30);
+  }
+
+  @Test
+  void transferRestartsWhenSenderDies() {
+    group
+        .getNetwork()
+        .setFilter(
+            (header, targetId, message) ->
+                !(message instanceof SnapshotMessage.Chunk chunk && chunk.offset() > 0));
+    startFollowerBehindDeletedLog();
+    group.runFor(1000);
+    leader.kill();
+    group.getNetwork().clearFaults();
+    fixture.assertConvergence(List.of(follower, otherFollower));
+  }
+
+  @Test
+  void slowTransferKeepsItsCheckpoint() {
+    AtomicInteger manifestCount = new AtomicInteger();
+    AtomicInteger chunkCount = new AtomicInteger();
+    group
+        .getNetwork()
+        .setFilter(
+            (header, targetId, message) -> {
+              if (message instanceof SnapshotMessage.Manifest) {
+                manifestCount.incrementAndGet();
+              }
+              return !(message instanceof SnapshotMessage.Chunk)
+                  || chunkCount.incrementAndGet() > 2;
+            });
+    startFollowerBehindDeletedLog();
+    fixture.assertConvergence();
+    assertThat(manifestCount).hasValue(1);
+  }
+
+  @Test
+  void followerWithoutCheckpointDoesNotCountTowardCommits() {
+    group
+        .getNetwork()
+        .setFilter((header, targetId, message) -> !(message instanceof SnapshotMessage));
+    startFollowerBehindDeletedLog();
+    otherFollower.cutPower();
+    long position = proposeText("uncommitted");
+    group.runFor(2000);
+    assertThat(follower.getStatus().endPosition()).isGreaterThan(position);
+    assertThat(leader.getStatus().commitPosition()).isLessThan(position);
+    group.getNetwork().clearFaults();
+    fixture.assertConvergence(List.of(leader, follower));
+  }
+
+  private void startFollowerBehindDeletedLog() {
+    follower.kill();
+    awaitDeletion(leader.getStatus().endPosition());
+    follower.start();
+    group.runUntil(
+        "the follower rebuilds", 2000, () -> follower.getStatus().role() == Role.LEARNER);
+  }
+}
