@@ -12,8 +12,8 @@ import java.util.Objects;
 import java.util.function.LongFunction;
 
 /**
- * The checkpoint section of a {@link GroupDirectory}. The replica thread only copies arrays; the
- * per-queue encoding runs on the background executor.
+ * The checkpoint section of a {@link GroupDirectory}. The replica thread only copies watermarks;
+ * the per-queue encoding runs on the background executor.
  */
 final class GroupCheckpoint {
   private static final String SECTION_NAME = "consumer-groups";
@@ -92,7 +92,7 @@ final class GroupCheckpoint {
     ProgressTable progress = subscription.getProgress().createCopy();
     OwnershipTable ownership = subscription.getOwnership().createCopy();
     TagFilter tagFilter = subscription.getTagFilter();
-    List<Member> members = List.copyOf(subscription.getMembers());
+    List<Member> members = subscription.getMembers();
     return target -> {
       Wire.writeString(target, subscription.getGroup().getName());
       Wire.writeVarInt(target, subscription.getQueues().getTopicId());

@@ -64,7 +64,7 @@ final class GroupDirectory {
 
   void removeMember(Member member) {
     membersByMembershipId.remove(member.getMembershipId());
-    member.getSubscriptions().forEach(subscription -> subscription.getMembers().remove(member));
+    member.getSubscriptions().forEach(subscription -> subscription.removeMember(member));
     member.getGroup().removeMember(member);
     removeGroupIfEmpty(member.getGroup());
   }

@@ -159,10 +159,7 @@ public final class GroupState {
     }
     directory.removeMember(member);
     listeners.forEach(listener -> listener.onMembershipEnded(membershipId));
-    for (Subscription subscription : member.getSubscriptions()) {
-      subscription.getOwnership().releaseQueues(member);
-      assigner.rebalanceQueues(subscription);
-    }
+    member.getSubscriptions().forEach(assigner::rebalanceQueues);
     publishChanges();
   }
 

@@ -3,7 +3,6 @@ package io.pomelo.broker.consumer.group;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
-import java.util.BitSet;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -14,20 +13,24 @@ import org.jspecify.annotations.Nullable;
 final class OwnershipTable implements Encodable {
   private static final long NO_OWNER = 0;
 
-  private final @Nullable Member[] owners;
-  private final int[] epochs;
-  private final BitSet revokedSlots;
+  private @Nullable Member[] owners;
+  private int[] epochs;
+  private boolean[] revokedSlots;
+
+  /** Copies share the arrays until a write, because ownership rarely changes. */
+  private boolean isShared;
 
   OwnershipTable(int slotCount) {
     owners = new Member[slotCount];
     epochs = new int[slotCount];
-    revokedSlots = new BitSet();
+    revokedSlots = new boolean[slotCount];
   }
 
   private OwnershipTable(OwnershipTable original) {
-    owners = original.owners.clone();
-    epochs = original.epochs.clone();
-    revokedSlots = (BitSet) original.revokedSlots.clone();
+    owners = original.owners;
+    epochs = original.epochs;
+    revokedSlots = original.revokedSlots;
+    isShared = true;
   }
 
   static OwnershipTable decode(ByteBuf source, int slotCount, LongFunction<Member> membersById) {
@@ -36,7 +39,7 @@ final class OwnershipTable implements Encodable {
       long membershipId = Wire.readVarLong(source);
       if (membershipId != NO_OWNER) {
         table.grantQueue(slot, membersById.apply(membershipId), Wire.readVarInt(source));
-        table.revokedSlots.set(slot, source.readBoolean());
+        table.revokedSlots[slot] = source.readBoolean();
       }
     }
     return table;
@@ -56,6 +59,7 @@ final class OwnershipTable implements Encodable {
   }
 
   OwnershipTable createCopy() {
+    isShared = true;
     return new OwnershipTable(this);
   }
 
@@ -72,21 +76,24 @@ final class OwnershipTable implements Encodable {
   }
 
   boolean isRevoked(int slot) {
-    return revokedSlots.get(slot);
+    return revokedSlots[slot];
   }
 
   void grantQueue(int slot, Member owner, int epoch) {
+    prepareWrite();
     owners[slot] = owner;
     epochs[slot] = epoch;
   }
 
   void revokeQueue(int slot) {
-    revokedSlots.set(slot);
+    prepareWrite();
+    revokedSlots[slot] = true;
   }
 
   void releaseQueue(int slot) {
+    prepareWrite();
     owners[slot] = null;
-    revokedSlots.clear(slot);
+    revokedSlots[slot] = false;
   }
 
   void releaseQueues(Member owner) {
@@ -94,6 +101,15 @@ final class OwnershipTable implements Encodable {
       if (isOwnedBy(slot, owner)) {
         releaseQueue(slot);
       }
+    }
+  }
+
+  private void prepareWrite() {
+    if (isShared) {
+      owners = owners.clone();
+      epochs = epochs.clone();
+      revokedSlots = revokedSlots.clone();
+      isShared = false;
     }
   }
 }

@@ -39,8 +39,10 @@ final class ProgressTable implements Encodable {
 
   ProgressTable createCopy() {
     ProgressTable copy = new ProgressTable(watermarks.clone());
-    copy.rangesBySlot.putAll(rangesBySlot);
-    copy.rangeCount = rangeCount;
+    if (rangeCount > 0) {
+      copy.rangesBySlot.putAll(rangesBySlot);
+      copy.rangeCount = rangeCount;
+    }
     return copy;
   }
 

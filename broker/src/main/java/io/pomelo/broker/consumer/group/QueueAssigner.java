@@ -31,11 +31,11 @@ final class QueueAssigner {
   }
 
   void rebalanceQueues(Subscription subscription) {
-    List<Member> members = List.copyOf(subscription.getMembers());
-    if (!members.isEmpty()) {
-      int[] freeQuotas = computeQuotas(subscription.getQueues(), members.size());
-      revokeExcessQueues(subscription, members, freeQuotas);
-      grantUnownedQueues(subscription, members, freeQuotas);
+    int memberCount = subscription.getMembers().size();
+    if (memberCount > 0) {
+      int[] freeQuotas = computeQuotas(subscription.getQueues(), memberCount);
+      revokeExcessQueues(subscription, freeQuotas);
+      grantUnownedQueues(subscription, freeQuotas);
     }
   }
 
@@ -51,16 +51,15 @@ final class QueueAssigner {
   }
 
   /** Subtracts the queues that members keep from {@code freeQuotas}, and revokes the others. */
-  private void revokeExcessQueues(
-      Subscription subscription, List<Member> members, int[] freeQuotas) {
-    long[] memberIds = members.stream().mapToLong(Member::getMemberId).toArray();
+  private void revokeExcessQueues(Subscription subscription, int[] freeQuotas) {
+
     OwnershipTable ownership = subscription.getOwnership();
     for (int slot = 0; slot < subscription.getQueues().getSlotCount(); slot++) {
       Member owner = ownership.findOwner(slot);
       if (owner == null || ownership.isRevoked(slot)) {
         continue;
       }
-      int rank = Arrays.binarySearch(memberIds, owner.getMemberId());
+      int rank = subscription.findRank(owner);
       if (freeQuotas[rank] > 0) {
         freeQuotas[rank]--;
       } else {
@@ -70,8 +69,7 @@ final class QueueAssigner {
     }
   }
 
-  private void grantUnownedQueues(
-      Subscription subscription, List<Member> members, int[] freeQuotas) {
+  private void grantUnownedQueues(Subscription subscription, int[] freeQuotas) {
     OwnershipTable ownership = subscription.getOwnership();
     // The free quotas add up to the unowned and revoked queues, so the rank stays in bounds.
     int rank = 0;
@@ -81,7 +79,7 @@ final class QueueAssigner {
           rank++;
         }
         freeQuotas[rank]--;
-        Member member = members.get(rank);
+        Member member = subscription.getMembers().get(rank);
         markChanged(member);
         ownership.grantQueue(slot, member, member.getVersion());
       }

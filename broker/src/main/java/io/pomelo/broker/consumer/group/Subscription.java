@@ -1,19 +1,21 @@
 package io.pomelo.broker.consumer.group;
 
 import io.pomelo.protocol.consumer.OffsetRange;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 
 /** One consumer group's state for one topic. It outlives the group's members. */
 final class Subscription {
+  private static final Comparator<Member> MEMBER_ORDER =
+      Comparator.comparingLong(Member::getMemberId);
+
   private final ConsumerGroup group;
   private final TopicQueues queues;
   private final ProgressTable progress;
   private final OwnershipTable ownership;
-  private final NavigableSet<Member> members =
-      new TreeSet<>(Comparator.comparingLong(Member::getMemberId));
+  private List<Member> members = List.of();
   private TagFilter tagFilter = TagFilter.ALL;
 
   Subscription(
@@ -40,14 +42,37 @@ final class Subscription {
     return ownership;
   }
 
-  /** Returns the mutable set of members that read the topic, by ascending member id. */
-  NavigableSet<Member> getMembers() {
+  /** Returns an immutable list of the members that read the topic, by ascending member id. */
+  List<Member> getMembers() {
     return members;
+  }
+
+  /**
+   * Returns the index of {@code member} in {@link #getMembers}; it is negative if there is none.
+   */
+  int findRank(Member member) {
+    return Collections.binarySearch(members, member, MEMBER_ORDER);
   }
 
   /** Adds {@code member}, and returns false if it already reads the topic. */
   boolean addMember(Member member) {
-    return members.add(member) && member.getSubscriptions().add(this);
+    int rank = findRank(member);
+    if (rank >= 0) {
+      return false;
+    }
+    List<Member> updated = new ArrayList<>(members);
+    updated.add(-rank - 1, member);
+    members = Collections.unmodifiableList(updated);
+    member.getSubscriptions().add(this);
+    return true;
+  }
+
+  /** Removes {@code member}, and leaves its queues unowned. */
+  void removeMember(Member member) {
+    List<Member> updated = new ArrayList<>(members);
+    updated.remove(findRank(member));
+    members = Collections.unmodifiableList(updated);
+    ownership.releaseQueues(member);
   }
 
   TagFilter getTagFilter() {
