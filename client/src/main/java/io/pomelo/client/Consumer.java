@@ -20,7 +20,10 @@ public interface Consumer extends AutoCloseable {
    */
   CompletableFuture<Void> closeAsync();
 
-  /** Like {@link #closeAsync}, and waits for termination unless a handler is the caller. */
+  /**
+   * Like {@link #closeAsync}, and waits for termination unless a handler is the caller. A failure
+   * is logged, not thrown.
+   */
   @Override
   void close();
 }

@@ -30,6 +30,11 @@ public interface ConsumerBuilder {
   ConsumerBuilder ordered();
 
   /**
+   * Handles all messages of one queue serially and in order. A failing message blocks its queue.
+   */
+  ConsumerBuilder orderedByQueue();
+
+  /**
    * Handles all messages in parallel. A failing message is retried through the topic {@code
    * %RETRY%group}, and moved to {@code %DLQ%group} after {@link #deadLetterAfter} attempts.
    */

@@ -2,6 +2,7 @@ package io.pomelo.client;
 
 import io.pomelo.client.admin.ClusterAdminClient;
 import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.client.consumer.ConsumerFactory;
 import io.pomelo.client.producer.BatchingProducer;
 import io.pomelo.client.producer.BatchingTransactionProducer;
 import io.pomelo.client.runtime.ClientFuture;
@@ -22,9 +23,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PomeloClient implements AutoCloseable {
   private final ClusterClient cluster;
+  private final ConsumerFactory consumerFactory;
 
   private PomeloClient(ClusterClient cluster) {
     this.cluster = cluster;
+    consumerFactory = new ConsumerFactory(cluster);
   }
 
   public static Builder builder() {
@@ -53,6 +56,18 @@ public final class PomeloClient implements AutoCloseable {
     Limits.checkName("producer group", producerGroup);
     return BatchingTransactionProducer.start(
         cluster, options, producerGroup, Objects.requireNonNull(checker, "checker"));
+  }
+
+  /**
+   * Configures a member of {@code consumerGroup}. The members share the queues and the progress.
+   */
+  public ConsumerBuilder newConsumer(String consumerGroup) {
+    return consumerFactory.newConsumer(consumerGroup);
+  }
+
+  /** Configures a reader, which receives all retained messages and creates no subscription. */
+  public ConsumerBuilder newReader() {
+    return consumerFactory.newReader();
   }
 
   public AdminClient newAdminClient() {

@@ -1,0 +1,111 @@
+package io.pomelo.client.consumer;
+
+import io.pomelo.client.Consumer;
+import io.pomelo.client.ConsumerBuilder;
+import io.pomelo.client.MessageHandler;
+import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.QueueRange;
+import io.pomelo.protocol.metadata.TopicNames;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** Starts the consumers and readers of one client. Thread-safe. */
+public final class ConsumerFactory {
+  private final ClusterClient cluster;
+
+  /** Owned by the event loop. Consumers share connections, so they share the stream id space. */
+  private int lastStreamId;
+
+  public ConsumerFactory(ClusterClient cluster) {
+    this.cluster = cluster;
+  }
+
+  public ConsumerBuilder newConsumer(String consumerGroup) {
+    Limits.checkName("consumer group", consumerGroup);
+    return new DefaultConsumerBuilder(this, cluster.getRuntime(), consumerGroup);
+  }
+
+  public ConsumerBuilder newReader() {
+    return new DefaultConsumerBuilder(this, cluster.getRuntime(), "");
+  }
+
+  CompletableFuture<Consumer> startConsumer(ConsumerOptions options, MessageHandler handler) {
+    return loadApplicationTopics(options)
+        .thenCompose(topics -> addRetryTopic(options, topics))
+        .thenCompose(
+            topics ->
+                cluster.<Consumer>submitOperation(
+                    callback ->
+                        new DefaultConsumer(
+                                cluster,
+                                options,
+                                groupTopics(topics),
+                                handler,
+                                () -> ++lastStreamId,
+                                callback)
+                            .startPolling()));
+  }
+
+  private CompletableFuture<List<SubscribedTopic>> loadApplicationTopics(ConsumerOptions options) {
+    // A copy cached before this call may describe a topic that has been deleted and created again.
+    long cachedVersion = cluster.getMetadataCache().getMetadata().getVersion();
+    Map<String, List<String>> tagsByTopic = options.tagsByTopic();
+    return loadMetadata(
+            metadata ->
+                metadata.getVersion() > cachedVersion
+                    && tagsByTopic.keySet().stream()
+                        .allMatch(name -> metadata.findTopic(name) != null))
+        .thenApply(
+            metadata ->
+                tagsByTopic.entrySet().stream()
+                    .map(
+                        entry ->
+                            new SubscribedTopic(
+                                metadata.getTopic(entry.getKey()), entry.getValue(), false))
+                    .toList());
+  }
+
+  private CompletableFuture<List<SubscribedTopic>> addRetryTopic(
+      ConsumerOptions options, List<SubscribedTopic> topics) {
+    if (options.ordering() != Ordering.NONE) {
+      return CompletableFuture.completedFuture(topics);
+    }
+    String name = TopicNames.getRetryTopic(options.consumerGroup());
+    return FailureHandler.createMissingTopic(cluster, name)
+        .thenCompose(created -> loadMetadata(metadata -> metadata.findTopic(name) != null))
+        .thenApply(
+            metadata -> {
+              List<SubscribedTopic> allTopics = new ArrayList<>(topics);
+              allTopics.removeIf(topic -> topic.metadata().name().equals(name));
+              allTopics.add(new SubscribedTopic(metadata.getTopic(name), List.of(), true));
+              return allTopics;
+            });
+  }
+
+  private CompletableFuture<ClusterMetadata> loadMetadata(Predicate<ClusterMetadata> condition) {
+    return cluster.submitOperation(
+        callback ->
+            cluster
+                .getMetadataCache()
+                .loadMetadata(condition, cluster.getRequestTimeout(), callback));
+  }
+
+  private static Map<Integer, List<SubscribedTopic>> groupTopics(List<SubscribedTopic> topics) {
+    Map<Integer, List<SubscribedTopic>> topicsByGroup = new TreeMap<>();
+    for (SubscribedTopic topic : topics) {
+      topic.metadata().queueRanges().stream()
+          .map(QueueRange::groupId)
+          .distinct()
+          .forEach(
+              groupId ->
+                  topicsByGroup.computeIfAbsent(groupId, key -> new ArrayList<>()).add(topic));
+    }
+    return topicsByGroup;
+  }
+}

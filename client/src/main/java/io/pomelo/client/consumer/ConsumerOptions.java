@@ -1,0 +1,31 @@
+package io.pomelo.client.consumer;
+
+import io.pomelo.protocol.consumer.StartPosition;
+import java.io.Flushable;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The validated settings of a {@link io.pomelo.client.ConsumerBuilder}.
+ *
+ * @param consumerGroup empty for a reader
+ * @param tagsByTopic an empty list of tags means all messages
+ */
+record ConsumerOptions(
+    String consumerGroup,
+    Map<String, List<String>> tagsByTopic,
+    Ordering ordering,
+    StartPosition startPosition,
+    int concurrency,
+    Executor executor,
+    int prefetchBytes,
+    Duration commitInterval,
+    RetryPolicy retryPolicy,
+    @Nullable Flushable output) {
+  boolean isReader() {
+    return consumerGroup.isEmpty();
+  }
+}

@@ -1,0 +1,198 @@
+package io.pomelo.client.consumer;
+
+import io.pomelo.client.Consumer;
+import io.pomelo.client.MessageHandler;
+import io.pomelo.client.cluster.Callback;
+import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.client.cluster.RequestException;
+import io.pomelo.client.cluster.ResourceRegistry;
+import io.pomelo.client.runtime.ClientFuture;
+import io.pomelo.client.runtime.ClientRuntime;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.Units;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Polls one {@link MessageSource} per broker group, from the consumer's start to its close. */
+final class DefaultConsumer implements Consumer, ResourceRegistry.Resource {
+  static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  /** After this long, one reachable broker group suffices to start; the others are joined later. */
+  private static final Duration PARTIAL_START_DELAY = Duration.ofSeconds(3);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(DefaultConsumer.class);
+
+  private final ClusterClient cluster;
+  private final ClientRuntime runtime;
+  private final ConsumerOptions options;
+  private final HandlerPool handlerPool;
+  private final FailureHandler failureHandler;
+  private final List<MessageSource> sources = new ArrayList<>();
+  private final Callback<Consumer> startCallback;
+  private final CompletableFuture<Void> termination;
+  private final Deadline partialStart;
+  private final Deadline startDeadline;
+  private boolean started;
+  private boolean closing;
+  private @Nullable Throwable terminationCause;
+
+  /** Call this on the event loop. {@code topicsByGroup} maps broker group ids to their topics. */
+  DefaultConsumer(
+      ClusterClient cluster,
+      ConsumerOptions options,
+      Map<Integer, List<SubscribedTopic>> topicsByGroup,
+      MessageHandler handler,
+      IntSupplier streamIds,
+      Callback<Consumer> startCallback) {
+    this.cluster = cluster;
+    this.runtime = cluster.getRuntime();
+    this.options = options;
+    this.startCallback = startCallback;
+    this.termination = new ClientFuture<>(runtime);
+    this.partialStart = new Deadline(runtime.getClock());
+    this.startDeadline = new Deadline(runtime.getClock());
+    int groupPrefetchBytes = Math.max(1, options.prefetchBytes() / topicsByGroup.size());
+    this.handlerPool =
+        new HandlerPool(
+            options,
+            handler,
+            runtime.getClock(),
+            runtime,
+            groupPrefetchBytes / 4,
+            this::requestStop);
+    this.failureHandler = new FailureHandler(cluster, options);
+    ConsumerContext context =
+        new ConsumerContext(
+            cluster,
+            options,
+            runtime.getRandom().nextLong(),
+            groupPrefetchBytes,
+            streamIds,
+            handlerPool,
+            failureHandler,
+            this::requestStop);
+    topicsByGroup.forEach(
+        (groupId, topics) ->
+            sources.add(
+                options.isReader()
+                    ? new QueueReader(context, groupId, topics)
+                    : new GroupMember(context, groupId, topics)));
+  }
+
+  /** Call this on the event loop. A failed start is reported only after the consumer has closed. */
+  void startPolling() {
+    cluster.getConsumers().addResource(this);
+    partialStart.setAfter(PARTIAL_START_DELAY);
+    startDeadline.setAfter(cluster.getRequestTimeout());
+    poll();
+  }
+
+  @Override
+  public int getAssignedQueueCount() {
+    return sources.stream().mapToInt(MessageSource::getQueueCount).sum();
+  }
+
+  @Override
+  public CompletableFuture<Void> getTermination() {
+    return termination.copy();
+  }
+
+  @Override
+  public CompletableFuture<Void> closeAsync() {
+    requestStop(null);
+    return getTermination();
+  }
+
+  @Override
+  public void close() {
+    if (HandlerPool.isHandlerThread()) {
+      requestStop(null);
+    } else {
+      ClientFuture.runBlocking(
+          runtime, () -> ClientFuture.afterAll(runtime, List.of(closeAsync())));
+    }
+  }
+
+  private void requestStop(@Nullable Throwable failure) {
+    handlerPool.markStopped();
+    runtime.execute(() -> beginClose(failure));
+  }
+
+  private void beginClose(@Nullable Throwable failure) {
+    if (terminationCause == null) {
+      terminationCause = failure;
+    }
+    if (!closing) {
+      closing = true;
+      sources.forEach(MessageSource::beginClose);
+    }
+  }
+
+  private void poll() {
+    handlerPool.poll();
+    sources.forEach(MessageSource::poll);
+    if (closing) {
+      if (sources.stream().allMatch(MessageSource::isClosed)) {
+        completeTermination();
+        return;
+      }
+    } else if (sources.stream().noneMatch(MessageSource::hasTopics)) {
+      requestStop(
+          new PomeloException(
+              ErrorCode.TOPIC_NOT_FOUND,
+              "all topics of the consumer were deleted: " + options.tagsByTopic().keySet()));
+    } else if (!started) {
+      checkStart();
+    }
+    runtime.schedule(POLL_INTERVAL, this::poll);
+  }
+
+  private void checkStart() {
+    long startedCount = sources.stream().filter(MessageSource::hasStarted).count();
+    if (startedCount == sources.size()
+        || (startedCount > 0 && (partialStart.hasPassed() || startDeadline.hasPassed()))) {
+      if (startedCount < sources.size()) {
+        LOGGER.warn(
+            "Only {} of {} broker groups answered; the consumer keeps trying the others",
+            startedCount,
+            sources.size());
+      }
+      started = true;
+      startCallback.onResponse(this);
+    } else if (startDeadline.hasPassed()) {
+      requestStop(
+          new PomeloException(
+              ErrorCode.TIMEOUT,
+              "the consumer did not start within "
+                  + Units.formatDuration(cluster.getRequestTimeout())
+                  + ": no broker group of its topics has a reachable majority"));
+    }
+  }
+
+  private void completeTermination() {
+    failureHandler.close();
+    cluster.getConsumers().removeResource(this);
+    if (!started && terminationCause instanceof PomeloException e) {
+      termination.completeExceptionally(e);
+      startCallback.onFailure(new RequestException(e.getErrorCode(), e.getMessage(), false));
+      return;
+    }
+    if (terminationCause == null) {
+      termination.complete(null);
+    } else {
+      LOGGER.warn("A consumer has stopped: {}", terminationCause.toString());
+      termination.completeExceptionally(terminationCause);
+    }
+    if (!started) {
+      startCallback.onResponse(this);
+    }
+  }
+}

@@ -1,0 +1,197 @@
+package io.pomelo.client.consumer;
+
+import io.pomelo.client.Consumer;
+import io.pomelo.client.ConsumerBuilder;
+import io.pomelo.client.MessageHandler;
+import io.pomelo.client.runtime.ClientFuture;
+import io.pomelo.client.runtime.ClientRuntime;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.consumer.JoinGroupRequest;
+import io.pomelo.protocol.consumer.StartPosition;
+import io.pomelo.protocol.consumer.TopicSubscription;
+import io.pomelo.protocol.metadata.TopicNames;
+import java.io.Flushable;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Validates and collects {@link ConsumerOptions}. */
+final class DefaultConsumerBuilder implements ConsumerBuilder {
+  private static final int DEFAULT_UNORDERED_ATTEMPTS = 16;
+  private static final int MAX_CONCURRENCY = 100_000;
+  private static final int MIN_PREFETCH_BYTES = 16 << 10;
+  private static final int MAX_PREFETCH_BYTES = 1 << 30;
+  private static final long MAX_DURATION_MS = Duration.ofDays(1).toMillis();
+
+  private final ConsumerFactory factory;
+  private final ClientRuntime runtime;
+  private final String consumerGroup;
+  private final Map<String, List<String>> tagsByTopic = new TreeMap<>();
+  private Ordering ordering = Ordering.BY_KEY;
+  private StartPosition startPosition = StartPosition.EARLIEST;
+  private int concurrency = 256;
+  private Executor executor;
+  private int prefetchBytes = 32 << 20;
+  private Duration commitInterval = Duration.ofMillis(500);
+  private Duration initialRetryDelay = Duration.ofMillis(100);
+  private Duration maxRetryDelay = Duration.ofSeconds(30);
+  private OptionalInt maxAttempts = OptionalInt.empty();
+  private @Nullable Flushable output;
+
+  DefaultConsumerBuilder(ConsumerFactory factory, ClientRuntime runtime, String consumerGroup) {
+    this.factory = factory;
+    this.runtime = runtime;
+    this.consumerGroup = consumerGroup;
+    this.executor = runtime.getBlockingExecutor();
+  }
+
+  @Override
+  public ConsumerBuilder topics(Collection<String> topics) {
+    topics.forEach(this::topic);
+    return this;
+  }
+
+  @Override
+  public ConsumerBuilder topic(String topic, String... tags) {
+    TopicNames.checkName(topic);
+    // The wire message checks the limits on tags; its topic id is not known yet.
+    tagsByTopic.put(topic, new TopicSubscription(0, List.of(tags)).tags());
+    // One topic is reserved for retries.
+    Limits.checkLimit(
+        "subscription size", tagsByTopic.size(), JoinGroupRequest.MAX_TOPIC_COUNT - 1, "topics");
+    return this;
+  }
+
+  @Override
+  public ConsumerBuilder ordered() {
+    ordering = Ordering.BY_KEY;
+    return this;
+  }
+
+  @Override
+  public ConsumerBuilder orderedByQueue() {
+    ordering = Ordering.BY_QUEUE;
+    return this;
+  }
+
+  @Override
+  public ConsumerBuilder unordered() {
+    checkHasGroup("unordered()");
+    ordering = Ordering.NONE;
+    return this;
+  }
+
+  @Override
+  public ConsumerBuilder startAtLatest() {
+    startPosition = StartPosition.LATEST;
+    return this;
+  }
+
+  @Override
+  public ConsumerBuilder concurrency(int concurrency) {
+    checkRange("concurrency", concurrency, 1, MAX_CONCURRENCY);
+    this.concurrency = concurrency;
+    return this;
+  }
+
+  @Override
+  public ConsumerBuilder executor(Executor executor) {
+    this.executor = Objects.requireNonNull(executor, "executor");
+    return this;
+  }
+
+  @Override
+  public ConsumerBuilder prefetchBytes(int prefetchBytes) {
+    checkRange("prefetchBytes", prefetchBytes, MIN_PREFETCH_BYTES, MAX_PREFETCH_BYTES);
+    this.prefetchBytes = prefetchBytes;
+    return this;
+  }
+
+  @Override
+  public ConsumerBuilder commitInterval(Duration commitInterval) {
+    checkDuration("commitInterval", commitInterval, 1);
+    this.commitInterval = commitInterval;
+    return this;
+  }
+
+  @Override
+  public ConsumerBuilder retryBackoff(Duration initialDelay, Duration maxDelay) {
+    checkDuration("initialDelay", initialDelay, 1);
+    checkDuration("maxDelay", maxDelay, initialDelay.toMillis());
+    initialRetryDelay = initialDelay;
+    maxRetryDelay = maxDelay;
+    return this;
+  }
+
+  @Override
+  public ConsumerBuilder deadLetterAfter(int attemptCount) {
+    checkHasGroup("deadLetterAfter()");
+    checkRange("attemptCount", attemptCount, 1, Integer.MAX_VALUE);
+    maxAttempts = OptionalInt.of(attemptCount);
+    return this;
+  }
+
+  @Override
+  public ConsumerBuilder flushBeforeAcknowledging(Flushable output) {
+    this.output = Objects.requireNonNull(output, "output");
+    return this;
+  }
+
+  @Override
+  public Consumer start(MessageHandler handler) {
+    return ClientFuture.runBlocking(runtime, () -> startAsync(handler));
+  }
+
+  @Override
+  public CompletableFuture<Consumer> startAsync(MessageHandler handler) {
+    if (tagsByTopic.isEmpty()) {
+      throw new PomeloException(ErrorCode.INVALID_ARGUMENT, "a consumer needs at least one topic");
+    }
+    int defaultAttempts =
+        ordering == Ordering.NONE ? DEFAULT_UNORDERED_ATTEMPTS : RetryPolicy.UNLIMITED;
+    RetryPolicy retryPolicy =
+        new RetryPolicy(initialRetryDelay, maxRetryDelay, maxAttempts.orElse(defaultAttempts));
+    return factory.startConsumer(
+        new ConsumerOptions(
+            consumerGroup,
+            new TreeMap<>(tagsByTopic),
+            ordering,
+            startPosition,
+            concurrency,
+            executor,
+            prefetchBytes,
+            commitInterval,
+            retryPolicy,
+            output),
+        Objects.requireNonNull(handler, "handler"));
+  }
+
+  private void checkHasGroup(String method) {
+    if (consumerGroup.isEmpty()) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT, method + " needs a consumer group, and a reader has none");
+    }
+  }
+
+  private static void checkDuration(String parameter, Duration value, long minMs) {
+    checkRange(parameter + " in ms", TimeUnit.MILLISECONDS.convert(value), minMs, MAX_DURATION_MS);
+  }
+
+  private static void checkRange(String parameter, long value, long min, long max) {
+    if (value < min || value > max) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT,
+          parameter + " is " + value + ", but must be from " + min + " to " + max);
+    }
+  }
+}

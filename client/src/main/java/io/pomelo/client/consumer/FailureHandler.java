@@ -1,0 +1,152 @@
+package io.pomelo.client.consumer;
+
+import io.pomelo.client.Message;
+import io.pomelo.client.Producer;
+import io.pomelo.client.ProducerOptions;
+import io.pomelo.client.ReceivedMessage;
+import io.pomelo.client.TopicSettings;
+import io.pomelo.client.admin.ClusterAdminClient;
+import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.client.producer.BatchingProducer;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.CreateTopicRequest;
+import io.pomelo.protocol.metadata.TopicNames;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Logs failed handler calls, and copies their messages to the retry and dead-letter topics. */
+final class FailureHandler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FailureHandler.class);
+  private static final Duration LOG_INTERVAL = Duration.ofSeconds(5);
+
+  private final ClusterClient cluster;
+  private final ConsumerOptions options;
+  private final Deadline nextLogLine;
+  private final Deadline nextForwardingLogLine;
+  private long unloggedFailureCount;
+  private @Nullable Producer producer;
+  private @Nullable CompletableFuture<?> deadLetterTopicCreation;
+
+  FailureHandler(ClusterClient cluster, ConsumerOptions options) {
+    this.cluster = cluster;
+    this.options = options;
+    this.nextLogLine = new Deadline(cluster.getRuntime().getClock());
+    this.nextForwardingLogLine = new Deadline(cluster.getRuntime().getClock());
+  }
+
+  /** Creates the topic {@code name} unless it exists. */
+  static CompletableFuture<?> createMissingTopic(ClusterClient cluster, String name) {
+    return cluster
+        .<ClusterMetadata>submitOperation(
+            callback ->
+                cluster
+                    .getMetadataCache()
+                    .loadTopics(List.of(name), cluster.getRequestTimeout(), callback))
+        .thenCompose(
+            metadata ->
+                metadata.findTopic(name) != null
+                    ? CompletableFuture.completedFuture(false)
+                    : createTopic(cluster, name));
+  }
+
+  /** Logs one failure per interval, because an outage of a database fails every handler call. */
+  void logFailure(ReceivedMessage message, Throwable failure) {
+    if (nextLogLine.hasPassed()) {
+      nextLogLine.setAfter(LOG_INTERVAL);
+      LOGGER.warn(
+          "The handler failed at attempt {} for {}; {} earlier failures were not logged",
+          message.getAttempt(),
+          message,
+          unloggedFailureCount,
+          failure);
+      unloggedFailureCount = 0;
+    } else {
+      unloggedFailureCount++;
+    }
+  }
+
+  /** Returns whether a failed message moves to another topic instead of being retried in place. */
+  boolean isForwarded(ReceivedMessage message) {
+    return options.ordering() == Ordering.NONE
+        || options.retryPolicy().isLastAttempt(message.getAttempt());
+  }
+
+  /** Sends a copy of {@code message}, and reports on the event loop whether it is stored. */
+  void forwardMessage(ReceivedMessage message, Throwable failure, Consumer<Boolean> completion) {
+    boolean isDeadLetter = options.retryPolicy().isLastAttempt(message.getAttempt());
+    CompletableFuture<?> topicReady =
+        isDeadLetter ? createDeadLetterTopic() : CompletableFuture.completedFuture(true);
+    var unused =
+        topicReady
+            .thenCompose(
+                ready -> getProducer().sendAsync(createCopy(message, failure, isDeadLetter)))
+            .whenCompleteAsync(
+                (result, sendFailure) -> {
+                  if (sendFailure != null && nextForwardingLogLine.hasPassed()) {
+                    nextForwardingLogLine.setAfter(LOG_INTERVAL);
+                    LOGGER.warn(
+                        "Cannot copy {} to the {} topic, so it is retried in place",
+                        message,
+                        isDeadLetter ? "dead-letter" : "retry",
+                        sendFailure);
+                  }
+                  completion.accept(sendFailure == null);
+                },
+                cluster.getRuntime());
+  }
+
+  /** Call this once no copy is being sent. */
+  void close() {
+    if (producer != null) {
+      var unused = producer.closeAsync();
+    }
+  }
+
+  private static CompletableFuture<Boolean> createTopic(ClusterClient cluster, String name) {
+    return new ClusterAdminClient(cluster)
+        .createTopicAsync(name, CreateTopicRequest.DEFAULT_QUEUE_COUNT, TopicSettings.NONE)
+        .thenApply(topic -> true)
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof PomeloException e
+                        && e.getErrorCode() == ErrorCode.TOPIC_EXISTS
+                    ? CompletableFuture.completedFuture(false)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Concurrent dead letters share one attempt. */
+  private CompletableFuture<?> createDeadLetterTopic() {
+    if (deadLetterTopicCreation == null || deadLetterTopicCreation.isDone()) {
+      deadLetterTopicCreation =
+          createMissingTopic(cluster, TopicNames.getDeadLetterTopic(options.consumerGroup()));
+    }
+    return deadLetterTopicCreation;
+  }
+
+  private Message createCopy(ReceivedMessage message, Throwable failure, boolean isDeadLetter) {
+    Message.Builder copy =
+        isDeadLetter
+            ? Message.builder(TopicNames.getDeadLetterTopic(options.consumerGroup()))
+            : Message.builder(TopicNames.getRetryTopic(options.consumerGroup()))
+                .delay(options.retryPolicy().getDelayAfter(message.getAttempt()));
+    return copy.key(message.getKey())
+        .tag(message.getTag())
+        .properties(MessageOrigin.addOriginProperties(message, failure))
+        .body(message.getBody())
+        .build();
+  }
+
+  private Producer getProducer() {
+    if (producer == null) {
+      producer = new BatchingProducer(cluster, ProducerOptions.DEFAULT.withBlockWhenFull(false));
+    }
+    return producer;
+  }
+}

@@ -1,0 +1,142 @@
+package io.pomelo.client.consumer;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.client.cluster.Call;
+import io.pomelo.client.cluster.Callback;
+import io.pomelo.client.cluster.LeaderChannel;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.consumer.AssignmentUpdate;
+import io.pomelo.protocol.consumer.HeartbeatRequest;
+import io.pomelo.protocol.consumer.LeaveGroupRequest;
+import io.pomelo.protocol.consumer.QueueGrant;
+import io.pomelo.protocol.consumer.StreamClosed;
+import io.pomelo.protocol.frame.FrameType;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** One membership in one broker group, from a successful join until it ends or is left. */
+final class GroupMembership {
+  private static final Duration LEAVE_TIMEOUT = Duration.ofSeconds(2);
+
+  private final ConsumerContext context;
+  private final LeaderChannel leader;
+  private final OwnedQueues queues;
+  private final Dispatcher dispatcher;
+  private final long membershipId;
+  private final DeliveryStream stream;
+  private final ProgressCommitter committer;
+  private int version;
+
+  GroupMembership(
+      ConsumerContext context,
+      OwnedQueues queues,
+      Dispatcher dispatcher,
+      ReplicaSelector replicas,
+      long membershipId) {
+    this.context = context;
+    this.leader = context.cluster().getGroupLeader(queues.getGroupId());
+    this.queues = queues;
+    this.dispatcher = dispatcher;
+    this.membershipId = membershipId;
+    this.stream =
+        new DeliveryStream(context, replicas, queues, dispatcher.getBudget(), membershipId);
+    this.committer = new ProgressCommitter(context, leader, queues, membershipId);
+  }
+
+  long getMembershipId() {
+    return membershipId;
+  }
+
+  DeliveryStream getStream() {
+    return stream;
+  }
+
+  HeartbeatRequest createHeartbeat() {
+    return new HeartbeatRequest(membershipId, version);
+  }
+
+  void poll() {
+    stream.poll();
+    committer.poll();
+  }
+
+  /** Processes the grants and revocations that are newer than the known version. */
+  void applyUpdate(AssignmentUpdate update, TopicSet topics) {
+    if (update.version() <= version) {
+      return;
+    }
+    List<OwnedQueue> grantedQueues = new ArrayList<>();
+    List<OwnedQueue> replacedQueues = new ArrayList<>();
+    for (QueueGrant grant : update.grants()) {
+      SubscribedTopic topic = topics.findTopic(grant.topicId());
+      if (grant.epoch() > version && topic != null) {
+        Optional.ofNullable(queues.findQueue(grant.queueId())).ifPresent(replacedQueues::add);
+        grantedQueues.add(queues.addQueue(topic, grant));
+      }
+    }
+    dispatcher.stopQueues(replacedQueues);
+    List<OwnedQueue> revokedQueues = new ArrayList<>();
+    for (int queueId : update.revokedQueueIds()) {
+      OwnedQueue queue = queues.findQueue(queueId);
+      if (queue != null && !queue.isStopped()) {
+        revokedQueues.add(queue);
+      }
+    }
+    dispatcher.stopQueues(revokedQueues);
+    committer.releaseQueues(revokedQueues);
+    stream.updateQueues(update.revokedQueueIds(), grantedQueues);
+    version = update.version();
+  }
+
+  /** Handles a DELIVER or STREAM_CLOSED push, unless it belongs to another stream. */
+  void handleStreamPush(int nodeId, FrameType type, ByteBuf body) {
+    if (type == FrameType.DELIVER && stream.isCurrentStream(nodeId, body.readInt())) {
+      stream.onFrameReceived(dispatcher.acceptEntries(body));
+    } else if (type == FrameType.STREAM_CLOSED) {
+      StreamClosed push = StreamClosed.decode(body);
+      if (stream.isCurrentStream(nodeId, push.streamId())) {
+        stream.abandonReplica(nodeId, push.message());
+      }
+    }
+  }
+
+  void stopDelivery() {
+    stream.close();
+    dispatcher.stopQueues(queues.listQueues());
+  }
+
+  /** Returns whether all progress is known, after {@link #stopDelivery}. */
+  boolean isReadyToLeave() {
+    return !dispatcher.hasStoppingQueues() && !committer.isCommitting();
+  }
+
+  /** Commits the final progress, leaves the group, and then runs {@code completion}. */
+  void leaveGroup(Runnable completion) {
+    committer.commitProgress(
+        Callback.of(
+            response -> sendLeave(completion),
+            failure -> {
+              context
+                  .stopListener()
+                  .onStopRequested(
+                      new PomeloException(
+                          failure.getErrorCode(),
+                          "the last progress in broker group "
+                              + queues.getGroupId()
+                              + " was not confirmed, so handled messages may be delivered again: "
+                              + failure.getMessage(),
+                          failure));
+              completion.run();
+            }));
+  }
+
+  /** A failure is ignored, because the membership also ends with its lease. */
+  private void sendLeave(Runnable completion) {
+    leader.sendWithRetries(
+        Call.withEmptyResponse(FrameType.LEAVE_GROUP, new LeaveGroupRequest(membershipId)),
+        LEAVE_TIMEOUT,
+        Callback.of(response -> completion.run(), failure -> completion.run()));
+  }
+}

@@ -1,0 +1,135 @@
+package io.pomelo.client.consumer;
+
+import io.pomelo.protocol.consumer.OffsetRange;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unacknowledged messages of one queue that must be handled serially: a linked list of buffered
+ * messages, followed by a range of offsets whose messages were dropped and must be refetched. It
+ * exists only while it has messages of either kind.
+ */
+final class KeyFifo {
+  enum State {
+    /** Just created, or removed. */
+    IDLE,
+    /**
+     * A handler task is queued or running, or the first message is being copied to another topic.
+     */
+    RUNNING,
+    /**
+     * For a retry delay, a refetch, the lease, or the handlers of an earlier grant of the queue.
+     */
+    WAITING
+  }
+
+  private final OwnedQueue queue;
+  private final long key;
+  private State state = State.IDLE;
+  private @Nullable BufferedMessage head;
+  private @Nullable BufferedMessage tail;
+  private int messageCount;
+  private long droppedStartOffset;
+  private long droppedEndOffset;
+  private int failureCount;
+  private int reservedBytes;
+
+  /** Read by the handler thread, which then reports its task's completion without delay. */
+  private volatile boolean hasWaitingMessages;
+
+  KeyFifo(OwnedQueue queue, long key) {
+    this.queue = queue;
+    this.key = key;
+  }
+
+  OwnedQueue getQueue() {
+    return queue;
+  }
+
+  long getKey() {
+    return key;
+  }
+
+  State getState() {
+    return state;
+  }
+
+  void setState(State newState) {
+    queue.addRunningTasks((newState == State.RUNNING ? 1 : 0) - (state == State.RUNNING ? 1 : 0));
+    state = newState;
+  }
+
+  int getMessageCount() {
+    return messageCount;
+  }
+
+  BufferedMessage getFirstMessage() {
+    return Objects.requireNonNull(head);
+  }
+
+  void appendMessage(BufferedMessage message) {
+    if (tail == null) {
+      head = message;
+    } else {
+      tail.setNext(message);
+    }
+    tail = message;
+    messageCount++;
+  }
+
+  BufferedMessage removeFirstMessage() {
+    BufferedMessage first = getFirstMessage();
+    head = first.getNext();
+    // The application may keep the message, which must not keep its successors reachable.
+    first.setNext(null);
+    if (--messageCount == 0) {
+      tail = null;
+    }
+    return first;
+  }
+
+  boolean hasDroppedMessages() {
+    return droppedStartOffset < droppedEndOffset;
+  }
+
+  OffsetRange getDroppedRange() {
+    return new OffsetRange(droppedStartOffset, droppedEndOffset);
+  }
+
+  /** Extends the dropped range to contain {@code offset}. */
+  void addDroppedOffset(long offset) {
+    boolean isFirst = !hasDroppedMessages();
+    droppedStartOffset = isFirst ? offset : Math.min(droppedStartOffset, offset);
+    droppedEndOffset = isFirst ? offset + 1 : Math.max(droppedEndOffset, offset + 1);
+  }
+
+  void markRefetchedBefore(long offset) {
+    droppedStartOffset = offset;
+  }
+
+  /** Returns the number of failed handler calls for the first message. */
+  int getFailureCount() {
+    return failureCount;
+  }
+
+  void setFailureCount(int failureCount) {
+    this.failureCount = failureCount;
+  }
+
+  /** Replaces the prefetch bytes held in place of a dropped first message; returns the change. */
+  int setReservedBytes(int byteCount) {
+    int delta = byteCount - reservedBytes;
+    reservedBytes = byteCount;
+    return delta;
+  }
+
+  boolean hasWaitingMessages() {
+    return hasWaitingMessages;
+  }
+
+  void setHasWaitingMessages(boolean value) {
+    if (hasWaitingMessages != value) {
+      hasWaitingMessages = value;
+    }
+  }
+}

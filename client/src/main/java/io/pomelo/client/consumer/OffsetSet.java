@@ -1,0 +1,91 @@
+package io.pomelo.client.consumer;
+
+import io.pomelo.protocol.consumer.OffsetRange;
+import io.pomelo.protocol.consumer.QueueProgress;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * A sparse bitmap of offsets that are added in ascending order. It costs about one bit per offset
+ * near its members, so a key can stay blocked behind millions of messages.
+ */
+final class OffsetSet {
+  private static final int BLOCK_SIZE = 4096;
+
+  /** The non-empty blocks before the newest one, by their first offset. */
+  private final NavigableMap<Long, BitSet> olderBlocks = new TreeMap<>();
+
+  private BitSet newestBlock = new BitSet();
+  private long newestBlockStart;
+
+  /** Adds {@code offset}, which is greater than every offset added before. */
+  void add(long offset) {
+    if (newestBlock.isEmpty()) {
+      newestBlockStart = offset;
+    } else if (offset - newestBlockStart >= BLOCK_SIZE) {
+      olderBlocks.put(newestBlockStart, newestBlock);
+      newestBlock = new BitSet();
+      newestBlockStart = offset;
+    }
+    newestBlock.set((int) (offset - newestBlockStart));
+  }
+
+  /** Removes {@code offset}, which is a member. */
+  void remove(long offset) {
+    if (offset >= newestBlockStart) {
+      newestBlock.clear((int) (offset - newestBlockStart));
+      return;
+    }
+    Map.Entry<Long, BitSet> block = Objects.requireNonNull(olderBlocks.floorEntry(offset));
+    block.getValue().clear((int) (offset - block.getKey()));
+    if (block.getValue().isEmpty()) {
+      olderBlocks.remove(block.getKey());
+    }
+  }
+
+  boolean contains(long offset) {
+    Map.Entry<Long, BitSet> block =
+        offset >= newestBlockStart
+            ? Map.entry(newestBlockStart, newestBlock)
+            : olderBlocks.floorEntry(offset);
+    return block != null
+        && offset - block.getKey() < BLOCK_SIZE
+        && block.getValue().get((int) (offset - block.getKey()));
+  }
+
+  /** Returns the progress that acknowledges the offsets below {@code endOffset} not in this set. */
+  QueueProgress getComplement(long endOffset) {
+    List<OffsetRange> memberRanges = new ArrayList<>();
+    olderBlocks.forEach((start, block) -> appendRanges(memberRanges, start, block));
+    appendRanges(memberRanges, newestBlockStart, newestBlock);
+    memberRanges.add(new OffsetRange(endOffset, Long.MAX_VALUE));
+    List<OffsetRange> complement = new ArrayList<>();
+    for (int i = 1; i < memberRanges.size() && i <= QueueProgress.MAX_RANGE_COUNT; i++) {
+      long start = memberRanges.get(i - 1).endOffset();
+      long end = memberRanges.get(i).startOffset();
+      if (start < end) {
+        complement.add(new OffsetRange(start, end));
+      }
+    }
+    return new QueueProgress(memberRanges.get(0).startOffset(), complement);
+  }
+
+  /** Stops once there are enough ranges to enclose as many gaps as a commit can hold. */
+  private static void appendRanges(List<OffsetRange> ranges, long blockStart, BitSet block) {
+    int index = block.nextSetBit(0);
+    while (index >= 0 && ranges.size() <= QueueProgress.MAX_RANGE_COUNT) {
+      long start = blockStart + index;
+      if (!ranges.isEmpty() && ranges.get(ranges.size() - 1).endOffset() == start) {
+        start = ranges.remove(ranges.size() - 1).startOffset();
+      }
+      int endIndex = block.nextClearBit(index);
+      ranges.add(new OffsetRange(start, blockStart + endIndex));
+      index = block.nextSetBit(endIndex);
+    }
+  }
+}

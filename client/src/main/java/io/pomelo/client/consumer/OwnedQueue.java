@@ -1,0 +1,155 @@
+package io.pomelo.client.consumer;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.consumer.DeliveryEntries;
+import io.pomelo.protocol.consumer.OffsetRange;
+import io.pomelo.protocol.consumer.QueueCommit;
+import io.pomelo.protocol.consumer.QueueGrant;
+import io.pomelo.protocol.consumer.QueueProgress;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One grant of a queue to this consumer, and the progress made under it. */
+final class OwnedQueue {
+  private final OwnedQueues owner;
+  private final SubscribedTopic topic;
+  private final int queueIndex;
+  private final QueueGrant grant;
+
+  /** The offsets below {@link #nextOffset} that still need a successful handler call. */
+  private final OffsetSet pendingOffsets = new OffsetSet();
+
+  private final Map<Long, KeyFifo> fifos = new HashMap<>();
+  private long nextOffset;
+  private int grantRangeIndex;
+  private int runningTaskCount;
+  private boolean progressChanged;
+
+  /** Read by handler threads before each handler call. */
+  private volatile boolean stopped;
+
+  OwnedQueue(OwnedQueues owner, SubscribedTopic topic, QueueGrant grant) {
+    this.owner = owner;
+    this.topic = topic;
+    this.queueIndex = topic.getQueueIndex(owner.getGroupId(), grant.queueId());
+    this.grant = grant;
+    this.nextOffset = grant.progress().watermark();
+  }
+
+  SubscribedTopic getTopic() {
+    return topic;
+  }
+
+  int getQueueIndex() {
+    return queueIndex;
+  }
+
+  int getQueueId() {
+    return grant.queueId();
+  }
+
+  int getEpoch() {
+    return grant.epoch();
+  }
+
+  /** Returns the first offset that has not been received. */
+  long getNextOffset() {
+    return nextOffset;
+  }
+
+  String formatMessageId(long position) {
+    return owner.formatMessageId(position);
+  }
+
+  /**
+   * Moves past the current entry if it contains the next offset, and returns whether it is a
+   * message for the handler. Any other entry that is passed counts as acknowledged.
+   */
+  boolean acceptEntry(DeliveryEntries entries, ByteBuf buffer) {
+    long offset = entries.getStartOffset();
+    if (stopped || nextOffset < offset || nextOffset >= entries.getEndOffset()) {
+      return false;
+    }
+    nextOffset = entries.getEndOffset();
+    if (!entries.isRecord()
+        || isAcknowledgedInGrant(offset)
+        || !topic.matchesTag(buffer, entries.getRecordIndex())) {
+      markProgressChanged();
+      return false;
+    }
+    pendingOffsets.add(offset);
+    return true;
+  }
+
+  /** Returns whether an earlier owner acknowledged {@code offset}. Offsets must not decrease. */
+  private boolean isAcknowledgedInGrant(long offset) {
+    List<OffsetRange> ranges = grant.progress().ranges();
+    while (grantRangeIndex < ranges.size() && ranges.get(grantRangeIndex).endOffset() <= offset) {
+      grantRangeIndex++;
+    }
+    return grantRangeIndex < ranges.size() && ranges.get(grantRangeIndex).startOffset() <= offset;
+  }
+
+  boolean isPending(long offset) {
+    return pendingOffsets.contains(offset);
+  }
+
+  void acknowledgeOffset(long offset) {
+    pendingOffsets.remove(offset);
+    markProgressChanged();
+  }
+
+  /** Includes this queue in the next commit. */
+  void markProgressChanged() {
+    if (!progressChanged) {
+      progressChanged = true;
+      owner.onProgressChanged(this);
+    }
+  }
+
+  /** Returns a commit of everything acknowledged so far. */
+  QueueCommit takeCommit() {
+    progressChanged = false;
+    QueueProgress progress = pendingOffsets.getComplement(nextOffset);
+    if (!grant.progress().ranges().isEmpty()) {
+      progress = progress.mergeWith(grant.progress());
+    }
+    return new QueueCommit(grant.queueId(), grant.epoch(), progress, isReleasable());
+  }
+
+  /** Returns whether the progress is final: no handler call is running or can start. */
+  boolean isReleasable() {
+    return stopped && !hasRunningTasks();
+  }
+
+  KeyFifo getOrCreateFifo(long fifoKey) {
+    return fifos.computeIfAbsent(fifoKey, key -> new KeyFifo(this, key));
+  }
+
+  void removeFifo(KeyFifo fifo) {
+    fifos.remove(fifo.getKey());
+  }
+
+  Collection<KeyFifo> getFifos() {
+    return fifos.values();
+  }
+
+  /** Prevents further handler calls, permanently. */
+  void markStopped() {
+    stopped = true;
+  }
+
+  boolean isStopped() {
+    return stopped;
+  }
+
+  void addRunningTasks(int delta) {
+    runningTaskCount += delta;
+  }
+
+  boolean hasRunningTasks() {
+    return runningTaskCount > 0;
+  }
+}

@@ -1,0 +1,81 @@
+package io.pomelo.client.consumer;
+
+import io.pomelo.client.cluster.MessageId;
+import io.pomelo.protocol.consumer.QueueGrant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The queues that a consumer currently owns in one broker group. */
+final class OwnedQueues {
+  private final UUID clusterId;
+  private final int groupId;
+  private final Map<Integer, OwnedQueue> queuesById = new HashMap<>();
+  private List<OwnedQueue> changedQueues = new ArrayList<>();
+  private volatile int queueCount;
+
+  OwnedQueues(ConsumerContext context, int groupId) {
+    this.clusterId = context.cluster().getMetadataCache().getMetadata().getClusterId();
+    this.groupId = groupId;
+  }
+
+  int getGroupId() {
+    return groupId;
+  }
+
+  /** Any thread may call this. */
+  String formatMessageId(long position) {
+    return new MessageId(clusterId, groupId, position).toString();
+  }
+
+  /** Any thread may call this. */
+  int getQueueCount() {
+    return queueCount;
+  }
+
+  /** Adds a queue, and replaces an earlier grant of it. */
+  OwnedQueue addQueue(SubscribedTopic topic, QueueGrant grant) {
+    OwnedQueue queue = new OwnedQueue(this, topic, grant);
+    queuesById.put(grant.queueId(), queue);
+    queueCount = queuesById.size();
+    return queue;
+  }
+
+  void removeQueue(OwnedQueue queue) {
+    queuesById.remove(queue.getQueueId(), queue);
+    queueCount = queuesById.size();
+  }
+
+  @Nullable OwnedQueue findQueue(int queueId) {
+    return queuesById.get(queueId);
+  }
+
+  boolean containsQueue(OwnedQueue queue) {
+    return queue.equals(findQueue(queue.getQueueId()));
+  }
+
+  List<OwnedQueue> listQueues() {
+    return List.copyOf(queuesById.values());
+  }
+
+  List<OwnedQueue> listTopicQueues(int topicId) {
+    return queuesById.values().stream()
+        .filter(queue -> queue.getTopic().metadata().topicId() == topicId)
+        .toList();
+  }
+
+  void onProgressChanged(OwnedQueue queue) {
+    changedQueues.add(queue);
+  }
+
+  /** Returns the owned queues with new progress; the caller takes the progress of each. */
+  List<OwnedQueue> takeChangedQueues() {
+    List<OwnedQueue> queues = changedQueues;
+    changedQueues = new ArrayList<>();
+    queues.removeIf(queue -> !containsQueue(queue));
+    return queues;
+  }
+}

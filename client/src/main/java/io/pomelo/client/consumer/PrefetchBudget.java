@@ -1,0 +1,47 @@
+package io.pomelo.client.consumer;
+
+/** Counts the bytes of one broker group's buffered messages. */
+final class PrefetchBudget {
+  private final int limitBytes;
+  private long deliveredBytes;
+
+  /** Limited separately, so that blocked keys that fill the budget can still be refetched. */
+  private long refetchedBytes;
+
+  PrefetchBudget(int limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  int getLimitBytes() {
+    return limitBytes;
+  }
+
+  /** Returns the bytes that may still be delivered; negative after the broker has overdrawn. */
+  long getAvailableBytes() {
+    return limitBytes - deliveredBytes;
+  }
+
+  boolean mayRefetch() {
+    return refetchedBytes < limitBytes;
+  }
+
+  void addMessage(BufferedMessage message) {
+    addBytes(message.getSize(), message.isRefetched());
+  }
+
+  void removeMessage(BufferedMessage message) {
+    addBytes(-message.getSize(), message.isRefetched());
+  }
+
+  void addReservedBytes(int delta) {
+    deliveredBytes += delta;
+  }
+
+  private void addBytes(int delta, boolean refetched) {
+    if (refetched) {
+      refetchedBytes += delta;
+    } else {
+      deliveredBytes += delta;
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package io.pomelo.client.consumer;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.client.cluster.Call;
+import io.pomelo.client.cluster.Callback;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.consumer.DescribeQueuesRequest;
+import io.pomelo.protocol.consumer.DescribeQueuesResponse;
+import io.pomelo.protocol.consumer.FetchRequest;
+import io.pomelo.protocol.consumer.QueueDescription;
+import io.pomelo.protocol.consumer.QueueGrant;
+import io.pomelo.protocol.consumer.QueueProgress;
+import io.pomelo.protocol.consumer.StartPosition;
+import io.pomelo.protocol.frame.FrameType;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Reads all queues of some topics in one broker group without a consumer group. It polls the
+ * queues' end offsets and fetches from those that have grown; the brokers keep no state for it.
+ */
+final class QueueReader implements MessageSource {
+  private static final Duration DESCRIBE_INTERVAL = Duration.ofMillis(100);
+  private static final Duration UNLIMITED_LEASE = Duration.ofNanos(Long.MAX_VALUE / 2);
+  private static final int MAX_FETCHES_IN_FLIGHT = 8;
+  private static final int MAX_FETCH_BYTES = 512 << 10;
+
+  private final ConsumerContext context;
+  private final OwnedQueues queues;
+  private final ReplicaSelector replicas;
+  private final Dispatcher dispatcher;
+  private final TopicSet topics;
+  private final Deadline nextDescribe;
+
+  /** The known end offset of each queue that is in {@link #unreadQueues} or being fetched. */
+  private final Map<Integer, Long> endOffsetsByQueueId = new HashMap<>();
+
+  private final ArrayDeque<OwnedQueue> unreadQueues = new ArrayDeque<>();
+  private final Set<Integer> describedTopicIds = new HashSet<>();
+  private int describeCount;
+  private int fetchCount;
+  private boolean closing;
+
+  QueueReader(ConsumerContext context, int groupId, List<SubscribedTopic> topics) {
+    Deadline lease = new Deadline(context.getClock());
+    lease.setAfter(UNLIMITED_LEASE);
+    this.context = context;
+    this.queues = new OwnedQueues(context, groupId);
+    this.replicas = new ReplicaSelector(context, groupId);
+    this.dispatcher =
+        new Dispatcher(
+            context, queues, lease, replicas, () -> FetchRequest.NO_MEMBERSHIP, this::sendFetches);
+    this.topics = new TopicSet(topics, context.cluster(), queues, dispatcher);
+    this.nextDescribe = new Deadline(context.getClock());
+  }
+
+  @Override
+  public void poll() {
+    if (!closing && describeCount == 0 && nextDescribe.hasPassed()) {
+      nextDescribe.setAfter(DESCRIBE_INTERVAL);
+      topics.listTopics().forEach(this::describeQueues);
+    }
+  }
+
+  @Override
+  public boolean hasStarted() {
+    return topics.listTopics().stream()
+        .allMatch(topic -> describedTopicIds.contains(topic.metadata().topicId()));
+  }
+
+  @Override
+  public boolean hasTopics() {
+    return topics.hasApplicationTopics();
+  }
+
+  @Override
+  public int getQueueCount() {
+    return queues.getQueueCount();
+  }
+
+  @Override
+  public void beginClose() {
+    closing = true;
+    unreadQueues.clear();
+    dispatcher.dropQueues(queues.listQueues());
+  }
+
+  @Override
+  public boolean isClosed() {
+    return closing && !dispatcher.hasStoppingQueues();
+  }
+
+  private void describeQueues(SubscribedTopic topic) {
+    DescribeQueuesRequest request =
+        new DescribeQueuesRequest(topic.metadata().topicId(), topic.metadata().layoutVersion(), "");
+    describeCount++;
+    replicas.sendRequest(
+        new Call<>(FrameType.DESCRIBE_QUEUES, request, DescribeQueuesResponse::decode),
+        Callback.of(
+            response -> {
+              describeCount--;
+              describedTopicIds.add(request.topicId());
+              if (!closing && topics.findTopic(request.topicId()) != null) {
+                response.queues().forEach(description -> updateQueue(topic, description));
+                sendFetches();
+              }
+            },
+            failure -> {
+              if (failure.getErrorCode() == ErrorCode.TOPIC_NOT_FOUND) {
+                topics.removeDeletedTopics(() -> describeCount--);
+              } else {
+                describeCount--;
+              }
+            }));
+  }
+
+  private void updateQueue(SubscribedTopic topic, QueueDescription description) {
+    OwnedQueue queue = queues.findQueue(description.queueId());
+    if (queue == null) {
+      long offset =
+          context.options().startPosition() == StartPosition.LATEST
+              ? description.endOffset()
+              : description.startOffset();
+      queue =
+          queues.addQueue(
+              topic,
+              new QueueGrant(
+                  topic.metadata().topicId(),
+                  description.queueId(),
+                  0,
+                  new QueueProgress(offset, List.of())));
+    }
+    if (queue.getNextOffset() < description.endOffset()
+        && endOffsetsByQueueId.put(description.queueId(), description.endOffset()) == null) {
+      unreadQueues.add(queue);
+    }
+  }
+
+  private void sendFetches() {
+    while (!unreadQueues.isEmpty()
+        && fetchCount < MAX_FETCHES_IN_FLIGHT
+        && (long) fetchCount * MAX_FETCH_BYTES < dispatcher.getBudget().getAvailableBytes()) {
+      OwnedQueue queue = unreadQueues.remove();
+      fetchCount++;
+      replicas.fetchEntries(
+          FetchRequest.withoutGroup(queue.getQueueId(), queue.getNextOffset(), MAX_FETCH_BYTES),
+          buffer -> handleFetchResponse(queue, buffer));
+    }
+  }
+
+  /** After an empty response or a failure, the next description of the queue resumes it. */
+  private void handleFetchResponse(OwnedQueue queue, ByteBuf buffer) {
+    long previousOffset = queue.getNextOffset();
+    dispatcher.acceptEntries(buffer);
+    fetchCount--;
+    if (previousOffset < queue.getNextOffset()
+        && queue.getNextOffset() < endOffsetsByQueueId.getOrDefault(queue.getQueueId(), 0L)) {
+      unreadQueues.add(queue);
+    } else {
+      endOffsetsByQueueId.remove(queue.getQueueId());
+    }
+    sendFetches();
+  }
+}

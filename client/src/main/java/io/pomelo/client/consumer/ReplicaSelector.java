@@ -1,0 +1,102 @@
+package io.pomelo.client.consumer;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.pomelo.client.cluster.Call;
+import io.pomelo.client.cluster.Callback;
+import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.consumer.FetchRequest;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.metadata.NodeMetadata;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Chooses the replica of one broker group to read from. Followers come first, because the leader's
+ * network already carries replication. A replica that has failed is avoided for a while.
+ */
+final class ReplicaSelector {
+  static final int NO_NODE = -1;
+  private static final long AVOIDANCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final ClusterClient cluster;
+  private final Clock clock;
+  private final int groupId;
+
+  /** The time of each avoided node's last failure, oldest first. */
+  private final Map<Integer, Long> failureTimesNanos = new LinkedHashMap<>();
+
+  private long followerNumber;
+  private int requestNodeId = NO_NODE;
+
+  ReplicaSelector(ConsumerContext context, int groupId) {
+    this.cluster = context.cluster();
+    this.clock = context.getClock();
+    this.groupId = groupId;
+    this.followerNumber = context.memberId();
+  }
+
+  /** Sets the number that selects a follower, modulo the follower count. */
+  void setFollowerNumber(long followerNumber) {
+    this.followerNumber = followerNumber;
+  }
+
+  /** Returns a usable follower, else the leader, else the node whose failure is the oldest. */
+  int selectNode() {
+    long nowNanos = clock.getMonotonicNanos();
+    failureTimesNanos.values().removeIf(timeNanos -> nowNanos - timeNanos >= AVOIDANCE_NANOS);
+    int leaderId = cluster.getGroupLeader(groupId).getLeaderId();
+    List<Integer> usableIds =
+        cluster.getMetadataCache().getMetadata().listGroupNodes(groupId).stream()
+            .map(NodeMetadata::nodeId)
+            .filter(nodeId -> !failureTimesNanos.containsKey(nodeId))
+            .toList();
+    List<Integer> followerIds = usableIds.stream().filter(nodeId -> nodeId != leaderId).toList();
+    if (!followerIds.isEmpty()) {
+      return followerIds.get(Math.floorMod(followerNumber, followerIds.size()));
+    }
+    return usableIds.isEmpty() ? failureTimesNanos.keySet().iterator().next() : leaderId;
+  }
+
+  void reportFailure(int nodeId) {
+    failureTimesNanos.remove(nodeId);
+    failureTimesNanos.put(nodeId, clock.getMonotonicNanos());
+    if (nodeId == requestNodeId) {
+      requestNodeId = NO_NODE;
+    }
+  }
+
+  /** Sends {@code call} to the replica that served the last one, until that replica fails. */
+  <T> void sendRequest(Call<T> call, Callback<T> callback) {
+    if (requestNodeId == NO_NODE) {
+      requestNodeId = selectNode();
+    }
+    int nodeId = requestNodeId;
+    cluster
+        .getConnections()
+        .sendRequest(
+            nodeId,
+            call,
+            cluster.getRequestTimeout(),
+            Callback.of(
+                callback::onResponse,
+                failure -> {
+                  if (failure.getErrorCode() != ErrorCode.OVERLOADED) {
+                    reportFailure(nodeId);
+                  }
+                  callback.onFailure(failure);
+                }));
+  }
+
+  /** Passes the borrowed entries of the response to {@code listener}; none after a failure. */
+  void fetchEntries(FetchRequest request, Consumer<ByteBuf> listener) {
+    sendRequest(
+        new Call<ByteBuf>(FrameType.FETCH, request, body -> body),
+        Callback.of(listener, failure -> listener.accept(Unpooled.EMPTY_BUFFER)));
+  }
+}

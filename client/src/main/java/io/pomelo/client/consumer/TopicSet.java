@@ -1,0 +1,75 @@
+package io.pomelo.client.consumer;
+
+import io.pomelo.client.cluster.Callback;
+import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The topics that a consumer reads from one broker group, less those deleted since its start. */
+final class TopicSet {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TopicSet.class);
+
+  private final Map<Integer, SubscribedTopic> topicsById = new TreeMap<>();
+  private final ClusterClient cluster;
+  private final OwnedQueues queues;
+  private final Dispatcher dispatcher;
+
+  TopicSet(
+      List<SubscribedTopic> topics,
+      ClusterClient cluster,
+      OwnedQueues queues,
+      Dispatcher dispatcher) {
+    topics.forEach(topic -> topicsById.put(topic.metadata().topicId(), topic));
+    this.cluster = cluster;
+    this.queues = queues;
+    this.dispatcher = dispatcher;
+  }
+
+  @Nullable SubscribedTopic findTopic(int topicId) {
+    return topicsById.get(topicId);
+  }
+
+  List<SubscribedTopic> listTopics() {
+    return List.copyOf(topicsById.values());
+  }
+
+  boolean hasApplicationTopics() {
+    return topicsById.values().stream().anyMatch(topic -> !topic.isRetryTopic());
+  }
+
+  /** Forgets a deleted topic and drops its queues. */
+  void removeTopic(int topicId) {
+    SubscribedTopic topic = topicsById.remove(topicId);
+    if (topic != null) {
+      LOGGER.warn(
+          "Topic {} was deleted, and is no longer read from broker group {}",
+          topic.metadata().name(),
+          queues.getGroupId());
+      dispatcher.dropQueues(queues.listTopicQueues(topicId));
+    }
+  }
+
+  /** Removes the topics that the latest metadata lacks, and then runs {@code completion}. */
+  void removeDeletedTopics(Runnable completion) {
+    cluster
+        .getMetadataCache()
+        .loadLatest(
+            cluster.getRequestTimeout(),
+            Callback.of(
+                metadata -> {
+                  for (SubscribedTopic topic : listTopics()) {
+                    TopicMetadata current = metadata.findTopic(topic.metadata().name());
+                    if (current == null || current.topicId() != topic.metadata().topicId()) {
+                      removeTopic(topic.metadata().topicId());
+                    }
+                  }
+                  completion.run();
+                },
+                failure -> completion.run()));
+  }
+}
