@@ -12,6 +12,7 @@ final class ChunkPool {
   static final int CHUNK_ENTRIES = 8;
   static final int CHUNK_BYTES = CHUNK_ENTRIES * EntryBatch.ENTRY_BYTES;
   private static final int SLAB_CHUNKS = 1024;
+  private static final int SLAB_ENTRIES = SLAB_CHUNKS * CHUNK_ENTRIES;
 
   private final List<LongBuffer> slabs = new ArrayList<>();
   private final IntArrayList freeChunks = new IntArrayList();
@@ -38,13 +39,21 @@ final class ChunkPool {
     return (long) (createdChunkCount - freeChunks.size()) * CHUNK_BYTES;
   }
 
-  LongBuffer getSlab(int chunkId) {
-    return slabs.get(chunkId / SLAB_CHUNKS);
+  /** Returns the address, within the chunk, of the entry with the queue offset {@code offset}. */
+  static int getAddress(int chunkId, long offset) {
+    return chunkId * CHUNK_ENTRIES + (int) (offset % CHUNK_ENTRIES);
   }
 
-  /** Returns the index in the chunk's slab of the entry with the queue offset {@code offset}. */
-  static int getWordIndex(int chunkId, long offset) {
-    return (chunkId % SLAB_CHUNKS * CHUNK_ENTRIES + (int) (offset % CHUNK_ENTRIES))
-        * EntryBatch.ENTRY_WORDS;
+  void storeEntry(int address, EntryBatch source, int index) {
+    source.copyEntries(index, 1, slabs.get(address / SLAB_ENTRIES), getWordIndex(address));
+  }
+
+  /** Adds {@code count} entries of one chunk to {@code target}. */
+  void loadEntries(int address, int count, EntryBatch target) {
+    target.addEntries(slabs.get(address / SLAB_ENTRIES), getWordIndex(address), count);
+  }
+
+  private static int getWordIndex(int address) {
+    return address % SLAB_ENTRIES * EntryBatch.ENTRY_WORDS;
   }
 }

@@ -7,7 +7,6 @@ import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.file.OpenMode;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,7 +15,7 @@ import java.util.stream.Collectors;
 
 /**
  * The files of one store. All changes run in submission order on the background executor. A file is
- * open only during one read or write, so descriptors are bounded by the number of I/O threads.
+ * open only during one task, so the number of descriptors does not depend on the number of queues.
  */
 final class QueueDirectory {
   private final FileSystem fileSystem;
@@ -45,11 +44,11 @@ final class QueueDirectory {
    * Writes and syncs in the background, then runs {@code onSynced} on the replica thread. The name
    * of a new file is durable only after the next barrier.
    */
-  void submitAppend(FileAppend append, Runnable onSynced) {
+  void submitAppends(List<FileAppend> appends, Runnable onSynced) {
     submitChange(
         () -> {
           try {
-            writeBlocks(append);
+            writeAndSync(appends);
           } catch (IOException | RuntimeException | Error e) {
             isStopped = true;
             throw e;
@@ -118,10 +117,18 @@ final class QueueDirectory {
         });
   }
 
-  private void writeBlocks(FileAppend append) throws IOException {
-    ByteBuffer blocks = EntryBlock.encodeBlocks(append.file().queueId(), append.entries());
+  /** Writes all files before syncing any, so that they share the writes of file system metadata. */
+  private void writeAndSync(List<FileAppend> appends) throws IOException {
+    if (appends.isEmpty()) {
+      return;
+    }
+    FileAppend append = appends.getFirst();
     try (FileHandle handle = fileSystem.open(resolveFile(append.file()), OpenMode.WRITE)) {
-      handle.writeFully(blocks, (long) append.firstBlockIndex() * Blocks.SIZE);
+      handle.writeFully(
+          EntryBlock.encodeBlocks(append.file().queueId(), append.entries()),
+          (long) append.firstBlockIndex() * Blocks.SIZE);
+      // Recursion keeps each file open until its sync, which then reports any write-back error.
+      writeAndSync(appends.subList(1, appends.size()));
       handle.sync();
     }
   }

@@ -2,6 +2,7 @@ package io.pomelo.storage.queue;
 
 import static io.pomelo.storage.queue.QueueFile.JOURNAL_QUEUE_ID;
 
+import io.pomelo.storage.CorruptionException;
 import java.io.IOException;
 import java.util.List;
 
@@ -10,12 +11,6 @@ import java.util.List;
  * a checkpoint needs one sync however many queues have changed. Only recovery reads it.
  */
 final class TailJournal {
-  /** Receives journal entries from the newest to the oldest. */
-  @FunctionalInterface
-  interface ReverseVisitor {
-    /** Returns whether older entries are needed. */
-    boolean visitEntry(EntryBatch entries, int index);
-  }
 
   private final QueueDirectory directory;
   private final QueueCatalog catalog;
@@ -65,7 +60,7 @@ final class TailJournal {
             buffer,
             limits.getMaxFileBlocks());
     catalog.putLastFile(append.file());
-    directory.submitAppend(append, () -> durableOffset = endOffset);
+    directory.submitAppends(List.of(append), () -> durableOffset = endOffset);
     buffer = new EntryBatch(limits.getMaxWriteEntries());
     buffer.reset(endOffset);
   }
@@ -77,22 +72,23 @@ final class TailJournal {
         file -> file.endOffset() <= offset && file.endOffset() < buffer.getFirstOffset());
   }
 
-  /** Reads backward until {@code visitor} is satisfied; returns false if the journal ends first. */
-  boolean readBackward(ReverseVisitor visitor) throws IOException {
+  /** Reads from the newest entry to older ones until {@code recovery} has filled every tail. */
+  void replayBackward(TailRecovery recovery) throws IOException {
     EntryBatch entries = new EntryBatch(limits.getMaxWriteEntries());
     for (QueueFile file : catalog.getFiles(JOURNAL_QUEUE_ID).reversed()) {
-      for (long endOffset = file.endOffset();
-          endOffset > file.firstOffset();
-          endOffset = entries.getFirstOffset()) {
-        int count = (int) Math.min(entries.getCapacity(), endOffset - file.firstOffset());
-        directory.readEntries(file, endOffset - count, count, entries);
-        for (int i = count - 1; i >= 0; i--) {
-          if (!visitor.visitEntry(entries, i)) {
-            return true;
-          }
-        }
+      long offset = file.endOffset();
+      while (offset > file.firstOffset() && recovery.getMissingCount() > 0) {
+        int count = (int) Math.min(entries.getCapacity(), offset - file.firstOffset());
+        offset -= count;
+        directory.readEntries(file, offset, count, entries);
+        recovery.restoreEntries(entries);
       }
     }
-    return false;
+    if (recovery.getMissingCount() > 0) {
+      throw new CorruptionException(
+          directory.getPath(),
+          0,
+          "the journal lacks " + recovery.getMissingCount() + " unwritten entries");
+    }
   }
 }

@@ -1,11 +1,9 @@
 package io.pomelo.storage.queue;
 
-import io.pomelo.storage.CorruptionException;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The write-back cache of all queues. A tail holds its queue's unwritten entries, preceded by
@@ -13,7 +11,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteBackCache {
   /** The entries of one write, which can be evicted once it is durable. */
-  private record WrittenRange(int queueId, long endOffset, long memoryBytes) {}
+  private record WrittenRange(int queueId, long endOffset, long memoryBytes) {
+    static WrittenRange of(FileAppend append) {
+      EntryBatch entries = append.entries();
+      long chunkCount = QueueTails.countChunks(entries.getFirstOffset(), entries.getEndOffset());
+      return new WrittenRange(
+          append.file().queueId(), entries.getEndOffset(), chunkCount * ChunkPool.CHUNK_BYTES);
+    }
+  }
+
+  // Enough to keep the background executor busy, and few enough not to delay a checkpoint.
+  private static final int MAX_WRITING_BATCHES = 2;
+  private static final int MAX_BATCH_FILES = 32;
 
   private final QueueDirectory directory;
   private final QueueCatalog catalog;
@@ -23,7 +32,8 @@ final class WriteBackCache {
   private final ChunkPool pool = new ChunkPool();
   private final EntryBatch scratchEntry = new EntryBatch(1);
   private final ArrayDeque<WrittenRange> evictionQueue = new ArrayDeque<>();
-  private @Nullable QueueTail[] tails = new QueueTail[0];
+  private final QueueTails tails;
+  private int writingBatchCount;
   private long writingBytes;
   private long evictableBytes;
 
@@ -33,21 +43,15 @@ final class WriteBackCache {
     this.limits = limits;
     journal = new TailJournal(directory, catalog, limits);
     scheduler = new WriteScheduler(limits);
+    tails = new QueueTails(catalog, pool);
   }
 
-  /** Rebuilds the tails: a queue with n unwritten entries gets its last n from the journal. */
+  /** Rebuilds the tails from the journal. This call blocks. */
   void recoverTails() throws IOException {
-    BitSet incompleteQueueIds = new BitSet();
+    TailRecovery recovery = new TailRecovery(catalog, tails, pool);
+    journal.replayBackward(recovery);
     for (int queueId = 0; queueId < catalog.getQueueCount(); queueId++) {
-      incompleteQueueIds.set(queueId, catalog.getUnwrittenCount(queueId) > 0);
-    }
-    if (!incompleteQueueIds.isEmpty()
-        && !journal.readBackward(
-            (entries, index) -> recoverEntry(entries, index, incompleteQueueIds))) {
-      throw new CorruptionException(
-          directory.getPath(),
-          0,
-          "the journal lacks entries of queue " + incompleteQueueIds.nextSetBit(0));
+      updateScheduler(queueId);
     }
   }
 
@@ -67,9 +71,9 @@ final class WriteBackCache {
     scratchEntry.reset(0);
     scratchEntry.addEntry(position, size, tagHash, keyHash, attribute);
     scratchEntry.setCrossReference(0, (int) journal.getEndOffset());
-    getOrCreateTail(queueId).appendEntry(scratchEntry, 0);
-    journal.appendEntry(queueId, scratchEntry, 0);
     long offset = catalog.allocateOffset(queueId);
+    pool.storeEntry(tails.extendTail(queueId, offset), scratchEntry, 0);
+    journal.appendEntry(queueId, scratchEntry, 0);
     if (Long.bitCount(catalog.getUnwrittenCount(queueId)) == 1) {
       updateScheduler(queueId);
     }
@@ -78,11 +82,10 @@ final class WriteBackCache {
 
   /** Copies {@code count} existing entries, or returns false if the first is not in memory. */
   boolean copyEntries(int queueId, long offset, int count, EntryBatch target) {
-    QueueTail tail = findTail(queueId);
-    if (tail == null || offset < tail.getStartOffset()) {
+    if (!tails.containsOffset(queueId, offset)) {
       return false;
     }
-    tail.copyEntries(offset, count, target);
+    tails.copyEntries(queueId, offset, count, target);
     return true;
   }
 
@@ -106,7 +109,7 @@ final class WriteBackCache {
     if (offset > catalog.getUnwrittenOffset(queueId)) {
       advanceUnwrittenOffset(queueId, offset);
     }
-    releaseBefore(queueId, offset);
+    tails.releaseBefore(queueId, offset);
   }
 
   /** Submits everything that the next catalog snapshot needs, and shortens the journal. */
@@ -117,33 +120,42 @@ final class WriteBackCache {
 
   /** Starts only as many writes as the limits require, so syncs are paced by the append rate. */
   void startWrites() {
-    while (true) {
+    if (writingBatchCount == MAX_WRITING_BATCHES) {
+      return;
+    }
+    List<FileAppend> batch = new ArrayList<>();
+    while (batch.size() < MAX_BATCH_FILES) {
       boolean needsMemory =
           pool.getUsedBytes() - evictableBytes - writingBytes > limits.getWriteThresholdBytes();
       int queueId = scheduler.startWrite(journal.getEndOffset(), needsMemory);
       if (queueId == WriteScheduler.NO_QUEUE) {
-        return;
+        break;
       }
-      writeTail(queueId);
+      FileAppend append = planWrite(queueId);
+      writingBytes += WrittenRange.of(append).memoryBytes();
+      batch.add(append);
+    }
+    if (!batch.isEmpty()) {
+      writingBatchCount++;
+      directory.submitAppends(
+          batch,
+          () -> {
+            writingBatchCount--;
+            batch.forEach(this::finishWrite);
+          });
     }
   }
 
-  private void writeTail(int queueId) {
+  private FileAppend planWrite(int queueId) {
     int count = (int) Math.min(catalog.getUnwrittenCount(queueId), limits.getMaxWriteEntries());
     EntryBatch entries = new EntryBatch(count);
-    getOrCreateTail(queueId).copyEntries(catalog.getUnwrittenOffset(queueId), count, entries);
-    FileAppend append =
-        FileAppend.planAppend(
-            queueId, catalog.getFiles(queueId), entries, limits.getMaxFileBlocks());
-    long memoryBytes =
-        QueueTail.countChunks(entries.getFirstOffset(), entries.getEndOffset())
-            * ChunkPool.CHUNK_BYTES;
-    WrittenRange range = new WrittenRange(queueId, entries.getEndOffset(), memoryBytes);
-    writingBytes += memoryBytes;
-    directory.submitAppend(append, () -> finishWrite(append, range));
+    tails.copyEntries(queueId, catalog.getUnwrittenOffset(queueId), count, entries);
+    return FileAppend.planAppend(
+        queueId, catalog.getFiles(queueId), entries, limits.getMaxFileBlocks());
   }
 
-  private void finishWrite(FileAppend append, WrittenRange range) {
+  private void finishWrite(FileAppend append) {
+    WrittenRange range = WrittenRange.of(append);
     int queueId = range.queueId();
     scheduler.finishWrite(queueId);
     writingBytes -= range.memoryBytes();
@@ -163,7 +175,7 @@ final class WriteBackCache {
     while (evictableBytes > limits.getWrittenCacheBytes()) {
       WrittenRange oldest = evictionQueue.remove();
       evictableBytes -= oldest.memoryBytes();
-      releaseBefore(oldest.queueId(), oldest.endOffset());
+      tails.releaseBefore(oldest.queueId(), oldest.endOffset());
     }
   }
 
@@ -185,49 +197,9 @@ final class WriteBackCache {
     scheduler.markDirty(queueId, unwrittenCount, journal.getEndOffset() - age);
   }
 
-  private boolean recoverEntry(EntryBatch entries, int index, BitSet incompleteQueueIds) {
-    int queueId = entries.getCrossReference(index);
-    if (incompleteQueueIds.get(queueId)) {
-      QueueTail tail = getOrCreateTail(queueId);
-      entries.setCrossReference(index, (int) (entries.getFirstOffset() + index));
-      tail.prependEntry(entries, index);
-      if (tail.getStartOffset() == catalog.getUnwrittenOffset(queueId)) {
-        incompleteQueueIds.clear(queueId);
-        updateScheduler(queueId);
-      }
-    }
-    return !incompleteQueueIds.isEmpty();
-  }
-
   /** Returns a batch of one cached entry, which is valid until the next call on this cache. */
   private EntryBatch loadEntry(int queueId, long offset) {
-    getOrCreateTail(queueId).copyEntries(offset, 1, scratchEntry);
+    tails.copyEntries(queueId, offset, 1, scratchEntry);
     return scratchEntry;
-  }
-
-  private void releaseBefore(int queueId, long offset) {
-    QueueTail tail = findTail(queueId);
-    if (tail != null) {
-      tail.releaseBefore(offset);
-      if (tail.isEmpty()) {
-        tails[queueId] = null;
-      }
-    }
-  }
-
-  private @Nullable QueueTail findTail(int queueId) {
-    return queueId < tails.length ? tails[queueId] : null;
-  }
-
-  private QueueTail getOrCreateTail(int queueId) {
-    QueueTail tail = findTail(queueId);
-    if (tail == null) {
-      if (queueId >= tails.length) {
-        tails = Arrays.copyOf(tails, Math.max(queueId + 1, 2 * tails.length));
-      }
-      tail = new QueueTail(pool, catalog.getEndOffset(queueId));
-      tails[queueId] = tail;
-    }
-    return tail;
   }
 }

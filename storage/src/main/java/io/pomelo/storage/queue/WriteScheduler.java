@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.IntArrayList;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteScheduler {
   static final int NO_QUEUE = -1;
-
-  /** Enough to keep the background executor busy, and few enough not to delay a checkpoint. */
-  private static final int MAX_CONCURRENT_WRITES = 8;
 
   /**
    * A queue with unwritten entries.
@@ -36,7 +33,7 @@ final class WriteScheduler {
       new TreeSet<>(Comparator.comparingLong(DirtyQueue::journalOffset));
   private final NavigableMap<Integer, Set<DirtyQueue>> queuesBySizeClass =
       new TreeMap<>(Comparator.reverseOrder());
-  private final IntArrayList writingQueueIds = new IntArrayList();
+  private final IntHashSet writingQueueIds = new IntHashSet();
 
   /** The journal end offset from which the next write may be made because of age. */
   private long nextAgedWriteOffset;
@@ -76,14 +73,12 @@ final class WriteScheduler {
   }
 
   boolean isWriting(int queueId) {
-    return writingQueueIds.containsInt(queueId);
+    return writingQueueIds.contains(queueId);
   }
 
   /** Returns a queue that the caller must write now, or {@link #NO_QUEUE}. */
   int startWrite(long journalEndOffset, boolean needsMemory) {
-    if (writingQueueIds.size() == MAX_CONCURRENT_WRITES) {
-      return NO_QUEUE;
-    }
+
     DirtyQueue queue = takeAgedQueue(journalEndOffset);
     if (queue == null) {
       queue = findLargestQueue(needsMemory ? 0 : getSizeClass(limits.getMaxWriteEntries()));
@@ -91,12 +86,12 @@ final class WriteScheduler {
     if (queue == null) {
       return NO_QUEUE;
     }
-    writingQueueIds.addInt(queue.queueId());
+    writingQueueIds.add(queue.queueId());
     return queue.queueId();
   }
 
   void finishWrite(int queueId) {
-    writingQueueIds.removeInt(queueId);
+    writingQueueIds.remove(queueId);
   }
 
   private @Nullable DirtyQueue takeAgedQueue(long journalEndOffset) {
