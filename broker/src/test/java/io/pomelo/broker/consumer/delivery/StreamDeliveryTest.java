@@ -97,14 +97,13 @@ class StreamDeliveryTest {
 
   @ParameterizedTest
   @EnumSource
-  void backlogDoesNotStarveOtherQueues(Source source) {
-    sendBacklog(0, 10, 100_000);
-    producer.send(newMessage(1, "urgent"));
-    TestStream stream = openStream(member, source, 1);
+  void queuesTakeTurnsWhenCreditAdmitsOneRecordAtATime(Source source) {
+    IntStream.range(0, 3).forEach(queueId -> sendBacklog(queueId, 4, 100_000));
+    TestStream stream = openStream(member, source, 0);
 
-    stream.addCredit(101_000);
+    IntStream.range(0, 6).forEach(_ -> stream.addCredit(100_000));
 
-    assertThat(stream.takeBodies()).hasSizeLessThan(4).contains("urgent");
+    assertThat(stream.takeEntries()).map(TestEntry::queueId).containsExactly(0, 1, 2, 0, 1, 2);
   }
 
   @ParameterizedTest
