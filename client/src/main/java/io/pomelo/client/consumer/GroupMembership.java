@@ -115,6 +115,7 @@ final class GroupMembership {
   /** Commits the final progress, leaves the group, and then runs {@code completion}. */
   void leaveGroup(Runnable completion) {
     committer.commitProgress(
+        context.cluster().getRequestTimeout(),
         Callback.of(
             response -> sendLeave(completion),
             failure -> {

@@ -14,6 +14,9 @@ import java.util.List;
 
 /** Commits one membership's progress and releases its revoked queues, one request at a time. */
 final class ProgressCommitter {
+  /** Short, because the final commit waits for the periodic one in flight. */
+  private static final Duration PERIODIC_COMMIT_TIMEOUT = Duration.ofSeconds(2);
+
   private final ConsumerContext context;
   private final LeaderChannel leader;
   private final OwnedQueues queues;
@@ -52,12 +55,14 @@ final class ProgressCommitter {
     }
     if (!committing && nextCommit.hasPassed()) {
       nextCommit.setAfter(context.options().commitInterval());
-      commitProgress(Callback.of(response -> {}, failure -> nextCommit.setAfter(Duration.ZERO)));
+      commitProgress(
+          PERIODIC_COMMIT_TIMEOUT,
+          Callback.of(response -> {}, failure -> nextCommit.setAfter(Duration.ZERO)));
     }
   }
 
   /** Commits all changed progress. After a failure, the next commit includes it again. */
-  void commitProgress(Callback<CommitProgressResponse> callback) {
+  void commitProgress(Duration timeout, Callback<CommitProgressResponse> callback) {
     List<OwnedQueue> changedQueues = queues.takeChangedQueues();
     if (changedQueues.isEmpty()) {
       callback.onResponse(new CommitProgressResponse(List.of()));
@@ -73,7 +78,7 @@ final class ProgressCommitter {
             FrameType.COMMIT_PROGRESS,
             new CommitProgressRequest(membershipId, commits),
             CommitProgressResponse::decode),
-        context.cluster().getRequestTimeout(),
+        timeout,
         Callback.of(
             response -> {
               committing = false;

@@ -1,0 +1,181 @@
+package io.pomelo.client.consumer;
+
+import static io.pomelo.client.consumer.ScriptedBrokerGroup.LEADER_ID;
+import static io.pomelo.client.consumer.ScriptedBrokerGroup.LEASE_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.pomelo.client.Consumer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+
+class GroupMemberTest {
+  private final ConsumerFixture fixture = new ConsumerFixture();
+  private final ScriptedBrokerGroup brokers = fixture.brokers;
+
+  @Test
+  void revokedQueueIsReleasedOnlyAfterItsRunningHandlerReturns() {
+    AtomicBoolean grantedWhileRunning = new AtomicBoolean();
+    Consumer consumer =
+        fixture.startConsumer(
+            message -> {
+              brokers.revokeQueue(0);
+              fixture.advanceMs(2000);
+              grantedWhileRunning.set(brokers.isGranted(0));
+            });
+
+    fixture.appendMessages("a1", "a2");
+    fixture.advanceMs(100);
+
+    assertThat(grantedWhileRunning).isTrue();
+    assertThat(brokers.isGranted(0)).isFalse();
+    assertThat(brokers.getProgress(0).watermark()).isEqualTo(1);
+    assertThat(fixture.listHandledBodies()).containsExactly("a1");
+    assertThat(consumer.getAssignedQueueCount()).isEqualTo(1);
+  }
+
+  @Test
+  void prefetchedMessagesAreNotHandledAfterProcessPauseOutlastsLease() {
+    fixture.startConsumer(
+        message -> {
+          brokers.pauseNode(LEADER_ID);
+          fixture.runtime.getClock().advanceMs(LEASE_MS);
+        });
+
+    fixture.appendMessages("a1", "a2", "b1");
+    fixture.advanceMs(1000);
+
+    assertThat(fixture.listHandledBodies()).containsExactly("a1");
+  }
+
+  @Test
+  void leaseCountsFromTransmissionOfHeartbeat() {
+    fixture.startConsumer(message -> {});
+    brokers.pauseNode(LEADER_ID);
+    fixture.advanceMs(2500);
+    brokers.resumeNode(LEADER_ID);
+    fixture.runtime.runTasks();
+    brokers.pauseNode(LEADER_ID);
+    fixture.advanceMs(LEASE_MS - 1500);
+
+    fixture.appendMessages("a1");
+    fixture.advanceMs(500);
+    assertThat(fixture.handledMessages).isEmpty();
+
+    brokers.resumeNode(LEADER_ID);
+    fixture.advanceMs(500);
+    assertThat(fixture.listHandledBodies()).containsExactly("a1");
+  }
+
+  @Test
+  void newMembershipWaitsForHandlersOfTheExpiredOne() {
+    List<String> events = new ArrayList<>();
+    fixture.startConsumer(
+        message -> {
+          events.add("begin " + message.getBodyAsString());
+          if (events.size() == 1) {
+            brokers.endMembership();
+            fixture.advanceMs(2000);
+            events.add(brokers.hasMember() ? "rejoined" : "not rejoined");
+          }
+        });
+
+    fixture.appendMessages("a1", "a2");
+    fixture.advanceMs(1000);
+
+    assertThat(events).containsExactly("begin a1", "rejoined", "begin a1", "begin a2");
+    assertThat(brokers.getProgress(0).watermark()).isEqualTo(2);
+  }
+
+  @Test
+  void streamMovesToOtherFollowerThenLeaderThenBack() {
+    fixture.startConsumer(message -> {});
+    assertThat(brokers.listStreamingNodes()).containsExactly(2);
+
+    brokers.pauseNode(2);
+    fixture.appendMessages("a1");
+    fixture.advanceMs(1000);
+    assertThat(brokers.listStreamingNodes()).containsExactly(1);
+
+    brokers.killNode(1);
+    fixture.appendMessages("a2");
+    fixture.advanceMs(100);
+    assertThat(brokers.listStreamingNodes()).containsExactly(LEADER_ID);
+
+    List.of(1, 2).forEach(brokers::resumeNode);
+    fixture.advanceMs(7000);
+    assertThat(brokers.listStreamingNodes()).containsExactly(2);
+    assertThat(fixture.listHandledBodies()).containsExactly("a1", "a2");
+  }
+
+  @Test
+  void retryingAPausedFollowerDoesNotInterruptDelivery() {
+    fixture.startConsumer(message -> {});
+    brokers.pauseNode(2);
+    fixture.advanceMs(1000);
+
+    for (int count = 1; count <= 300; count++) {
+      fixture.appendMessages("a" + count);
+      fixture.advanceMs(50);
+      assertThat(fixture.handledMessages).hasSize(count);
+    }
+  }
+
+  @Test
+  void handlerMayCloseItsConsumer() {
+    AtomicReference<Consumer> consumer = new AtomicReference<>();
+    consumer.set(fixture.startConsumer(message -> consumer.get().close()));
+
+    fixture.appendMessages("a1", "a2");
+    fixture.advanceMs(100);
+
+    assertThat(consumer.get().getTermination()).isCompleted();
+    assertThat(brokers.getProgress(0).watermark()).isEqualTo(1);
+    assertThat(fixture.runtime.getAllocatedBytes()).isZero();
+  }
+
+  @Test
+  void closeReportsProgressThatCouldNotBeCommitted() {
+    Consumer consumer = fixture.startConsumer(message -> brokers.killNode(LEADER_ID));
+    fixture.appendMessages("a1");
+    fixture.advanceMs(1000);
+
+    CompletableFuture<Void> termination = consumer.closeAsync();
+    fixture.advanceMs(13_000);
+
+    assertThatThrownBy(() -> termination.getNow(null))
+        .hasMessageContaining("may be delivered again");
+  }
+
+  @Test
+  void startFailsForUnknownTopic() {
+    CompletableFuture<Consumer> start =
+        fixture.newBuilder().topics("missing").startAsync(message -> {});
+
+    fixture.advanceMs(100);
+
+    assertThatThrownBy(() -> start.getNow(null))
+        .hasMessageContaining("topic 'missing' does not exist");
+    assertThat(brokers.hasMember()).isFalse();
+  }
+
+  @Test
+  void builderRefusesInvalidSettings() {
+    assertThatThrownBy(() -> fixture.client.newConsumer(""))
+        .hasMessageContaining("consumer group name");
+    assertThatThrownBy(() -> fixture.newBuilder().concurrency(0))
+        .hasMessageContaining("concurrency is 0");
+    assertThatThrownBy(
+            () -> fixture.newBuilder().retryBackoff(Duration.ofSeconds(2), Duration.ofSeconds(1)))
+        .hasMessageContaining("maxDelay in ms is 1000");
+    assertThatThrownBy(() -> fixture.client.newReader().unordered())
+        .hasMessageContaining("needs a consumer group");
+    assertThatThrownBy(() -> fixture.client.newReader().start(message -> {}))
+        .hasMessageContaining("at least one topic");
+  }
+}

@@ -1,0 +1,336 @@
+package io.pomelo.client.consumer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.pomelo.client.runtime.ManualRuntime;
+import io.pomelo.client.runtime.MemoryNode;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.consumer.AssignmentUpdate;
+import io.pomelo.protocol.consumer.CloseStreamRequest;
+import io.pomelo.protocol.consumer.CommitProgressRequest;
+import io.pomelo.protocol.consumer.CommitProgressResponse;
+import io.pomelo.protocol.consumer.DeliveryEntries;
+import io.pomelo.protocol.consumer.DescribeQueuesResponse;
+import io.pomelo.protocol.consumer.FetchRequest;
+import io.pomelo.protocol.consumer.HeartbeatRequest;
+import io.pomelo.protocol.consumer.OpenStreamRequest;
+import io.pomelo.protocol.consumer.QueueCommit;
+import io.pomelo.protocol.consumer.QueueDescription;
+import io.pomelo.protocol.consumer.QueueGrant;
+import io.pomelo.protocol.consumer.QueueProgress;
+import io.pomelo.protocol.consumer.UpdateStreamRequest;
+import io.pomelo.protocol.frame.ClientConnection;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.Frames;
+import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.frame.RequestHandler;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.HashRange;
+import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.metadata.QueueRange;
+import io.pomelo.protocol.metadata.TopicConfig;
+import io.pomelo.protocol.node.NodeDescriptor;
+import io.pomelo.protocol.node.NodeRole;
+import io.pomelo.protocol.node.NodeStatus;
+import io.pomelo.protocol.node.ReplicaSummary;
+import io.pomelo.protocol.record.RecordContent;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/**
+ * Three in-memory replicas that serve one member the topic "orders". The test decides on grants,
+ * revocations and expiry. Nothing is filtered, as if all tag hashes and key hashes collided.
+ */
+final class ScriptedBrokerGroup {
+  static final int QUEUE_COUNT = 2;
+  static final int LEADER_ID = 0;
+  static final int LEASE_MS = 4000;
+
+  private static final class StoredQueue {
+    final List<ByteBuf> records = new ArrayList<>();
+    QueueProgress progress = new QueueProgress(0, List.of());
+    int epoch;
+    boolean granted;
+    boolean revoked;
+  }
+
+  private static final class Stream {
+    final ClientConnection connection;
+    final int streamId;
+    final Map<Integer, Long> offsetsByQueueId = new TreeMap<>();
+    long creditBytes;
+
+    Stream(ClientConnection connection, int streamId) {
+      this.connection = connection;
+      this.streamId = streamId;
+    }
+  }
+
+  private final ClusterMetadata metadata;
+  private final List<MemoryNode> nodes = new ArrayList<>();
+  private final List<StoredQueue> queues = List.of(new StoredQueue(), new StoredQueue());
+  private final Map<Integer, Stream> streamsByNodeId = new TreeMap<>();
+  private final Set<Integer> pausedNodeIds = new HashSet<>();
+  private long membershipId;
+  private boolean joined;
+  private int version;
+
+  ScriptedBrokerGroup(ManualRuntime runtime) {
+    List<NodeMetadata> nodeList =
+        IntStream.range(0, 3)
+            .mapToObj(id -> new NodeMetadata(id, 0, "node" + id + ":7400", ""))
+            .toList();
+    metadata =
+        ClusterMetadata.createInitial(new UUID(1, 1), nodeList, List.of(LEADER_ID))
+            .createTopic(
+                0,
+                "orders",
+                TopicConfig.DEFAULT,
+                List.of(new QueueRange(0, 0, QUEUE_COUNT, HashRange.ALL)));
+    nodeList.forEach(
+        node -> nodes.add(runtime.addNode(node.clientAddress(), new NodeHandler(node.nodeId()))));
+  }
+
+  void appendMessage(int queueId, String key, String tag, String body) {
+    ByteBuf record = Unpooled.buffer();
+    new RecordContent(key, tag, Map.of(), body.getBytes(UTF_8))
+        .writeRecord(record, queueId, 0, 0, 0);
+    queues.get(queueId).records.add(record);
+  }
+
+  int getEndOffset(int queueId) {
+    return queues.get(queueId).records.size();
+  }
+
+  QueueProgress getProgress(int queueId) {
+    return queues.get(queueId).progress;
+  }
+
+  boolean isGranted(int queueId) {
+    return queues.get(queueId).granted;
+  }
+
+  boolean hasMember() {
+    return joined;
+  }
+
+  void grantQueue(int queueId) {
+    StoredQueue queue = queues.get(queueId);
+    queue.granted = true;
+    queue.revoked = false;
+    queue.epoch = ++version;
+  }
+
+  void revokeQueue(int queueId) {
+    queues.get(queueId).revoked = true;
+    version++;
+  }
+
+  void endMembership() {
+    joined = false;
+    queues.forEach(queue -> queue.granted = false);
+  }
+
+  /** Returns the running nodes that have a stream with queues. */
+  List<Integer> listStreamingNodes() {
+    return streamsByNodeId.keySet().stream()
+        .filter(
+            id ->
+                !pausedNodeIds.contains(id) && !streamsByNodeId.get(id).offsetsByQueueId.isEmpty())
+        .toList();
+  }
+
+  void killNode(int nodeId) {
+    nodes.get(nodeId).kill();
+  }
+
+  void pauseNode(int nodeId) {
+    pausedNodeIds.add(nodeId);
+    nodes.get(nodeId).pause();
+  }
+
+  void resumeNode(int nodeId) {
+    pausedNodeIds.remove(nodeId);
+    nodes.get(nodeId).resume();
+  }
+
+  /** Sends one frame, possibly a keep-alive, on each stream of a running node. */
+  void pushMessages() {
+    streamsByNodeId.forEach(
+        (nodeId, stream) -> {
+          if (!pausedNodeIds.contains(nodeId)) {
+            stream.connection.send(
+                Frames.encodeFrame(
+                    stream.connection.getAllocator(),
+                    FrameType.DELIVER,
+                    Frames.NO_REQUEST_ID,
+                    target -> writePush(target, stream)));
+          }
+        });
+  }
+
+  private void writePush(ByteBuf target, Stream stream) {
+    target.writeInt(stream.streamId);
+    stream.offsetsByQueueId.replaceAll(
+        (queueId, startOffset) -> {
+          long offset = startOffset;
+          while (stream.creditBytes > 0 && offset < getEndOffset(queueId)) {
+            stream.creditBytes -= writeEntry(target, queueId, offset++);
+          }
+          return offset;
+        });
+  }
+
+  private int writeEntry(ByteBuf target, int queueId, long offset) {
+    ByteBuf record = queues.get(queueId).records.get((int) offset);
+    DeliveryEntries.writeRecordPrefix(target, offset, offset * QUEUE_COUNT + queueId);
+    target.writeBytes(record.duplicate());
+    return record.readableBytes();
+  }
+
+  private AssignmentUpdate joinGroup() {
+    if (!joined) {
+      joined = true;
+      membershipId++;
+      version = 0;
+      IntStream.range(0, QUEUE_COUNT).forEach(this::grantQueue);
+    }
+    return describeAssignment(membershipId);
+  }
+
+  private AssignmentUpdate describeAssignment(long senderId) {
+    checkMembership(senderId);
+    List<Integer> ownedIds =
+        IntStream.range(0, QUEUE_COUNT).filter(this::isGranted).boxed().toList();
+    return new AssignmentUpdate(
+        membershipId,
+        version,
+        LEASE_MS,
+        ownedIds.stream()
+            .map(id -> new QueueGrant(0, id, queues.get(id).epoch, getProgress(id)))
+            .toList(),
+        ownedIds.stream().filter(id -> queues.get(id).revoked).toList(),
+        List.of());
+  }
+
+  private CommitProgressResponse commitProgress(CommitProgressRequest request) {
+    checkMembership(request.membershipId());
+    List<Integer> rejectedIds = new ArrayList<>();
+    for (QueueCommit commit : request.commits()) {
+      StoredQueue queue = queues.get(commit.queueId());
+      if (queue.granted && queue.epoch == commit.epoch()) {
+        queue.progress = queue.progress.mergeWith(commit.progress());
+        queue.granted = !(queue.revoked && commit.release());
+      } else {
+        rejectedIds.add(commit.queueId());
+      }
+    }
+    return new CommitProgressResponse(rejectedIds);
+  }
+
+  private Encodable fetchEntries(FetchRequest request) {
+    return target -> {
+      long endOffset = Math.min(request.endOffset(), getEndOffset(request.queueId()));
+      for (long offset = request.startOffset();
+          offset < endOffset && target.readableBytes() < request.maxBytes();
+          offset++) {
+        writeEntry(target, request.queueId(), offset);
+      }
+    };
+  }
+
+  private void checkMembership(long senderId) {
+    if (!joined || senderId != membershipId) {
+      throw new PomeloException(ErrorCode.UNKNOWN_MEMBER, "membership " + senderId + " has ended");
+    }
+  }
+
+  private final class NodeHandler implements RequestHandler {
+    private final int nodeId;
+
+    NodeHandler(int nodeId) {
+      this.nodeId = nodeId;
+    }
+
+    @Override
+    public void handleRequest(Request request, ByteBuf body) {
+      request.sendResponse(
+          switch (request.type()) {
+            case GET_METADATA, WATCH_METADATA -> metadata.getUpdateSince(0);
+            case GET_NODE_STATUS -> describeNode();
+            case JOIN_GROUP -> joinGroup();
+            case HEARTBEAT -> describeAssignment(HeartbeatRequest.decode(body).membershipId());
+            case COMMIT_PROGRESS -> commitProgress(CommitProgressRequest.decode(body));
+            case FETCH -> fetchEntries(FetchRequest.decode(body));
+            case DESCRIBE_QUEUES ->
+                new DescribeQueuesResponse(
+                    IntStream.range(0, QUEUE_COUNT)
+                        .mapToObj(
+                            id ->
+                                new QueueDescription(
+                                    id, 0, getEndOffset(id), QueueDescription.NO_SUBSCRIPTION))
+                        .toList());
+            default -> {
+              handleCommand(request, body);
+              yield Encodable.EMPTY;
+            }
+          });
+    }
+
+    @Override
+    public void onConnectionClosed(ClientConnection connection) {
+      streamsByNodeId.values().removeIf(stream -> stream.connection.equals(connection));
+    }
+
+    private void handleCommand(Request request, ByteBuf body) {
+      switch (request.type()) {
+        case LEAVE_GROUP -> endMembership();
+        case OPEN_STREAM ->
+            streamsByNodeId.put(
+                nodeId,
+                new Stream(request.connection(), OpenStreamRequest.decode(body).streamId()));
+        case UPDATE_STREAM -> updateStream(UpdateStreamRequest.decode(body));
+        case CLOSE_STREAM -> {
+          int streamId = CloseStreamRequest.decode(body).streamId();
+          streamsByNodeId.values().removeIf(stream -> stream.streamId == streamId);
+        }
+        default -> throw new AssertionError("unexpected request " + request.type());
+      }
+    }
+
+    private void updateStream(UpdateStreamRequest update) {
+      Stream stream = streamsByNodeId.get(nodeId);
+      if (stream != null && stream.streamId == update.streamId()) {
+        stream.creditBytes += update.creditBytes();
+        update.removedQueueIds().forEach(stream.offsetsByQueueId::remove);
+        update
+            .addedQueues()
+            .forEach(queue -> stream.offsetsByQueueId.put(queue.queueId(), queue.offset()));
+      }
+    }
+
+    private NodeStatus describeNode() {
+      ReplicaSummary replica =
+          new ReplicaSummary(
+              nodeId == LEADER_ID ? NodeRole.LEADER : NodeRole.FOLLOWER, 1, LEADER_ID, 0, 0);
+      return new NodeStatus(
+          new NodeDescriptor(nodeId, 0, new UUID(0, nodeId), "node" + nodeId + ":7400", ""),
+          1,
+          "",
+          metadata.getClusterId(),
+          replica,
+          replica,
+          null);
+    }
+  }
+}
