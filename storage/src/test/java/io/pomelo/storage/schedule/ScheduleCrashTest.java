@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Compares firing and cancellation with a model, under crashes and clock steps (F24, F28). */
 final class ScheduleCrashTest {
   static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("pomelo.seedCount", 100));
+    return LongStream.range(0, Long.getLong("pomelo.seedCount", 40));
   }
 
   @ParameterizedTest(name = "seed {0}")

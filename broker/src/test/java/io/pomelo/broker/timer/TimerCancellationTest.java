@@ -1,0 +1,155 @@
+package io.pomelo.broker.timer;
+
+import static io.pomelo.protocol.ErrorCode.NONE;
+import static io.pomelo.protocol.ErrorCode.TIMER_ALREADY_FIRED;
+import static io.pomelo.protocol.ErrorCode.TIMER_NOT_FOUND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.pomelo.broker.BrokerFixture;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.RecordingConnection;
+import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.timer.CancelTimersRequest;
+import io.pomelo.protocol.timer.CancelTimersRequest.Timer;
+import io.pomelo.protocol.timer.CancelTimersResponse;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class TimerCancellationTest {
+  @AutoClose private final TimerFixture timers = new TimerFixture();
+  private final BrokerFixture node = timers.node;
+  private final RecordingConnection connection = new RecordingConnection();
+
+  @Test
+  void outcomesRepeatAfterTheDueTimeAndARestart() {
+    Timer paid = timers.sendDelayed("paid", 1000);
+    Timer unpaid = timers.sendDelayed("unpaid", 1000);
+    assertThat(cancelTimers(paid, paid)).containsExactly(NONE, NONE);
+
+    node.advanceMs(1000);
+    assertThat(cancelTimers(unpaid, paid)).containsExactly(TIMER_ALREADY_FIRED, NONE);
+
+    node.publishCheckpoint();
+    node.restart();
+    assertThat(cancelTimers(unpaid, paid)).containsExactly(TIMER_ALREADY_FIRED, NONE);
+    assertThat(timers.readBodies()).containsExactly("unpaid");
+  }
+
+  @Test
+  void logOrderDecidesARaceWithFiring() {
+    Timer cancelledFirst = timers.sendDelayed("cancelled first", 1000);
+    Timer firedFirst = timers.sendDelayed("fired first", 1000);
+    node.clock.advanceMs(1500);
+
+    Request beforeFiring = sendCancellation(cancelledFirst);
+    node.getBroker().poll();
+    Request afterFiring = sendCancellation(firedFirst);
+
+    assertThat(awaitResults(beforeFiring)).containsExactly(NONE);
+    assertThat(awaitResults(afterFiring)).containsExactly(TIMER_ALREADY_FIRED);
+    assertThat(timers.readBodies()).containsExactly("fired first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 2000})
+  void cancellationMayPrecedeTheCommitOfItsTransaction(long cancelAfterMs) {
+    Timer held = prepareDelayed(1000);
+    timers.sendDelayed("other", 1000);
+    node.advanceMs(cancelAfterMs);
+    assertThat(cancelTimers(held)).containsExactly(NONE);
+    node.advanceMs(2000);
+    node.publishCheckpoint();
+    node.restart();
+
+    assertThat(timers.producer.commit(held.position())).isEqualTo(NONE);
+    assertThat(cancelTimers(held)).containsExactly(NONE);
+    assertThat(timers.readBodies()).containsExactly("other");
+  }
+
+  @Test
+  void rolledBackTimerIsNotReportedAsFired() {
+    Timer held = prepareDelayed(1000);
+    timers.sendDelayed("other", 1000);
+    timers.producer.rollback(held.position());
+    node.advanceMs(1000);
+
+    assertThat(cancelTimers(held)).containsExactly(TIMER_NOT_FOUND);
+  }
+
+  @Test
+  void cancellationSurvivesTheSplitOfItsBucket() {
+    long delayMs = Duration.ofDays(2).toMillis();
+    assertThat(cancelTimers(timers.sendDelayed("paid", delayMs))).containsExactly(NONE);
+    timers.sendDelayed("unpaid", delayMs);
+
+    node.clock.advanceMs(delayMs);
+    node.runUntilIdle();
+    assertThat(timers.readBodies()).containsExactly("unpaid");
+  }
+
+  @Test
+  void handlesThatNameNoTimerChangeNothing() {
+    timers.sendDelayed("timeout", 1000);
+
+    assertThat(
+            cancelTimers(
+                new Timer(-1, Long.MIN_VALUE),
+                new Timer(Long.MIN_VALUE, -1),
+                new Timer(Long.MAX_VALUE, Long.MAX_VALUE)))
+        .containsOnly(TIMER_NOT_FOUND);
+    assertThat(cancelTimers(new Timer(-1, timers.startMs + 1000))).containsExactly(NONE);
+    assertThat(cancelTimers()).isEmpty();
+    node.advanceMs(1000);
+    assertThat(timers.readBodies()).containsExactly("timeout");
+  }
+
+  @Test
+  void oversizedRequestIsRefusedBeforeItReachesTheLog() {
+    Timer[] handles = new Timer[CancelTimersRequest.MAX_TIMERS + 1];
+    Arrays.fill(handles, timers.sendDelayed("timeout", 1000));
+    long endPosition = node.log.getEndPosition();
+
+    assertThatThrownBy(() -> cancelTimers(handles)).hasMessageContaining("above the limit of 4096");
+    assertThat(node.log.getEndPosition()).isEqualTo(endPosition);
+  }
+
+  @Test
+  void followerRefusesCancellations() {
+    Timer timer = timers.sendDelayed("timeout", 1000);
+    node.setLeader(false);
+
+    assertThatThrownBy(() -> cancelTimers(timer))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.NOT_LEADER);
+  }
+
+  private Timer prepareDelayed(long delayMs) {
+    return new Timer(
+        timers.producer.prepare(timers.newDelayedMessage("held", delayMs)),
+        timers.startMs + delayMs);
+  }
+
+  private List<ErrorCode> cancelTimers(Timer... handles) {
+    return awaitResults(sendCancellation(handles));
+  }
+
+  private Request sendCancellation(Timer... handles) {
+    return node.sendRequest(
+        connection, FrameType.CANCEL_TIMERS, new CancelTimersRequest(List.of(handles)));
+  }
+
+  private List<ErrorCode> awaitResults(Request request) {
+    node.advanceMs(50);
+    return connection
+        .takeResponse(request)
+        .orElseThrow()
+        .decodeBody(CancelTimersResponse::decode)
+        .results();
+  }
+}
