@@ -14,9 +14,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -126,7 +128,7 @@ public final class LocalCluster implements AutoCloseable {
     try {
       startProcesses(listNodeIds());
       bootstrapCluster();
-      awaitReady();
+      awaitLeaders(listNodeIds());
     } catch (IOException | InterruptedException | RuntimeException e) {
       ConcurrentTasks.tryForEach(stoppedNodes, LocalNode::stopProcess).forEach(e::addSuppressed);
       throw e;
@@ -168,12 +170,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Waits until every group and the controller have a leader. */
   public void awaitReady() throws IOException, InterruptedException {
-    for (int groupId : configs.stream().map(NodeConfig::groupId).distinct().toList()) {
-      awaitLeader(groupId);
-    }
-    awaitResult(
-        "a controller leader",
-        () -> findLeaderId(fetchStatuses(listNodeIds()).values(), NodeStatus::controller));
+    awaitLeaders(List.of());
   }
 
   /** Stops all nodes, and keeps their data. */
@@ -201,23 +198,46 @@ public final class LocalCluster implements AutoCloseable {
           statuses.putAll(
               fetchStatuses(
                   nodeIds.stream().filter(nodeId -> !statuses.containsKey(nodeId)).toList()));
-          for (int nodeId : nodeIds) {
-            LocalNode node = nodes.get(nodeId);
-            if (node.findProcess().isEmpty()) {
-              throw new IOException(
-                  "node "
-                      + nodeId
-                      + " exited: "
-                      + node.readExitReason()
-                      + " (see "
-                      + node.getLogFile()
-                      + ")");
-            }
-          }
+          checkRunning(nodeIds);
           return statuses.size() == nodeIds.size()
               ? Optional.of(statuses.values())
               : Optional.empty();
         });
+  }
+
+  /** Fails as soon as one of {@code requiredNodeIds} exits. */
+  private void awaitLeaders(List<Integer> requiredNodeIds)
+      throws IOException, InterruptedException {
+    Set<Integer> leaderlessGroupIds =
+        configs.stream().map(NodeConfig::groupId).collect(Collectors.toCollection(HashSet::new));
+    awaitResult(
+        "a leader of every group and of the controller",
+        () -> {
+          checkRunning(requiredNodeIds);
+          Collection<NodeStatus> statuses = fetchStatuses(listNodeIds()).values();
+          statuses.stream()
+              .map(NodeState::fromStatus)
+              .filter(state -> state.role() == NodeRole.LEADER)
+              .forEach(state -> leaderlessGroupIds.remove(state.groupId()));
+          return findLeaderId(statuses, NodeStatus::controller)
+              .filter(_ -> leaderlessGroupIds.isEmpty());
+        });
+  }
+
+  private void checkRunning(List<Integer> nodeIds) throws IOException {
+    for (int nodeId : nodeIds) {
+      LocalNode node = nodes.get(nodeId);
+      if (node.findProcess().isEmpty()) {
+        throw new IOException(
+            "node "
+                + nodeId
+                + " exited: "
+                + node.readExitReason()
+                + " (see "
+                + node.getLogFile()
+                + ")");
+      }
+    }
   }
 
   private void bootstrapCluster() throws IOException {

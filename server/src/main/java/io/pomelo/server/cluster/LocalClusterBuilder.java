@@ -7,6 +7,7 @@ import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.config.Setting;
 import io.pomelo.server.config.Settings;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -89,7 +90,8 @@ public final class LocalClusterBuilder {
   /** Writes the configuration, and starts no node. */
   public LocalCluster build() throws IOException {
     boolean exists = directory.hasCluster();
-    List<Settings> nodes = exists ? readExistingSettings() : createSettings();
+    List<Settings> nodes =
+        exists ? readExistingSettings() : createSettings(Objects.requireNonNullElse(groupCount, 1));
     checkPinnedCpuCount(nodes.size());
     if (!exists || !budgetSettings.isEmpty()) {
       nodes.forEach(settings -> settings.setAll(budgetSettings));
@@ -101,8 +103,7 @@ public final class LocalClusterBuilder {
     return new LocalCluster(directory, detached);
   }
 
-  private List<Settings> createSettings() throws IOException {
-    int newGroupCount = Objects.requireNonNullElse(groupCount, 1);
+  private List<Settings> createSettings(int newGroupCount) throws IOException {
     int nodeCount = ClusterLayout.countNodes(newGroupCount);
     int newBasePort =
         basePort != null
@@ -129,9 +130,23 @@ public final class LocalClusterBuilder {
   private List<Settings> readExistingSettings() throws IOException {
     List<Settings> nodes = directory.readSettings();
     checkUnchanged("group count", groupCount, nodes.size() / NodeConfig.NODES_PER_GROUP);
-    checkUnchanged(
-        "base port", basePort, NodeConfig.parse(nodes.getFirst()).clientAddress().port());
+    List<NodeConfig> configs = directory.readConfigs();
+    if (basePort != null && isUnusedLocalCluster(configs)) {
+      return createSettings(nodes.size() / NodeConfig.NODES_PER_GROUP);
+    }
+    checkUnchanged("base port", basePort, configs.getFirst().clientAddress().port());
     return nodes;
+  }
+
+  /** After a first start that failed on a port in use, another base port is still possible. */
+  private boolean isUnusedLocalCluster(List<NodeConfig> configs) throws IOException {
+    return configs.stream()
+            .allMatch(
+                config ->
+                    config.listenHost().equals(NodeConfig.DEFAULT_HOST)
+                        && Files.notExists(config.getPlanFile()))
+        && LocalCluster.listNodes(directory).stream()
+            .allMatch(node -> node.findProcess().isEmpty());
   }
 
   private void checkUnchanged(String parameter, @Nullable Integer requested, int existing) {

@@ -1,7 +1,9 @@
 package io.pomelo.server.cluster;
 
+import static io.pomelo.server.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.pomelo.server.NodeProcess;
 import io.pomelo.server.config.Budgets;
 import io.pomelo.server.config.Setting;
 import java.io.File;
@@ -14,19 +16,16 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The operating system process of one node of a {@link ClusterDirectory}. Thread-safe. */
 final class LocalNode {
-  private static final String MAIN_CLASS = "io.pomelo.server.NodeProcess";
+  private static final String MAIN_CLASS = NodeProcess.class.getName();
   private static final Path SETSID = Path.of("/usr/bin/setsid");
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration REAP_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(5);
 
   private final Path configFile;
   private @Nullable Process child;
@@ -150,17 +149,6 @@ final class LocalNode {
     // A process loses its arguments shortly before its ports and locks. It stays alive until it is
     // reaped, which the init process of a container may never do.
     waitUntil(() -> !process.isAlive(), REAP_TIMEOUT);
-    return true;
-  }
-
-  private static boolean waitUntil(BooleanSupplier condition, Duration timeout) {
-    long startNanos = System.nanoTime();
-    while (!condition.getAsBoolean()) {
-      if (System.nanoTime() - startNanos > timeout.toNanos()) {
-        return false;
-      }
-      LockSupport.parkNanos(EXIT_POLL_INTERVAL.toNanos());
-    }
     return true;
   }
 }

@@ -64,7 +64,7 @@ public record NodeClient(HostPort address) {
     throw new IOException(String.join("; ", failures));
   }
 
-  private ByteBuf sendRequest(FrameType type, Encodable body, Duration timeout) throws IOException {
+  ByteBuf sendRequest(FrameType type, Encodable body, Duration timeout) throws IOException {
     try (Socket socket = new Socket()) {
       socket.connect(address.resolveAddress(), (int) STATUS_TIMEOUT.toMillis());
       socket.setSoTimeout((int) timeout.toMillis());

@@ -2,7 +2,7 @@ package io.pomelo.server.config;
 
 import io.pomelo.protocol.Limits;
 
-/** A node's three resource limits, and the sizes of all buffers and pools, derived from them. */
+/** A node's three resource limits, and the sizes derived from them. The broker derives its own. */
 public record Budgets(long memoryBytes, long diskBytes, int threadCount) {
   public static final long MIN_MEMORY_BYTES = 256L << 20;
   public static final long MIN_DISK_BYTES = 256L << 20;
@@ -13,12 +13,7 @@ public record Budgets(long memoryBytes, long diskBytes, int threadCount) {
 
   /** Returns the size of the log's tail cache, from which followers and consumers are served. */
   public long getLogCacheBytes() {
-    return memoryBytes / 4;
-  }
-
-  /** Returns the memory for index tails, timers, transactions and delivery. */
-  public long getStateMachineBytes() {
-    return memoryBytes / 4;
+    return memoryBytes / 16 * 3;
   }
 
   /** Returns the limit of each network buffer pool: partial requests, requests and responses. */

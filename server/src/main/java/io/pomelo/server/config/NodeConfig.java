@@ -2,7 +2,9 @@ package io.pomelo.server.config;
 
 import io.pomelo.protocol.Units;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.Locale;
+import java.util.Map;
 
 /** The validated configuration of a node; {@link Setting} describes the values. */
 public record NodeConfig(
@@ -59,6 +61,26 @@ public record NodeConfig(
         new HostPort(advertisedHost, clientPort),
         new HostPort(advertisedHost, peerPort),
         parseBudgets(settings, dataDirectory));
+  }
+
+  /** Returns the file that holds the bootstrap plan once the node has joined a cluster. */
+  public Path getPlanFile() {
+    return dataDirectory.resolve("plan");
+  }
+
+  /** Returns the effective values by name, for display. */
+  public Map<String, Object> describeValues() {
+    Map<String, Object> values = new LinkedHashMap<>();
+    values.put("node_id", nodeId);
+    values.put("group_id", groupId);
+    values.put("data_directory", dataDirectory.toString());
+    values.put("listen_host", listenHost);
+    values.put("client_address", clientAddress.toString());
+    values.put("peer_address", peerAddress.toString());
+    values.put("memory_budget", Units.formatSize(budgets.memoryBytes()));
+    values.put("disk_budget", Units.formatSize(budgets.diskBytes()));
+    values.put("thread_count", budgets.threadCount());
+    return values;
   }
 
   private static String parseListenHost(Settings settings) {

@@ -116,6 +116,9 @@ public final class Settings {
   }
 
   private Settings set(Setting setting, String text, String source) {
+    if (text.isBlank()) {
+      throw new ConfigurationException(source + " must not be empty");
+    }
     values.put(setting, new Value(text.strip(), source));
     if (setting == Setting.DATA_DIRECTORY) {
       baseDirectory = Path.of("");

@@ -1,0 +1,57 @@
+package io.pomelo.protocol.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class NodeMessagesTest {
+  private static final UUID CLUSTER_ID = new UUID(1, 2);
+
+  @Test
+  void decodesAStatusWithAndWithoutItsOptionalFields() {
+    BootstrapPlan plan =
+        new BootstrapPlan(CLUSTER_ID, List.of(createNode(0, 0), createNode(300, 1)), List.of(300));
+    for (NodeStatus status :
+        List.of(
+            new NodeStatus(createNode(0, 0), 7, "/data", null, null, null, null),
+            new NodeStatus(
+                createNode(300, 1),
+                7,
+                "/data",
+                CLUSTER_ID,
+                new ReplicaSummary(NodeRole.LEARNER, 3, -1, 4096, 8192),
+                new ReplicaSummary(NodeRole.LEADER, 1, 300, 0, 0),
+                plan))) {
+      ByteBuf buffer = Unpooled.buffer();
+      status.encode(buffer);
+
+      assertThat(NodeStatus.decode(buffer)).isEqualTo(status);
+      assertThat(buffer.isReadable()).isFalse();
+    }
+  }
+
+  @Test
+  void rejectsAnInconsistentPlan() {
+    assertThatThrownBy(
+            () ->
+                new BootstrapPlan(
+                    CLUSTER_ID, List.of(createNode(0, 0), createNode(0, 0)), List.of(0)))
+        .hasMessageContaining("two nodes have node id 0");
+    assertThatThrownBy(
+            () ->
+                new BootstrapPlan(
+                    CLUSTER_ID, List.of(createNode(0, 0), createNode(1, 2)), List.of(0)))
+        .hasMessageContaining("group 1 has no node");
+    assertThatThrownBy(() -> new BootstrapPlan(CLUSTER_ID, List.of(createNode(0, 0)), List.of(5)))
+        .hasMessageContaining("controller node ids [5]");
+  }
+
+  private static NodeDescriptor createNode(int nodeId, int groupId) {
+    return new NodeDescriptor(nodeId, groupId, new UUID(3, nodeId), "localhost:1", "localhost:2");
+  }
+}

@@ -1,0 +1,137 @@
+package io.pomelo.server;
+
+import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.server.config.HostPort;
+import io.pomelo.server.config.NodeConfig;
+import io.pomelo.server.transport.ClientListener;
+import io.pomelo.server.transport.PeerNetwork;
+import io.pomelo.server.transport.ReplicaThread;
+import io.pomelo.storage.file.FileSystem;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node's lifetime: its data directory, threads and ports. */
+public final class Node implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+
+  private final NodeConfig config;
+  private final NodeDirectory directory;
+  private final ReplicaThread replicaThread;
+  private final NodeRouter router;
+  private final ClientListener clientListener;
+  private final PeerNetwork peerNetwork;
+  private final ReplicaFactory replicaFactory;
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  private Node(NodeConfig config, FileSystem fileSystem, Consumer<Throwable> failureHandler)
+      throws IOException {
+    this.config = config;
+    directory = NodeDirectory.open(config, fileSystem);
+    replicaThread = new ReplicaThread(this::poll, failureHandler);
+    router = new NodeRouter(directory, this::openReplicas);
+    clientListener = new ClientListener(config.budgets(), replicaThread, router);
+    peerNetwork = new PeerNetwork(config.nodeId(), replicaThread, router);
+    replicaFactory =
+        new ReplicaFactory(config.budgets(), directory, fileSystem, replicaThread, peerNetwork);
+  }
+
+  /**
+   * Recovers the data directory, and then opens the ports, so that no client waits on a node that
+   * cannot answer yet.
+   *
+   * @param failureHandler receives a later failure, after which the node no longer acts
+   */
+  public static Node start(
+      NodeConfig config, FileSystem fileSystem, Consumer<Throwable> failureHandler)
+      throws IOException {
+    Node node = new Node(config, fileSystem, failureHandler);
+    node.replicaThread.start();
+    try {
+      node.recoverReplicas();
+      node.peerNetwork.bindAddress(new HostPort(config.listenHost(), config.peerAddress().port()));
+      node.clientListener.bindAddress(
+          new HostPort(config.listenHost(), config.clientAddress().port()));
+    } catch (IOException | RuntimeException e) {
+      node.close();
+      throw e;
+    }
+    LOGGER.info("Started {}", config.describeValues());
+    return node;
+  }
+
+  private void recoverReplicas() throws IOException {
+    BootstrapPlan plan = directory.readPlan();
+    if (plan == null) {
+      LOGGER.info("Waiting for 'pomelo cluster bootstrap', or for a node of an existing cluster");
+      return;
+    }
+    try {
+      CompletableFuture.runAsync(() -> router.startReplicas(plan), replicaThread).join();
+    } catch (CompletionException e) {
+      throw new IOException(
+          "cannot recover " + config.dataDirectory() + ": " + Failures.describeFailure(e), e);
+    }
+  }
+
+  private NodeReplicas openReplicas(BootstrapPlan plan) {
+    try {
+      return replicaFactory.openReplicas(plan);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void poll() {
+    router.getReplicas().ifPresent(NodeReplicas::poll);
+    clientListener.flushResponses();
+  }
+
+  /** Transfers leadership to other nodes, and then releases everything. */
+  @Override
+  public void close() {
+    if (closed.getAndSet(true)) {
+      return;
+    }
+    awaitCompletion(transferLeadership(), TRANSFER_TIMEOUT);
+    awaitCompletion(CompletableFuture.runAsync(this::closeReplicas, replicaThread), CLOSE_TIMEOUT);
+    clientListener.close();
+    replicaThread.close();
+    // While a write is unfinished, the lock must keep another node out of the directory.
+    if (replicaFactory.stopThreads(CLOSE_TIMEOUT)) {
+      directory.close();
+    }
+    LOGGER.info("Stopped node {}", config.nodeId());
+  }
+
+  private CompletableFuture<Void> transferLeadership() {
+    return CompletableFuture.supplyAsync(router::getReplicas, replicaThread)
+        .thenComposeAsync(
+            replicas ->
+                replicas.map(NodeReplicas::transferLeadership).orElseGet(CompletableFuture::allOf),
+            replicaThread);
+  }
+
+  private void closeReplicas() {
+    replicaThread.haltTasks();
+    router.getReplicas().ifPresent(NodeReplicas::close);
+    clientListener.flushResponses();
+  }
+
+  private static void awaitCompletion(CompletableFuture<?> step, Duration timeout) {
+    try {
+      step.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS).join();
+    } catch (CompletionException e) {
+      LOGGER.warn("Continuing to stop after {}", Failures.describeFailure(e));
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package io.pomelo.server;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.protocol.node.NodeDescriptor;
+import io.pomelo.server.config.HostPort;
+import io.pomelo.server.config.NodeConfig;
+import io.pomelo.storage.CorruptionException;
+import io.pomelo.storage.directory.DataDirectory;
+import io.pomelo.storage.directory.NodeAssignment;
+import io.pomelo.storage.file.ChecksummedFile;
+import io.pomelo.storage.file.FileFormat;
+import io.pomelo.storage.file.FileSystem;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's locked data directory. Joining a cluster has three durable steps, each repeatable after
+ * a crash: store the plan, create the replicas' files, and record the assignment. The node takes
+ * part in Raft only after the last, so replica files that are missing after it have been lost.
+ */
+final class NodeDirectory implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeDirectory.class);
+  private static final FileFormat PLAN_FORMAT = new FileFormat("PPLN", 1);
+
+  private final Path path;
+  private final FileSystem fileSystem;
+  private final DataDirectory dataDirectory;
+  private final ChecksummedFile planFile;
+  private final NodeDescriptor descriptor;
+
+  private NodeDirectory(NodeConfig config, FileSystem fileSystem, DataDirectory dataDirectory) {
+    this.path = config.dataDirectory();
+    this.fileSystem = fileSystem;
+    this.dataDirectory = dataDirectory;
+    this.planFile = new ChecksummedFile(fileSystem, config.getPlanFile(), PLAN_FORMAT);
+    this.descriptor =
+        new NodeDescriptor(
+            config.nodeId(),
+            config.groupId(),
+            dataDirectory.getDirectoryId(),
+            config.clientAddress().toString(),
+            config.peerAddress().toString());
+  }
+
+  static NodeDirectory open(NodeConfig config, FileSystem fileSystem) throws IOException {
+    return new NodeDirectory(
+        config,
+        fileSystem,
+        DataDirectory.open(config.dataDirectory(), fileSystem, new SecureRandom()));
+  }
+
+  Path getPath() {
+    return path;
+  }
+
+  NodeDescriptor getDescriptor() {
+    return descriptor;
+  }
+
+  /**
+   * Returns the stored plan, or null if there is none or it is damaged; a peer then supplies it.
+   */
+  @Nullable BootstrapPlan readPlan() throws IOException {
+    ByteBuf payload;
+    try {
+      payload = planFile.read();
+    } catch (CorruptionException e) {
+      LOGGER.warn("Ignoring the stored bootstrap plan: {}", e.getMessage());
+      return null;
+    }
+    if (payload == null) {
+      return null;
+    }
+    try {
+      BootstrapPlan plan = BootstrapPlan.decode(payload);
+      checkPlan(plan);
+      return plan;
+    } catch (PomeloException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  /** Stores {@code plan} durably, or refuses it with a PomeloException and changes nothing. */
+  void writePlan(BootstrapPlan plan) throws IOException {
+    checkPlan(plan);
+    planFile.write(plan);
+  }
+
+  /** Returns the directory of a replica, unless the replica has existed and its files are gone. */
+  Path resolveReplicaDirectory(String replicaName) throws IOException {
+    Path directory = path.resolve(replicaName);
+    if (dataDirectory.getAssignment() != null
+        && (!fileSystem.isDirectory(directory) || fileSystem.listNames(directory).isEmpty())) {
+      throw new IOException(
+          directory
+              + " is missing or empty, so the node has lost its votes and log; delete all of "
+              + path
+              + " to rebuild it from the other nodes");
+    }
+    return directory;
+  }
+
+  void recordAssignment(BootstrapPlan plan) throws IOException {
+    dataDirectory.assignNode(plan.clusterId(), descriptor.nodeId());
+  }
+
+  private void checkPlan(BootstrapPlan plan) {
+    NodeAssignment requested = new NodeAssignment(plan.clusterId(), descriptor.nodeId());
+    NodeAssignment recorded = dataDirectory.getAssignment();
+    if (recorded != null && !recorded.equals(requested)) {
+      throw newMismatch(
+          "data directory " + path + " belongs to " + recorded + ", not to " + requested);
+    }
+    NodeDescriptor planned =
+        plan.findNode(descriptor.nodeId())
+            .orElseThrow(
+                () ->
+                    newMismatch(
+                        "cluster " + plan.clusterId() + " has no node " + descriptor.nodeId()));
+    checkAttribute("group id", planned.groupId(), descriptor.groupId());
+    checkAttribute("client address", planned.clientAddress(), descriptor.clientAddress());
+    checkAttribute("peer address", planned.peerAddress(), descriptor.peerAddress());
+    plan.nodes().forEach(NodeDirectory::checkAddresses);
+  }
+
+  private static void checkAddresses(NodeDescriptor node) {
+    try {
+      HostPort.parse(node.clientAddress());
+      HostPort.parse(node.peerAddress());
+    } catch (IllegalArgumentException e) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT,
+          "invalid address of node " + node.nodeId() + ": " + e.getMessage(),
+          e);
+    }
+  }
+
+  private void checkAttribute(String name, Object planned, Object configured) {
+    if (!planned.equals(configured)) {
+      throw newMismatch(
+          "node "
+              + descriptor.nodeId()
+              + " is configured with "
+              + name
+              + " "
+              + configured
+              + ", but its cluster was bootstrapped with "
+              + planned);
+    }
+  }
+
+  private static PomeloException newMismatch(String message) {
+    return new PomeloException(ErrorCode.CLUSTER_MISMATCH, message);
+  }
+
+  @Override
+  public void close() {
+    try {
+      dataDirectory.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

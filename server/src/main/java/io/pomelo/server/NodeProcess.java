@@ -1,0 +1,71 @@
+package io.pomelo.server;
+
+import io.pomelo.server.config.ConfigurationException;
+import io.pomelo.server.config.NodeConfig;
+import io.pomelo.server.config.Settings;
+import io.pomelo.storage.file.LocalFileSystem;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one node as the whole process: SIGTERM stops it gracefully, and any failure ends it at once.
+ */
+public final class NodeProcess {
+  private static final int FAILURE_EXIT_CODE = 1;
+
+  private NodeProcess() {}
+
+  /**
+   * The entry point of a local cluster's nodes.
+   *
+   * @param arguments the configuration file, and optionally the pid of a process to stop with
+   */
+  public static void main(String[] arguments) {
+    LogConfigurator.useNodeLogLevel();
+    if (arguments.length > 1) {
+      exitAfterProcess(Long.parseLong(arguments[1]));
+    }
+    try {
+      runNode(NodeConfig.parse(Settings.readFile(Path.of(arguments[0]))));
+    } catch (IOException | ConfigurationException e) {
+      LoggerFactory.getLogger(NodeProcess.class).error("{}", Failures.describeFailure(e));
+      System.exit(FAILURE_EXIT_CODE);
+    }
+  }
+
+  /** Starts the node, and returns when the JVM's shutdown has stopped it. */
+  public static void runNode(NodeConfig config) throws IOException {
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
+    Node node = Node.start(config, new LocalFileSystem(), NodeProcess::haltProcess);
+    CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  node.close();
+                  stopped.complete(true);
+                },
+                "shutdown"));
+    stopped.join();
+  }
+
+  /** Skips the graceful stop, which would act on state that is no longer reliable. */
+  private static void haltProcess(Throwable failure) {
+    try {
+      LoggerFactory.getLogger(NodeProcess.class)
+          .error("Stopping after a failure: {}", Failures.describeFailure(failure), failure);
+    } finally {
+      Runtime.getRuntime().halt(FAILURE_EXIT_CODE);
+    }
+  }
+
+  private static void exitAfterProcess(long pid) {
+    Thread.startVirtualThread(
+        () -> {
+          ProcessHandle.of(pid).ifPresent(process -> process.onExit().join());
+          System.exit(0);
+        });
+  }
+}

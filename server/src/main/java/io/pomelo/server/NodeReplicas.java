@@ -1,0 +1,109 @@
+package io.pomelo.server;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.Broker;
+import io.pomelo.controller.Controller;
+import io.pomelo.controller.MetadataSynchronizer;
+import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.node.NodeRole;
+import io.pomelo.protocol.node.ReplicaSummary;
+import io.pomelo.raft.Replica;
+import io.pomelo.raft.ReplicaStatus;
+import io.pomelo.server.transport.PeerFrameType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The broker replica of a node, and its controller replica if it has one. */
+final class NodeReplicas {
+  private static final int ANY_NODE = -1;
+
+  private final Replica<Broker> broker;
+  private final @Nullable Replica<Controller> controller;
+  private final List<Replica<?>> replicas = new ArrayList<>();
+  private final MetadataSynchronizer synchronizer;
+
+  NodeReplicas(
+      Replica<Broker> broker,
+      @Nullable Replica<Controller> controller,
+      MetadataSynchronizer.RequestSender controllerClient) {
+    this.broker = broker;
+    this.controller = controller;
+    replicas.add(broker);
+    if (controller != null) {
+      replicas.add(controller);
+    }
+    synchronizer =
+        new MetadataSynchronizer(
+            Clock.SYSTEM,
+            broker::isLeader,
+            () -> getBroker().getMetadata(),
+            controllerClient,
+            update -> getBroker().proposeMetadataUpdate(update));
+  }
+
+  /** The result must not be kept, since installing a snapshot replaces it. */
+  Broker getBroker() {
+    return broker.getStateMachine();
+  }
+
+  Optional<Controller> findController() {
+    return Optional.ofNullable(controller).map(Replica::getStateMachine);
+  }
+
+  void poll() {
+    synchronizer.poll();
+    replicas.forEach(Replica::poll);
+  }
+
+  void handlePeerMessage(PeerFrameType type, int sourceNodeId, ByteBuf message) {
+    if (type == PeerFrameType.BROKER_MESSAGE) {
+      broker.handlePeerMessage(sourceNodeId, message);
+    } else if (controller != null) {
+      controller.handlePeerMessage(sourceNodeId, message);
+    }
+  }
+
+  void onPeerDisconnected(int nodeId) {
+    replicas.forEach(replica -> replica.onPeerDisconnected(nodeId));
+  }
+
+  /** Completes when each replica that leads has a successor, or has failed to get one. */
+  CompletableFuture<Void> transferLeadership() {
+    List<CompletableFuture<Boolean>> transfers = new ArrayList<>();
+    for (Replica<?> replica : replicas) {
+      if (replica.isLeader()) {
+        CompletableFuture<Boolean> transfer = new CompletableFuture<>();
+        replica.transferLeadership(ANY_NODE, transfer::complete);
+        transfers.add(transfer);
+      }
+    }
+    return CompletableFuture.allOf(transfers.toArray(CompletableFuture[]::new));
+  }
+
+  ReplicaSummary summarizeBroker() {
+    return summarizeStatus(broker.getStatus());
+  }
+
+  @Nullable ReplicaSummary summarizeController() {
+    return controller == null ? null : summarizeStatus(controller.getStatus());
+  }
+
+  void close() {
+    replicas.forEach(Replica::close);
+  }
+
+  private static ReplicaSummary summarizeStatus(ReplicaStatus status) {
+    NodeRole role =
+        switch (status.role()) {
+          case LEADER -> NodeRole.LEADER;
+          case FOLLOWER -> NodeRole.FOLLOWER;
+          case CANDIDATE -> NodeRole.CANDIDATE;
+          case LEARNER -> NodeRole.LEARNER;
+        };
+    return new ReplicaSummary(
+        role, status.term(), status.leaderId(), status.appliedPosition(), status.commitPosition());
+  }
+}

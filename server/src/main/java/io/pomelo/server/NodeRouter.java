@@ -1,0 +1,147 @@
+package io.pomelo.server;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.frame.ClientConnection;
+import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.frame.RequestHandler;
+import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.protocol.node.NodeStatus;
+import io.pomelo.protocol.node.NodeStatusRequest;
+import io.pomelo.server.transport.PeerFrameType;
+import io.pomelo.server.transport.PeerHandler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Passes client requests and peer messages to the node's replicas, and serves the requests that do
+ * not need one. Used on the replica thread.
+ */
+final class NodeRouter implements RequestHandler, PeerHandler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeRouter.class);
+
+  private final NodeDirectory directory;
+  private final Function<BootstrapPlan, NodeReplicas> replicaOpener;
+  private @Nullable BootstrapPlan plan;
+  private @Nullable NodeReplicas replicas;
+
+  NodeRouter(NodeDirectory directory, Function<BootstrapPlan, NodeReplicas> replicaOpener) {
+    this.directory = directory;
+    this.replicaOpener = replicaOpener;
+  }
+
+  /** Returns nothing until the node has been bootstrapped. */
+  Optional<NodeReplicas> getReplicas() {
+    return Optional.ofNullable(replicas);
+  }
+
+  @Override
+  public @Nullable BootstrapPlan getPlan() {
+    return plan;
+  }
+
+  /** Blocks on the first plan, which is harmless because no replica is running yet. */
+  @Override
+  public void acceptPlan(BootstrapPlan newPlan) {
+    if (plan == null) {
+      try {
+        directory.writePlan(newPlan);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      LOGGER.info("Joining cluster {}", newPlan.clusterId());
+      startReplicas(newPlan);
+    } else if (!plan.equals(newPlan)) {
+      throw new PomeloException(
+          ErrorCode.CLUSTER_MISMATCH,
+          describeNode()
+              + " already has the plan of cluster "
+              + plan.clusterId()
+              + ", and refuses that of cluster "
+              + newPlan.clusterId());
+    }
+  }
+
+  void startReplicas(BootstrapPlan storedPlan) {
+    plan = storedPlan;
+    replicas = replicaOpener.apply(storedPlan);
+  }
+
+  @Override
+  public void handleRequest(Request request, ByteBuf body) {
+    switch (request.type().getTarget()) {
+      case BROKER -> requireReplicas().getBroker().handleRequest(request, body);
+      case CONTROLLER ->
+          requireReplicas()
+              .findController()
+              .orElseThrow(
+                  () ->
+                      new PomeloException(
+                          ErrorCode.NOT_LEADER, describeNode() + " hosts no controller replica"))
+              .handleRequest(request, body);
+      case NODE, CLIENT -> handleNodeRequest(request, body);
+    }
+  }
+
+  private void handleNodeRequest(Request request, ByteBuf body) {
+    switch (request.type()) {
+      case GET_NODE_STATUS ->
+          request.sendResponse(getStatus(NodeStatusRequest.decode(body).includePlan()));
+      case BOOTSTRAP -> {
+        acceptPlan(BootstrapPlan.decode(body));
+        request.sendResponse(_ -> {});
+      }
+      default ->
+          throw new PomeloException(
+              ErrorCode.UNSUPPORTED_REQUEST, request.type() + " is not a request");
+    }
+  }
+
+  private NodeStatus getStatus(boolean includePlan) {
+    return new NodeStatus(
+        directory.getDescriptor(),
+        ProcessHandle.current().pid(),
+        directory.getPath().toString(),
+        plan == null ? null : plan.clusterId(),
+        replicas == null ? null : replicas.summarizeBroker(),
+        replicas == null ? null : replicas.summarizeController(),
+        includePlan ? plan : null);
+  }
+
+  @Override
+  public void onConnectionClosed(ClientConnection connection) {
+    if (replicas != null) {
+      replicas.getBroker().onConnectionClosed(connection);
+      replicas.findController().ifPresent(controller -> controller.onConnectionClosed(connection));
+    }
+  }
+
+  @Override
+  public void handlePeerMessage(PeerFrameType type, int sourceNodeId, ByteBuf message) {
+    requireReplicas().handlePeerMessage(type, sourceNodeId, message);
+  }
+
+  @Override
+  public void onPeerDisconnected(int nodeId) {
+    requireReplicas().onPeerDisconnected(nodeId);
+  }
+
+  private NodeReplicas requireReplicas() {
+    if (replicas == null) {
+      throw new PomeloException(
+          ErrorCode.NOT_BOOTSTRAPPED,
+          describeNode() + " is not bootstrapped; run 'pomelo cluster bootstrap'");
+    }
+    return replicas;
+  }
+
+  private String describeNode() {
+    return "node " + directory.getDescriptor().nodeId();
+  }
+}

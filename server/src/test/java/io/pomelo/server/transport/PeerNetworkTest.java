@@ -1,0 +1,181 @@
+package io.pomelo.server.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.protocol.node.NodeDescriptor;
+import io.pomelo.server.cluster.FreePorts;
+import io.pomelo.server.config.HostPort;
+import io.pomelo.server.config.NodeConfig;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class PeerNetworkTest {
+  private record Received(PeerFrameType type, int sourceNodeId, int size) {}
+
+  private final List<Peer> peers = new ArrayList<>();
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  private int basePort;
+  private BootstrapPlan clusterPlan;
+
+  @BeforeEach
+  void createPlan() throws IOException {
+    basePort = FreePorts.findBasePort(2);
+    clusterPlan =
+        new BootstrapPlan(
+            UUID.randomUUID(),
+            IntStream.range(0, 2)
+                .mapToObj(
+                    nodeId ->
+                        new NodeDescriptor(
+                            nodeId, 0, UUID.randomUUID(), "", getAddress(nodeId).toString()))
+                .toList(),
+            List.of(0));
+  }
+
+  @AfterEach
+  void stopPeers() {
+    peers.forEach(peer -> peer.thread.close());
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void deliversMessagesInOrderFromBeforeTheConnectionExists() throws IOException {
+    Peer sender = new Peer(0, clusterPlan);
+    Peer receiver = new Peer(1, clusterPlan);
+
+    sender.sendMessage(PeerFrameType.BROKER_MESSAGE, 1);
+    sender.sendMessage(PeerFrameType.CONTROLLER_MESSAGE, 16 << 20);
+    sender.sendMessage(PeerFrameType.BROKER_MESSAGE, 3);
+
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(receiver.messages)
+                    .containsExactly(
+                        new Received(PeerFrameType.BROKER_MESSAGE, 0, 1),
+                        new Received(PeerFrameType.CONTROLLER_MESSAGE, 0, 16 << 20),
+                        new Received(PeerFrameType.BROKER_MESSAGE, 0, 3)));
+    sender.thread.close();
+    await().until(() -> receiver.disconnectedNodeIds.contains(0));
+  }
+
+  @Test
+  void reportsADisconnectionAndReconnects() throws IOException {
+    Peer sender = new Peer(0, clusterPlan);
+    Peer receiver = new Peer(1, clusterPlan);
+    sendUntilReceived(sender, receiver);
+
+    receiver.thread.close();
+    await().until(() -> sender.disconnectedNodeIds.contains(1));
+    ByteBuf droppedMessage = sender.sendMessage(PeerFrameType.BROKER_MESSAGE, 1);
+    await().until(() -> droppedMessage.refCnt() == 0);
+
+    sendUntilReceived(sender, new Peer(1, clusterPlan));
+  }
+
+  @Test
+  void givesThePlanToANodeThatHasNone() throws IOException {
+    Peer receiver = new Peer(1, null);
+
+    sendUntilReceived(new Peer(0, clusterPlan), receiver);
+
+    assertThat(receiver.plan).isEqualTo(clusterPlan);
+  }
+
+  @Test
+  void rejectsAnInvalidHelloWithItsCause() throws IOException {
+    Peer receiver = new Peer(1, clusterPlan);
+
+    assertThat(readRejection(new PeerHello(UUID.randomUUID(), 0, 1)))
+        .contains("belongs to cluster " + clusterPlan.clusterId());
+    assertThat(readRejection(new PeerHello(clusterPlan.clusterId(), 0, 2)))
+        .isEqualTo("this is node 1, not node 2");
+    assertThat(readRejection(hello -> hello.writeByte(9))).contains("peer protocol version 9");
+    assertThat(readRejection(hello -> hello.writeByte(1))).isNotEmpty();
+    assertThat(receiver.messages).isEmpty();
+  }
+
+  /** Sends a HELLO and a message in one write. */
+  private String readRejection(Encodable hello) throws IOException {
+    ByteBuf stream = Unpooled.buffer().writeInt(0).writeByte(0);
+    hello.encode(stream);
+    stream.setInt(0, stream.readableBytes() - Integer.BYTES).writeInt(1).writeByte(1);
+    try (FrameSocket socket = new FrameSocket(getAddress(1))) {
+      socket.writeBytes(ByteBufUtil.getBytes(stream));
+      ByteBuf frame = socket.readFrame().skipBytes(Integer.BYTES);
+      assertThat(PeerFrameType.readType(frame)).isEqualTo(PeerFrameType.REJECTION);
+      assertThat(socket.isAtEndOfStream()).isTrue();
+      return Wire.readString(frame);
+    }
+  }
+
+  private static void sendUntilReceived(Peer sender, Peer receiver) {
+    await()
+        .until(
+            () -> {
+              sender.sendMessage(PeerFrameType.BROKER_MESSAGE, 1);
+              return !receiver.messages.isEmpty();
+            });
+  }
+
+  private HostPort getAddress(int nodeId) {
+    return new HostPort(NodeConfig.DEFAULT_HOST, basePort + nodeId);
+  }
+
+  private final class Peer implements PeerHandler {
+    final ReplicaThread thread = new ReplicaThread(() -> {}, failures::add);
+    final List<Received> messages = new CopyOnWriteArrayList<>();
+    final List<Integer> disconnectedNodeIds = new CopyOnWriteArrayList<>();
+    final PeerNetwork network;
+    volatile BootstrapPlan plan;
+
+    Peer(int nodeId, BootstrapPlan plan) throws IOException {
+      this.plan = plan;
+      network = new PeerNetwork(nodeId, thread, this);
+      peers.add(this);
+      thread.start();
+      network.bindAddress(getAddress(nodeId));
+    }
+
+    /** Sends to node 1. */
+    ByteBuf sendMessage(PeerFrameType type, int size) {
+      ByteBuf message = Unpooled.wrappedBuffer(new byte[size]);
+      thread.execute(() -> network.sendMessage(type, 1, message));
+      return message;
+    }
+
+    @Override
+    public BootstrapPlan getPlan() {
+      return plan;
+    }
+
+    @Override
+    public void acceptPlan(BootstrapPlan newPlan) {
+      plan = newPlan;
+    }
+
+    @Override
+    public void handlePeerMessage(PeerFrameType type, int sourceNodeId, ByteBuf message) {
+      messages.add(new Received(type, sourceNodeId, message.readableBytes()));
+    }
+
+    @Override
+    public void onPeerDisconnected(int nodeId) {
+      disconnectedNodeIds.add(nodeId);
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package io.pomelo.server.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.frame.ClientConnection;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.Frames;
+import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.frame.RequestHandler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** Checks the memory bounds with a replica thread that runs only when the test says so. */
+class RequestDecoderTest {
+  private static final int BUDGET_BYTES = 2 << 20;
+
+  private final ByteBudget partialFrameBudget = new ByteBudget(BUDGET_BYTES);
+  private final ByteBudget requestBudget = new ByteBudget(BUDGET_BYTES);
+  private final Deque<Runnable> replicaTasks = new ArrayDeque<>();
+  private final List<Integer> handledRequestIds = new ArrayList<>();
+
+  @Test
+  void pausesOnlyTheConnectionThatIsAheadOfTheReplicaThread() {
+    EmbeddedChannel busyChannel = openChannel();
+    EmbeddedChannel otherChannel = openChannel();
+    ByteBuf largeFrame = encodeFrame(1, 1_500_000);
+
+    busyChannel.writeInbound(largeFrame);
+    otherChannel.writeInbound(encodeFrame(2, 10));
+
+    assertThat(busyChannel.config().isAutoRead()).isFalse();
+    assertThat(otherChannel.config().isAutoRead()).isTrue();
+    runReplicaTasks();
+    assertThat(busyChannel.config().isAutoRead()).isTrue();
+    assertThat(handledRequestIds).containsExactly(1, 2);
+    assertThat(largeFrame.refCnt()).isZero();
+  }
+
+  @Test
+  void refusesALargeFrameWhilePartialFramesExceedTheBudget() {
+    EmbeddedChannel stalledChannel = openChannel();
+    stalledChannel.writeInbound(encodeFrame(1, 4 << 20).writerIndex(BUDGET_BYTES));
+    EmbeddedChannel channel = openChannel();
+
+    writeInTwoParts(channel, encodeFrame(2, 1 << 20));
+    writeInTwoParts(channel, encodeFrame(3, RequestDecoder.SMALL_FRAME_BYTES));
+
+    ByteBuf response = channel.readOutbound();
+    assertThat(Frames.getRequestId(response)).isEqualTo(2);
+    assertThat(Frames.getErrorCode(response)).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(handledRequestIds).containsExactly(3);
+    response.release();
+
+    stalledChannel.advanceTimeBy(
+        RequestDecoder.PARTIAL_FRAME_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+    stalledChannel.runPendingTasks();
+    writeInTwoParts(channel, encodeFrame(4, 1 << 20));
+
+    assertThat(stalledChannel.isOpen()).isFalse();
+    assertThat(handledRequestIds).containsExactly(3, 4);
+  }
+
+  private void writeInTwoParts(EmbeddedChannel channel, ByteBuf frame) {
+    channel.writeInbound(frame.readBytes(frame.readableBytes() / 2));
+    channel.writeInbound(frame);
+    runReplicaTasks();
+  }
+
+  private void runReplicaTasks() {
+    while (!replicaTasks.isEmpty()) {
+      replicaTasks.remove().run();
+    }
+  }
+
+  private static ByteBuf encodeFrame(int requestId, int bodySize) {
+    return Frames.encodeFrame(
+        new UnpooledByteBufAllocator(false),
+        FrameType.HEARTBEAT,
+        requestId,
+        body -> body.writeZero(bodySize));
+  }
+
+  private EmbeddedChannel openChannel() {
+    EmbeddedChannel channel = new EmbeddedChannel();
+    ClientChannel connection =
+        new ClientChannel(
+            channel,
+            new ByteBudget(BUDGET_BYTES),
+            replicaTasks::add,
+            unflushed -> replicaTasks.add(() -> unflushed.takeWriteTask().run()));
+    RequestHandler handler =
+        new RequestHandler() {
+          @Override
+          public void handleRequest(Request request, ByteBuf body) {
+            handledRequestIds.add(request.requestId());
+          }
+
+          @Override
+          public void onConnectionClosed(ClientConnection closedConnection) {}
+        };
+    channel
+        .pipeline()
+        .addLast(
+            new RequestDecoder(
+                new RequestQueue(channel, connection, requestBudget, replicaTasks::add, handler),
+                partialFrameBudget));
+    return channel;
+  }
+}
