@@ -14,7 +14,7 @@ import tools.jackson.databind.json.JsonMapper;
 public enum OutputFormat {
   TABLE {
     @Override
-    String formatObject(Object value) {
+    public String formatObject(Object value) {
       JsonNode object = MapperHolder.MAPPER.valueToTree(value);
       return alignColumns(
           object
@@ -41,7 +41,7 @@ public enum OutputFormat {
 
   JSON {
     @Override
-    String formatObject(Object value) {
+    public String formatObject(Object value) {
       return MapperHolder.MAPPER.writeValueAsString(value);
     }
 
@@ -60,7 +60,7 @@ public enum OutputFormat {
             .build();
   }
 
-  abstract String formatObject(Object value);
+  public abstract String formatObject(Object value);
 
   abstract String formatRows(String listName, List<?> rows);
 

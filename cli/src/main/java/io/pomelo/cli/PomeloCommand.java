@@ -2,6 +2,8 @@ package io.pomelo.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.pomelo.cli.cluster.ClusterCommand;
+import io.pomelo.cli.cluster.ServerCommand;
 import io.pomelo.protocol.Units;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -20,7 +22,10 @@ import picocli.CommandLine.TypeConversionException;
     name = "pomelo",
     description = "Pomelo Broker: a replicated message broker for order traffic.",
     versionProvider = PomeloCommand.VersionProvider.class,
-    subcommands = {})
+    subcommands = {
+      ServerCommand.class,
+      ClusterCommand.class,
+    })
 public final class PomeloCommand {
   @Option(
       names = {"-h", "--help"},

@@ -1,5 +1,7 @@
 package io.pomelo.cli.cluster;
 
+import io.pomelo.cli.SizeConverter;
+import io.pomelo.protocol.Units;
 import io.pomelo.server.config.Setting;
 import io.pomelo.server.config.Settings;
 import picocli.CommandLine.Option;
@@ -10,18 +12,20 @@ final class BudgetOptions {
 
   @Option(
       names = "--memory-budget",
+      converter = SizeConverter.class,
       paramLabel = "SIZE",
       description = "Memory of each node (default: derived from the machine).")
-  void setMemoryBudget(String size) {
-    settings.set(Setting.MEMORY_BUDGET, size);
+  void setMemoryBudget(Long byteCount) {
+    settings.set(Setting.MEMORY_BUDGET, Units.formatSize(byteCount));
   }
 
   @Option(
       names = "--disk-budget",
+      converter = SizeConverter.class,
       paramLabel = "SIZE",
       description = "Disk space of each node (default: derived from the machine).")
-  void setDiskBudget(String size) {
-    settings.set(Setting.DISK_BUDGET, size);
+  void setDiskBudget(Long byteCount) {
+    settings.set(Setting.DISK_BUDGET, Units.formatSize(byteCount));
   }
 
   @Option(
@@ -29,7 +33,7 @@ final class BudgetOptions {
       paramLabel = "COUNT",
       description =
           "Cores that each node sizes its threads for (default: derived from the machine).")
-  void setThreadCount(String count) {
+  void setThreadCount(Integer count) {
     settings.set(Setting.THREAD_COUNT, count);
   }
 

@@ -1,0 +1,37 @@
+package io.pomelo.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.Arrays;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The outcome of a command that ran in the test's JVM. */
+public record CommandResult(int exitCode, String output, String errorOutput) {
+  /** Runs {@code pomelo} with the string forms of {@code arguments}. */
+  public static CommandResult runCommand(Object... arguments) {
+    StringWriter output = new StringWriter();
+    StringWriter errorOutput = new StringWriter();
+    int exitCode =
+        PomeloCommand.createCommandLine()
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(errorOutput))
+            .execute(Arrays.stream(arguments).map(Object::toString).toArray(String[]::new));
+    return new CommandResult(exitCode, output.toString(), errorOutput.toString());
+  }
+
+  /** Asserts that the command succeeded, and parses its output. */
+  public JsonNode parseJson() {
+    assertThat(exitCode).as(errorOutput).isZero();
+    return JsonMapper.shared().readTree(output);
+  }
+
+  /** Asserts the exit code, and an error without a stack trace that contains every fragment. */
+  public void assertError(int expectedExitCode, String... expectedFragments) {
+    assertThat(exitCode).as(errorOutput).isEqualTo(expectedExitCode);
+    assertThat(errorOutput).contains(expectedFragments).doesNotContain("Exception");
+    assertThat(output).isEmpty();
+  }
+}
