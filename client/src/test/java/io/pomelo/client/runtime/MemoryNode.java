@@ -3,7 +3,9 @@ package io.pomelo.client.runtime;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.frame.ClientConnection;
+import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Frames;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.frame.RequestHandler;
@@ -47,6 +49,14 @@ public final class MemoryNode {
   /** Closes all connections, and loses the responses in transit. */
   public void resetConnections() {
     List.copyOf(connections).forEach(MemoryConnection::reset);
+  }
+
+  /** Sends a push on all connections. */
+  public void pushFrame(FrameType type, Encodable body) {
+    for (MemoryConnection connection : connections) {
+      connection.nodeEnd.send(
+          Frames.encodeFrame(runtime.getAllocator(), type, Frames.NO_REQUEST_ID, body));
+    }
   }
 
   public int getConnectionCount() {
