@@ -2,8 +2,12 @@ package io.pomelo.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.pomelo.cli.admin.TimerCommand;
+import io.pomelo.cli.admin.TopicCommand;
+import io.pomelo.cli.admin.TransactionCommand;
 import io.pomelo.cli.cluster.ClusterCommand;
 import io.pomelo.cli.cluster.ServerCommand;
+import io.pomelo.cli.produce.ProduceCommand;
 import io.pomelo.protocol.Units;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -25,6 +29,10 @@ import picocli.CommandLine.TypeConversionException;
     subcommands = {
       ServerCommand.class,
       ClusterCommand.class,
+      TopicCommand.class,
+      ProduceCommand.class,
+      TransactionCommand.class,
+      TimerCommand.class,
     })
 public final class PomeloCommand {
   @Option(

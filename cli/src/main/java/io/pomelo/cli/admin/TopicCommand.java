@@ -1,0 +1,147 @@
+package io.pomelo.cli.admin;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.pomelo.cli.ClientOptions;
+import io.pomelo.cli.ForceOption;
+import io.pomelo.cli.OutputOption;
+import io.pomelo.client.AdminClient;
+import io.pomelo.client.PomeloClient;
+import io.pomelo.client.TopicSettings;
+import io.pomelo.protocol.metadata.QueueMetadata;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.metadata.TransactionOrder;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code pomelo topic}: one method per subcommand. */
+@Command(name = "topic", description = "Create, inspect, alter and delete topics.")
+public final class TopicCommand {
+  static final class SettingOptions {
+    @Option(
+        names = "--retention",
+        paramLabel = "DURATION",
+        description = "How long messages are kept (new topics: 3d).")
+    private @Nullable Duration retention;
+
+    @Option(
+        names = "--transaction-order",
+        paramLabel = "prepare|commit",
+        description = "When a transaction takes its position in its key (new topics: prepare).")
+    private @Nullable TransactionOrder transactionOrder;
+
+    TopicSettings toSettings() {
+      return new TopicSettings(retention, transactionOrder);
+    }
+  }
+
+  record TopicRow(String name, int queueCount, long retentionMs, String transactionOrder) {
+    TopicRow(TopicMetadata topic) {
+      this(
+          topic.name(),
+          topic.getQueueCount(),
+          topic.config().retentionMs(),
+          topic.config().transactionOrder().name().toLowerCase(Locale.ROOT));
+    }
+  }
+
+  record QueueRow(int queue, int groupId, long hashStart, long hashEnd) {
+    QueueRow(QueueMetadata queue) {
+      this(queue.index(), queue.groupId(), queue.hashRange().start(), queue.hashRange().end());
+    }
+  }
+
+  record TopicDescription(@JsonUnwrapped TopicRow topic, List<QueueRow> queues) {}
+
+  record Deletion(String name, String status) {}
+
+  @Spec private @Nullable CommandSpec command;
+
+  @Command(name = "create", description = "Create a topic.")
+  void createTopic(
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(
+              names = "--queues",
+              paramLabel = "N",
+              description = "Queues over all broker groups (default: 8 per group).")
+          @Nullable Integer queueCount,
+      @Mixin SettingOptions settings,
+      @Mixin ClientOptions clientOptions,
+      @Mixin OutputOption output) {
+    if (queueCount != null && queueCount < 1) {
+      throw new ParameterException(
+          Objects.requireNonNull(command).subcommands().get("create"),
+          "--queues is " + queueCount + ", but must be at least 1");
+    }
+    try (PomeloClient client = clientOptions.openClient()) {
+      int requestedCount = Objects.requireNonNullElse(queueCount, AdminClient.DEFAULT_QUEUE_COUNT);
+      output.printObject(
+          new TopicRow(
+              client.newAdminClient().createTopic(name, requestedCount, settings.toSettings())));
+    }
+  }
+
+  @Command(name = "list", description = "List all topics.")
+  void listTopics(@Mixin ClientOptions clientOptions, @Mixin OutputOption output) {
+    try (PomeloClient client = clientOptions.openClient()) {
+      output.printRows(
+          "topics", client.newAdminClient().listTopics().stream().map(TopicRow::new).toList());
+    }
+  }
+
+  @Command(name = "describe", description = "Show a topic's settings and queues.")
+  void describeTopic(
+      @Parameters(paramLabel = "NAME") String name,
+      @Mixin ClientOptions clientOptions,
+      @Mixin OutputOption output) {
+    try (PomeloClient client = clientOptions.openClient()) {
+      TopicMetadata topic = client.newAdminClient().describeTopic(name);
+      List<QueueRow> queues = topic.listQueues().stream().map(QueueRow::new).toList();
+      if (output.isJson()) {
+        output.printObject(new TopicDescription(new TopicRow(topic), queues));
+      } else {
+        output.printObject(new TopicRow(topic));
+        output.getOut().println();
+        output.printRows("queues", queues);
+      }
+    }
+  }
+
+  @Command(name = "alter", description = "Change one or more of a topic's settings.")
+  void alterTopic(
+      @Parameters(paramLabel = "NAME") String name,
+      @ArgGroup(exclusive = false, multiplicity = "1") SettingOptions settings,
+      @Mixin ClientOptions clientOptions,
+      @Mixin OutputOption output) {
+    try (PomeloClient client = clientOptions.openClient()) {
+      output.printObject(
+          new TopicRow(client.newAdminClient().alterTopic(name, settings.toSettings())));
+    }
+  }
+
+  @Command(name = "delete", description = "Delete a topic with its messages and subscriptions.")
+  void deleteTopic(
+      @Parameters(paramLabel = "NAME") String name,
+      @Mixin ForceOption force,
+      @Mixin ClientOptions clientOptions,
+      @Mixin OutputOption output)
+      throws IOException {
+    try (PomeloClient client = clientOptions.openClient()) {
+      force.requireConfirmation(
+          "Delete topic '" + name + "' with its messages, timers and subscriptions?");
+      client.newAdminClient().deleteTopic(name);
+      output.printObject(new Deletion(name, "deleted"));
+    }
+  }
+}
