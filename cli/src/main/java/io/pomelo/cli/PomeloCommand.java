@@ -2,6 +2,8 @@ package io.pomelo.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.pomelo.cli.bench.BenchCommand;
+import io.pomelo.cli.bench.DemoCommand;
 import io.pomelo.cli.admin.TimerCommand;
 import io.pomelo.cli.admin.TopicCommand;
 import io.pomelo.cli.admin.TransactionCommand;
@@ -33,6 +35,8 @@ import picocli.CommandLine.TypeConversionException;
       ProduceCommand.class,
       TransactionCommand.class,
       TimerCommand.class,
+      BenchCommand.class,
+      DemoCommand.class,
     })
 public final class PomeloCommand {
   @Option(

@@ -3,6 +3,6 @@ package io.pomelo.bench.checker;
 /** What a producer was told about the cancellation of a timer. */
 public enum CancelOutcome {
   CANCELLED,
-  ALREADY_FIRED,
+  NOT_CANCELLED,
   UNKNOWN
 }

@@ -21,6 +21,9 @@ public interface BrokerDriver extends AutoCloseable {
   interface GroupMember extends AutoCloseable {
     int getAssignedQueueCount();
 
+    /** Throws the error that has stopped this member, if any. */
+    void throwIfFailed();
+
     /** Leaves the group, and returns when no handler is running. */
     @Override
     void close();

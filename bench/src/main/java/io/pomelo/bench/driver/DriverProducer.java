@@ -56,7 +56,7 @@ public interface DriverProducer extends AutoCloseable {
   /** Sends without waiting for the result, in call order. May block for backpressure. */
   CompletableFuture<SendReceipt> sendMessageAsync(OutgoingMessage message);
 
-  /** Stores the half messages of one transaction, of which at most one is delayed. */
+  /** Stores the half messages of one transaction, of which only the last may be delayed. */
   SendReceipt prepareTransaction(List<OutgoingMessage> messages);
 
   @Override

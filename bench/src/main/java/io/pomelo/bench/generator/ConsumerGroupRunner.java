@@ -85,6 +85,10 @@ final class ConsumerGroupRunner implements AutoCloseable {
     offlineScheduler.start();
   }
 
+  void throwIfMemberFailed() {
+    members.forEach(GroupMember::throwIfFailed);
+  }
+
   /** Returns whether the group is in an offline period, which the drain must not time out. */
   boolean isOffline() {
     return members.isEmpty();

@@ -57,6 +57,7 @@ final class RunMonitor {
         context.measurements().collectSamples(context.checker().getViolations().getTotalCount());
     context.options().progressListener.accept(progress);
     decider.releaseConfirmedCommits();
+    consumerGroups.forEach(ConsumerGroupRunner::throwIfMemberFailed);
     return progress;
   }
 }

@@ -54,6 +54,7 @@ public record BenchReport(
       long rolledBackTransactions,
       long unreportedTransactions,
       long answeredChecks,
+      long deliveredTimers,
       long cancelledTimers,
       long pendingTimers) {}
 }

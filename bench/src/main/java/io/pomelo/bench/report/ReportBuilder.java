@@ -90,6 +90,7 @@ public final class ReportBuilder {
         samples.getCount(CountMetric.TRANSACTION_ROLLED_BACK),
         samples.getCount(CountMetric.TRANSACTION_UNREPORTED),
         samples.getCount(CountMetric.CHECK_ANSWERED),
+        samples.getPercentiles(LatencyMetric.TIMER_LATENESS).count(),
         samples.getCount(CountMetric.TIMER_CANCELLED),
         pendingTimerCount);
   }

@@ -12,7 +12,7 @@ import java.util.List;
 /** Loads built-in workloads and workload files. All errors are {@link WorkloadException}s. */
 public final class WorkloadFiles {
   private static final List<String> BUILT_IN_NAMES =
-      List.of("flash-sale", "order-pipeline", "plain");
+      List.of("flash-sale", "order-pipeline", "plain", "demo");
 
   private WorkloadFiles() {}
 

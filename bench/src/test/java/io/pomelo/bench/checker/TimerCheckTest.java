@@ -112,8 +112,8 @@ class TimerCheckTest {
   @CsvSource({
     "CANCELLED,false,",
     "CANCELLED,true,CANCELLED_BUT_DELIVERED",
-    "ALREADY_FIRED,true,",
-    "ALREADY_FIRED,false,LOST",
+    "NOT_CANCELLED,true,",
+    "NOT_CANCELLED,false,LOST",
     "UNKNOWN,true,",
     "UNKNOWN,false,"
   })

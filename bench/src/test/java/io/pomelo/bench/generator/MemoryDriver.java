@@ -110,11 +110,17 @@ final class MemoryDriver implements BrokerDriver {
     BlockingQueue<Delivery> backlog =
         backlogsByGroup.computeIfAbsent(consumerGroup, _ -> new LinkedBlockingQueue<>());
     ExecutorService executor = Executors.newSingleThreadExecutor();
-    executor.execute(() -> consumeBacklog(backlog, handler));
+    CompletableFuture<Void> termination =
+        CompletableFuture.runAsync(() -> consumeBacklog(backlog, handler), executor);
     return new GroupMember() {
       @Override
       public int getAssignedQueueCount() {
         return topics.size();
+      }
+
+      @Override
+      public void throwIfFailed() {
+        termination.getNow(null);
       }
 
       @Override
@@ -169,7 +175,7 @@ final class MemoryDriver implements BrokerDriver {
 
   private synchronized CancelOutcome cancelTimer(OutgoingMessage message) {
     cancelledTimers.add(message);
-    return firedTimers.contains(message) ? CancelOutcome.ALREADY_FIRED : CancelOutcome.CANCELLED;
+    return firedTimers.contains(message) ? CancelOutcome.NOT_CANCELLED : CancelOutcome.CANCELLED;
   }
 
   private synchronized PreparedTransaction openTransaction(

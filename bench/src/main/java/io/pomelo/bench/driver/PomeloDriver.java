@@ -1,0 +1,129 @@
+package io.pomelo.bench.driver;
+
+import io.pomelo.bench.checker.Delivery;
+import io.pomelo.client.AdminClient;
+import io.pomelo.client.Consumer;
+import io.pomelo.client.PomeloClient;
+import io.pomelo.client.Producer;
+import io.pomelo.client.ProducerOptions;
+import io.pomelo.client.ReceivedMessage;
+import io.pomelo.client.TopicSettings;
+import io.pomelo.client.TransactionState;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Drives a Pomelo cluster through the public client. */
+public final class PomeloDriver implements BrokerDriver {
+  /** A 2 ms handler needs 500 concurrent calls for 250,000 messages/s, and more after a stall. */
+  private static final int HANDLER_CONCURRENCY = 1024;
+
+  private final String servers;
+  private final PomeloClient adminConnection;
+  private final AdminClient admin;
+
+  /** {@code servers} is {@code HOST:PORT[,HOST:PORT...]}. */
+  public PomeloDriver(String servers) {
+    this.servers = servers;
+    this.adminConnection = createClient(servers);
+    this.admin = adminConnection.newAdminClient();
+  }
+
+  @Override
+  public int getGroupCount() {
+    return admin.describeCluster().getGroups().size();
+  }
+
+  @Override
+  public void createTopic(TopicSpec topic) {
+    admin.createTopic(topic.name(), topic.queueCount(), new TopicSettings(topic.retention(), null));
+  }
+
+  @Override
+  public void deleteTopic(String name) {
+    admin.deleteTopic(name);
+  }
+
+  @Override
+  public DriverProducer openProducer(
+      String producerGroup, Duration sendTimeout, @Nullable Predicate<String> checkHandler) {
+    ProducerOptions options = ProducerOptions.DEFAULT.withSendTimeout(sendTimeout);
+    return openWithClient(
+        client -> {
+          Producer producer =
+              checkHandler == null
+                  ? client.newProducer(options)
+                  : client.newTransactionProducer(
+                      producerGroup,
+                      check ->
+                          checkHandler.test(check.transactionId())
+                              ? TransactionState.COMMITTED
+                              : TransactionState.ROLLED_BACK,
+                      options);
+          return new PomeloProducer(client, producer);
+        });
+  }
+
+  @Override
+  public GroupMember startMember(
+      String consumerGroup, List<String> topics, DeliveryHandler handler) {
+    return openWithClient(
+        client ->
+            new PomeloMember(
+                client,
+                client
+                    .newConsumer(consumerGroup)
+                    .topics(topics)
+                    .ordered()
+                    .concurrency(HANDLER_CONCURRENCY)
+                    .start(message -> handler.handleDelivery(toDelivery(message)))));
+  }
+
+  @Override
+  public void close() {
+    adminConnection.close();
+  }
+
+  private record PomeloMember(PomeloClient client, Consumer consumer) implements GroupMember {
+    @Override
+    public int getAssignedQueueCount() {
+      return consumer.getAssignedQueueCount();
+    }
+
+    @Override
+    public void throwIfFailed() {
+      consumer.getTermination().getNow(null);
+    }
+
+    @Override
+    public void close() {
+      client.close();
+    }
+  }
+
+  /** Passes a new client to {@code factory}, whose result then owns it. */
+  private <T> T openWithClient(Function<PomeloClient, T> factory) {
+    PomeloClient client = createClient(servers);
+    try {
+      return factory.apply(client);
+    } catch (RuntimeException e) {
+      client.close();
+      throw e;
+    }
+  }
+
+  private static PomeloClient createClient(String servers) {
+    return PomeloClient.builder().servers(servers).build();
+  }
+
+  private static Delivery toDelivery(ReceivedMessage message) {
+    return new Delivery(
+        message.getTopic(),
+        message.getKey(),
+        message.getQueueIndex(),
+        message.getOffset(),
+        message.getBody());
+  }
+}

@@ -1,0 +1,10 @@
+package io.pomelo.cli.bench;
+
+import picocli.CommandLine.Command;
+
+/** Groups the benchmark commands. */
+@Command(
+    name = "bench",
+    description = "Measure a cluster and check its promises.",
+    subcommands = BenchRunCommand.class)
+public final class BenchCommand {}

@@ -1,0 +1,201 @@
+package io.pomelo.cli.bench;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.pomelo.bench.driver.BrokerDriver;
+import io.pomelo.bench.driver.PomeloDriver;
+import io.pomelo.bench.generator.BenchRun;
+import io.pomelo.bench.generator.MaxRateSearch;
+import io.pomelo.bench.generator.RunOptions;
+import io.pomelo.bench.report.BenchReport;
+import io.pomelo.bench.workload.WorkloadFiles;
+import io.pomelo.cli.OutputFormat;
+import io.pomelo.cli.OutputOption;
+import io.pomelo.cli.ServerOption;
+import io.pomelo.cli.SizeConverter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "run",
+    sortOptions = false,
+    description = {
+      "Run a workload against a cluster, checking every message.",
+      "The exit code is 1 if a promise was violated."
+    },
+    footer = {
+      "%nExamples:",
+      "  pomelo bench run flash-sale --rate 50000 --report report.json",
+      "  pomelo bench run plain --body-size 128B --queues 30000 --duration 30s --find-max-rate"
+    })
+final class BenchRunCommand implements Callable<Integer> {
+  @Spec private @Nullable CommandSpec command;
+  @Mixin private final ServerOption server = new ServerOption();
+  @Mixin private final OutputOption output = new OutputOption();
+
+  @Parameters(
+      paramLabel = "WORKLOAD",
+      description = "flash-sale, order-pipeline, plain, or the path of a workload file.")
+  private String workload = "";
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Messages per second in total (default: the workload's rate for each group).")
+  private Optional<Long> rate = Optional.empty();
+
+  @Option(names = "--duration", paramLabel = "D", description = "Length of the measured period.")
+  private Optional<Duration> duration = Optional.empty();
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "D",
+      description = "Length of the checked but unmeasured period before it.")
+  private Optional<Duration> warmUp = Optional.empty();
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Seed of the arrival times, keys, sizes and outcomes.")
+  private Optional<Long> seed = Optional.empty();
+
+  @Option(
+      names = "--body-size",
+      paramLabel = "SIZE",
+      converter = SizeConverter.class,
+      description = "Mean body size.")
+  private Optional<Long> bodySize = Optional.empty();
+
+  @Option(
+      names = "--queues",
+      paramLabel = "N",
+      description = "Queues of each topic in each broker group.")
+  private Optional<Integer> queueCount = Optional.empty();
+
+  @Option(
+      names = "--drain-timeout",
+      paramLabel = "D",
+      description = "Time without a delivery after which missing messages are lost (default: 60s).")
+  private Optional<Duration> drainTimeout = Optional.empty();
+
+  @Option(
+      names = "--ledger-directory",
+      paramLabel = "DIRECTORY",
+      description = "Directory of the transaction ledger (default: the temporary directory).")
+  private Optional<Path> ledgerDirectory = Optional.empty();
+
+  @Option(
+      names = "--report",
+      paramLabel = "FILE",
+      description = "Also write the JSON report to FILE.")
+  private @Nullable Path reportFile;
+
+  @Option(
+      names = "--find-max-rate",
+      description = "Repeat the run, starting at --rate, to find the highest rate within limits.")
+  private boolean findMaxRate;
+
+  @Option(
+      names = "--require-limits",
+      description = "Also exit with 1 if the run is not within limits.")
+  private boolean requireLimits;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    RunOptions options = createOptions();
+    if (reportFile != null) {
+      // An unwritable path must fail now, not after the run.
+      Files.writeString(reportFile, "", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    }
+    BenchReport report;
+    try (ShutdownGuard _ = new ShutdownGuard();
+        BrokerDriver driver = new PomeloDriver(server.getServers())) {
+      if (findMaxRate) {
+        MaxRateSearch.Result result =
+            MaxRateSearch.findMaxRate(
+                options.getRate(driver.getGroupCount()),
+                trialRate -> runTrial(driver, options.rate(trialRate)));
+        report = result.report();
+        publishResult(
+            new SearchReport(result.maxRatePerS(), result.trials(), report),
+            ReportText.formatSearch(result));
+      } else {
+        report = runWorkload(driver, options);
+        publishResult(report, ReportText.formatReport(report));
+      }
+    }
+    boolean failed =
+        report.violationCount() > 0 || ((requireLimits || findMaxRate) && !report.withinLimits());
+    return failed ? ExitCode.SOFTWARE : ExitCode.OK;
+  }
+
+  /** Adds the search's fields to those of an ordinary report, so that one script reads both. */
+  record SearchReport(
+      long maxRatePerS, List<MaxRateSearch.Trial> trials, @JsonUnwrapped BenchReport report) {}
+
+  private RunOptions createOptions() {
+    try {
+      RunOptions options = new RunOptions(WorkloadFiles.loadWorkload(workload));
+      rate.ifPresent(options::rate);
+      duration.ifPresent(options::duration);
+      warmUp.ifPresent(options::warmUp);
+      seed.ifPresent(options::seed);
+      bodySize.ifPresent(options::bodySize);
+      queueCount.ifPresent(options::queueCount);
+      drainTimeout.ifPresent(options::drainTimeout);
+      ledgerDirectory.ifPresent(options::ledgerDirectory);
+      return options;
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(
+          Objects.requireNonNull(command).commandLine(), e.getMessage(), e);
+    }
+  }
+
+  private BenchReport runTrial(BrokerDriver driver, RunOptions options)
+      throws IOException, InterruptedException {
+    BenchReport report = runWorkload(driver, options);
+    output.getErr().println(ReportText.formatVerdict(report));
+    return report;
+  }
+
+  private BenchReport runWorkload(BrokerDriver driver, RunOptions options)
+      throws IOException, InterruptedException {
+    output
+        .getErr()
+        .printf(
+            Locale.ROOT,
+            "Creating topics and clients for %s at %,d messages/s...%n",
+            workload,
+            options.getRate(driver.getGroupCount()));
+    return BenchRun.runWorkload(
+        driver, options.progressListener(new ProgressPrinter(output.getErr())::printProgress));
+  }
+
+  private void publishResult(Object result, String text) throws IOException {
+    if (output.isJson()) {
+      output.printObject(result);
+    } else {
+      output.getOut().print(text);
+      output.getOut().flush();
+    }
+    if (reportFile != null) {
+      Files.writeString(reportFile, OutputFormat.JSON.formatObject(result) + "\n");
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package io.pomelo.cli.bench;
+
+import io.pomelo.bench.generator.MaxRateSearch;
+import io.pomelo.bench.report.BenchReport;
+import io.pomelo.bench.report.Percentiles;
+import java.util.Locale;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+
+/** Formats reports for people. Each section ends with a line break. */
+final class ReportText {
+
+  private ReportText() {}
+
+  static String formatReport(BenchReport report) {
+    return String.join(
+        "\n",
+        formatThroughput(report),
+        formatLatencies(report),
+        formatPromises(report),
+        formatVerdict(report));
+  }
+
+  static String formatSearch(MaxRateSearch.Result result) {
+    StringBuilder text = new StringBuilder(formatReport(result.report())).append("\nTrials\n");
+    for (MaxRateSearch.Trial trial : result.trials()) {
+      text.append(
+          String.format(
+              Locale.ROOT,
+              "  %,11d/s  %s%n",
+              trial.ratePerS(),
+              trial.withinLimits() ? "within limits" : trial.limitFailures().getFirst()));
+    }
+    return text
+        + (result.maxRatePerS() == 0
+            ? "The search found no valid rate.\n"
+            : String.format(
+                Locale.ROOT, "Highest rate within limits: %,d messages/s%n", result.maxRatePerS()));
+  }
+
+  static String formatThroughput(BenchReport report) {
+    StringBuilder text =
+        new StringBuilder(
+            String.format(
+                Locale.ROOT,
+                "%nThroughput over %.0f s, at %,d messages/s offered to %,d queues%n  %s messages/s acknowledged, %s deliveries/s",
+                report.durationS(),
+                report.run().ratePerS(),
+                report.run().queueCount(),
+                formatRate(report.acknowledgedPerS()),
+                formatRate(report.deliveredPerS())));
+    if (report.ordersPerS() > 0) {
+      text.append(", ").append(formatRate(report.ordersPerS())).append(" orders/s");
+    }
+    text.append(String.format(Locale.ROOT, ", %,d failed sends%n", report.failedSendCount()));
+    report.sendErrors().forEach(error -> text.append("  send error: ").append(error).append('\n'));
+    return text.toString();
+  }
+
+  static String formatLatencies(BenchReport report) {
+    return String.format("%-30s %11s %11s %11s %11s%n", "Latency", "p50", "p99", "p99.9", "max")
+        + formatLatencyRow("send to acknowledgement", report.sendAckMs())
+        + formatLatencyRow("send to handler", report.deliveryMs())
+        + formatLatencyRow("  after a check-back", report.unreportedDeliveryMs())
+        + formatLatencyRow("timer due to handler", report.timerLatenessMs())
+        + formatLatencyRow("ledger sync", report.ledgerSyncMs())
+        + formatLatencyRow("schedule to client call", report.scheduleDelayMs());
+  }
+
+  static String formatPromises(BenchReport report) {
+    BenchReport.Counts counts = report.counts();
+    return "Promises\n"
+        + formatPromise(
+            report,
+            "P1",
+            "no acknowledged message lost",
+            String.format(Locale.ROOT, "%,d acknowledged", counts.acknowledged()))
+        + formatPromise(
+            report,
+            "P2",
+            "each key in order",
+            String.format(
+                Locale.ROOT,
+                "%,d deliveries, %,d redeliveries",
+                counts.delivered(),
+                counts.redelivered()))
+        + formatPromise(
+            report,
+            "P3",
+            "delivered exactly if committed",
+            String.format(
+                Locale.ROOT,
+                "%,d committed, %,d rolled back, %,d checked back",
+                counts.committedTransactions(),
+                counts.rolledBackTransactions(),
+                counts.answeredChecks()))
+        + formatPromise(
+            report,
+            "P4",
+            "timers on time",
+            String.format(Locale.ROOT, "%,d timer deliveries", counts.deliveredTimers()))
+        + report.violationExamples().stream()
+            .map(example -> "  " + example + "\n")
+            .collect(Collectors.joining());
+  }
+
+  static String formatVerdict(BenchReport report) {
+    return report.withinLimits()
+        ? "Within limits.\n"
+        : "Not within limits:\n  " + String.join("\n  ", report.limitFailures()) + "\n";
+  }
+
+  static String formatRate(double rate) {
+    return String.format(Locale.ROOT, "%,.0f", rate);
+  }
+
+  static String formatLatency(Percentiles percentiles, ToDoubleFunction<Percentiles> statistic) {
+    return percentiles.count() == 0
+        ? "-"
+        : String.format(Locale.ROOT, "%.1f ms", statistic.applyAsDouble(percentiles));
+  }
+
+  private static String formatLatencyRow(String label, Percentiles percentiles) {
+    if (percentiles.count() == 0) {
+      return "";
+    }
+    return String.format(
+        "  %-28s %11s %11s %11s %11s%n",
+        label,
+        formatLatency(percentiles, Percentiles::p50),
+        formatLatency(percentiles, Percentiles::p99),
+        formatLatency(percentiles, Percentiles::p999),
+        formatLatency(percentiles, Percentiles::max));
+  }
+
+  private static String formatPromise(
+      BenchReport report, String promise, String title, String evidence) {
+    boolean violated =
+        report.violations().keySet().stream().anyMatch(type -> type.getPromise().equals(promise));
+    return String.format(
+        "  %s %-31s %-9s %s%n", promise, title, violated ? "VIOLATED" : "held", evidence);
+  }
+}
