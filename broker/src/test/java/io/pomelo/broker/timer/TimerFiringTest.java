@@ -22,7 +22,6 @@ final class TimerFiringTest {
   @AutoClose private final TimerFixture timers = new TimerFixture();
   private final BrokerFixture node = timers.node;
 
-  /** F22. */
   @Test
   void burstFiresInBoundedCommandsBetweenLiveSends() {
     scheduleBurst();
@@ -47,7 +46,6 @@ final class TimerFiringTest {
         .isEqualTo(3 * punctualCount);
   }
 
-  /** F23. */
   @Test
   void noTimerAcrossABucketBoundaryIsEarly() {
     IntStream.range(500, 2500).forEach(delayMs -> timers.sendDelayed("due " + delayMs, delayMs));
@@ -61,7 +59,6 @@ final class TimerFiringTest {
         .isEqualTo(IntStream.range(500, 2500).mapToObj(delayMs -> "due " + delayMs).toList());
   }
 
-  /** F24. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void leaderCrashHalfwayThroughABurstFiresEachTimerOnce(boolean isLastCommandTruncated) {
@@ -81,7 +78,6 @@ final class TimerFiringTest {
     assertThat(timers.readBodies()).isEqualTo(bodies);
   }
 
-  /** F25. */
   @Test
   void timersFireLateButIntactAfterAnOutage() {
     timers.sendDelayed("second", 70_000);
@@ -95,7 +91,6 @@ final class TimerFiringTest {
     assertThat(timers.readBodies()).containsExactly("first", "second");
   }
 
-  /** F26. */
   @Test
   void truncatedTimerDoesNotFire() {
     node.sendRequest(
@@ -113,7 +108,6 @@ final class TimerFiringTest {
     assertThat(timers.readBodies()).containsExactly("replacement");
   }
 
-  /** F27. */
   @Test
   void timerBeyondTheRetentionPeriodKeepsItsRecord() {
     timers.producer.send(timers.newPlainMessage("expired"));
@@ -130,7 +124,6 @@ final class TimerFiringTest {
     assertThat(timers.readBodies()).containsExactly("renewal");
   }
 
-  /** F28. */
   @ParameterizedTest
   @ValueSource(longs = {600_000, -600_000, -86_400_000})
   void wrongLeaderClockDoesNotChangeTheFiringTime(long clockErrorMs) {
@@ -144,7 +137,6 @@ final class TimerFiringTest {
     assertThat(timers.readBodies()).containsExactly("timeout");
   }
 
-  /** F28. */
   @Test
   void correctedForwardStepOfAllClocksMakesNoLaterTimerEarly() {
     timers.sendDelayed("before", 5500);

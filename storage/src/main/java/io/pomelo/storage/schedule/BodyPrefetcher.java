@@ -10,6 +10,8 @@ final class BodyPrefetcher {
   /** Small, so that one request occupies a cold-read thread only briefly. */
   private static final int BATCH_EVENTS = 512;
 
+  private static final int MAX_IN_FLIGHT_BATCHES = 2;
+
   private final RecordReader recordReader;
   private final LongPredicate isCancelled;
   private final EventReader eventReader;
@@ -24,9 +26,9 @@ final class BodyPrefetcher {
             queues, bucket.getQueueId(), bucket.getReplayOffset(), this::prefetchBodies);
   }
 
-  /** Starts the next batch unless one is in flight. Each completed batch starts its successor. */
+  /** Starts the next batch if the limit allows. Each completed batch starts another. */
   void startNextBatch() {
-    if (inFlightCount == 0) {
+    if (inFlightCount < MAX_IN_FLIGHT_BATCHES) {
       eventReader.readUntil(eventReader.getOffset() + BATCH_EVENTS);
     }
   }

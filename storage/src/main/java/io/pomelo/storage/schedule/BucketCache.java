@@ -17,9 +17,10 @@ final class BucketCache {
   static final int MAX_BUCKETS = 64;
 
   private static final long MIN_LEAD_MS = 3000;
+  private static final long MAX_LEAD_MS = 50_000;
 
-  /** The prefetch rate that the lead time assumes: 3 million timers get 40 s more. */
-  private static final long PREFETCHED_TIMERS_PER_MS = 75;
+  /** The prefetch rate that the lead time assumes: one random disk read for each body. */
+  private static final long PREFETCHED_TIMERS_PER_MS = 5;
 
   private final QueueStore queues;
   private final BucketTable table;
@@ -51,7 +52,8 @@ final class BucketCache {
     List<Bucket> residentBuckets = new ArrayList<>();
     long timerCount = 0;
     for (Bucket bucket : table.listFirableBuckets(MAX_BUCKETS)) {
-      long leadMs = MIN_LEAD_MS + bucket.getPendingCount() / PREFETCHED_TIMERS_PER_MS;
+      long leadMs =
+          Math.min(MIN_LEAD_MS + bucket.getPendingCount() / PREFETCHED_TIMERS_PER_MS, MAX_LEAD_MS);
       if (bucket.getStartMs() - leadMs <= nowMs || loadedBuckets.containsKey(bucket)) {
         nearBuckets.add(bucket);
         if (timerCount < maxTimerCount) {

@@ -18,7 +18,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Checks I1 to I3 (and so F08) against a model, with crashes before random file operations. */
+/** Compares every index with a model, with crashes before random file operations. */
 final class QueueIndexCrashTest {
   static LongStream listSeeds() {
     return LongStream.range(0, Long.getLong("pomelo.seedCount", 100));

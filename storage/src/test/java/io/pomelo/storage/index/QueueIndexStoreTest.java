@@ -73,7 +73,6 @@ final class QueueIndexStoreTest {
     assertThat(readEntries(29_999, 0, 10).resultNow().getPosition(0)).isEqualTo(29_999);
   }
 
-  /** F14. */
   @Test
   void restartOpensNoQueueFile() throws IOException {
     IntStream.range(0, 2000).forEach(queueId -> appendEntries(queueId, 50));
@@ -217,7 +216,6 @@ final class QueueIndexStoreTest {
     assertReadFails(file + " is corrupt at offset 4096");
   }
 
-  /** F10. */
   @Test
   void missingFileFailsTheRead() throws IOException {
     environment.fileSystem.delete(writeEvictedFile());

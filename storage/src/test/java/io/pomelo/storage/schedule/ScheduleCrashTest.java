@@ -19,7 +19,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Compares firing and cancellation with a model, under crashes and clock steps (F24, F28). */
+/** Compares firing and cancellation with a model, under crashes and clock steps. */
 final class ScheduleCrashTest {
   static LongStream listSeeds() {
     return LongStream.range(0, Long.getLong("pomelo.seedCount", 40));

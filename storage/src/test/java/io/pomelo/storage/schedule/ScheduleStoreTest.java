@@ -175,8 +175,8 @@ final class ScheduleStoreTest {
 
   @Test
   void largeBucketsArePrefetchedEarlierEvenIfOnlyOneFitsInMemory() {
-    scheduleTimers(NOW_MS + 4000, 150_000);
-    scheduleTimers(NOW_MS + 5000, 150_000);
+    scheduleTimers(NOW_MS + 29_000, 150_000);
+    scheduleTimers(NOW_MS + 30_000, 150_000);
 
     advanceReads(NOW_MS);
     assertThat(prefetches.positions).hasSize(300_000);
