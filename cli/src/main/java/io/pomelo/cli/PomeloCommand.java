@@ -9,6 +9,7 @@ import io.pomelo.cli.admin.TopicCommand;
 import io.pomelo.cli.admin.TransactionCommand;
 import io.pomelo.cli.cluster.ClusterCommand;
 import io.pomelo.cli.cluster.ServerCommand;
+import io.pomelo.cli.consume.ConsumeCommand;
 import io.pomelo.cli.produce.ProduceCommand;
 import io.pomelo.protocol.Units;
 import java.io.PrintWriter;
@@ -33,6 +34,7 @@ import picocli.CommandLine.TypeConversionException;
       ClusterCommand.class,
       TopicCommand.class,
       ProduceCommand.class,
+      ConsumeCommand.class,
       TransactionCommand.class,
       TimerCommand.class,
       BenchCommand.class,

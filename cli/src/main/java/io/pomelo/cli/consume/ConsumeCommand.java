@@ -1,0 +1,153 @@
+package io.pomelo.cli.consume;
+
+import io.pomelo.cli.ClientOptions;
+import io.pomelo.cli.OutputOption;
+import io.pomelo.client.Consumer;
+import io.pomelo.client.ConsumerBuilder;
+import io.pomelo.client.PomeloClient;
+import io.pomelo.protocol.Units;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Prints a topic's messages, each queue in offset order. */
+@Command(
+    name = "consume",
+    description =
+        "Print a topic's messages in order, and acknowledge each after its line is flushed.",
+    footer = {
+      "",
+      "Examples:",
+      "  pomelo consume orders --idle-timeout 2s",
+      "  pomelo consume orders --group stock --count 10 --output json"
+    })
+public final class ConsumeCommand implements Callable<Integer> {
+  private static final Duration IDLE_CHECK_INTERVAL = Duration.ofMillis(20);
+
+  /** Longer than a lease, for which the queues of a crashed member stay unavailable. */
+  private static final Duration ASSIGNMENT_TIMEOUT = Duration.ofSeconds(6);
+
+  /** Bounds the exit after a signal, when standard output or the cluster does not respond. */
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
+
+  @Spec private @Nullable CommandSpec command;
+  @Mixin private final ClientOptions clientOptions = new ClientOptions();
+  @Mixin private final OutputOption output = new OutputOption();
+
+  @Parameters(paramLabel = "TOPIC", description = "Topic to read.")
+  private String topic = "";
+
+  @Option(
+      names = "--group",
+      paramLabel = "GROUP",
+      description = "Consumer group. Without it, reads from the start and creates no subscription.")
+  private @Nullable String group;
+
+  @Option(names = "--count", paramLabel = "N", description = "Exit after N messages.")
+  private long count = Long.MAX_VALUE;
+
+  @Option(
+      names = "--idle-timeout",
+      paramLabel = "DURATION",
+      description = "Exit when no message has arrived for this long.")
+  private @Nullable Duration idleTimeout;
+
+  @Option(
+      names = "--tag",
+      paramLabel = "TAG",
+      description =
+          "Read only messages with this tag; repeatable. A group skips the others for good.")
+  private String[] tags = {};
+
+  @Option(
+      names = "--latest",
+      description = "Skip existing messages, unless the group already subscribes to the topic.")
+  private boolean startAtLatest;
+
+  @Override
+  public Integer call() throws InterruptedException, ExecutionException {
+    checkOptions();
+    try (PomeloClient client = clientOptions.openClient()) {
+      MessagePrinter printer = new MessagePrinter(output.getOut(), output.isJson(), count);
+      ConsumerBuilder builder = group == null ? client.newReader() : client.newConsumer(group);
+      builder.topic(topic, tags).orderedByQueue().concurrency(1).flushBeforeAcknowledging(printer);
+      if (startAtLatest) {
+        builder.startAtLatest();
+      }
+      Thread shutdownHook =
+          new Thread(
+              () ->
+                  client
+                      .closeAsync()
+                      .completeOnTimeout(null, SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                      .join());
+      Runtime.getRuntime().addShutdownHook(shutdownHook);
+      try {
+        Consumer consumer = builder.start(printer);
+        awaitEnd(consumer, printer);
+        consumer.closeAsync().get();
+      } finally {
+        removeShutdownHook(shutdownHook);
+      }
+    }
+    return ExitCode.OK;
+  }
+
+  private void checkOptions() {
+    if (count < 1) {
+      throw newUsageError("--count is " + count + ", but must be positive");
+    }
+    if (idleTimeout != null && !idleTimeout.isPositive()) {
+      throw newUsageError(
+          "--idle-timeout is " + Units.formatDuration(idleTimeout) + ", but must be positive");
+    }
+  }
+
+  private ParameterException newUsageError(String message) {
+    return new ParameterException(Objects.requireNonNull(command).commandLine(), message);
+  }
+
+  /** Time spent waiting for the first queue, or for standard output, is not idle time. */
+  private void awaitEnd(Consumer consumer, MessagePrinter printer) throws InterruptedException {
+    CompletableFuture<Void> termination = consumer.getTermination();
+    long startNanos = System.nanoTime();
+    long lastActivityNanos = startNanos;
+    long printedCount = 0;
+    while (!termination.isDone() && printer.getPrintedCount() < count) {
+      Thread.sleep(IDLE_CHECK_INTERVAL);
+      long nowNanos = System.nanoTime();
+      boolean awaitsQueues =
+          consumer.getAssignedQueueCount() == 0
+              && nowNanos - startNanos < ASSIGNMENT_TIMEOUT.toNanos();
+      if (awaitsQueues
+          || printer.hasUnflushedOutput()
+          || printer.getPrintedCount() != printedCount) {
+        printedCount = printer.getPrintedCount();
+        lastActivityNanos = nowNanos;
+      } else if (idleTimeout != null
+          && Duration.ofNanos(nowNanos - lastActivityNanos).compareTo(idleTimeout) >= 0) {
+        return;
+      }
+    }
+  }
+
+  private static void removeShutdownHook(Thread hook) {
+    try {
+      Runtime.getRuntime().removeShutdownHook(hook);
+    } catch (IllegalStateException _) {
+      // The JVM is shutting down, and the hook is what closed the consumer.
+    }
+  }
+}
