@@ -2,11 +2,11 @@ package io.pomelo.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.pomelo.cli.bench.BenchCommand;
-import io.pomelo.cli.bench.DemoCommand;
 import io.pomelo.cli.admin.TimerCommand;
 import io.pomelo.cli.admin.TopicCommand;
 import io.pomelo.cli.admin.TransactionCommand;
+import io.pomelo.cli.bench.BenchCommand;
+import io.pomelo.cli.bench.DemoCommand;
 import io.pomelo.cli.cluster.ClusterCommand;
 import io.pomelo.cli.cluster.ServerCommand;
 import io.pomelo.cli.consume.ConsumeCommand;
