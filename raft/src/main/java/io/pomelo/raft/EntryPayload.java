@@ -49,6 +49,7 @@ final class EntryPayload {
   }
 
   private static ByteBuf viewPayload(ByteBuf buffer, int entryOffset) {
-    return buffer.duplicate().readerIndex(entryOffset + LogEntry.HEADER_SIZE);
+    // Not duplicate(): for a pooled slice, that has the indexes of the parent buffer.
+    return buffer.slice(0, buffer.writerIndex()).readerIndex(entryOffset + LogEntry.HEADER_SIZE);
   }
 }

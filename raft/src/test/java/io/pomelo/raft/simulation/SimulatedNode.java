@@ -2,6 +2,8 @@ package io.pomelo.raft.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.pomelo.protocol.Clock;
 import io.pomelo.raft.PeerTransport;
@@ -272,7 +274,13 @@ public final class SimulatedNode<M extends StateMachine> implements Clock {
       if (replica != null && packet.content() == null) {
         replica.onPeerDisconnected(packet.sourceId());
       } else if (replica != null) {
-        replica.handlePeerMessage(packet.sourceId(), packet.content());
+        // As from a socket: a slice of a pooled buffer that is reused after the call.
+        ByteBuf frame =
+            PooledByteBufAllocator.DEFAULT.heapBuffer().writeLong(0).writeBytes(packet.content());
+        ByteBuf message = frame.skipBytes(Long.BYTES).retainedSlice();
+        replica.handlePeerMessage(packet.sourceId(), message);
+        message.release();
+        frame.setZero(0, frame.writerIndex()).release();
       }
     }
   }
