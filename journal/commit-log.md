@@ -35,7 +35,7 @@ One thread calling write and fdatasync, one run:
 | 600 MB/s, new | MB/s | 507, 614, 601 | 419, 570, 470 |
 | Saturation, recycled | MB/s | 1,141, 690, 1,329 | 973, 1,138, 973 |
 
-Direct writes are the default: at 200 MB/s they halve the p99, or better. At a low rate and at saturation
+Direct writes are the default: at 200 MB/s their p99 is about half, or less. At a low rate and at saturation
 the runs show no difference. Saturation is about half the roofline. That was not investigated; the log
 writer's copy into its staging buffer does not overlap its write, and the disk had other users.
 
@@ -112,6 +112,8 @@ Opening a log of 1,054 MiB took 10, 12 and 13 ms with the checkpoint at its end,
 with the checkpoint 255 MiB before it.
 
 ## Tests
+
+On a real 20 MiB tmpfs, the log reported the full disk, reopened on it, and wrote another 53 MB by recycling.
 
 `CommitLogCrashTest` cuts the power at every I/O call of a random workload, and separately runs 300
 consecutive kills and power losses on one disk. It passed with `-Dpomelo.seedCount=500`. Thirteen defects were

@@ -85,7 +85,8 @@ final class TailChunk {
     while (end < entryCount && offsets[end + 1] - offsets[first] <= maxBytes) {
       end++;
     }
-    return buffer.retainedSlice(offsets[first], offsets[end] - offsets[first]);
+    // Not retainedSlice: a duplicate of that has the indexes of the pooled parent buffer.
+    return buffer.slice(offsets[first], offsets[end] - offsets[first]).retain();
   }
 
   /**

@@ -8,12 +8,27 @@ import io.pomelo.storage.file.Blocks;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RealDiskLogTest {
   @TempDir Path directory;
+
+  @Test
+  void returnsCachedEntriesWhoseDuplicateHasTheSameIndexes() throws Exception {
+    try (ThreadedLog threadedLog =
+        new ThreadedLog(directory, new LogOptions(256 << 10, 1 << 20, 2, true), LogPoint.ORIGIN)) {
+      LogPoint first = threadedLog.log.append(LogFixture.createEntry(LogPoint.ORIGIN, 1, 10), 0);
+      LogPoint second = threadedLog.log.append(LogFixture.createEntry(first, 1, 10), 0);
+
+      ByteBuf entries = threadedLog.log.getCachedEntries(first.endPosition(), 1);
+
+      assertThat(LogEntry.getPoint(entries.duplicate(), 0)).isEqualTo(second);
+      entries.release();
+    }
+  }
 
   /** Reads go through the page cache while direct writes bypass it, in the same recycled files. */
   @ParameterizedTest
