@@ -1,0 +1,106 @@
+package io.pomelo.integration;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClass.Predicates;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import io.pomelo.protocol.Clock;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ArchitectureTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .importPackages("io.pomelo");
+  private static final String[] DETERMINISTIC_PACKAGES =
+      toPackages("storage raft broker controller");
+
+  @ParameterizedTest
+  @CsvSource({
+    "protocol, protocol",
+    "storage, protocol",
+    "raft, protocol storage",
+    "broker, protocol storage raft.machine",
+    "controller, protocol storage raft.machine",
+    "client, protocol",
+    "server, protocol storage raft broker controller client",
+    "bench, protocol client"
+  })
+  void moduleDependsOnlyOnLowerModules(String module, String allowedModules) {
+    noClasses()
+        .that()
+        .resideInAnyPackage(toPackages(module))
+        .should()
+        .dependOnClassesThat(
+            Predicates.resideInAPackage("io.pomelo..")
+                .and(Predicates.resideOutsideOfPackages(toPackages(module + " " + allowedModules))))
+        .check(CLASSES);
+  }
+
+  @Test
+  void benchmarkUsesOnlyThePublicClient() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.pomelo.bench..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.pomelo.client.*..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void brokerPackagesHaveNoCycle() {
+    slices().matching("io.pomelo.broker.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void coreUsesOnlyInjectedThreadsFilesClocksAndRandomness() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(DETERMINISTIC_PACKAGES)
+        .and()
+        .haveNameNotMatching(".*\\.LocalFile.*")
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(
+            Thread.class,
+            Executors.class,
+            Files.class,
+            FileChannel.class,
+            Random.class,
+            ThreadLocalRandom.class,
+            SecureRandom.class)
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(Instant.class, "now")
+        .orShould()
+        .callMethod(UUID.class, "randomUUID")
+        .orShould()
+        .accessField(Clock.class, "SYSTEM")
+        .check(CLASSES);
+  }
+
+  private static String[] toPackages(String modules) {
+    return Pattern.compile(" ")
+        .splitAsStream(modules)
+        .map(module -> "io.pomelo." + module + "..")
+        .toArray(String[]::new);
+  }
+}
