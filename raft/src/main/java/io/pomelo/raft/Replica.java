@@ -233,6 +233,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
         node.log.getStartPosition(),
         getAppliedPosition(),
         node.getCommitPosition(),
+        node.log.getDurable().endPosition(),
         node.log.getEndPosition(),
         node.getMembership());
   }

@@ -7,6 +7,7 @@ package io.pomelo.raft;
  * @param startPosition the first retained log position
  * @param appliedPosition the end of the entries that the state machine has applied
  * @param commitPosition the end of the entries known to be committed
+ * @param durablePosition the end of the entries that are synced to the local disk
  * @param endPosition the end of the local log
  */
 public record ReplicaStatus(
@@ -16,5 +17,6 @@ public record ReplicaStatus(
     long startPosition,
     long appliedPosition,
     long commitPosition,
+    long durablePosition,
     long endPosition,
     Membership membership) {}

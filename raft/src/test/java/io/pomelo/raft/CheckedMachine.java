@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongConsumer;
 
 /**
  * A state machine that compares each command with what any replica has applied at the same index.
@@ -31,6 +32,7 @@ final class CheckedMachine implements StateMachine {
   private static final List<Integer> FILE_SIZES = List.of(20_000, 0, 100);
 
   private final List<AppliedCommand> history;
+  private final LongConsumer onFirstApply;
   private final ReplicaEnvironment environment;
   private final Path fileDirectory;
   private int appliedCount;
@@ -41,11 +43,13 @@ final class CheckedMachine implements StateMachine {
   /** {@code history} is shared by all replicas, and survives their restarts. */
   CheckedMachine(
       List<AppliedCommand> history,
+      LongConsumer onFirstApply,
       ReplicaEnvironment environment,
       Checkpoint checkpoint,
       Path directory)
       throws IOException {
     this.history = history;
+    this.onFirstApply = onFirstApply;
     this.environment = environment;
     fileDirectory = directory.resolve("files");
     environment.fileSystem().createDirectories(fileDirectory);
@@ -72,6 +76,7 @@ final class CheckedMachine implements StateMachine {
     body.skipBytes(body.readableBytes());
     if (appliedCount == history.size()) {
       history.add(command);
+      onFirstApply.accept(position);
     }
     assertThat(command).as("command %d", appliedCount).isEqualTo(history.get(appliedCount));
     appliedCount++;

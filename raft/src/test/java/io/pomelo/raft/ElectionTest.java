@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.raft.message.VoteRequest;
 import io.pomelo.raft.message.VoteResponse;
+import io.pomelo.raft.simulation.SimulatedGroup;
 import io.pomelo.raft.simulation.SimulatedNode;
+import io.pomelo.storage.log.LogPoint;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,6 +103,30 @@ class ElectionTest extends ThreeNodeTestBase {
     leader.kill();
     fixture.awaitOtherLeader(leader, 20_000);
     fixture.assertLeaderStableFor(group.awaitLeader(), 10_000);
+  }
+
+  @Test
+  void nodeGrantsOneVotePerTermAcrossPowerLoss() {
+    leader.kill();
+    otherFollower.kill();
+    List<VoteResponse> responses = recordMessages(VoteResponse.class);
+    VoteRequest request =
+        new VoteRequest(
+            /* isPreVote= */ false,
+            follower.getVoter().directoryId(),
+            new LogPoint(99, 1, 4096, 0));
+    for (SimulatedNode<CheckedMachine> candidate : List.of(leader, otherFollower, leader)) {
+      follower
+          .getReplica()
+          .handlePeerMessage(
+              candidate.getNodeId(),
+              encodeMessage(SimulatedGroup.CLUSTER_ID, candidate, 100, request));
+      group.runFor(20);
+      follower.cutPower();
+      follower.start();
+      group.runFor(1100);
+    }
+    assertThat(responses).extracting(VoteResponse::isGranted).containsExactly(true, false, true);
   }
 
   @Test

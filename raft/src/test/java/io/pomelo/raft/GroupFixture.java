@@ -26,12 +26,29 @@ final class GroupFixture {
             SimulatedGroup.SMALL_OPTIONS,
             environment ->
                 (log, checkpoint, reader, retention, directory) ->
-                    new CheckedMachine(history, environment, checkpoint, directory));
+                    new CheckedMachine(
+                        history, this::checkDurability, environment, checkpoint, directory));
     group.setStepListener(this::generateLoad);
   }
 
   void setLoadEnabled(boolean isLoadEnabled) {
     this.isLoadEnabled = isLoadEnabled;
+  }
+
+  /** A newly applied command must be synced on a majority. A node that is down may have it. */
+  private void checkDurability(long position) {
+    List<ReplicaStatus> statuses =
+        group.getNodes().stream()
+            .filter(SimulatedNode::isStarted)
+            .map(SimulatedNode::getStatus)
+            .toList();
+    int voterCount =
+        statuses.stream().mapToInt(status -> status.membership().voters().size()).min().orElse(0);
+    long unsyncedCount =
+        statuses.stream().filter(status -> status.durablePosition() < position).count();
+    assertThat(group.getNodes().size() - unsyncedCount)
+        .as("nodes that have synced position %d", position)
+        .isGreaterThan(voterCount / 2);
   }
 
   /** Proposes on every node that believes it leads, so deposed leaders create conflicts. */

@@ -7,8 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.raft.message.AppendRequest;
 import io.pomelo.raft.message.AppendResponse;
-import io.pomelo.raft.message.MessageHeader;
-import io.pomelo.raft.message.MessageType;
+import io.pomelo.raft.message.Notification;
 import io.pomelo.raft.simulation.SimulatedGroup;
 import io.pomelo.raft.simulation.SimulatedNode;
 import io.pomelo.storage.ManualExecutors;
@@ -78,6 +77,39 @@ class ReplicationTest extends ThreeNodeTestBase {
   }
 
   @Test
+  void leaderDoesNotCountItsOwnUnsyncedEntry() {
+    leader.getExecutors().logWriter.setPaused(true);
+    otherFollower.kill();
+    long position = proposeText("synced once");
+    group.runWhileChecking(
+        "the command is uncommitted", 3000, () -> leader.getStatus().commitPosition() < position);
+    assertThat(follower.getStatus().durablePosition()).isGreaterThan(position);
+  }
+
+  @Test
+  void entryOfEarlierTermCommitsOnlyWithEntryOfCurrentTerm() {
+    fixture.setLoadEnabled(false);
+    otherFollower.kill();
+    group.isolateNode(leader);
+    long position = proposeText("x".repeat(20_000));
+    group.runFor(2000);
+    group.getNetwork().clearFaults();
+    group
+        .getNetwork()
+        .setFilter(
+            (header, targetId, message) ->
+                !(message instanceof AppendRequest request
+                    && request.entries().isReadable()
+                    && request.previous().endPosition() > position));
+    group.runWhileChecking(
+        "the command is uncommitted", 3000, () -> leader.getStatus().commitPosition() < position);
+    assertThat(follower.getStatus().durablePosition()).isGreaterThan(position);
+    group.getNetwork().clearFaults();
+    group.runUntil(
+        "the command is committed", 200, () -> leader.getStatus().commitPosition() > position);
+  }
+
+  @Test
   void bytesInFlightToStalledFollowerAreBounded() {
     long durablePosition = follower.getStatus().endPosition();
     follower.getExecutors().logWriter.setPaused(true);
@@ -94,7 +126,7 @@ class ReplicationTest extends ThreeNodeTestBase {
   @MethodSource("listSeeds")
   void f01PowerLossOnAllReplicasLosesNoAppliedCommand(long seed) {
     startGroup(seed);
-    group.getNodes().forEach(node -> node.setMaxDiskDelayMs(5));
+    group.getOtherNodes(leader).forEach(node -> node.setMaxDiskDelayMs(10));
     fixture.awaitCommands(50);
     group.getNodes().forEach(SimulatedNode::cutPower);
     group.getOtherNodes(leader).forEach(SimulatedNode::start);
@@ -243,15 +275,6 @@ class ReplicationTest extends ThreeNodeTestBase {
   }
 
   private ByteBuf encodeHigherTermMessage(UUID clusterId) {
-    ByteBuf message = Unpooled.buffer();
-    new MessageHeader(
-            MessageType.STALE_TERM,
-            clusterId,
-            follower.getNodeId(),
-            follower.getVoter().directoryId(),
-            MessageHeader.NOT_RESTORED,
-            100)
-        .encode(message);
-    return message;
+    return encodeMessage(clusterId, follower, 100, Notification.STALE_TERM);
   }
 }

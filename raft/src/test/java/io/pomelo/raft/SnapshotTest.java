@@ -123,6 +123,22 @@ class SnapshotTest extends ThreeNodeTestBase {
     fixture.assertConvergence(List.of(leader, follower));
   }
 
+  @Test
+  void uncountedEntriesOfRebuildingFollowerDoNotBlockElection() {
+    group
+        .getNetwork()
+        .setFilter((header, targetId, message) -> !(message instanceof SnapshotMessage));
+    startFollowerBehindDeletedLog();
+    otherFollower.cutPower();
+    group.runFor(500);
+    leader.kill();
+    otherFollower.start();
+    assertThat(follower.getStatus().endPosition())
+        .isGreaterThan(otherFollower.getStatus().endPosition());
+    group.getNetwork().clearFaults();
+    fixture.assertConvergence(List.of(follower, otherFollower));
+  }
+
   private void startFollowerBehindDeletedLog() {
     follower.kill();
     awaitDeletion(leader.getStatus().endPosition());

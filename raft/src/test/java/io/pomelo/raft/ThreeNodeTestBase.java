@@ -2,13 +2,16 @@ package io.pomelo.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.raft.machine.ReplicatedLog;
+import io.pomelo.raft.message.MessageHeader;
 import io.pomelo.raft.message.PeerMessage;
 import io.pomelo.raft.simulation.SimulatedGroup;
 import io.pomelo.raft.simulation.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -42,6 +45,21 @@ abstract class ThreeNodeTestBase {
 
   long proposeText(String text) {
     return leader.getReplica().propose(1, Unpooled.copiedBuffer(text, UTF_8));
+  }
+
+  static ByteBuf encodeMessage(
+      UUID clusterId, SimulatedNode<CheckedMachine> sender, long term, PeerMessage body) {
+    ByteBuf message = Unpooled.buffer();
+    new MessageHeader(
+            body.getType(),
+            clusterId,
+            sender.getNodeId(),
+            sender.getVoter().directoryId(),
+            MessageHeader.NOT_RESTORED,
+            term)
+        .encode(message);
+    body.encode(message);
+    return message;
   }
 
   /** Runs until the leader has deleted its log up to and including {@code position}. */
