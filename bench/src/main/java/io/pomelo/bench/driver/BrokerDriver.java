@@ -33,7 +33,7 @@ public interface BrokerDriver extends AutoCloseable {
 
   void createTopic(TopicSpec topic);
 
-  /** Deletes the topic and its subscriptions. */
+  /** Deletes the topic and its subscriptions, if it exists. */
   void deleteTopic(String name);
 
   /**

@@ -9,6 +9,8 @@ import io.pomelo.client.ProducerOptions;
 import io.pomelo.client.ReceivedMessage;
 import io.pomelo.client.TopicSettings;
 import io.pomelo.client.TransactionState;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -43,7 +45,13 @@ public final class PomeloDriver implements BrokerDriver {
 
   @Override
   public void deleteTopic(String name) {
-    admin.deleteTopic(name);
+    try {
+      admin.deleteTopic(name);
+    } catch (PomeloException e) {
+      if (e.getErrorCode() != ErrorCode.TOPIC_NOT_FOUND) {
+        throw e;
+      }
+    }
   }
 
   @Override

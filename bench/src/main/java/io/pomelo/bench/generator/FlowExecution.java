@@ -9,10 +9,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One order or SKU update on its way through the steps of its flow. */
 final class FlowExecution {
+  private static final CompletableFuture<Boolean> NO_PREVIOUS_STEP =
+      CompletableFuture.completedFuture(true);
+
   /** A timer that a later step may cancel. */
   record CancellableTimer(TrackedMessage message, PendingTimer timer) {}
 
@@ -25,7 +29,7 @@ final class FlowExecution {
   // Owned by the pacer.
   int nextStepIndex;
   long nextStepNanos;
-  @Nullable Thread previousCaller;
+  CompletableFuture<Boolean> previousStep = NO_PREVIOUS_STEP;
   @Nullable StepExecutor pipelinedExecutor;
 
   // Owned by the running step; each step starts after the previous one has ended.

@@ -5,11 +5,11 @@ import io.pomelo.bench.report.CountMetric;
 import io.pomelo.bench.report.Timeline;
 import io.pomelo.bench.workload.Flow;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A thread that starts each step of one schedule at its time. A synchronous step gets a virtual
@@ -102,24 +102,27 @@ final class Pacer implements Runnable {
   private void startCaller(ScheduledStep scheduled) throws InterruptedException {
     idleCallers.acquire();
     FlowExecution execution = scheduled.execution();
-    Thread previousCaller = execution.previousCaller;
     StepExecutor executor = drawExecutor(executors);
-    execution.previousCaller =
-        callerFactory.newThread(() -> runCaller(scheduled, executor, previousCaller));
-    execution.previousCaller.start();
+    // Not the previous thread itself, which would keep all earlier threads of the order reachable.
+    CompletableFuture<Boolean> previousStep = execution.previousStep;
+    CompletableFuture<Boolean> thisStep = new CompletableFuture<>();
+    execution.previousStep = thisStep;
+    callerFactory.newThread(() -> runCaller(scheduled, executor, previousStep, thisStep)).start();
   }
 
   private void runCaller(
-      ScheduledStep scheduled, StepExecutor executor, @Nullable Thread previousCaller) {
+      ScheduledStep scheduled,
+      StepExecutor executor,
+      CompletableFuture<Boolean> previousStep,
+      CompletableFuture<Boolean> thisStep) {
     try {
       // An order's events come from different services, each after the previous one is stored.
-      if (previousCaller != null) {
-        previousCaller.join();
-      }
-      completeStep(
-          scheduled,
+      previousStep.join();
+      boolean acknowledged =
           executor.executeSynchronously(
-              scheduled.execution(), scheduled.step(), scheduled.timeNanos()));
+              scheduled.execution(), scheduled.step(), scheduled.timeNanos());
+      completeStep(scheduled, acknowledged);
+      thisStep.complete(acknowledged);
       // An exception keeps the permit, so that the run cannot finish before it sees the failure.
       idleCallers.release();
     } catch (InterruptedException e) {

@@ -39,8 +39,9 @@ final class RunTopics implements AutoCloseable {
     ParallelTasks.runForEach(
         topics,
         topic -> {
-          driver.createTopic(topic);
+          // A call that fails may still have created the topic.
           createdNames.add(topic.name());
+          driver.createTopic(topic);
         });
   }
 

@@ -1,5 +1,7 @@
 package io.pomelo.bench.workload;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Units;
@@ -51,8 +53,15 @@ final class YamlMapping {
               .orElseThrow(() -> new WorkloadException(source + ": the file is empty"));
       return readMapping(source, root, allowedKeys);
     } catch (MarkedYamlEngineException e) {
+      String hint =
+          new String(content, UTF_8).contains("\u00a0")
+              ? "; the file has a non-breaking space (U+00A0), which YAML does not treat as a space"
+              : "";
       throw new WorkloadException(
-          formatLocation(source, e.getProblemMark()) + "invalid YAML: " + e.getProblem(), e);
+          formatLocation(source, e.getProblemMark()) + "invalid YAML: " + e.getProblem() + hint, e);
+    } catch (StackOverflowError e) {
+      // The parser is recursive and has no depth limit.
+      throw new WorkloadException(source + ": lists or mappings are nested too deeply", e);
     } catch (YamlEngineException e) {
       throw new WorkloadException(source + ": cannot be read as UTF-8 YAML: " + e.getMessage(), e);
     }

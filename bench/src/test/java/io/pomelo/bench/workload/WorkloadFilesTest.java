@@ -91,6 +91,15 @@ class WorkloadFilesTest {
   }
 
   @Test
+  void namesNonBreakingSpaceAndDeepNesting() {
+    assertThatThrownBy(
+            () -> WorkloadFiles.parseWorkload("w.yaml", MINIMAL.replace("rate: ", "rate:\u00a0")))
+        .hasMessageContaining("non-breaking space");
+    assertThatThrownBy(() -> WorkloadFiles.parseWorkload("w.yaml", "- ".repeat(200_000)))
+        .hasMessageContaining("nested too deeply");
+  }
+
+  @Test
   void interpolatesRateProfile() {
     RateProfile profile =
         WorkloadFiles.parseWorkload(
