@@ -68,7 +68,7 @@ public final class ConsumeCommand implements Callable<Integer> {
       names = "--tag",
       paramLabel = "TAG",
       description =
-          "Read only messages with this tag; repeatable. A group skips the others for good.")
+          "Read only messages with this tag; repeatable. A group acknowledges the others.")
   private String[] tags = {};
 
   @Option(

@@ -22,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Polls one {@link MessageSource} per broker group, from the consumer's start to its close. */
-final class DefaultConsumer implements Consumer, ResourceRegistry.Resource {
+final class DefaultConsumer implements Consumer {
   static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   /** After this long, one reachable broker group suffices to start; the others are joined later. */
@@ -40,6 +40,11 @@ final class DefaultConsumer implements Consumer, ResourceRegistry.Resource {
   private final CompletableFuture<Void> termination;
   private final Deadline partialStart;
   private final Deadline startDeadline;
+  private final ResourceRegistry.Resource registration = this::closeQuietly;
+
+  /** Whether the application has asked for the termination. If not, a failure is logged. */
+  private volatile boolean terminationObserved;
+
   private boolean started;
   private boolean closing;
   private @Nullable Throwable terminationCause;
@@ -89,7 +94,7 @@ final class DefaultConsumer implements Consumer, ResourceRegistry.Resource {
 
   /** Call this on the event loop. A failed start is reported only after the consumer has closed. */
   void startPolling() {
-    cluster.getConsumers().addResource(this);
+    cluster.getConsumers().addResource(registration);
     partialStart.setAfter(PARTIAL_START_DELAY);
     startDeadline.setAfter(cluster.getRequestTimeout());
     poll();
@@ -102,6 +107,7 @@ final class DefaultConsumer implements Consumer, ResourceRegistry.Resource {
 
   @Override
   public CompletableFuture<Void> getTermination() {
+    terminationObserved = true;
     return termination.copy();
   }
 
@@ -116,9 +122,13 @@ final class DefaultConsumer implements Consumer, ResourceRegistry.Resource {
     if (HandlerPool.isHandlerThread()) {
       requestStop(null);
     } else {
-      ClientFuture.runBlocking(
-          runtime, () -> ClientFuture.afterAll(runtime, List.of(closeAsync())));
+      ClientFuture.runBlocking(runtime, this::closeQuietly);
     }
+  }
+
+  private CompletableFuture<Void> closeQuietly() {
+    requestStop(null);
+    return ClientFuture.afterAll(runtime, List.of(termination));
   }
 
   private void requestStop(@Nullable Throwable failure) {
@@ -179,7 +189,7 @@ final class DefaultConsumer implements Consumer, ResourceRegistry.Resource {
 
   private void completeTermination() {
     failureHandler.close();
-    cluster.getConsumers().removeResource(this);
+    cluster.getConsumers().removeResource(registration);
     if (!started && terminationCause instanceof PomeloException e) {
       termination.completeExceptionally(e);
       startCallback.onFailure(new RequestException(e.getErrorCode(), e.getMessage(), false));
@@ -188,7 +198,9 @@ final class DefaultConsumer implements Consumer, ResourceRegistry.Resource {
     if (terminationCause == null) {
       termination.complete(null);
     } else {
-      LOGGER.warn("A consumer has stopped: {}", terminationCause.toString());
+      if (!terminationObserved) {
+        LOGGER.warn("A consumer has stopped", terminationCause);
+      }
       termination.completeExceptionally(terminationCause);
     }
     if (!started) {

@@ -72,11 +72,14 @@ final class Dispatcher {
           bufferMessage(queue, entries, buffer, newFifos);
         }
       }
-    } finally {
-      // Tasks start only now, so that each covers all messages of its key in the buffer.
-      newFifos.forEach(this::advanceFifo);
-      context.handlerPool().exchangeTasks();
+    } catch (RuntimeException | Error e) {
+      // A message may be accepted but not buffered, so its successors must not be handled.
+      context.stopListener().onStopRequested(e);
+      throw e;
     }
+    // Tasks start only now, so that each covers all messages of its key in the buffer.
+    newFifos.forEach(this::advanceFifo);
+    context.handlerPool().exchangeTasks();
     return recordBytes;
   }
 

@@ -75,8 +75,11 @@ final class Refetcher {
 
   private void handleResponse(KeyFifo fifo, ByteBuf buffer) {
     if (buffer.isReadable()) {
-      appendMessages(fifo, buffer);
-      finishRequest(fifo);
+      try {
+        appendMessages(fifo, buffer);
+      } finally {
+        finishRequest(fifo);
+      }
     } else {
       context.getRuntime().schedule(RETRY_DELAY, () -> finishRequest(fifo));
     }
