@@ -38,7 +38,10 @@ public final class ClusterBootstrap {
   public static Result bootstrapCluster(Collection<HostPort> addresses) throws IOException {
     Map<HostPort, NodeStatus> statuses = new ConcurrentHashMap<>();
     ConcurrentTasks.runForEach(
-        addresses, address -> statuses.put(address, new NodeClient(address).fetchStatus(false)));
+        addresses,
+        address ->
+            statuses.put(
+                address, new NodeClient(address).fetchStatus(false, NodeClient.BOOTSTRAP_TIMEOUT)));
     List<HostPort> members =
         statuses.entrySet().stream()
             .filter(entry -> entry.getValue().clusterId() != null)
@@ -50,7 +53,7 @@ public final class ClusterBootstrap {
       // The first node accepts only one plan, which decides between concurrent bootstraps.
       sendPlan(plan, plan.nodes().getFirst());
     } else {
-      plan = NodeClient.fetchPlan(members);
+      plan = NodeClient.fetchPlan(members, NodeClient.BOOTSTRAP_TIMEOUT);
       // Fails, before any empty node is changed, if the members belong to different clusters.
       ConcurrentTasks.runForEach(members, address -> new NodeClient(address).sendPlan(plan));
     }

@@ -10,8 +10,11 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -76,9 +79,20 @@ final class LocalNode {
    * @param detached whether it outlives this JVM and its terminal
    */
   synchronized void startProcess(Budgets budgets, boolean detached) throws IOException {
-    if (findProcess().isPresent()) {
-      return;
+    // Without the lock, a concurrent command could overwrite the pid of the process that survives.
+    try (FileChannel lockFile =
+            FileChannel.open(
+                configFile.resolveSibling("launch.lock"),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE);
+        FileLock _ = lockFile.lock()) {
+      if (findProcess().isEmpty()) {
+        spawnProcess(budgets, detached);
+      }
     }
+  }
+
+  private void spawnProcess(Budgets budgets, boolean detached) throws IOException {
     List<String> command = LaunchOptions.readFile(getLaunchOptionsFile()).buildJavaCommand(budgets);
     Collections.addAll(command, MAIN_CLASS, configFile.toString());
     if (!detached) {

@@ -27,15 +27,22 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Blocking requests to one node, which work before it has a cluster or any metadata. */
 public record NodeClient(HostPort address) {
-  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration BOOTSTRAP_TIMEOUT = Duration.ofMinutes(2);
+  /** A node that is silent for this long is reported as down. */
+  static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A bootstrap needs every node, so it waits for one that is slow. */
+  static final Duration BOOTSTRAP_TIMEOUT = Duration.ofMinutes(1);
 
   public NodeStatus fetchStatus(boolean includePlan) throws IOException {
-    return NodeStatus.decode(
-        sendRequest(FrameType.GET_NODE_STATUS, new NodeStatusRequest(includePlan), STATUS_TIMEOUT));
+    return fetchStatus(includePlan, STATUS_TIMEOUT);
   }
 
-  public void sendPlan(BootstrapPlan plan) throws IOException {
+  NodeStatus fetchStatus(boolean includePlan, Duration timeout) throws IOException {
+    return NodeStatus.decode(
+        sendRequest(FrameType.GET_NODE_STATUS, new NodeStatusRequest(includePlan), timeout));
+  }
+
+  void sendPlan(BootstrapPlan plan) throws IOException {
     sendRequest(FrameType.BOOTSTRAP, plan, BOOTSTRAP_TIMEOUT);
   }
 
@@ -48,11 +55,12 @@ public record NodeClient(HostPort address) {
   }
 
   /** Returns the plan of the first node that has one. */
-  static BootstrapPlan fetchPlan(Collection<HostPort> addresses) throws IOException {
+  static BootstrapPlan fetchPlan(Collection<HostPort> addresses, Duration timeout)
+      throws IOException {
     List<String> failures = new ArrayList<>();
     for (HostPort address : addresses) {
       try {
-        BootstrapPlan plan = new NodeClient(address).fetchStatus(true).plan();
+        BootstrapPlan plan = new NodeClient(address).fetchStatus(true, timeout).plan();
         if (plan != null) {
           return plan;
         }

@@ -34,7 +34,7 @@ public record NodeState(
 
   /** Returns the state of every node of the cluster that one of {@code servers} belongs to. */
   public static List<NodeState> fetchAll(Collection<HostPort> servers) throws IOException {
-    BootstrapPlan plan = NodeClient.fetchPlan(servers);
+    BootstrapPlan plan = NodeClient.fetchPlan(servers, NodeClient.STATUS_TIMEOUT);
     Map<HostPort, NodeStatus> statuses =
         NodeClient.fetchStatuses(
             plan.nodes().stream().map(node -> HostPort.parse(node.clientAddress())).toList());

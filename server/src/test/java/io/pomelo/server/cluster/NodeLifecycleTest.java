@@ -152,6 +152,23 @@ class NodeLifecycleTest {
   }
 
   @Test
+  void transfersLeadershipBeforeItStops() throws IOException {
+    List<InProcessNode> nodes = startNodes(3);
+    bootstrapNodes(nodes);
+    nodes.getLast().close();
+    List<InProcessNode> remainingNodes = nodes.subList(0, 2);
+    createTopic(remainingNodes, "orders");
+    InProcessNode leader = awaitControllerLeader(remainingNodes);
+    long term = leader.fetchStatus().controller().term();
+
+    leader.close();
+
+    // Alone, the successor could not pass a pre-vote, so only a transfer increments its term.
+    InProcessNode successor = remainingNodes.get(1 - remainingNodes.indexOf(leader));
+    awaitCondition().until(() -> successor.fetchStatus().controller().term() > term);
+  }
+
+  @Test
   void reportsAFailedSync() throws IOException {
     List<InProcessNode> nodes = startNodes(3);
     bootstrapNodes(nodes);
