@@ -41,7 +41,14 @@ public final class PromiseChecker {
     this(runId, groups, InstantSource.system(), DEFAULT_RECENT_MESSAGE_COUNT);
   }
 
-  PromiseChecker(int runId, List<String> groups, InstantSource clock, int recentMessageCount) {
+  /**
+   * Creates a checker with an injected clock, for simulation.
+   *
+   * @param recentMessageCount how many of the latest messages keep 8 bytes of state after they are
+   *     freed; replays of older ones are not checked for gaps
+   */
+  public PromiseChecker(
+      int runId, List<String> groups, InstantSource clock, int recentMessageCount) {
     this.runId = runId;
     this.groups = List.copyOf(groups);
     this.clock = clock;
