@@ -14,16 +14,12 @@ import io.pomelo.raft.Voter;
 import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.storage.ManualExecutors;
 import io.pomelo.storage.file.CrashInjector;
-import io.pomelo.storage.file.FileHandle;
+import io.pomelo.storage.file.FileTreeCopy;
 import io.pomelo.storage.file.MemoryFileSystem;
-import io.pomelo.storage.file.OpenMode;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +29,7 @@ public final class SimulatedNode<M extends StateMachine> implements Clock {
   public static final Path DIRECTORY = Path.of("/data/replica");
 
   /** A copy of a node's files. */
-  public record DiskImage(UUID directoryId, Map<Path, ByteBuffer> files) {}
+  public record DiskImage(UUID directoryId, FileTreeCopy files) {}
 
   private final SimulatedGroup<M> group;
   private final int nodeId;
@@ -192,15 +188,7 @@ public final class SimulatedNode<M extends StateMachine> implements Clock {
   /** Copies all files at one instant, as a volume snapshot does. */
   public DiskImage copyDisk() throws IOException {
     cancelPowerCut();
-    Map<Path, ByteBuffer> files = new TreeMap<>();
-    for (Path file : fileSystem.listFilesRecursively(DIRECTORY)) {
-      try (FileHandle handle = fileSystem.open(file, OpenMode.READ)) {
-        ByteBuffer content = ByteBuffer.allocate((int) handle.getSize());
-        handle.readFully(content, 0);
-        files.put(file, content.flip());
-      }
-    }
-    return new DiskImage(directoryId, files);
+    return new DiskImage(directoryId, new FileTreeCopy(fileSystem, DIRECTORY));
   }
 
   /**
@@ -211,21 +199,7 @@ public final class SimulatedNode<M extends StateMachine> implements Clock {
   public void restoreDisk(DiskImage image, boolean isInPlace) throws IOException {
     kill();
     directoryId = image.directoryId();
-    for (Path file : fileSystem.listFilesRecursively(DIRECTORY)) {
-      if (!isInPlace || !image.files().containsKey(file)) {
-        fileSystem.delete(file);
-        fileSystem.syncDirectory(file.getParent());
-      }
-    }
-    for (Map.Entry<Path, ByteBuffer> file : image.files().entrySet()) {
-      fileSystem.createDirectories(file.getKey().getParent());
-      try (FileHandle handle = fileSystem.open(file.getKey(), OpenMode.WRITE)) {
-        handle.truncate(0);
-        handle.writeFully(file.getValue().duplicate(), 0);
-        handle.sync();
-      }
-      fileSystem.syncDirectory(file.getKey().getParent());
-    }
+    image.files().restoreFiles(fileSystem, isInPlace);
   }
 
   /** Handles the packets that have arrived, and runs storage tasks in a random order. */
