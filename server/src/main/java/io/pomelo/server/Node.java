@@ -1,15 +1,21 @@
 package io.pomelo.server;
 
+import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.raft.PeerTransport;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.transport.ClientListener;
+import io.pomelo.server.transport.ControllerClient;
+import io.pomelo.server.transport.PeerFrameType;
 import io.pomelo.server.transport.PeerNetwork;
 import io.pomelo.server.transport.ReplicaThread;
+import io.pomelo.server.transport.Sockets;
 import io.pomelo.storage.file.FileSystem;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -30,19 +36,34 @@ public final class Node implements AutoCloseable {
   private final NodeRouter router;
   private final ClientListener clientListener;
   private final PeerNetwork peerNetwork;
-  private final ReplicaFactory replicaFactory;
+  private final StorageThreads brokerThreads;
+  private final StorageThreads controllerThreads;
   private final AtomicBoolean closed = new AtomicBoolean();
 
   private Node(NodeConfig config, FileSystem fileSystem, Consumer<Throwable> failureHandler)
       throws IOException {
     this.config = config;
-    directory = NodeDirectory.open(config, fileSystem);
+    directory = NodeDirectory.open(config, fileSystem, new SecureRandom());
     replicaThread = new ReplicaThread(this::poll, failureHandler);
-    router = new NodeRouter(directory, this::openReplicas);
+    brokerThreads =
+        new StorageThreads("broker", replicaThread, config.budgets().getColdReadThreadCount());
+    controllerThreads = new StorageThreads("controller", replicaThread, 1);
+    router =
+        new NodeRouter(
+            directory,
+            ReplicaLimits.deriveFrom(config.budgets()),
+            new NodeEnvironment(
+                Clock.SYSTEM,
+                new SplittableRandom(),
+                fileSystem,
+                Sockets.ALLOCATOR,
+                ProcessHandle.current().pid(),
+                brokerThreads.getExecutors(),
+                controllerThreads.getExecutors(),
+                this::createTransport,
+                plan -> new ControllerClient(replicaThread, plan)));
     clientListener = new ClientListener(config.budgets(), replicaThread, router);
     peerNetwork = new PeerNetwork(config.nodeId(), replicaThread, router);
-    replicaFactory =
-        new ReplicaFactory(config.budgets(), directory, fileSystem, replicaThread, peerNetwork);
   }
 
   /**
@@ -83,12 +104,8 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  private NodeReplicas openReplicas(BootstrapPlan plan) {
-    try {
-      return replicaFactory.openReplicas(plan);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  private PeerTransport createTransport(PeerFrameType type) {
+    return (nodeId, message) -> peerNetwork.sendMessage(type, nodeId, message);
   }
 
   private void poll() {
@@ -107,7 +124,8 @@ public final class Node implements AutoCloseable {
     clientListener.close();
     replicaThread.close();
     // While a write is unfinished, the lock must keep another node out of the directory.
-    if (replicaFactory.stopThreads(CLOSE_TIMEOUT)) {
+    boolean brokerFinished = brokerThreads.stopThreads(CLOSE_TIMEOUT);
+    if (controllerThreads.stopThreads(CLOSE_TIMEOUT) && brokerFinished) {
       directory.close();
     }
     LOGGER.info("Stopped node {}", config.nodeId());

@@ -16,7 +16,7 @@ import io.pomelo.storage.file.FileSystem;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.security.SecureRandom;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * a crash: store the plan, create the replicas' files, and record the assignment. The node takes
  * part in Raft only after the last, so replica files that are missing after it have been lost.
  */
-final class NodeDirectory implements AutoCloseable {
+public final class NodeDirectory implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeDirectory.class);
   private static final FileFormat PLAN_FORMAT = new FileFormat("PPLN", 1);
 
@@ -50,25 +50,25 @@ final class NodeDirectory implements AutoCloseable {
             config.peerAddress().toString());
   }
 
-  static NodeDirectory open(NodeConfig config, FileSystem fileSystem) throws IOException {
+  /** Locks the directory. A new one gets its id from {@code random}. */
+  public static NodeDirectory open(NodeConfig config, FileSystem fileSystem, RandomGenerator random)
+      throws IOException {
     return new NodeDirectory(
-        config,
-        fileSystem,
-        DataDirectory.open(config.dataDirectory(), fileSystem, new SecureRandom()));
+        config, fileSystem, DataDirectory.open(config.dataDirectory(), fileSystem, random));
   }
 
   Path getPath() {
     return path;
   }
 
-  NodeDescriptor getDescriptor() {
+  public NodeDescriptor getDescriptor() {
     return descriptor;
   }
 
   /**
    * Returns the stored plan, or null if there is none or it is damaged; a peer then supplies it.
    */
-  @Nullable BootstrapPlan readPlan() throws IOException {
+  public @Nullable BootstrapPlan readPlan() throws IOException {
     ByteBuf payload;
     try {
       payload = planFile.read();

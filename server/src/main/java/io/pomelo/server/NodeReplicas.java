@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The broker replica of a node, and its controller replica if it has one. */
-final class NodeReplicas {
+public final class NodeReplicas {
   private static final int ANY_NODE = -1;
 
   private final Replica<Broker> broker;
@@ -28,6 +28,7 @@ final class NodeReplicas {
   NodeReplicas(
       Replica<Broker> broker,
       @Nullable Replica<Controller> controller,
+      Clock clock,
       MetadataSynchronizer.RequestSender controllerClient) {
     this.broker = broker;
     this.controller = controller;
@@ -37,7 +38,7 @@ final class NodeReplicas {
     }
     synchronizer =
         new MetadataSynchronizer(
-            Clock.SYSTEM,
+            clock,
             broker::isLeader,
             () -> getBroker().getMetadata(),
             controllerClient,
@@ -53,7 +54,15 @@ final class NodeReplicas {
     return Optional.ofNullable(controller).map(Replica::getStateMachine);
   }
 
-  void poll() {
+  public Replica<Broker> getBrokerReplica() {
+    return broker;
+  }
+
+  public Optional<Replica<Controller>> findControllerReplica() {
+    return Optional.ofNullable(controller);
+  }
+
+  public void poll() {
     synchronizer.poll();
     replicas.forEach(Replica::poll);
   }
@@ -71,7 +80,7 @@ final class NodeReplicas {
   }
 
   /** Completes when each replica that leads has a successor, or has failed to get one. */
-  CompletableFuture<Void> transferLeadership() {
+  public CompletableFuture<Void> transferLeadership() {
     List<CompletableFuture<Boolean>> transfers = new ArrayList<>();
     for (Replica<?> replica : replicas) {
       if (replica.isLeader()) {
@@ -91,7 +100,7 @@ final class NodeReplicas {
     return controller == null ? null : summarizeStatus(controller.getStatus());
   }
 
-  void close() {
+  public void close() {
     replicas.forEach(Replica::close);
   }
 

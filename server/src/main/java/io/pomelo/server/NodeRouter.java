@@ -14,7 +14,6 @@ import io.pomelo.server.transport.PeerHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,21 +22,23 @@ import org.slf4j.LoggerFactory;
  * Passes client requests and peer messages to the node's replicas, and serves the requests that do
  * not need one. Used on the replica thread.
  */
-final class NodeRouter implements RequestHandler, PeerHandler {
+public final class NodeRouter implements RequestHandler, PeerHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeRouter.class);
 
   private final NodeDirectory directory;
-  private final Function<BootstrapPlan, NodeReplicas> replicaOpener;
+  private final ReplicaFactory replicaFactory;
+  private final long processId;
   private @Nullable BootstrapPlan plan;
   private @Nullable NodeReplicas replicas;
 
-  NodeRouter(NodeDirectory directory, Function<BootstrapPlan, NodeReplicas> replicaOpener) {
+  public NodeRouter(NodeDirectory directory, ReplicaLimits limits, NodeEnvironment environment) {
     this.directory = directory;
-    this.replicaOpener = replicaOpener;
+    replicaFactory = new ReplicaFactory(directory, limits, environment);
+    processId = environment.processId();
   }
 
   /** Returns nothing until the node has been bootstrapped. */
-  Optional<NodeReplicas> getReplicas() {
+  public Optional<NodeReplicas> getReplicas() {
     return Optional.ofNullable(replicas);
   }
 
@@ -68,9 +69,13 @@ final class NodeRouter implements RequestHandler, PeerHandler {
     }
   }
 
-  void startReplicas(BootstrapPlan storedPlan) {
+  public void startReplicas(BootstrapPlan storedPlan) {
     plan = storedPlan;
-    replicas = replicaOpener.apply(storedPlan);
+    try {
+      replicas = replicaFactory.openReplicas(storedPlan);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override
@@ -106,7 +111,7 @@ final class NodeRouter implements RequestHandler, PeerHandler {
   private NodeStatus getStatus(boolean includePlan) {
     return new NodeStatus(
         directory.getDescriptor(),
-        ProcessHandle.current().pid(),
+        processId,
         directory.getPath().toString(),
         plan == null ? null : plan.clusterId(),
         replicas == null ? null : replicas.summarizeBroker(),

@@ -1,0 +1,30 @@
+package io.pomelo.server;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.pomelo.controller.MetadataSynchronizer;
+import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.raft.PeerTransport;
+import io.pomelo.server.transport.PeerFrameType;
+import io.pomelo.storage.StorageExecutors;
+import io.pomelo.storage.file.FileSystem;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything through which a node's replicas observe or affect the outside. {@link Node} supplies
+ * threads and sockets, and the simulator supplies deterministic replacements.
+ *
+ * @param random used on the replica thread only
+ * @param controllerExecutors has the same replica executor as {@code brokerExecutors}
+ */
+public record NodeEnvironment(
+    Clock clock,
+    RandomGenerator random,
+    FileSystem fileSystem,
+    ByteBufAllocator allocator,
+    long processId,
+    StorageExecutors brokerExecutors,
+    StorageExecutors controllerExecutors,
+    Function<PeerFrameType, PeerTransport> transportFactory,
+    Function<BootstrapPlan, MetadataSynchronizer.RequestSender> controllerClientFactory) {}

@@ -1,0 +1,50 @@
+package io.pomelo.server;
+
+import io.pomelo.broker.core.BrokerOptions;
+import io.pomelo.raft.ReplicaOptions;
+import io.pomelo.server.config.Budgets;
+import io.pomelo.storage.log.LogOptions;
+
+/** The sizes that bound a node's broker and its two Raft replicas. */
+public record ReplicaLimits(
+    BrokerOptions broker, ReplicaOptions brokerReplica, ReplicaOptions controllerReplica) {
+  private static final long MEBIBYTE = 1 << 20;
+
+  /** The controller's log grows only with topic changes, so it needs a few MiB of each budget. */
+  private static final ReplicaOptions CONTROLLER_OPTIONS =
+      new ReplicaOptions(
+          new LogOptions(
+              /* segmentSize= */ MEBIBYTE,
+              /* tailCacheBytes= */ MEBIBYTE,
+              /* maxRecycledSegments= */ 2,
+              /* directIo= */ true),
+          /* checkpointIntervalBytes= */ 2 * MEBIBYTE,
+          /* catchUpRetentionBytes= */ 4 * MEBIBYTE,
+          /* minFreeDiskBytes= */ 8 * MEBIBYTE);
+
+  static ReplicaLimits deriveFrom(Budgets budgets) {
+    return new ReplicaLimits(
+        new BrokerOptions(budgets.memoryBytes(), budgets.diskBytes()),
+        deriveBrokerOptions(budgets),
+        CONTROLLER_OPTIONS);
+  }
+
+  /**
+   * The log keeps two checkpoint intervals whatever retention says, so the interval is a small
+   * share of the disk budget. Its maximum bounds the replay at a restart. Segments become free
+   * about one interval at a time, so as many are kept for reuse.
+   */
+  private static ReplicaOptions deriveBrokerOptions(Budgets budgets) {
+    long segmentSize =
+        Math.clamp(Long.highestOneBit(budgets.diskBytes() / 128), 2 * MEBIBYTE, 64 * MEBIBYTE);
+    long checkpointIntervalBytes = Math.min(budgets.diskBytes() / 32, 512 * MEBIBYTE);
+    int maxRecycledSegments = (int) (checkpointIntervalBytes / segmentSize);
+    return new ReplicaOptions(
+        new LogOptions(
+            segmentSize, budgets.getLogCacheBytes(), maxRecycledSegments, /* directIo= */ true),
+        checkpointIntervalBytes,
+        /* catchUpRetentionBytes= */ budgets.diskBytes() / 10,
+        // The broker refuses sends with less than a tenth free, so leadership moves before that.
+        /* minFreeDiskBytes= */ budgets.diskBytes() / 9);
+  }
+}
