@@ -71,14 +71,14 @@ final class BatchRead {
   BatchRead(
       QueueTable queueTable,
       RecordReader recordReader,
-      int maxBytes,
+      RecordSelection selection,
       Listener listener,
       Runnable onFinished) {
     this.queueTable = queueTable;
     this.recordReader = recordReader;
     this.listener = listener;
     this.onFinished = onFinished;
-    selection = new RecordSelection(Math.clamp(maxBytes, 1, MAX_BYTES));
+    this.selection = selection;
   }
 
   /** Adds a cursor that is below the end of its queue. Earlier cursors get the byte limit first. */
@@ -188,7 +188,7 @@ final class BatchRead {
   /** Writes entries until it has used all of {@code records}. */
   private record EntryCopier(ByteBuf records, ByteBuf frame) implements QueueCursor.EntryVisitor {
     @Override
-    public boolean visitRecord(long offset, long position, int size) {
+    public boolean visitRecord(long offset, long position, int size, long visiblePosition) {
       if (!records.isReadable()) {
         return false;
       }

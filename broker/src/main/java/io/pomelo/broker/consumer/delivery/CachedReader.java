@@ -67,7 +67,7 @@ final class CachedReader implements QueueCursor.EntryVisitor {
   }
 
   @Override
-  public boolean visitRecord(long offset, long position, int size) {
+  public boolean visitRecord(long offset, long position, int size, long visiblePosition) {
     if (remainingBytes <= 0) {
       return false;
     }

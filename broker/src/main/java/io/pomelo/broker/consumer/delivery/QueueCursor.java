@@ -11,7 +11,7 @@ sealed class QueueCursor permits StreamCursor {
   /** Receives a queue's entries in offset order. */
   interface EntryVisitor {
     /** Returns false to end the scan before this record. */
-    boolean visitRecord(long offset, long position, int size);
+    boolean visitRecord(long offset, long position, int size, long visiblePosition);
 
     void visitGap(int queueId, long startOffset, long endOffset);
   }
@@ -69,7 +69,11 @@ sealed class QueueCursor permits StreamCursor {
       if (visitedOffset < recordOffset) {
         visitor.visitGap(queueId, visitedOffset, recordOffset);
       }
-      if (!visitor.visitRecord(recordOffset, entries.getPosition(i), entries.getSize(i))) {
+      if (!visitor.visitRecord(
+          recordOffset,
+          entries.getPosition(i),
+          entries.getSize(i),
+          entries.getVisiblePosition(i))) {
         return recordOffset;
       }
       visitedOffset = recordOffset + 1;

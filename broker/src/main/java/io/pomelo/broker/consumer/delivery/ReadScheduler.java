@@ -18,6 +18,7 @@ public final class ReadScheduler {
 
   private final QueueTable queueTable;
   private final RecordReader recordReader;
+  private final LogReadAhead readAhead;
   private final int maxRunningCount;
   private final LinkedHashMap<ClientConnection, ArrayDeque<BatchRead>> waitingReads =
       new LinkedHashMap<>();
@@ -26,6 +27,7 @@ public final class ReadScheduler {
   public ReadScheduler(BrokerContext context, QueueTable queueTable) {
     this.queueTable = queueTable;
     recordReader = context.recordReader();
+    readAhead = new LogReadAhead(recordReader);
     maxRunningCount =
         Math.clamp(
             context.options().getDeliveryMemoryBytes() / MAX_READ_BYTES,
@@ -35,6 +37,7 @@ public final class ReadScheduler {
 
   /** Starts the reads of writable connections. A poll follows every completion. */
   public void poll() {
+    readAhead.poll();
     int consecutiveBlockedCount = 0;
     while (runningCount < maxRunningCount && consecutiveBlockedCount < waitingReads.size()) {
       ClientConnection connection = waitingReads.firstEntry().getKey();
@@ -59,8 +62,10 @@ public final class ReadScheduler {
 
   /** Returns a new read, to which the caller adds at least one cursor before the next poll. */
   BatchRead submitRead(ClientConnection connection, int maxBytes, BatchRead.Listener listener) {
+    RecordSelection selection =
+        new RecordSelection(Math.clamp(maxBytes, 1, BatchRead.MAX_BYTES), readAhead);
     BatchRead read =
-        new BatchRead(queueTable, recordReader, maxBytes, listener, () -> runningCount--);
+        new BatchRead(queueTable, recordReader, selection, listener, () -> runningCount--);
     waitingReads.computeIfAbsent(connection, _ -> new ArrayDeque<>()).add(read);
     return read;
   }

@@ -9,19 +9,25 @@ import org.agrona.collections.LongArrayList;
 /** Collects the log positions of visited records until their sizes reach a limit. */
 final class RecordSelection implements QueueCursor.EntryVisitor {
   private final int maxBytes;
+  private final LogReadAhead readAhead;
   private final LongArrayList positions = new LongArrayList();
   private final IntArrayList sizes = new IntArrayList();
   private int recordBytes;
   private int gapCount;
 
-  RecordSelection(int maxBytes) {
+  RecordSelection(int maxBytes, LogReadAhead readAhead) {
     this.maxBytes = maxBytes;
+    this.readAhead = readAhead;
   }
 
   @Override
-  public boolean visitRecord(long offset, long position, int size) {
+  public boolean visitRecord(long offset, long position, int size, long visiblePosition) {
     if (recordBytes >= maxBytes) {
       return false;
+    }
+    // A record that a later command published, as with a timer, is not evidence of a backlog.
+    if (visiblePosition <= position) {
+      readAhead.countAccess(position);
     }
     positions.addLong(position);
     sizes.addInt(size);

@@ -13,6 +13,7 @@ import io.pomelo.broker.consumer.TestStream;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.consumer.DeliveryEntries;
+import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.consumer.StreamQueue;
 import io.pomelo.protocol.frame.FrameType;
@@ -196,6 +197,22 @@ class StreamDeliveryTest {
     openStream(member, Source.DISK, UNLIMITED_CREDIT);
 
     assertThat(fixture.executors.coldRead.getTaskCount()).isEqualTo(1);
+  }
+
+  @Test
+  void backlogOfManyQueuesPrefetchesEachLogBlockOnce() {
+    int recordsPerBlock = 64;
+    for (int i = 0; i < 3 * recordsPerBlock; i++) {
+      sendBacklog(i % 16, 1, LogReadAhead.BLOCK_SIZE / recordsPerBlock);
+    }
+    TestEntry.fetchEntries(fixture, FetchRequest.withoutGroup(0, 0, BatchRead.MAX_BYTES));
+    assertThat(fixture.storage.getPrefetchedPositions()).isEmpty();
+
+    openStream(member, Source.DISK, UNLIMITED_CREDIT);
+
+    assertThat(fixture.storage.getPrefetchedPositions())
+        .map(position -> position / LogReadAhead.BLOCK_SIZE)
+        .containsExactly(0L, 1L, 2L);
   }
 
   @Test
