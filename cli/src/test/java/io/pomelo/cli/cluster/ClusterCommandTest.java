@@ -70,6 +70,11 @@ class ClusterCommandTest {
       assertThat(killedNode.get("pid").isNull()).isTrue();
     }
 
+    Path otherDirectory = temporaryDirectory.resolve("other");
+    runCommand("cluster", "start", "--directory", otherDirectory, "--base-port", basePort)
+        .assertError(1, "is in use by the node with pid " + nodes.at("/0/pid"));
+    assertThat(otherDirectory.resolve("node-1/data")).doesNotExist();
+
     JsonNode restartedNodes = runClusterCommand("start").parseJson().get("nodes");
     assertThat(restartedNodes.at("/0/pid")).isEqualTo(nodes.at("/0/pid"));
     assertThat(restartedNodes.findValuesAsString("role")).doesNotContain("down");

@@ -48,21 +48,34 @@ public final class ClusterBootstrap {
             .map(Map.Entry::getKey)
             .toList();
     BootstrapPlan plan;
+    boolean created = false;
     if (members.isEmpty()) {
-      plan = createPlan(statuses.values().stream().map(NodeStatus::node).toList());
-      // The first node accepts only one plan, which decides between concurrent bootstraps.
-      sendPlan(plan, plan.nodes().getFirst());
+      BootstrapPlan proposedPlan =
+          createPlan(statuses.values().stream().map(NodeStatus::node).toList());
+      plan = proposePlan(proposedPlan);
+      created = plan.equals(proposedPlan);
     } else {
       plan = NodeClient.fetchPlan(members, NodeClient.BOOTSTRAP_TIMEOUT);
       // Fails, before any empty node is changed, if the members belong to different clusters.
       ConcurrentTasks.runForEach(members, address -> new NodeClient(address).sendPlan(plan));
     }
     ConcurrentTasks.runForEach(addresses, address -> new NodeClient(address).sendPlan(plan));
-    return new Result(plan, members.isEmpty());
+    return new Result(plan, created);
   }
 
-  private static void sendPlan(BootstrapPlan plan, NodeDescriptor node) throws IOException {
-    new NodeClient(HostPort.parse(node.clientAddress())).sendPlan(plan);
+  /** Returns the plan that the first node accepted, which decides between concurrent bootstraps. */
+  static BootstrapPlan proposePlan(BootstrapPlan plan) throws IOException {
+    NodeClient firstNode = new NodeClient(HostPort.parse(plan.nodes().getFirst().clientAddress()));
+    try {
+      firstNode.sendPlan(plan);
+      return plan;
+    } catch (IOException e) {
+      BootstrapPlan acceptedPlan = firstNode.fetchStatus(true).plan();
+      if (acceptedPlan == null) {
+        throw e;
+      }
+      return acceptedPlan;
+    }
   }
 
   static BootstrapPlan createPlan(List<NodeDescriptor> descriptors) {

@@ -126,6 +126,9 @@ public final class LocalCluster implements AutoCloseable {
     List<LocalNode> stoppedNodes =
         nodes.stream().filter(node -> node.findProcess().isEmpty()).toList();
     try {
+      // Checked first: beside another cluster, a node on the ports of one that is down would join
+      // it.
+      checkNoOtherCluster();
       startProcesses(listNodeIds());
       bootstrapCluster();
       awaitLeaders(listNodeIds());
@@ -251,13 +254,38 @@ public final class LocalCluster implements AutoCloseable {
         nodeId -> {
           NodeConfig config = configs.get(nodeId);
           NodeStatus status = new NodeClient(config.clientAddress()).fetchStatus(false);
-          // Another cluster on this machine may be listening on the same port.
-          if (!HostPort.isLoopback(config.clientAddress().host())
-              || Files.isSameFile(config.dataDirectory(), Path.of(status.dataDirectory()))) {
+          if (isOwnNode(config, status)) {
             statuses.put(nodeId, status);
           }
         });
     return statuses;
+  }
+
+  private void checkNoOtherCluster() throws IOException {
+    Map<HostPort, NodeStatus> statuses =
+        NodeClient.fetchStatuses(configs.stream().map(NodeConfig::clientAddress).toList());
+    for (NodeConfig config : configs) {
+      NodeStatus status = statuses.get(config.clientAddress());
+      if (status != null && !isOwnNode(config, status)) {
+        throw new IOException(
+            config.clientAddress()
+                + " is in use by the node with pid "
+                + status.pid()
+                + " and data directory "
+                + status.dataDirectory()
+                + "; stop it or choose another --base-port");
+      }
+    }
+  }
+
+  /** Another cluster on this machine may be listening on the same port. */
+  private static boolean isOwnNode(NodeConfig config, NodeStatus status) {
+    try {
+      return !HostPort.isLoopback(config.clientAddress().host())
+          || Files.isSameFile(config.dataDirectory(), Path.of(status.dataDirectory()));
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   private static Optional<Integer> findLeaderId(

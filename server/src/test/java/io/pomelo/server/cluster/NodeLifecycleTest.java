@@ -68,7 +68,10 @@ class NodeLifecycleTest {
     }
     BootstrapPlan plan = ClusterBootstrap.createPlan(descriptors);
     // Group 3 hosts no controller replica, so none of its peers passes the plan to it.
-    nodes.getFirst().client.sendPlan(plan);
+    assertThat(ClusterBootstrap.proposePlan(plan)).isEqualTo(plan);
+    assertThat(ClusterBootstrap.proposePlan(ClusterBootstrap.createPlan(descriptors)))
+        .as("the plan of a concurrent bootstrap")
+        .isEqualTo(plan);
 
     assertThat(bootstrapNodes(nodes)).isEqualTo(new ClusterBootstrap.Result(plan, false));
     assertThat(nodes.getLast().fetchStatus().plan()).isEqualTo(plan);
