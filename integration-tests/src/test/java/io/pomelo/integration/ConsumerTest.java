@@ -60,12 +60,7 @@ class ConsumerTest {
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws Exception {
-    cluster =
-        LocalCluster.builder(directory)
-            .groupCount(2)
-            .memoryBudget(256L << 20)
-            .diskBudget(512L << 20)
-            .start();
+    cluster = TestClusters.startCluster(directory, 2);
   }
 
   @AfterAll
