@@ -9,7 +9,9 @@ import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.broker.producer.ProducerService;
 import io.pomelo.broker.producer.SessionTable;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.broker.retention.CompactionService;
 import io.pomelo.broker.retention.DiskUsage;
+import io.pomelo.broker.retention.LiveRecords;
 import io.pomelo.broker.retention.RetentionService;
 import io.pomelo.broker.timer.TimerService;
 import io.pomelo.broker.transaction.TransactionService;
@@ -23,6 +25,7 @@ import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import io.pomelo.storage.compaction.CompactedStore;
 import io.pomelo.storage.log.LogRetention;
 import io.pomelo.storage.log.RecordReader;
 import java.io.IOException;
@@ -37,6 +40,10 @@ public final class Broker implements StateMachine, RequestHandler {
   private final TimerService timers;
   private final TransactionService transactions;
   private final ConsumerService consumers;
+  private final CompactedStore compacted;
+  private final LiveRecords liveRecords;
+  private final DiskUsage diskUsage;
+  private final CompactionService compaction;
   private final List<BrokerComponent> components;
 
   /** Restores the broker from {@code checkpoint}, with its files under {@code directory}. */
@@ -50,6 +57,14 @@ public final class Broker implements StateMachine, RequestHandler {
       throws IOException {
     proposer = new Proposer(log);
     dispatcher = new Dispatcher(proposer);
+    compacted =
+        new CompactedStore(
+            directory,
+            checkpoint,
+            recordReader,
+            environment.fileSystem(),
+            environment.executors(),
+            environment.allocator());
     BrokerContext context =
         new BrokerContext(
             environment.groupId(),
@@ -61,7 +76,7 @@ public final class Broker implements StateMachine, RequestHandler {
             environment.executors(),
             directory,
             log,
-            recordReader,
+            compacted.getRecordReader(),
             logRetention,
             proposer,
             dispatcher);
@@ -70,7 +85,9 @@ public final class Broker implements StateMachine, RequestHandler {
     transactions = new TransactionService(context, checkpoint, queues, timers);
     consumers = new ConsumerService(context, checkpoint, queues);
     SessionTable sessions = new SessionTable(context, checkpoint, transactions);
-    DiskUsage diskUsage = new DiskUsage(context, queues, timers);
+    liveRecords = new LiveRecords(context, transactions, timers, queues, compacted);
+    diskUsage = new DiskUsage(context, queues, timers, compacted, liveRecords);
+    compaction = new CompactionService(context, compacted, liveRecords, diskUsage);
     components =
         List.of(
             queues,
@@ -79,7 +96,9 @@ public final class Broker implements StateMachine, RequestHandler {
             sessions,
             new ProducerService(context, sessions, queues, timers, transactions, diskUsage),
             consumers,
-            new RetentionService(context, queues, consumers, diskUsage));
+            new RetentionService(context, queues, consumers, diskUsage),
+            // Last, so that a snapshot sends its large, long-lived files after the others.
+            compaction);
   }
 
   public ClusterMetadata getMetadata() {
@@ -146,9 +165,22 @@ public final class Broker implements StateMachine, RequestHandler {
 
   @Override
   public long getRetainedPosition() {
-    return Math.min(
-        queues.getLowestRecordPosition(),
-        Math.min(timers.getLowestPendingPosition(), transactions.getLowestHeldPosition()));
+    return liveRecords.getRetainedPosition();
+  }
+
+  @Override
+  public void requestRetainedPosition(long position) {
+    compaction.requireBoundary(position);
+  }
+
+  @Override
+  public boolean needsCheckpoint() {
+    return compacted.needsCheckpoint();
+  }
+
+  @Override
+  public boolean isShortOfSpace() {
+    return diskUsage.isShortOfSpace();
   }
 
   @Override

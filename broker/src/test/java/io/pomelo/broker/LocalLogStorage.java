@@ -74,6 +74,11 @@ public final class LocalLogStorage implements RecordReader, LogRetention {
   }
 
   @Override
+  public long getSpareBytes() {
+    return 0;
+  }
+
+  @Override
   public long getUsableDiskBytes() {
     return usableDiskBytes;
   }

@@ -16,6 +16,11 @@ final class Checkpointer {
   /** How long a snapshot transfer keeps its checkpoint after its last request. */
   private static final long PIN_DURATION_MS = 3000;
 
+  /**
+   * Bounds the log that a restart replays during a transfer, in a lagging follower's allowances.
+   */
+  private static final int PINNED_ALLOWANCES = 2;
+
   private final RaftNode node;
   private final StateMachine machine;
   private final CheckpointStore store;
@@ -46,7 +51,18 @@ final class Checkpointer {
     return publishedCount;
   }
 
-  void requestCheckpoint() {
+  /** Returns the space for the two retained checkpoint files and for one that is being written. */
+  long getCheckpointBytes() {
+    List<CheckpointFile> files = store.getNewestFiles();
+    return files.isEmpty() ? 0 : 3 * files.getLast().length();
+  }
+
+  /**
+   * Asks for a checkpoint that needs no log below {@code retainedPosition}. It may take several
+   * calls.
+   */
+  void requestCheckpoint(long retainedPosition) {
+    machine.requestRetainedPosition(retainedPosition);
     isRequested = true;
   }
 
@@ -68,13 +84,15 @@ final class Checkpointer {
     boolean isPinned =
         node.getTimeMs() < pinDeadlineMs
             && publishedCount == pinnedNumber + 1
-            && replayBytes < node.options.catchUpRetentionBytes();
+            && replayBytes < PINNED_ALLOWANCES * node.options.catchUpRetentionBytes()
+            && !machine.isShortOfSpace();
     if (store.isPublishing() || elapsedMs < MIN_INTERVAL_MS || isPinned) {
       return;
     }
     if (isRequested
+        || machine.needsCheckpoint()
         || replayBytes >= node.options.checkpointIntervalBytes()
-        || (elapsedMs >= RELEASE_INTERVAL_MS
+        || ((elapsedMs >= RELEASE_INTERVAL_MS || machine.isShortOfSpace())
             && getRetainedPosition(applied) - newest.previousRetainedPosition()
                 >= node.log.getSegmentSize())) {
       publishCheckpoint(
@@ -84,7 +102,9 @@ final class Checkpointer {
   }
 
   private long getRetainedPosition(LogPoint applied) {
-    return Math.min(applied.endPosition(), machine.getRetainedPosition());
+    // The machine reports a lower bound, which may decrease. An earlier bound stays valid.
+    return Math.clamp(
+        machine.getRetainedPosition(), newest.retainedPosition(), applied.endPosition());
   }
 
   private void publishCheckpoint(CheckpointPositions positions) {
@@ -108,8 +128,11 @@ final class Checkpointer {
    */
   void deleteLogPrefix() {
     long position = Math.min(newest.retainedPosition(), newest.previousRetainedPosition());
-    if (position - node.getCatchUpPosition() <= node.options.catchUpRetentionBytes()) {
-      position = Math.min(position, node.getCatchUpPosition());
+    long catchUpBytes = position - node.getCatchUpPosition();
+    if (catchUpBytes > 0
+        && catchUpBytes <= node.options.catchUpRetentionBytes()
+        && !machine.isShortOfSpace()) {
+      position = node.getCatchUpPosition();
     }
     node.log.deletePrefix(position);
   }

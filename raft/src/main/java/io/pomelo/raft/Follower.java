@@ -154,6 +154,7 @@ final class Follower implements RoleState {
               node.environment.clock().getWallTimeMs(),
               node.isRebuilding(),
               node.isDiskFull(),
+              log.isDiskFull(),
               conflictHint));
     }
     if (node.getTimeMs() >= electionDeadlineMs) {

@@ -116,6 +116,10 @@ final class FollowerProgress {
     return response.isDiskFull();
   }
 
+  boolean isUsingDiskReserve() {
+    return response.isUsingDiskReserve();
+  }
+
   boolean isVoter() {
     return node.getMembership().voters().contains(voter);
   }

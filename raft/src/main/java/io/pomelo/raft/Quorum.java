@@ -104,6 +104,18 @@ final class Quorum {
         node.environment.clock().getWallTimeMs(), FollowerProgress::getWallTimeMs);
   }
 
+  /** Returns whether every majority includes a follower that has only its disk reserve left. */
+  boolean isMajorityDiskFull() {
+    int fullCount = 0;
+    for (Replicator replicator : replicators.values()) {
+      FollowerProgress progress = replicator.getProgress();
+      if (progress != null && progress.isUsingDiskReserve() && progress.isVoter()) {
+        fullCount++;
+      }
+    }
+    return 2 * fullCount >= node.getMembership().voters().size();
+  }
+
   /** Returns whether a majority has responded within an election timeout. */
   boolean checkContact() {
     contactTimeMs =

@@ -120,7 +120,9 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     Path directory = loaded.state().directory();
     Checkpointer checkpointer = new Checkpointer(node, loaded.machine(), loaded.state());
     Applier applier = new Applier(node, loaded.machine(), checkpointer);
-    if (applier.getAppliedPosition() < node.log.getStartPosition()) {
+    // Replicas compact independently, so the log of one may lack what the checkpoint of another
+    // needs.
+    if (checkpointer.getNewestPositions().retainedPosition() < node.log.getStartPosition()) {
       node.beginRebuild();
     } else {
       node.endRebuild();
@@ -313,6 +315,17 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   @Override
   public long getApplyLagBytes() {
     return Math.max(0, node.getGroupCommitPosition() - getAppliedPosition());
+  }
+
+  @Override
+  public long getCheckpointBytes() {
+    return generation.checkpointer().getCheckpointBytes();
+  }
+
+  @Override
+  public boolean isMajorityDiskFull() {
+    Leader leader = findLeader();
+    return leader != null && leader.getQuorum().isMajorityDiskFull();
   }
 
   @Override

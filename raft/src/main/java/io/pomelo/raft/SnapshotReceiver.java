@@ -7,6 +7,7 @@ import io.pomelo.raft.message.SnapshotMessage.ChunkRequest;
 import io.pomelo.raft.message.SnapshotMessage.Manifest;
 import io.pomelo.raft.message.SnapshotMessage.ManifestRequest;
 import io.pomelo.storage.StorageExecutors;
+import io.pomelo.storage.WriteQueue;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ final class SnapshotReceiver {
   private final StateDirectories directories;
   private final Consumer<Path> onInstalled;
   private final StorageExecutors executors;
+  private final WriteQueue writes;
   private final TokenBucket rate;
   private @Nullable Download download;
   private long nextRequestTimeMs;
@@ -43,6 +45,7 @@ final class SnapshotReceiver {
     this.directories = directories;
     this.onInstalled = onInstalled;
     executors = node.environment.executors();
+    writes = new WriteQueue(executors, executors.background());
     rate = new TokenBucket(node.options.rebuildBytesPerSecond());
   }
 
@@ -128,10 +131,7 @@ final class SnapshotReceiver {
       phase = Phase.WRITING;
       offset += content.length;
       rate.removeTokens(content.length);
-      executors.executeIo(
-          executors.background(),
-          () -> files.writeChunk(chunk.offset(), content),
-          this::finishChunk);
+      writes.submitTask(() -> files.writeChunk(chunk.offset(), content), this::finishChunk);
     }
 
     private void finishChunk() {
@@ -167,8 +167,7 @@ final class SnapshotReceiver {
 
     private void installFiles() {
       phase = Phase.WRITING;
-      executors.executeIo(
-          executors.background(),
+      writes.submitTask(
           () -> directories.makeCurrent(files.getDirectory()),
           () -> {
             download = null;

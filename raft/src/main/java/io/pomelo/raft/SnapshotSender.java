@@ -9,6 +9,8 @@ import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.checkpoint.CheckpointFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,11 +37,15 @@ final class SnapshotSender {
   void handleManifestRequest(int receiverId, ManifestRequest request) {
     CheckpointPositions positions = checkpointer.getNewestPositions();
     if (positions.retainedPosition() < request.logStartPosition()) {
-      // The receiver copied its log from another leader, which had a newer checkpoint.
-      checkpointer.requestCheckpoint();
+      // The receiver copied its log from another leader, which had a newer checkpoint or had
+      // compacted further.
+      checkpointer.requestCheckpoint(request.logStartPosition());
       return;
     }
-    List<CheckpointFile> files = checkpointer.getNewestFiles();
+    // The checkpoint file goes first: a long transfer outlasts the pin, and that file is deleted
+    // soonest.
+    List<CheckpointFile> files = new ArrayList<>(checkpointer.getNewestFiles());
+    Collections.rotate(files, 1);
     Transfer transfer =
         new Transfer(
             node.environment.random().nextLong(),

@@ -102,7 +102,8 @@ class DiskFaultTest extends ThreeNodeTestBase {
   void leaderThatCannotReadOldEntryLetsAnotherReplicaSendIt() throws IOException {
     follower.kill();
     long position = proposeText("damaged later");
-    fixture.awaitCommands(40); // Evicts the entry from the tail cache.
+    fixture.awaitCommands(10);
+    proposeText("x".repeat(20_000)); // Evicts the entry from the tail cache.
 
     fixture.setLoadEnabled(false);
     group.runFor(1000);

@@ -22,9 +22,12 @@ public record ReplicaLimits(
           /* catchUpRetentionBytes= */ 4 * MEBIBYTE,
           /* minFreeDiskBytes= */ 8 * MEBIBYTE);
 
+  /** The controller's log, with its spare segments and reserve, and its checkpoints. */
+  private static final long CONTROLLER_DISK_BYTES = 20 * MEBIBYTE;
+
   static ReplicaLimits deriveFrom(Budgets budgets) {
     return new ReplicaLimits(
-        new BrokerOptions(budgets.memoryBytes(), budgets.diskBytes()),
+        new BrokerOptions(budgets.memoryBytes(), budgets.diskBytes() - CONTROLLER_DISK_BYTES),
         deriveBrokerOptions(budgets),
         CONTROLLER_OPTIONS);
   }

@@ -15,6 +15,7 @@ import java.util.concurrent.Executor;
  * @param preallocation prepares, recycles and deletes log segments, and writes the log manifest
  * @param background writes indexes and checkpoints
  * @param coldRead reads data that is not in memory; may run tasks concurrently
+ * @param diskSpaceWaiters shared by all {@link WriteQueue}s of the replica
  */
 public record StorageExecutors(
     Executor replica,
@@ -22,7 +23,24 @@ public record StorageExecutors(
     Executor markerWriter,
     Executor preallocation,
     Executor background,
-    Executor coldRead) {
+    Executor coldRead,
+    DiskSpaceWaiters diskSpaceWaiters) {
+  public StorageExecutors(
+      Executor replica,
+      Executor logWriter,
+      Executor markerWriter,
+      Executor preallocation,
+      Executor background,
+      Executor coldRead) {
+    this(
+        replica,
+        logWriter,
+        markerWriter,
+        preallocation,
+        background,
+        coldRead,
+        new DiskSpaceWaiters());
+  }
 
   /** Blocking I/O. */
   @FunctionalInterface

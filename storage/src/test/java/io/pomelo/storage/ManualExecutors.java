@@ -18,9 +18,11 @@ public final class ManualExecutors {
   private final List<TaskQueue> queues =
       List.of(logWriter, markerWriter, preallocation, background, coldRead, replica);
 
+  private final StorageExecutors executors =
+      new StorageExecutors(replica, logWriter, markerWriter, preallocation, background, coldRead);
+
   public StorageExecutors getExecutors() {
-    return new StorageExecutors(
-        replica, logWriter, markerWriter, preallocation, background, coldRead);
+    return executors;
   }
 
   /** Runs tasks until every queue is empty or paused, and returns whether any ran. */

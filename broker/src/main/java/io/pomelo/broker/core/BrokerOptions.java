@@ -29,6 +29,11 @@ public record BrokerOptions(long memoryBudgetBytes, long diskBudgetBytes) {
     return memoryBudgetBytes / 16;
   }
 
+  /** Returns the heap budget of the references that one compaction pass collects. */
+  public long getCompactionMemoryBytes() {
+    return memoryBudgetBytes / 64;
+  }
+
   /** Returns the proposed and unapplied bytes above which the leader refuses sends. */
   public long getMaxUnappliedBytes() {
     return Math.min(memoryBudgetBytes / 32, 64L << 20);

@@ -12,6 +12,7 @@ import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import io.pomelo.storage.compaction.ReferenceScan;
 import io.pomelo.storage.index.QueueIndexStore;
 import io.pomelo.storage.queue.QueueStoreContext;
 import java.io.IOException;
@@ -155,6 +156,14 @@ public final class QueueTable implements BrokerComponent {
   /** Returns a lower bound of the unexpired messages' record positions, or Long.MAX_VALUE. */
   public long getLowestRecordPosition() {
     return lowestRecordPosition;
+  }
+
+  /**
+   * Returns a scan that includes all unexpired messages whose records are below {@code
+   * endPosition}.
+   */
+  public ReferenceScan scanReferences(long endPosition) {
+    return new IndexScan(this, endPosition);
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.util.List;
  */
 public final class VisibilityTimeline implements Encodable {
   private static final int MAX_SPANS = 4096;
+  private static final int MIN_SPANS_TO_END = 32;
   private static final long MIN_SPAN_BYTES = 16 << 10;
 
   /** The messages made visible from {@code startPosition} up to the next span's start. */
@@ -105,11 +106,16 @@ public final class VisibilityTimeline implements Encodable {
     return index == spans.size() ? endPosition : spans.get(index).startPosition;
   }
 
-  /** Halves the span count, merging short spans first so that resolution stays even. */
+  /**
+   * Merges short spans. A span is also short compared with its distance from the end, so that one
+   * very old message does not coarsen the expiry of recent ones.
+   */
   private void mergeSpans() {
-    long spanBytes = (endPosition - spans.getFirst().startPosition) / (MAX_SPANS / 2);
+    long evenSpanBytes = (endPosition - spans.getFirst().startPosition) / (MAX_SPANS / 2);
     List<Span> merged = new ArrayList<>();
     for (Span span : spans) {
+      long spanBytes =
+          Math.min(evenSpanBytes, (endPosition - span.startPosition) / MIN_SPANS_TO_END);
       if (merged.isEmpty() || span.startPosition - merged.getLast().startPosition > spanBytes) {
         merged.add(span);
       } else {

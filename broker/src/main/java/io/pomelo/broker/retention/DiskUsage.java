@@ -5,58 +5,141 @@ import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.timer.TimerService;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.raft.machine.ReplicatedLog;
+import io.pomelo.storage.compaction.CompactedStore;
+import io.pomelo.storage.index.QueueIndexStore;
 import io.pomelo.storage.log.LogRetention;
 
-/** Compares this replica's files with its disk budget, or with the device if that has less room. */
+/**
+ * Compares this replica's files with its <i>capacity</i>: the disk budget, or less if the device
+ * has less room. <i>Used</i> bytes are on disk now. <i>Retained</i> bytes remain once checkpoints
+ * have released what nothing references.
+ */
 public final class DiskUsage {
   private static final double RECLAIM_SHARE = 0.70;
+  private static final double SHORTAGE_SHARE = 0.87;
 
-  /** The rest is reserved for decisions, firing, offset commits, checkpoints and spare segments. */
+  /** The rest is for decisions, firing, offset commits, compaction and recycled segments. */
   private static final double SEND_SHARE = 0.90;
 
+  private static final double COMPACTION_SHARE = 0.95;
+
+  /**
+   * Normally expiry releases the log at once, and the excess stays near zero. Behind a live record
+   * it grows, and this factor then gives compaction a long expired range well before sends are
+   * refused.
+   */
+  private static final int RECLAIMED_BYTES_PER_EXCESS_BYTE = 8;
+
+  private final ReplicatedLog replica;
   private final LogRetention log;
-  private final QueueTable queues;
+  private final QueueIndexStore indexes;
   private final TimerService timers;
+  private final CompactedStore compacted;
+  private final LiveRecords liveRecords;
   private final long budgetBytes;
 
-  public DiskUsage(BrokerContext context, QueueTable queues, TimerService timers) {
+  public DiskUsage(
+      BrokerContext context,
+      QueueTable queues,
+      TimerService timers,
+      CompactedStore compacted,
+      LiveRecords liveRecords) {
+    replica = context.log();
     log = context.logRetention();
-    this.queues = queues;
+    indexes = queues.getIndexStore();
     this.timers = timers;
+    this.compacted = compacted;
+    this.liveRecords = liveRecords;
     budgetBytes = context.options().diskBudgetBytes();
   }
 
   /** Throws {@link ErrorCode#DISK_FULL} if only the reserved space is left. */
   public void checkSendSpace() {
-    long usedBytes = getUsedBytes();
-    long capacityBytes = getCapacityBytes(usedBytes);
-    if (usedBytes > (long) (capacityBytes * SEND_SHARE)) {
+    if (getBytesBelowShare(SEND_SHARE) < 0) {
+      long capacityBytes = getCapacityBytes();
       throw new PomeloException(
           ErrorCode.DISK_FULL,
           "the leader uses "
-              + (usedBytes >> 20)
+              + (getUsedBytes() >> 20)
               + " of the "
               + (capacityBytes >> 20)
               + " MiB that its "
               + (capacityBytes < budgetBytes ? "disk" : "disk-budget")
               + " allows; sends resume when messages are consumed or expire, or space is added");
     }
+    if (replica.isMajorityDiskFull()) {
+      throw new PomeloException(
+          ErrorCode.DISK_FULL,
+          "the disks of a majority of the group are full; sends resume when space is added");
+    }
   }
 
-  /** Returns how many bytes retention should reclaim at any age; 0 if there is enough space. */
-  long getExcessBytes() {
+  /** Returns whether sends are refused, or soon will be. */
+  public boolean isShortOfSpace() {
+    return getBytesBelowShare(SHORTAGE_SHARE) < 0;
+  }
+
+  /** Returns the position from which the log is retained. */
+  long getRetainedStartPosition() {
+    return Math.max(log.getStartPosition(), liveRecords.getReleasedPosition());
+  }
+
+  /**
+   * Returns the position below which acknowledged records should be reclaimed at any age; 0 if
+   * there is enough space.
+   */
+  long getReclaimPosition() {
+    long excessBytes = getRetainedBytes() - (long) (getCapacityBytes() * RECLAIM_SHARE);
+    // Space is freed in whole segments, so the position lies one segment further.
+    return excessBytes <= 0
+        ? 0
+        : getRetainedStartPosition()
+            + RECLAIMED_BYTES_PER_EXCESS_BYTE * excessBytes
+            + log.getSegmentSize();
+  }
+
+  double getRetainedShare() {
+    return (double) getRetainedBytes() / Math.max(1, getCapacityBytes());
+  }
+
+  /** Returns the space for copies whose originals still exist; it may be negative. */
+  long getCompactionSpaceBytes() {
+    return getBytesBelowShare(COMPACTION_SHARE);
+  }
+
+  long getCapacityBytes() {
+    return computeCapacityBytes(getUsedBytes());
+  }
+
+  private long getBytesBelowShare(double share) {
     long usedBytes = getUsedBytes();
-    return Math.max(0, usedBytes - (long) (getCapacityBytes(usedBytes) * RECLAIM_SHARE));
+    return (long) (computeCapacityBytes(usedBytes) * share) - usedBytes;
+  }
+
+  private long computeCapacityBytes(long usedBytes) {
+    return usedBytes + Math.min(budgetBytes - usedBytes, log.getUsableDiskBytes());
   }
 
   private long getUsedBytes() {
-    return log.getEndPosition()
-        - log.getStartPosition()
-        + queues.getIndexStore().getDiskBytes()
-        + timers.getDiskBytes();
+    return countBytesFrom(log.getStartPosition())
+        + indexes.getRetiredDiskBytes()
+        + timers.getRetiredDiskBytes()
+        + compacted.getRetiredDiskBytes();
   }
 
-  private long getCapacityBytes(long usedBytes) {
-    return usedBytes + Math.min(budgetBytes - usedBytes, log.getUsableDiskBytes());
+  private long getRetainedBytes() {
+    return countBytesFrom(getRetainedStartPosition());
+  }
+
+  /** Returns the size of the log from {@code startPosition}, and of all other files in use. */
+  private long countBytesFrom(long startPosition) {
+    return log.getEndPosition()
+        - startPosition
+        + log.getSpareBytes()
+        + replica.getCheckpointBytes()
+        + indexes.getDiskBytes()
+        + timers.getDiskBytes()
+        + compacted.getDiskBytes();
   }
 }

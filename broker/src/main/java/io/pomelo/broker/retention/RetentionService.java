@@ -5,7 +5,6 @@ import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
 import io.pomelo.broker.queue.QueueTable;
-import io.pomelo.storage.log.LogRetention;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -54,23 +53,17 @@ public final class RetentionService implements BrokerComponent {
   }
 
   private @Nullable ExpiryScan startScanIfDue() {
-    long excessBytes = diskUsage.getExcessBytes();
+    long reclaimPosition = diskUsage.getReclaimPosition();
     long elapsedNanos = context.clock().getMonotonicNanos() - lastScanNanos;
-    if (elapsedNanos < (excessBytes > 0 ? SIZE_SCAN_INTERVAL_NANOS : AGE_SCAN_INTERVAL_NANOS)) {
+    if (elapsedNanos < (reclaimPosition > 0 ? SIZE_SCAN_INTERVAL_NANOS : AGE_SCAN_INTERVAL_NANOS)) {
       return null;
     }
     long nowMs = context.log().getMajorityWallTimeMs();
     if (nowMs == Long.MIN_VALUE) {
       return null;
     }
-    LogRetention log = context.logRetention();
-    // Space is freed in whole segments, so the cutoff lies one segment beyond the excess.
     long sizeCutoff =
-        excessBytes == 0
-            ? 0
-            : queues
-                .getTimeline()
-                .findPositionByRecord(log.getStartPosition() + excessBytes + log.getSegmentSize());
+        reclaimPosition == 0 ? 0 : queues.getTimeline().findPositionByRecord(reclaimPosition);
     return new ExpiryScan(queues, consumers, nowMs, sizeCutoff);
   }
 

@@ -7,6 +7,7 @@ import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.Limits;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import io.pomelo.storage.compaction.ReferenceScan;
 import io.pomelo.storage.queue.QueueStoreContext;
 import io.pomelo.storage.schedule.ScheduleStore;
 import java.io.IOException;
@@ -99,8 +100,19 @@ public final class TimerService implements BrokerComponent {
     return store.getPendingCount();
   }
 
+  /**
+   * Returns a scan that includes all pending timers whose records are below {@code endPosition}.
+   */
+  public ReferenceScan scanReferences(long endPosition) {
+    return store.scanReferences(endPosition);
+  }
+
   public long getDiskBytes() {
     return store.getDiskBytes();
+  }
+
+  public long getRetiredDiskBytes() {
+    return store.getRetiredDiskBytes();
   }
 
   @Override

@@ -3,6 +3,8 @@ package io.pomelo.broker.transaction;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.storage.compaction.ReferenceScan;
+import io.pomelo.storage.compaction.ScanStatus;
 
 /**
  * References to stored records that are not yet visible: half messages, and messages that wait
@@ -63,7 +65,26 @@ final class HeldMessages {
   }
 
   void freeMessage(int message) {
+    rows.set(message, SIZE, 0);
     rows.freeRow(message);
+  }
+
+  /** Scans by row number, which a message keeps while it is held. Unused rows have size 0. */
+  ReferenceScan scanReferences() {
+    return new ReferenceScan() {
+      private int row;
+
+      @Override
+      public ScanStatus advanceScan(Visitor visitor) {
+        int endRow = Math.min(rows.getCapacity(), row + STEP_REFERENCES);
+        for (; row < endRow; row++) {
+          if (getSize(row) > 0) {
+            visitor.visitReference(getPosition(row), getSize(row));
+          }
+        }
+        return row == rows.getCapacity() ? ScanStatus.COMPLETE : ScanStatus.YIELDED;
+      }
+    };
   }
 
   long getPosition(int message) {

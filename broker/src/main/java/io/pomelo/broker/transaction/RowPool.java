@@ -55,6 +55,11 @@ final class RowPool {
     pages.get(row >> PAGE_SHIFT)[(row & PAGE_MASK) * columnCount + column] = value;
   }
 
+  /** Returns a number above every row. A row that was never allocated holds zeros. */
+  int getCapacity() {
+    return pages.size() << PAGE_SHIFT;
+  }
+
   long getUsedBytes() {
     return (long) rowCount * columnCount * Long.BYTES;
   }

@@ -26,6 +26,7 @@ import io.pomelo.protocol.transaction.GrantCheckCreditsRequest;
 import io.pomelo.protocol.transaction.ListTransactionsRequest;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import io.pomelo.storage.compaction.ReferenceScan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -146,6 +147,11 @@ public final class TransactionService implements BrokerComponent {
     }
     int oldest = transactions.getOldest();
     return oldest == NO_ROW ? Long.MAX_VALUE : transactions.getPosition(oldest);
+  }
+
+  /** Returns a scan of all half messages, and of the messages that wait behind them. */
+  public ReferenceScan scanReferences() {
+    return messages.scanReferences();
   }
 
   @Override

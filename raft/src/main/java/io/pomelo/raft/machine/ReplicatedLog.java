@@ -40,6 +40,15 @@ public interface ReplicatedLog {
   /** Returns the bytes that the leader has committed and this replica has not applied. */
   long getApplyLagBytes();
 
+  /**
+   * Returns the disk space of the retained checkpoints and the next, without the files that they
+   * reference.
+   */
+  long getCheckpointBytes();
+
+  /** Returns, on the leader, whether every majority includes a follower whose disk is full. */
+  boolean isMajorityDiskFull();
+
   /** Reports whether a majority still followed this leader at some time after this call. */
   void confirmLeadership(ConfirmationCallback callback);
 }

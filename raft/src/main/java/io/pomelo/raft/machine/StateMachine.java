@@ -34,6 +34,22 @@ public interface StateMachine {
    */
   long getRetainedPosition();
 
+  /**
+   * Asks for {@link #getRetainedPosition} to reach {@code position}, as it has on another replica.
+   * Only a machine whose retained position depends on local work has to act.
+   */
+  default void requestRetainedPosition(long position) {}
+
+  /** Returns whether disk space will be freed by a checkpoint, even without new commands. */
+  default boolean needsCheckpoint() {
+    return false;
+  }
+
+  /** Returns whether the log should be deleted as early as possible, even if a follower lags. */
+  default boolean isShortOfSpace() {
+    return false;
+  }
+
   /** Releases buffers and files, when the replica stops or a snapshot replaces this state. */
   void close();
 }

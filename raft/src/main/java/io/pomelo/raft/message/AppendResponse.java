@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param sequence that request's sequence
  * @param durablePosition the end of the entries that match the leader's log and are synced
  * @param isRebuilding whether the follower lacks a checkpoint for its log
+ * @param isDiskFull whether the follower has too little disk space to lead
+ * @param isUsingDiskReserve whether one of its writes has lacked disk space
  * @param conflictHint null if the request was accepted; otherwise the last point of the follower's
  *     log that may match the leader's
  */
@@ -19,6 +21,7 @@ public record AppendResponse(
     long wallTimeMs,
     boolean isRebuilding,
     boolean isDiskFull,
+    boolean isUsingDiskReserve,
     @Nullable LogPoint conflictHint)
     implements PeerMessage {
   @Override
@@ -29,7 +32,8 @@ public record AppendResponse(
   @Override
   public void encode(ByteBuf target) {
     target.writeLong(sequence).writeLong(durablePosition).writeLong(wallTimeMs);
-    target.writeBoolean(isRebuilding).writeBoolean(isDiskFull).writeBoolean(conflictHint != null);
+    target.writeBoolean(isRebuilding).writeBoolean(isDiskFull).writeBoolean(isUsingDiskReserve);
+    target.writeBoolean(conflictHint != null);
     if (conflictHint != null) {
       conflictHint.encode(target);
     }
@@ -40,6 +44,7 @@ public record AppendResponse(
         source.readLong(),
         source.readLong(),
         source.readLong(),
+        source.readBoolean(),
         source.readBoolean(),
         source.readBoolean(),
         source.readBoolean() ? LogPoint.decode(source) : null);

@@ -73,6 +73,16 @@ public final class LocalReplicatedLog implements ReplicatedLog {
   }
 
   @Override
+  public long getCheckpointBytes() {
+    return 0;
+  }
+
+  @Override
+  public boolean isMajorityDiskFull() {
+    return false;
+  }
+
+  @Override
   public void confirmLeadership(ConfirmationCallback callback) {
     confirmations.add(callback);
   }

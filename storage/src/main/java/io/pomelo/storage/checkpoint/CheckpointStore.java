@@ -2,6 +2,7 @@ package io.pomelo.storage.checkpoint;
 
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.StorageExecutors;
+import io.pomelo.storage.WriteQueue;
 import io.pomelo.storage.file.FileSystem;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ public final class CheckpointStore implements AutoCloseable {
 
   private final CheckpointDirectory directory;
   private final StorageExecutors executors;
+  private final WriteQueue writes;
   private long newestSequence;
   private List<CheckpointFile> newestFiles = List.of();
   private @Nullable Checkpoint recovered = Checkpoint.EMPTY;
@@ -30,6 +32,7 @@ public final class CheckpointStore implements AutoCloseable {
   private CheckpointStore(CheckpointDirectory directory, StorageExecutors executors) {
     this.directory = directory;
     this.executors = executors;
+    writes = new WriteQueue(executors, executors.background());
   }
 
   /**
@@ -120,8 +123,13 @@ public final class CheckpointStore implements AutoCloseable {
 
   private void startWriting(CheckpointCapture capture) {
     long sequence = newestSequence + 1;
+    // The section writers run once, even if a chunk is repeated for lack of disk space.
     executeStep(
-        capture, () -> writeChunk(capture, new CheckpointWriter(directory, capture), sequence));
+        capture,
+        () -> {
+          CheckpointWriter writer = new CheckpointWriter(directory, capture);
+          executeStep(capture, () -> writeChunk(capture, writer, sequence));
+        });
   }
 
   /** Each chunk is a task of its own, so index writes on the same executor continue in between. */
@@ -147,8 +155,7 @@ public final class CheckpointStore implements AutoCloseable {
   }
 
   private void executeStep(CheckpointCapture capture, StorageExecutors.IoTask step) {
-    executors.executeIo(
-        executors.background(),
+    writes.submitTask(
         () -> {
           if (isClosed) {
             capture.releaseSections();

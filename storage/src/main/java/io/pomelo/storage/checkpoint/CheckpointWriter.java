@@ -5,9 +5,7 @@ import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.OpenMode;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 
 /**
@@ -19,7 +17,7 @@ final class CheckpointWriter {
 
   private final CheckpointDirectory directory;
   private final List<CheckpointFile> files = new ArrayList<>();
-  private final Deque<ByteBuf> unwrittenBuffers = new ArrayDeque<>();
+  private final List<ByteBuf> buffers = new ArrayList<>();
   private long writtenBytes;
 
   /** Runs the section writers of {@code capture}, whose sections it borrows from then on. */
@@ -31,31 +29,32 @@ final class CheckpointWriter {
         .forEach(
             (name, content) -> {
               sections.add(CheckpointHeader.Section.describe(name, content));
-              unwrittenBuffers.add(content.slice());
+              buffers.add(content.slice());
             });
-    unwrittenBuffers.addFirst(
-        CheckpointHeader.FORMAT.encode(new CheckpointHeader(sections, files)));
+    buffers.addFirst(CheckpointHeader.FORMAT.encode(new CheckpointHeader(sections, files)));
   }
 
-  /** Writes the next chunk, and returns whether it was the last. */
+  /** Writes the next chunk, and returns whether it was the last. A failed call may be repeated. */
   boolean writeChunk() throws IOException {
+    long chunkEnd = writtenBytes + CHUNK_SIZE;
+    long bufferStart = 0;
     try (FileHandle handle =
         directory.fileSystem().open(directory.getTemporaryFile(), OpenMode.WRITE)) {
       // Removes what an interrupted publication has left.
       handle.truncate(writtenBytes);
-      long chunkEnd = writtenBytes + CHUNK_SIZE;
-      while (writtenBytes < chunkEnd && !unwrittenBuffers.isEmpty()) {
-        ByteBuf buffer = unwrittenBuffers.getFirst();
-        int length = (int) Math.min(buffer.readableBytes(), chunkEnd - writtenBytes);
-        handle.writeFully(buffer.readSlice(length).nioBuffer(), writtenBytes);
-        writtenBytes += length;
-        if (!buffer.isReadable()) {
-          unwrittenBuffers.removeFirst();
+      for (ByteBuf buffer : buffers) {
+        long start = Math.max(writtenBytes, bufferStart);
+        long end = Math.min(chunkEnd, bufferStart + buffer.readableBytes());
+        if (start < end) {
+          handle.writeFully(
+              buffer.nioBuffer((int) (start - bufferStart), (int) (end - start)), start);
         }
+        bufferStart += buffer.readableBytes();
       }
       handle.sync();
     }
-    return unwrittenBuffers.isEmpty();
+    writtenBytes = Math.min(chunkEnd, bufferStart);
+    return writtenBytes == bufferStart;
   }
 
   /** Publishes the complete file, and returns the files that it references followed by itself. */

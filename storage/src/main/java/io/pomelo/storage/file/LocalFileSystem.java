@@ -42,8 +42,12 @@ public final class LocalFileSystem implements FileSystem {
           };
       return new LocalFileHandle(file, channel);
     } catch (IOException e) {
-      throw LocalFileHandle.isDiskFull(e) ? new DiskFullException(file, e) : e;
+      throw classifyFailure(file, e);
     }
+  }
+
+  private static IOException classifyFailure(Path path, IOException failure) {
+    return LocalFileHandle.isDiskFull(failure) ? new DiskFullException(path, failure) : failure;
   }
 
   private FileChannel openDirect(Path file) throws IOException {
@@ -95,14 +99,22 @@ public final class LocalFileSystem implements FileSystem {
     Path parent = directory.toAbsolutePath().getParent();
     if (parent != null && !Files.isDirectory(directory)) {
       createDirectories(parent);
-      Files.createDirectories(directory);
+      try {
+        Files.createDirectories(directory);
+      } catch (IOException e) {
+        throw classifyFailure(directory, e);
+      }
       syncDirectory(parent);
     }
   }
 
   @Override
   public void rename(Path source, Path target) throws IOException {
-    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    try {
+      Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw classifyFailure(target, e);
+    }
   }
 
   @Override

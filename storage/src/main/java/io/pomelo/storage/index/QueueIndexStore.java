@@ -2,6 +2,7 @@ package io.pomelo.storage.index;
 
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import io.pomelo.storage.queue.EntryCursor;
 import io.pomelo.storage.queue.QueueStore;
 import io.pomelo.storage.queue.QueueStoreContext;
 import java.io.IOException;
@@ -80,6 +81,11 @@ public final class QueueIndexStore {
         queueId, offset, maxCount, entries, () -> callback.onEntries(entries), callback::onFailure);
   }
 
+  /** Returns a cursor, whose attribute is the visible position. */
+  public EntryCursor newCursor(int batchEntries) {
+    return new EntryCursor(queues, batchEntries);
+  }
+
   /**
    * Lets later polls reclaim the queue's entries that became visible below {@code visiblePosition}.
    */
@@ -105,6 +111,10 @@ public final class QueueIndexStore {
 
   public long getDiskBytes() {
     return queues.getDiskBytes();
+  }
+
+  public long getRetiredDiskBytes() {
+    return queues.getRetiredDiskBytes();
   }
 
   public void poll() {

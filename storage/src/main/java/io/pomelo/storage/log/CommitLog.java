@@ -258,6 +258,8 @@ public final class CommitLog implements LogRetention, AutoCloseable {
     long retainedPosition = Math.min(getStartPosition(), durableManifest.getStartPosition());
     if (isEpochDurable()) {
       preallocator.poll(Math.min(retainedPosition, reader.getPinnedPosition()), getEndPosition());
+    } else {
+      preallocator.pollWaiters(getEndPosition());
     }
   }
 
@@ -277,8 +279,8 @@ public final class CommitLog implements LogRetention, AutoCloseable {
   }
 
   /**
-   * Returns whether preallocation lacks disk space. Entries are still written to the space that is
-   * already prepared, about two segments; beyond it, they wait in memory.
+   * Returns whether a write has lacked disk space. Entries are still written to the prepared space
+   * and to half of the reserve; beyond that, they wait in memory.
    */
   public boolean isDiskFull() {
     return preallocator.isDiskFull();
@@ -297,6 +299,13 @@ public final class CommitLog implements LogRetention, AutoCloseable {
   @Override
   public long getSegmentSize() {
     return durableManifest.segmentSize();
+  }
+
+  @Override
+  public long getSpareBytes() {
+    // The first and the last segment are partly outside the log.
+    return (Preallocator.PREPARED_SEGMENT_COUNT + 2) * getSegmentSize()
+        + DiskReserve.computeFullBytes(getSegmentSize());
   }
 
   @Override

@@ -13,6 +13,9 @@ public interface LogRetention {
 
   long getSegmentSize();
 
+  /** Returns the most disk space that the log needs besides its entries. */
+  long getSpareBytes();
+
   /**
    * Returns the device's free space as of about a second ago; 0 while preallocation lacks space.
    */

@@ -11,12 +11,16 @@ import org.slf4j.LoggerFactory;
 /**
  * Paces the {@link SegmentPool} from the replica thread. It keeps a constant distance of prepared
  * space ahead of the log's end, one step at a time, so zeros are written at the log's own rate
- * rather than in a burst per segment. That space is also the reserve that remains when the disk
- * fills.
+ * rather than in a burst per segment.
+ *
+ * <p>On a full disk, it releases the {@link DiskReserve} to the writes that wait for space, and
+ * resumes them. Preparation gets only half of the reserve, so that what the log accepts can still
+ * be applied and checkpointed.
  */
 final class Preallocator {
+  static final int PREPARED_SEGMENT_COUNT = 2;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(Preallocator.class);
-  private static final int PREPARED_SEGMENT_COUNT = 2;
 
   /** The interval of free space queries, and of retries on a full disk. */
   private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -25,6 +29,11 @@ final class Preallocator {
     PROGRESS,
     IDLE,
     DISK_FULL
+  }
+
+  /** Runs on the preallocation executor. */
+  private interface Step {
+    StepOutcome run() throws IOException;
   }
 
   private final SegmentFiles files;
@@ -40,6 +49,8 @@ final class Preallocator {
   private long lastRetainedSegment;
   private long refreshedAtNanos;
   private volatile long usableBytes;
+  private volatile boolean hasReserve = true;
+  private volatile boolean hasReserveForLog;
 
   Preallocator(
       SegmentFiles files,
@@ -57,7 +68,10 @@ final class Preallocator {
     refreshUsableBytes();
   }
 
-  /** Returns true from a failed preallocation until the whole distance is prepared again. */
+  /**
+   * Returns true from a write that lacked space until the whole distance and the reserve are
+   * allocated again.
+   */
   boolean isDiskFull() {
     return isDiskFull;
   }
@@ -76,51 +90,102 @@ final class Preallocator {
     if (isStepRunning) {
       return;
     }
-    long nowNanos = clock.getMonotonicNanos();
-    boolean isRefreshDue = nowNanos - refreshedAtNanos >= REFRESH_INTERVAL_NANOS;
-    if (isRefreshDue) {
-      refreshedAtNanos = nowNanos;
-      executors.executeIo(executors.preallocation(), this::refreshUsableBytes);
-    }
+    boolean isRefreshDue = startRefreshIfDue();
     long retainedSegment = files.getSegment(retainedPosition);
+    boolean isRetryDue = isRefreshDue || retainedSegment != lastRetainedSegment;
     long targetPosition = endPosition + PREPARED_SEGMENT_COUNT * files.segmentSize();
     boolean hasWork =
         switch (lastOutcome) {
           case PROGRESS -> true;
-          case IDLE -> preparedPosition < targetPosition;
-          case DISK_FULL -> isRefreshDue;
+          case IDLE -> preparedPosition < targetPosition || retainedSegment != lastRetainedSegment;
+          case DISK_FULL -> isRetryDue;
         };
-    if (hasWork || retainedSegment != lastRetainedSegment) {
-      isStepRunning = true;
-      lastRetainedSegment = retainedSegment;
-      executors.executeIo(
-          executors.preallocation(),
-          () -> {
-            StepOutcome outcome = runStep(endPosition, targetPosition, retainedSegment);
-            long newPreparedPosition = pool.getPreparedPosition(endPosition);
-            executors
-                .replica()
-                .execute(() -> completeStep(outcome, newPreparedPosition, targetPosition));
-          });
+    lastRetainedSegment = retainedSegment;
+    boolean needsReserve =
+        lastOutcome == StepOutcome.DISK_FULL
+            && hasReserveForLog
+            && preparedPosition - endPosition < files.segmentSize() / 2;
+    if (needsReserve || (!executors.diskSpaceWaiters().isEmpty() && (hasReserve || isRetryDue))) {
+      startRelease(retainedSegment, endPosition);
+    } else if (hasWork && executors.diskSpaceWaiters().isEmpty()) {
+      boolean wasDiskFull = isDiskFull;
+      startStep(
+          endPosition,
+          () ->
+              pool.runStep(
+                      endPosition,
+                      targetPosition,
+                      retainedSegment,
+                      maxRecycledSegments,
+                      wasDiskFull)
+                  ? StepOutcome.PROGRESS
+                  : StepOutcome.IDLE);
     }
+  }
+
+  /**
+   * Serves only the writes that wait for space. For the time in which no segment may be recycled.
+   */
+  void pollWaiters(long endPosition) {
+    if (!isStepRunning
+        && !executors.diskSpaceWaiters().isEmpty()
+        && (hasReserve || startRefreshIfDue())) {
+      startRelease(0, endPosition);
+    }
+  }
+
+  private boolean startRefreshIfDue() {
+    long nowNanos = clock.getMonotonicNanos();
+    if (nowNanos - refreshedAtNanos < REFRESH_INTERVAL_NANOS) {
+      return false;
+    }
+    refreshedAtNanos = nowNanos;
+    executors.executeIo(executors.preallocation(), this::refreshUsableBytes);
+    return true;
   }
 
   private void refreshUsableBytes() throws IOException {
     usableBytes = files.fileSystem().getUsableBytes(files.directory());
   }
 
-  private StepOutcome runStep(long endPosition, long targetPosition, long retainedSegment)
-      throws IOException {
+  private void startRelease(long retainedSegment, long endPosition) {
+    // After a release for other writes, preparation must not take the space before they do.
+    StepOutcome outcome =
+        executors.diskSpaceWaiters().isEmpty() ? StepOutcome.PROGRESS : StepOutcome.DISK_FULL;
+    startStep(
+        endPosition,
+        () -> {
+          pool.releaseSpace(retainedSegment);
+          return outcome;
+        });
+  }
+
+  private void startStep(long endPosition, Step step) {
+    isStepRunning = true;
+    boolean wasDiskFull = isDiskFull;
+    executors.executeIo(
+        executors.preallocation(),
+        () -> {
+          StepOutcome outcome = runStep(step);
+          hasReserve = !pool.getReserve().isEmpty();
+          hasReserveForLog = pool.getReserve().compareToHalf() > 0;
+          if (wasDiskFull && outcome == StepOutcome.IDLE) {
+            refreshUsableBytes();
+          }
+          long newPreparedPosition = pool.getPreparedPosition(endPosition);
+          executors.replica().execute(() -> completeStep(outcome, newPreparedPosition));
+        });
+  }
+
+  private static StepOutcome runStep(Step step) throws IOException {
     try {
-      return pool.runStep(endPosition, targetPosition, retainedSegment, maxRecycledSegments)
-          ? StepOutcome.PROGRESS
-          : StepOutcome.IDLE;
+      return step.run();
     } catch (DiskFullException e) {
       return StepOutcome.DISK_FULL;
     }
   }
 
-  private void completeStep(StepOutcome outcome, long newPreparedPosition, long targetPosition) {
+  private void completeStep(StepOutcome outcome, long newPreparedPosition) {
     isStepRunning = false;
     lastOutcome = outcome;
     preparedPosition = newPreparedPosition;
@@ -130,9 +195,10 @@ final class Preallocator {
           "The disk of {} is full; the log is prepared up to position {}",
           files.directory(),
           preparedPosition);
-    } else if (isDiskFull && preparedPosition >= targetPosition) {
+    } else if (outcome == StepOutcome.IDLE && isDiskFull) {
       isDiskFull = false;
       LOGGER.info("The disk of {} has space again", files.directory());
     }
+    executors.diskSpaceWaiters().resumeAll();
   }
 }

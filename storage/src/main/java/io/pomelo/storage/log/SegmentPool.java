@@ -29,6 +29,7 @@ final class SegmentPool implements Closeable {
   private final FileSystem fileSystem;
   private final Path spareFile;
   private final ByteBuffer zeros;
+  private final DiskReserve reserve;
 
   /**
    * The segments whose directory entries are durable, including those below the start of the log.
@@ -45,6 +46,7 @@ final class SegmentPool implements Closeable {
     this.fileSystem = files.fileSystem();
     this.spareFile = files.directory().resolve(SPARE_FILE_NAME);
     this.zeros = Blocks.allocateAligned(files.getLengthInSegment(0, MAX_CHUNK_SIZE));
+    this.reserve = new DiskReserve(files);
     for (long basePosition : SegmentFiles.listBasePositions(fileSystem, files.directory())) {
       segments.add(files.getSegment(basePosition));
     }
@@ -69,29 +71,58 @@ final class SegmentPool implements Closeable {
     return findMissingSegment(position) * files.segmentSize() + spareBytes;
   }
 
+  /** Returns the reserve, which belongs to the preallocation executor. */
+  DiskReserve getReserve() {
+    return reserve;
+  }
+
+  /** Deletes a segment below {@code firstRetainedSegment}, or else shortens the reserve. */
+  synchronized void releaseSpace(long firstRetainedSegment) throws IOException {
+    if (isClosed) {
+      return;
+    }
+    Long freeSegment = segments.headSet(firstRetainedSegment, false).pollFirst();
+    if (freeSegment != null) {
+      fileSystem.delete(files.getFile(freeSegment));
+    } else if (!reserve.isEmpty()) {
+      reserve.releasePart();
+    }
+  }
+
   /**
    * Does one bounded unit of work, and returns false if there was none: prepares space from {@code
-   * position} up to {@code targetPosition}, or else deletes a surplus segment. Segments below
-   * {@code firstRetainedSegment} are free.
+   * position} up to {@code targetPosition}, deletes a surplus segment, or extends the reserve.
+   * Segments below {@code firstRetainedSegment} are free.
    */
   synchronized boolean runStep(
-      long position, long targetPosition, long firstRetainedSegment, int maxFreeSegments)
+      long position,
+      long targetPosition,
+      long firstRetainedSegment,
+      int maxFreeSegments,
+      boolean isDiskFull)
       throws IOException {
     if (isClosed) {
       return false;
     }
     NavigableSet<Long> freeSegments = segments.headSet(firstRetainedSegment, false);
     if (getPreparedPosition(position) < targetPosition) {
-      if (freeSegments.isEmpty()) {
-        extendSpare(findMissingSegment(position));
-      } else {
+      if (!freeSegments.isEmpty()) {
         installFile(files.getFile(freeSegments.first()), findMissingSegment(position));
         freeSegments.removeFirst();
+      } else if (isDiskFull && reserve.compareToHalf() < 0) {
+        // Space that checkpoints and indexes have returned stays theirs.
+        reserve.extendFile(zeros);
+      } else {
+        extendSpare(findMissingSegment(position));
       }
       return true;
     }
-    if (freeSegments.size() > maxFreeSegments) {
+    if (freeSegments.size() > (isDiskFull ? 0 : maxFreeSegments)) {
       fileSystem.delete(files.getFile(freeSegments.removeFirst()));
+      return true;
+    }
+    if (!reserve.isFull()) {
+      reserve.extendFile(zeros);
       return true;
     }
     return false;

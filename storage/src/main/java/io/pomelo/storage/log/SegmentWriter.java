@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class SegmentWriter implements Closeable {
   private static final int MAX_STAGING_SIZE = 4 << 20;
 
+  private static final int NO_EPOCH = -1;
+
   private final SegmentFiles files;
   private final SegmentPool pool;
   private final ByteBuffer padding = ByteBuffer.allocate(Blocks.SIZE);
@@ -23,7 +25,7 @@ final class SegmentWriter implements Closeable {
   private final ByteBuffer staging;
 
   private long stagingPosition;
-  private int writeEpoch;
+  private int writeEpoch = NO_EPOCH;
 
   /** The segment of {@link #stagingPosition}. */
   private @Nullable FileHandle handle;
@@ -49,6 +51,13 @@ final class SegmentWriter implements Closeable {
       stageBytes(padding, 0, (int) Blocks.alignUp(size) - size);
       offset += size;
     }
+  }
+
+  /**
+   * Forgets the write position after a failure, so that the next entries may repeat earlier ones.
+   */
+  void rewind() {
+    writeEpoch = NO_EPOCH;
   }
 
   /** Makes all entries durable. */

@@ -2,6 +2,7 @@ package io.pomelo.storage.log;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.storage.StorageExecutors;
+import io.pomelo.storage.WriteQueue;
 import io.pomelo.storage.file.FileFormat;
 import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.file.MirroredFile;
@@ -13,12 +14,12 @@ public final class VoteStore {
   private static final FileFormat FORMAT = new FileFormat("PVOT", 1);
 
   private final MirroredFile file;
-  private final StorageExecutors executors;
+  private final WriteQueue writes;
   private VoteState state;
 
   private VoteStore(MirroredFile file, StorageExecutors executors, VoteState state) {
     this.file = file;
-    this.executors = executors;
+    this.writes = new WriteQueue(executors, executors.markerWriter());
     this.state = state;
   }
 
@@ -46,6 +47,6 @@ public final class VoteStore {
   /** Writes {@code newState}, then runs {@code onDurable} on the replica thread, in call order. */
   public void save(VoteState newState, Runnable onDurable) {
     state = newState;
-    executors.executeIo(executors.markerWriter(), () -> file.write(newState), onDurable);
+    writes.submitTask(() -> file.write(newState), onDurable);
   }
 }

@@ -2,13 +2,14 @@ package io.pomelo.storage.log;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.storage.StorageExecutors;
+import io.pomelo.storage.WriteQueue;
+import io.pomelo.storage.file.DiskFullException;
 import io.pomelo.storage.file.MirroredFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * was submitted during its previous sync; the marker writer then syncs a marker for it, while the
  * log writer continues with the next group.
  *
- * <p>The first failure stops all stages: a sync that is retried can succeed although the data is
- * lost.
+ * <p>A stage that lacks disk space is repeated, with all of its writes. Any other failure stops all
+ * stages: a sync that is retried can succeed although the data is lost.
  */
 final class WritePipeline implements Closeable {
   /** Consecutive entries that end at the point of {@code marker}. It owns its buffers. */
@@ -30,6 +31,9 @@ final class WritePipeline implements Closeable {
   }
 
   private final StorageExecutors executors;
+  private final WriteQueue entryWrites;
+  private final WriteQueue markerWrites;
+  private final WriteQueue manifestWrites;
   private final SegmentWriter segmentWriter;
   private final SyncMarkerFile markerFile;
   private final MirroredFile manifestFile;
@@ -49,6 +53,9 @@ final class WritePipeline implements Closeable {
       MirroredFile manifestFile,
       Consumer<SyncMarker> onDurable) {
     this.executors = executors;
+    this.entryWrites = new WriteQueue(executors, executors.logWriter());
+    this.markerWrites = new WriteQueue(executors, executors.markerWriter());
+    this.manifestWrites = new WriteQueue(executors, executors.preallocation());
     this.segmentWriter = segmentWriter;
     this.markerFile = markerFile;
     this.manifestFile = manifestFile;
@@ -59,7 +66,7 @@ final class WritePipeline implements Closeable {
   void submitEntries(List<ByteBuf> buffers, SyncMarker marker) {
     unsyncedBatchCount++;
     batches.add(new Batch(buffers, marker));
-    executeStage(executors.logWriter(), segmentWriter, this::writeGroup);
+    executeStage(entryWrites, segmentWriter, this::writeGroup);
   }
 
   boolean hasUnsyncedEntries() {
@@ -68,47 +75,46 @@ final class WritePipeline implements Closeable {
 
   /** Writes {@code manifest} once all submitted entries are synced, without delaying later ones. */
   void submitManifest(LogManifest manifest, Runnable onWritten) {
-    executors
-        .logWriter()
-        .execute(
-            () ->
-                executeStage(
-                    executors.preallocation(),
-                    manifestFile,
-                    () -> {
-                      manifestFile.write(manifest);
-                      executors.replica().execute(onWritten);
-                    }));
+    entryWrites.submitTask(
+        () ->
+            executeStage(
+                manifestWrites,
+                manifestFile,
+                () -> {
+                  manifestFile.write(manifest);
+                  executors.replica().execute(onWritten);
+                }));
   }
 
   private void writeGroup() throws IOException {
-    SyncMarker marker = null;
     // Batches that arrive meanwhile wait for the next group, or they could postpone the sync
     // forever.
-    int batchCount = batches.size();
-    for (int i = 0; i < batchCount; i++) {
-      Batch batch = batches.remove();
-      marker = batch.marker();
-      try {
+    List<Batch> group = List.copyOf(batches);
+    if (group.isEmpty()) {
+      return;
+    }
+    try {
+      for (Batch batch : group) {
         for (ByteBuf entries : batch.buffers()) {
-          segmentWriter.writeEntries(entries, marker.writeEpoch());
+          segmentWriter.writeEntries(entries, batch.marker().writeEpoch());
         }
-      } finally {
-        batch.release();
       }
-    }
-    if (marker != null) {
       segmentWriter.sync();
-      unwrittenMarker.set(marker);
-      executeStage(executors.markerWriter(), markerFile, this::writeMarker);
-      executors.replica().execute(() -> unsyncedBatchCount -= batchCount);
+    } catch (DiskFullException e) {
+      segmentWriter.rewind();
+      throw e;
     }
+    unwrittenMarker.set(group.getLast().marker());
+    executeStage(markerWrites, markerFile, this::writeMarker);
+    executors.replica().execute(() -> unsyncedBatchCount -= group.size());
+    group.forEach(_ -> batches.remove().release());
   }
 
   private void writeMarker() throws IOException {
-    SyncMarker marker = unwrittenMarker.getAndSet(null);
+    SyncMarker marker = unwrittenMarker.get();
     if (marker != null) {
       markerFile.writeMarker(marker);
+      unwrittenMarker.compareAndSet(marker, null);
       executors.replica().execute(() -> onDurable.accept(marker));
     }
   }
@@ -116,9 +122,8 @@ final class WritePipeline implements Closeable {
   /**
    * Runs {@code stage} under the monitor of its resource, for which only {@link #close} contends.
    */
-  private void executeStage(Executor executor, Object resource, StorageExecutors.IoTask stage) {
-    executors.executeIo(
-        executor,
+  private void executeStage(WriteQueue writes, Object resource, StorageExecutors.IoTask stage) {
+    writes.submitTask(
         () -> {
           synchronized (resource) {
             try {
@@ -126,7 +131,9 @@ final class WritePipeline implements Closeable {
                 stage.run();
               }
             } catch (IOException | RuntimeException | Error e) {
-              isStopped = true;
+              if (!(e instanceof DiskFullException)) {
+                isStopped = true;
+              }
               throw e;
             }
           }
@@ -147,5 +154,7 @@ final class WritePipeline implements Closeable {
     synchronized (markerFile) {
       markerFile.close();
     }
+    // Waiting writes of closed components release their buffers when they run.
+    executors.diskSpaceWaiters().resumeAll();
   }
 }

@@ -24,6 +24,7 @@ final class QueueCatalog implements Encodable {
   private List<List<QueueFile>> filesByQueue = new ArrayList<>();
   private List<QueueFile> journalFiles = List.of();
   private long diskBytes;
+  private long totalRetiredBytes;
 
   /** Removed since the last snapshot, so the previous checkpoint may reference them. */
   private List<QueueFile> retiredFiles = new ArrayList<>();
@@ -42,7 +43,7 @@ final class QueueCatalog implements Encodable {
       catalog.setFiles(queueId, Wire.readList(source, QueueFile::decode));
     }
     catalog.journalFiles = Wire.readList(source, QueueFile::decode);
-    catalog.retiredFiles.addAll(Wire.readList(source, QueueFile::decode));
+    Wire.readList(source, QueueFile::decode).forEach(catalog::addRetiredFile);
     catalog.diskBytes = catalog.listLiveFiles().stream().mapToLong(QueueFile::getLength).sum();
     return catalog;
   }
@@ -78,6 +79,11 @@ final class QueueCatalog implements Encodable {
 
   long getDiskBytes() {
     return diskBytes;
+  }
+
+  /** Returns the size of all files that this instance has listed as retired. */
+  long getTotalRetiredBytes() {
+    return totalRetiredBytes;
   }
 
   long getStartOffset(int queueId) {
@@ -158,6 +164,7 @@ final class QueueCatalog implements Encodable {
 
   void addRetiredFile(QueueFile file) {
     retiredFiles.add(file);
+    totalRetiredBytes += file.getLength();
   }
 
   List<QueueFile> takeRetiredFiles() {

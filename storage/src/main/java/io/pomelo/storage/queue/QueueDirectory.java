@@ -2,6 +2,7 @@ package io.pomelo.storage.queue;
 
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.StorageExecutors;
+import io.pomelo.storage.WriteQueue;
 import io.pomelo.storage.file.Blocks;
 import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.FileSystem;
@@ -20,14 +21,16 @@ import java.util.stream.Collectors;
 final class QueueDirectory {
   private final FileSystem fileSystem;
   private final StorageExecutors executors;
+  private final WriteQueue writes;
   private final Path path;
 
-  /** Set by {@link #close} or a failed write. No later change or barrier completes. */
+  /** Set by {@link #close}. No later change or barrier completes. */
   private volatile boolean isStopped;
 
   QueueDirectory(QueueStoreContext context, String name) throws IOException {
     fileSystem = context.fileSystem();
     executors = context.executors();
+    writes = new WriteQueue(executors, executors.background());
     path = context.stateDirectory().resolve(name);
     fileSystem.createDirectories(path);
   }
@@ -47,12 +50,7 @@ final class QueueDirectory {
   void submitAppends(List<FileAppend> appends, Runnable onSynced) {
     submitChange(
         () -> {
-          try {
-            writeAndSync(appends);
-          } catch (IOException | RuntimeException | Error e) {
-            isStopped = true;
-            throw e;
-          }
+          writeAndSync(appends);
           executors.replica().execute(onSynced);
         });
   }
@@ -108,8 +106,7 @@ final class QueueDirectory {
   }
 
   private void submitChange(StorageExecutors.IoTask change) {
-    executors.executeIo(
-        executors.background(),
+    writes.submitTask(
         () -> {
           if (!isStopped) {
             change.run();

@@ -83,6 +83,11 @@ public final class QueueStore {
     return catalog.getDiskBytes();
   }
 
+  /** Returns the size of the files that await deletion. */
+  public long getRetiredDiskBytes() {
+    return catalog.getTotalRetiredBytes() - deleter.getTotalDeletedBytes();
+  }
+
   public long getStartOffset(int queueId) {
     return catalog.getStartOffset(queueId);
   }

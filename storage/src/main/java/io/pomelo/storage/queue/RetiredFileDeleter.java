@@ -15,6 +15,7 @@ final class RetiredFileDeleter {
   private List<QueueFile> protectedFiles;
 
   private boolean isDeleting;
+  private long totalDeletedBytes;
 
   RetiredFileDeleter(QueueDirectory directory, List<QueueFile> protectedFiles) {
     this.directory = directory;
@@ -27,6 +28,10 @@ final class RetiredFileDeleter {
     protectedFiles = retiredFiles;
   }
 
+  long getTotalDeletedBytes() {
+    return totalDeletedBytes;
+  }
+
   void startDeletion() {
     if (isDeleting || deletableFiles.isEmpty()) {
       return;
@@ -36,6 +41,11 @@ final class RetiredFileDeleter {
       files.add(deletableFiles.remove());
     }
     isDeleting = true;
-    directory.submitDeletion(files, () -> isDeleting = false);
+    directory.submitDeletion(
+        files,
+        () -> {
+          isDeleting = false;
+          totalDeletedBytes += files.stream().mapToLong(QueueFile::getLength).sum();
+        });
   }
 }

@@ -45,8 +45,8 @@ final class TailJournal {
   }
 
   /**
-   * Submits the buffered entries. The catalog includes them at once: the background executor is
-   * serial, so they are durable before it writes any checkpoint that is captured later.
+   * Submits the buffered entries. The catalog includes them at once: the directory runs its changes
+   * in order, so they are durable before the barrier of any later checkpoint.
    */
   void flushBuffer() {
     if (buffer.getCount() == 0) {

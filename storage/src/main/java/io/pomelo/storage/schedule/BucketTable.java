@@ -221,7 +221,12 @@ final class BucketTable implements Encodable {
     return fineBuckets.get(Bucket.computeStartMs(dueMs, FINE_WIDTH_MS));
   }
 
-  private List<Bucket> listPendingBuckets() {
+  boolean isPending(Bucket bucket) {
+    return bucket.equals(
+        (bucket.isCoarse() ? coarseBuckets : pendingFineBuckets).get(bucket.getStartMs()));
+  }
+
+  List<Bucket> listPendingBuckets() {
     List<Bucket> buckets = new ArrayList<>(coarseBuckets.values());
     buckets.addAll(pendingFineBuckets.values());
     return buckets;

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import io.pomelo.storage.compaction.ReferenceScan;
 import io.pomelo.storage.log.RecordReader;
 import io.pomelo.storage.queue.QueueStore;
 import io.pomelo.storage.queue.QueueStoreContext;
@@ -86,8 +87,23 @@ public final class ScheduleStore {
     return table.getLowestPosition();
   }
 
+  /**
+   * Returns a scan that includes all pending timers whose records are below {@code endPosition}.
+   */
+  public ReferenceScan scanReferences(long endPosition) {
+    // A split moves timers from a coarse bucket to fine ones, so the coarse buckets come first.
+    return ReferenceScan.concatenateScans(
+        List.of(
+            () -> new BucketScan(queues, table, /* isCoarse= */ true, endPosition),
+            () -> new BucketScan(queues, table, /* isCoarse= */ false, endPosition)));
+  }
+
   public long getDiskBytes() {
     return queues.getDiskBytes();
+  }
+
+  public long getRetiredDiskBytes() {
+    return queues.getRetiredDiskBytes();
   }
 
   /** Returns a replicated count, which omits up to 100,000 timers if the bucket is coarse. */

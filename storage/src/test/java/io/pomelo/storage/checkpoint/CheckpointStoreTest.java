@@ -43,6 +43,7 @@ class CheckpointStoreTest {
           builder.addSection("large", large);
           builder.addSection("empty", Unpooled.buffer());
         });
+    executors.background.runNext(); // The section writers.
     executors.background.runNext();
     assertThat(fileSystem.getUsedBytes()).isEqualTo(CheckpointWriter.CHUNK_SIZE);
     executors.runAll();

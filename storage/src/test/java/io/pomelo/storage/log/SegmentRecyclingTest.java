@@ -91,10 +91,12 @@ class SegmentRecyclingTest {
     fixture.runUntilIdle();
     fileSystem.setCapacityBytes(fileSystem.getUsedBytes());
 
-    List<LogPoint> points = fixture.writeEntries(1, 20);
+    List<LogPoint> points = fixture.writeEntries(1, 40);
     assertThat(log.isDiskFull()).isTrue();
     assertThat(log.getUsableDiskBytes()).isZero();
-    assertThat(log.getDurable().endPosition()).isEqualTo(2L * SEGMENT_SIZE);
+    assertThat(log.getDurable().endPosition())
+        .as("the prepared space and half of the reserve")
+        .isEqualTo(4L * SEGMENT_SIZE);
 
     fileSystem.setCapacityBytes(1 << 30);
     fixture.clock.advanceMs(1_000);

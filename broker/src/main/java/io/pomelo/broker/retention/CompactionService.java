@@ -1,0 +1,178 @@
+package io.pomelo.broker.retention;
+
+import io.pomelo.broker.core.BrokerComponent;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import io.pomelo.storage.compaction.CompactedStore;
+import io.pomelo.storage.compaction.CompactionGoal;
+import io.pomelo.storage.compaction.CompactionPass;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when this replica compacts, and at what cost. Compaction is local and changes no
+ * replicated state.
+ */
+public final class CompactionService implements BrokerComponent {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CompactionService.class);
+
+  /**
+   * Above {@code retainedShare} of the capacity, copying one byte must free {@code copyCost} bytes.
+   */
+  private record Level(double retainedShare, double copyCost) {}
+
+  private static final List<Level> LEVELS =
+      List.of(new Level(0.73, 1), new Level(0.80, 1.0 / 8), new Level(0.87, 1.0 / 64));
+
+  private static final double MIN_FREED_SHARE = 0.02;
+  private static final long CHECK_INTERVAL_MS = 20;
+
+  /**
+   * A log whose start has advanced this recently is expected to advance again without compaction.
+   */
+  private static final long RECENT_RELEASE_MS = 2000;
+
+  // After a pass that changed nothing, the next waits for a minimum and for a multiple of its
+  // duration.
+  private static final long MIN_RETRY_DELAY_MS = 250;
+  private static final int RETRY_DELAY_FACTOR = 4;
+
+  /** Multiplies that delay when the only purpose of a pass is to shrink the compacted files. */
+  private static final int MAINTENANCE_DELAY_FACTOR = 40;
+
+  /** A collected reference, and its copy for sorting. */
+  private static final int REFERENCE_BYTES = 16;
+
+  private final BrokerContext context;
+  private final CompactedStore store;
+  private final LiveRecords liveRecords;
+  private final DiskUsage diskUsage;
+
+  private @Nullable CompactionPass pass;
+  private long passStartMs;
+  private long passEndMs;
+  private long retryDelayMs;
+
+  /** The applied position of the latest maintenance pass. */
+  private long maintainedPosition = -1;
+
+  private long nextCheckMs;
+  private long releasedPosition;
+  private long releaseTimeMs;
+  private long requiredPosition;
+
+  public CompactionService(
+      BrokerContext context, CompactedStore store, LiveRecords liveRecords, DiskUsage diskUsage) {
+    this.context = context;
+    this.store = store;
+    this.liveRecords = liveRecords;
+    this.diskUsage = diskUsage;
+    nextCheckMs = readMonotonicMs();
+    passEndMs = nextCheckMs;
+    releaseTimeMs = nextCheckMs - RECENT_RELEASE_MS;
+  }
+
+  /** Compacts the log below {@code position}, even if that frees nothing. */
+  public void requireBoundary(long position) {
+    requiredPosition = Math.max(requiredPosition, position);
+  }
+
+  @Override
+  public void poll() {
+    long nowMs = readMonotonicMs();
+    if (pass == null && nowMs >= nextCheckMs) {
+      nextCheckMs = nowMs + CHECK_INTERVAL_MS;
+      startPassIfDue(nowMs);
+    }
+    if (pass != null && pass.advancePass()) {
+      finishPass(nowMs);
+    }
+  }
+
+  @Override
+  public void captureCheckpoint(CheckpointBuilder builder) {
+    store.captureCheckpoint(builder, context.dispatcher().getCommandPosition());
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+
+  private void startPassIfDue(long nowMs) {
+    long startPosition = diskUsage.getRetainedStartPosition();
+    if (startPosition > Math.max(releasedPosition, store.getBoundary())) {
+      releaseTimeMs = nowMs;
+    }
+    releasedPosition = startPosition;
+    // Until the originals of the previous pass are deleted, there may be no space for more copies.
+    if (store.needsCheckpoint() || nowMs - passEndMs < retryDelayMs) {
+      return;
+    }
+    Level level = findLevel(nowMs);
+    long appliedPosition = context.dispatcher().getCommandPosition();
+    if (level != null) {
+      startPass(
+          Math.max(requiredPosition, diskUsage.getReclaimPosition()), level.copyCost(), nowMs);
+    } else if (requiredPosition > startPosition) {
+      startPass(requiredPosition, LEVELS.getFirst().copyCost(), nowMs);
+    } else if (store.getDiskBytes() > 0
+        && appliedPosition != maintainedPosition
+        && nowMs - passEndMs >= MAINTENANCE_DELAY_FACTOR * computeDelayMs()) {
+      maintainedPosition = appliedPosition;
+      startPass(startPosition, LEVELS.getFirst().copyCost(), nowMs);
+    }
+  }
+
+  private @Nullable Level findLevel(long nowMs) {
+    double retainedShare = diskUsage.getRetainedShare();
+    int reachedCount =
+        (int) LEVELS.stream().filter(level -> retainedShare > level.retainedShare()).count();
+    int index = reachedCount - (nowMs - releaseTimeMs < RECENT_RELEASE_MS ? 2 : 1);
+    return index < 0 ? null : LEVELS.get(index);
+  }
+
+  private void startPass(long endPosition, double copyCost, long nowMs) {
+    long segmentSize = context.logRetention().getSegmentSize();
+    CompactionGoal goal =
+        new CompactionGoal(
+            releasedPosition,
+            requiredPosition,
+            Math.max(releasedPosition, Math.min(endPosition, store.getOlderCheckpointPosition())),
+            copyCost,
+            /* minFreedBytes= */ (long) (diskUsage.getCapacityBytes() * MIN_FREED_SHARE),
+            /* maxCopiedBytes= */ Math.max(
+                segmentSize / 4, diskUsage.getCompactionSpaceBytes() / 2),
+            /* maxCopiedRecords= */ context.options().getCompactionMemoryBytes() / REFERENCE_BYTES,
+            /* fileBytes= */ segmentSize);
+    pass = new CompactionPass(store, goal, liveRecords::scanReferences, context.executors());
+    passStartMs = nowMs;
+  }
+
+  private void finishPass(long nowMs) {
+    pass = null;
+    passEndMs = nowMs;
+    boolean hasChanged = store.needsCheckpoint();
+    retryDelayMs = hasChanged ? 0 : computeDelayMs();
+    if (hasChanged) {
+      // The limits of one pass may have left work for the next.
+      maintainedPosition = -1;
+      LOGGER.info(
+          "Compaction took {} ms; the log below position {} is reduced to {} bytes",
+          passEndMs - passStartMs,
+          store.getBoundary(),
+          store.getDiskBytes());
+    }
+  }
+
+  private long computeDelayMs() {
+    return Math.max(MIN_RETRY_DELAY_MS, RETRY_DELAY_FACTOR * (passEndMs - passStartMs));
+  }
+
+  private long readMonotonicMs() {
+    return TimeUnit.NANOSECONDS.toMillis(context.clock().getMonotonicNanos());
+  }
+}

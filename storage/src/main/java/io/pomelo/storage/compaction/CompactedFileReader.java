@@ -1,0 +1,109 @@
+package io.pomelo.storage.compaction;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.storage.CorruptionException;
+import io.pomelo.storage.file.FileFormat;
+import io.pomelo.storage.file.FileHandle;
+import io.pomelo.storage.file.FileSystem;
+import io.pomelo.storage.file.OpenMode;
+import io.pomelo.storage.log.LogRangeException;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+
+/** Finds, reads and verifies records in one {@link CompactedFile}. Methods block. */
+final class CompactedFileReader {
+  /** Asks for the record at {@code position} to be copied to {@code targetOffset}. */
+  record RecordRequest(long position, int size, int targetOffset) {}
+
+  private final FileHandle handle;
+  private final Path path;
+
+  private CompactedFileReader(FileHandle handle, Path path) {
+    this.handle = handle;
+    this.path = path;
+  }
+
+  /**
+   * Serves {@code requests}, which it sorts, with one read of records for each page.
+   *
+   * @throws LogRangeException if the file does not hold a record
+   */
+  static void copyRecords(
+      FileSystem fileSystem,
+      Path path,
+      CompactedFile file,
+      List<RecordRequest> requests,
+      ByteBuf target)
+      throws IOException {
+    requests.sort(Comparator.comparingLong(RecordRequest::position));
+    try (FileHandle handle = fileSystem.open(path, OpenMode.READ)) {
+      new CompactedFileReader(handle, path).copyFromPages(file, requests, target);
+    } catch (NoSuchFileException | EOFException e) {
+      throw new CorruptionException(
+          path, 0, "the file is missing, or shorter than " + file.length() + " bytes");
+    }
+  }
+
+  static LogRangeException newMissingRecordException(long position) {
+    return new LogRangeException("the compacted log has no record at position " + position);
+  }
+
+  private void copyFromPages(CompactedFile file, List<RecordRequest> requests, ByteBuf target)
+      throws IOException {
+    PositionMap directory =
+        PositionMap.decode(
+            CompactedFile.DIRECTORY_FORMAT.readPayload(handle, path, file.directoryOffset()));
+    int end = 0;
+    while (end < requests.size()) {
+      int start = end;
+      int pageIndex = directory.findFloorIndex(requests.get(start).position());
+      if (pageIndex < 0) {
+        throw newMissingRecordException(requests.get(start).position());
+      }
+      do {
+        end++;
+      } while (end < requests.size()
+          && directory.findFloorIndex(requests.get(end).position()) == pageIndex);
+      copyFromPage(directory.getOffset(pageIndex), requests.subList(start, end), target);
+    }
+  }
+
+  private void copyFromPage(long pageOffset, List<RecordRequest> requests, ByteBuf target)
+      throws IOException {
+    ByteBuf payload = CompactedFile.PAGE_FORMAT.readPayload(handle, path, pageOffset);
+    long recordsOffset = pageOffset + FileFormat.HEADER_SIZE + payload.readableBytes();
+    PositionMap page = PositionMap.decode(payload);
+    int startOffset = findOffset(page, requests.getFirst());
+    byte[] bytes =
+        new byte[findOffset(page, requests.getLast()) + requests.getLast().size() - startOffset];
+    handle.readFully(ByteBuffer.wrap(bytes), recordsOffset + startOffset);
+    ByteBuf records = Unpooled.wrappedBuffer(bytes);
+    for (RecordRequest request : requests) {
+      int offset = findOffset(page, request);
+      if (!MessageRecord.isIntact(records, offset - startOffset, request.size())) {
+        throw new CorruptionException(
+            path,
+            recordsOffset + offset,
+            "the record does not match its checksum (log position " + request.position() + ")");
+      }
+      target.setBytes(request.targetOffset(), bytes, offset - startOffset, request.size());
+    }
+  }
+
+  private static int findOffset(PositionMap page, RecordRequest request) throws LogRangeException {
+    int index = page.findFloorIndex(request.position());
+    if (index < 0
+        || page.getPosition(index) != request.position()
+        || page.getSize(index) != request.size()) {
+      throw newMissingRecordException(request.position());
+    }
+    return (int) page.getOffset(index);
+  }
+}

@@ -1,0 +1,265 @@
+package io.pomelo.storage.compaction;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.pomelo.storage.StorageExecutors;
+import io.pomelo.storage.WriteQueue;
+import io.pomelo.storage.checkpoint.Checkpoint;
+import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import io.pomelo.storage.file.FileHandle;
+import io.pomelo.storage.file.FileSystem;
+import io.pomelo.storage.file.OpenMode;
+import io.pomelo.storage.log.RecordReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The compacted files of one replica. They hold every live record that starts below the
+ * <i>boundary</i>, so the state needs no log there.
+ *
+ * <p>A change becomes durable with the next checkpoint, and a replaced file is deleted when neither
+ * retained checkpoint references it. Recovery from either checkpoint therefore finds every record
+ * that was live at that checkpoint. Belongs to the replica thread, and only the constructor blocks.
+ */
+public final class CompactedStore {
+  private static final int RETAINED_CHECKPOINT_COUNT = 2;
+
+  private final FileSystem fileSystem;
+  private final Path directory;
+  private final WriteQueue writes;
+  private final RecordReader recordReader;
+  private final NavigableMap<Long, CompactedFile> filesByPosition = new TreeMap<>();
+  private final Map<CompactedFile, Integer> readCounts = new HashMap<>();
+
+  // A replaced file moves through these lists, one step with each checkpoint.
+  private final List<CompactedFile> retiredFiles = new ArrayList<>();
+  private List<CompactedFile> protectedFiles;
+  private final List<CompactedFile> deletableFiles = new ArrayList<>();
+
+  private long boundary;
+  private long checkpointPosition;
+  private long olderCheckpointPosition;
+  private long nextFileId;
+  private long diskBytes;
+  private long retiredDiskBytes;
+  private long capturedCount;
+  private long publishedCount;
+
+  /** The value of {@link #publishedCount} at which both checkpoints include the latest change. */
+  private long requiredCount;
+
+  private volatile boolean isClosed;
+
+  /** Restores the store from {@code checkpoint}, without opening its files. */
+  public CompactedStore(
+      Path stateDirectory,
+      Checkpoint checkpoint,
+      RecordReader logReader,
+      FileSystem fileSystem,
+      StorageExecutors executors,
+      ByteBufAllocator allocator)
+      throws IOException {
+    this.fileSystem = fileSystem;
+    directory = stateDirectory.resolve("compacted");
+    writes = new WriteQueue(executors, executors.background());
+    CompactionSection section = CompactionSection.readFrom(checkpoint);
+    boundary = section.boundary();
+    checkpointPosition = section.checkpointPosition();
+    olderCheckpointPosition = section.olderCheckpointPosition();
+    nextFileId = section.nextFileId();
+    protectedFiles = section.retiredFiles();
+    retiredDiskBytes = sumLengths(protectedFiles);
+    requiredCount = protectedFiles.isEmpty() ? 0 : 1;
+    recordReader = new ReadThroughReader(this, logReader, fileSystem, executors, allocator);
+    addFiles(section.files());
+    fileSystem.createDirectories(directory);
+    submitWrite(() -> deleteOrphans(section), () -> {});
+  }
+
+  /** Returns a reader of all live records, compacted or not. */
+  public RecordReader getRecordReader() {
+    return recordReader;
+  }
+
+  public long getBoundary() {
+    return boundary;
+  }
+
+  /** Returns a position below which both retained checkpoints have applied every command. */
+  public long getOlderCheckpointPosition() {
+    return olderCheckpointPosition;
+  }
+
+  /** Returns the size of the files in use. */
+  public long getDiskBytes() {
+    return diskBytes;
+  }
+
+  /** Returns the size of the files that await deletion. */
+  public long getRetiredDiskBytes() {
+    return retiredDiskBytes;
+  }
+
+  /** Returns whether a change frees its space only after a further checkpoint. */
+  public boolean needsCheckpoint() {
+    return publishedCount < requiredCount;
+  }
+
+  /** Captures the file list. Every command below {@code appliedPosition} has been applied. */
+  public void captureCheckpoint(CheckpointBuilder builder, long appliedPosition) {
+    CompactionSection section =
+        new CompactionSection(
+            boundary,
+            Math.max(checkpointPosition, appliedPosition),
+            checkpointPosition,
+            nextFileId,
+            listFiles(),
+            List.copyOf(retiredFiles));
+    retiredFiles.clear();
+    long captureNumber = ++capturedCount;
+    builder.addSection(
+        CompactionSection.NAME,
+        references -> {
+          section
+              .files()
+              .forEach(file -> references.addFile(resolveFile(file.fileId()), file.length()));
+          ByteBuf content = Unpooled.buffer();
+          section.encode(content);
+          return content;
+        });
+    builder.onPublished(
+        () -> {
+          publishedCount = captureNumber;
+          checkpointPosition = section.checkpointPosition();
+          olderCheckpointPosition = section.olderCheckpointPosition();
+          deletableFiles.addAll(protectedFiles);
+          protectedFiles = section.retiredFiles();
+          deleteUnpinnedFiles();
+        });
+  }
+
+  /** Abandons the writes that have not started. */
+  public void close() {
+    isClosed = true;
+  }
+
+  List<CompactedFile> listFiles() {
+    return List.copyOf(filesByPosition.values());
+  }
+
+  /** Returns the only file that can hold a record at {@code position}. */
+  @Nullable CompactedFile findFile(long position) {
+    Map.Entry<Long, CompactedFile> floor = filesByPosition.floorEntry(position);
+    return floor == null ? null : floor.getValue();
+  }
+
+  /** May be called on any thread. */
+  Path resolveFile(long fileId) {
+    return directory.resolve(CompactedFile.formatName(fileId));
+  }
+
+  long allocateFileId() {
+    return nextFileId++;
+  }
+
+  /** Delays the deletion of {@code files} until the result has been run. */
+  Runnable pinFiles(Collection<CompactedFile> files) {
+    files.forEach(file -> readCounts.merge(file, 1, Integer::sum));
+    return () -> {
+      files.forEach(
+          file -> readCounts.computeIfPresent(file, (_, count) -> count == 1 ? null : count - 1));
+      deleteUnpinnedFiles();
+    };
+  }
+
+  /**
+   * Durably writes part of a new file in the background. {@code content} is a heap buffer that
+   * needs no release.
+   */
+  void writeFile(long fileId, long offset, ByteBuf content, Runnable onDurable) {
+    submitWrite(
+        () -> {
+          try (FileHandle handle = fileSystem.open(resolveFile(fileId), OpenMode.WRITE)) {
+            handle.writeFully(content.nioBuffer(), offset);
+            handle.sync();
+          }
+          if (offset == 0) {
+            fileSystem.syncDirectory(directory);
+          }
+        },
+        onDurable);
+  }
+
+  /** The deletion need not be durable, because recovery repeats it. */
+  void deleteFile(long fileId) {
+    submitWrite(() -> fileSystem.delete(resolveFile(fileId)), () -> {});
+  }
+
+  /** Makes the durable {@code newFiles} the only source of the records in {@code range}. */
+  void replaceRange(PositionRange range, List<CompactedFile> newFiles) {
+    Collection<CompactedFile> oldFiles =
+        filesByPosition.subMap(range.start(), range.end()).values();
+    diskBytes -= sumLengths(oldFiles);
+    retiredDiskBytes += sumLengths(oldFiles);
+    retiredFiles.addAll(oldFiles);
+    oldFiles.clear();
+    addFiles(newFiles);
+    boundary = Math.max(boundary, range.end());
+    requiredCount = capturedCount + RETAINED_CHECKPOINT_COUNT;
+  }
+
+  private void addFiles(List<CompactedFile> files) {
+    files.forEach(file -> filesByPosition.put(file.firstPosition(), file));
+    diskBytes += sumLengths(files);
+  }
+
+  private void deleteUnpinnedFiles() {
+    for (Iterator<CompactedFile> files = deletableFiles.iterator(); files.hasNext(); ) {
+      CompactedFile file = files.next();
+      if (!readCounts.containsKey(file)) {
+        files.remove();
+        retiredDiskBytes -= file.length();
+        deleteFile(file.fileId());
+      }
+    }
+  }
+
+  private void deleteOrphans(CompactionSection section) throws IOException {
+    Set<String> names = new LinkedHashSet<>(fileSystem.listNames(directory));
+    section.files().forEach(file -> names.remove(file.getName()));
+    section.retiredFiles().forEach(file -> names.remove(file.getName()));
+    for (String name : names) {
+      fileSystem.delete(directory.resolve(name));
+    }
+  }
+
+  private void submitWrite(StorageExecutors.IoTask write, Runnable onSuccess) {
+    writes.submitTask(
+        () -> {
+          if (!isClosed) {
+            write.run();
+          }
+        },
+        () -> {
+          if (!isClosed) {
+            onSuccess.run();
+          }
+        });
+  }
+
+  private static long sumLengths(Collection<CompactedFile> files) {
+    return files.stream().mapToLong(CompactedFile::length).sum();
+  }
+}

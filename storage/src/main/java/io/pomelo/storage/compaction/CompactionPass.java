@@ -1,0 +1,119 @@
+package io.pomelo.storage.compaction;
+
+import io.pomelo.storage.StorageExecutors;
+import io.pomelo.storage.log.LogRangeException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One compaction, on the replica thread. A first scan of the references counts live bytes, from
+ * which ranges are selected. A second scan collects the references into those ranges, which are
+ * then copied one by one.
+ *
+ * <p>A record without a reference never gets one again, so the result stays valid while apply
+ * continues.
+ */
+public final class CompactionPass {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CompactionPass.class);
+
+  private enum Phase {
+    COUNTING,
+    COLLECTING,
+    COPYING,
+    FINISHED
+  }
+
+  private final CompactedStore store;
+  private final CompactionGoal goal;
+  private final LongFunction<ReferenceScan> scanFactory;
+  private final StorageExecutors executors;
+  private final CompactionPlanner planner;
+  private final List<RangeCopy> copies = new ArrayList<>();
+  private long[] rangeStarts = {};
+  private Phase phase = Phase.COUNTING;
+  private ReferenceScan scan;
+
+  /** {@code scanFactory} returns a scan that includes all references below a position. */
+  public CompactionPass(
+      CompactedStore store,
+      CompactionGoal goal,
+      LongFunction<ReferenceScan> scanFactory,
+      StorageExecutors executors) {
+    this.store = store;
+    this.goal = goal;
+    this.scanFactory = scanFactory;
+    this.executors = executors;
+    planner = new CompactionPlanner(goal, store.getBoundary(), store.listFiles());
+    scan = scanFactory.apply(goal.endPosition());
+  }
+
+  /**
+   * Does a bounded amount of work, and returns whether the pass has ended. Call it at every poll.
+   */
+  public boolean advancePass() {
+    try {
+      if (phase == Phase.COUNTING && advanceScan(planner)) {
+        planCopies();
+      } else if (phase == Phase.COLLECTING && advanceScan(this::collectReference)) {
+        startNextCopy();
+      }
+    } catch (IOException e) {
+      LOGGER.warn("Compaction is postponed, because references are unreadable: {}", e.getMessage());
+      phase = Phase.FINISHED;
+    }
+    return phase == Phase.FINISHED;
+  }
+
+  private boolean advanceScan(ReferenceScan.Visitor visitor) throws IOException {
+    ScanStatus status = scan.advanceScan(visitor);
+    if (status != ScanStatus.READING) {
+      // Any completion causes a poll.
+      executors.replica().execute(() -> {});
+    }
+    return status == ScanStatus.COMPLETE;
+  }
+
+  private void planCopies() {
+    List<PositionRange> ranges = planner.selectRanges();
+    if (ranges.isEmpty()) {
+      phase = Phase.FINISHED;
+      return;
+    }
+    ranges.forEach(
+        range -> copies.add(new RangeCopy(store, range, goal.fileBytes(), this::finishCopy)));
+    rangeStarts = ranges.stream().mapToLong(PositionRange::start).toArray();
+    scan = scanFactory.apply(ranges.getLast().end());
+    phase = Phase.COLLECTING;
+  }
+
+  private void collectReference(long position, int size) {
+    int index = PositionMap.findFloorIndex(rangeStarts, rangeStarts.length, position);
+    if (index >= 0) {
+      copies.get(index).addReference(position, size);
+    }
+  }
+
+  private void startNextCopy() {
+    phase = copies.isEmpty() ? Phase.FINISHED : Phase.COPYING;
+    if (phase == Phase.COPYING) {
+      copies.removeFirst().startCopy(executors);
+    }
+  }
+
+  private void finishCopy(@Nullable IOException failure) {
+    if (failure instanceof LogRangeException) {
+      // The records expired during the pass, and their segments were deleted.
+      LOGGER.info("Compaction leaves a range unchanged: {}", failure.getMessage());
+    } else if (failure != null) {
+      LOGGER.warn(
+          "Compaction leaves a range unchanged, because a live record is unreadable: {}",
+          failure.getMessage());
+    }
+    startNextCopy();
+  }
+}

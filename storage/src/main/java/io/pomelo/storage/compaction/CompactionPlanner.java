@@ -1,0 +1,150 @@
+package io.pomelo.storage.compaction;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Counts the live records of each <i>region</i>, and selects the ranges that are worth copying. The
+ * regions are the compacted files, followed by equal parts of the log. The counts affect only cost,
+ * never what is kept.
+ */
+final class CompactionPlanner implements ReferenceScan.Visitor {
+  private static final int LOG_REGIONS_PER_FILE = 4;
+
+  /** This many adjacent files are merged if each is below the reciprocal share of a full file. */
+  private static final int MERGED_FILE_COUNT = 8;
+
+  private final CompactionGoal goal;
+  private final long boundary;
+  private final List<CompactedFile> files;
+  private final long[] filePositions;
+  private final long logRegionBytes;
+
+  // Indexed by region.
+  private final long[] liveBytes;
+  private final int[] liveCounts;
+
+  private final List<PositionRange> ranges = new ArrayList<>();
+  private long copiedBytes;
+  private long copiedRecords;
+
+  CompactionPlanner(CompactionGoal goal, long boundary, List<CompactedFile> files) {
+    this.goal = goal;
+    this.boundary = boundary;
+    this.files = files;
+    filePositions = files.stream().mapToLong(CompactedFile::firstPosition).toArray();
+    logRegionBytes = goal.fileBytes() / LOG_REGIONS_PER_FILE;
+    liveBytes =
+        new long
+            [files.size()
+                + Math.toIntExact(
+                    Math.ceilDiv(goal.endPosition() - goal.startPosition(), logRegionBytes))];
+    liveCounts = new int[liveBytes.length];
+  }
+
+  @Override
+  public void visitReference(long position, int size) {
+    if (position >= goal.endPosition()) {
+      return;
+    }
+    int region =
+        position >= goal.startPosition()
+            ? files.size() + (int) ((position - goal.startPosition()) / logRegionBytes)
+            : PositionMap.findFloorIndex(filePositions, filePositions.length, position);
+    if (region >= 0) {
+      liveBytes[region] += size;
+      liveCounts[region]++;
+    }
+  }
+
+  /** Returns disjoint ranges in ascending order. Call it once, after all references. */
+  List<PositionRange> selectRanges() {
+    for (int first = 0; first < files.size(); first++) {
+      int end = first;
+      boolean hasSparseFile = false;
+      for (; end < files.size() && (isSparse(end) || isSmall(end)); end++) {
+        hasSparseFile |= isSparse(end);
+      }
+      if (hasSparseFile || end - first >= MERGED_FILE_COUNT) {
+        selectFiles(first, end);
+      }
+      first = end;
+    }
+    selectLogPrefix();
+    return ranges;
+  }
+
+  private boolean isSparse(int region) {
+    // Unlike the log, a file can be copied repeatedly, so each copy must shrink it by a fixed
+    // share.
+    double copyCost = Math.max(goal.copyCost(), 1.0 / 8);
+    return files.get(region).recordBytes() - liveBytes[region] >= liveBytes[region] * copyCost;
+  }
+
+  private boolean isSmall(int region) {
+    return files.get(region).length() < goal.fileBytes() / MERGED_FILE_COUNT;
+  }
+
+  /** Selects the files that fit the limits. Adjacent ones share a range, and so are merged. */
+  private void selectFiles(int firstRegion, int endRegion) {
+    for (int region = firstRegion; region < endRegion; region++) {
+      if (tryReserve(region)) {
+        long start = filePositions[region];
+        if (!ranges.isEmpty() && ranges.getLast().end() == start) {
+          start = ranges.removeLast().start();
+        }
+        ranges.add(
+            new PositionRange(
+                start, region + 1 < files.size() ? filePositions[region + 1] : boundary));
+      }
+    }
+  }
+
+  /** A prefix that exceeds the limits takes several passes, of which the first may free nothing. */
+  private void selectLogPrefix() {
+    long targetPosition =
+        Math.max(findBestBoundary(), Math.min(goal.requiredPosition(), goal.endPosition()));
+    int region = files.size();
+    while (getLogPosition(region) < targetPosition && tryReserve(region)) {
+      region++;
+    }
+    if (region > files.size()) {
+      ranges.add(new PositionRange(boundary, getLogPosition(region)));
+    }
+  }
+
+  private long findBestBoundary() {
+    long bestBoundary = goal.startPosition();
+    double bestGain = 0;
+    long prefixLiveBytes = 0;
+    for (int region = files.size(); region < liveBytes.length; region++) {
+      prefixLiveBytes += liveBytes[region];
+      long endPosition = getLogPosition(region + 1);
+      long freedBytes = endPosition - goal.startPosition() - prefixLiveBytes;
+      double gain = freedBytes - prefixLiveBytes * goal.copyCost();
+      if (gain > bestGain && freedBytes >= goal.minFreedBytes()) {
+        bestGain = gain;
+        bestBoundary = endPosition;
+      }
+    }
+    return bestBoundary;
+  }
+
+  private long getLogPosition(int region) {
+    return Math.min(
+        goal.endPosition(), goal.startPosition() + (region - files.size()) * logRegionBytes);
+  }
+
+  /** The first region with live records always fits, so that every pass makes progress. */
+  private boolean tryReserve(int region) {
+    if (copiedRecords > 0
+        && liveCounts[region] > 0
+        && (copiedBytes + liveBytes[region] > goal.maxCopiedBytes()
+            || copiedRecords + liveCounts[region] > goal.maxCopiedRecords())) {
+      return false;
+    }
+    copiedBytes += liveBytes[region];
+    copiedRecords += liveCounts[region];
+    return true;
+  }
+}

@@ -1,0 +1,94 @@
+package io.pomelo.storage.compaction;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.pomelo.storage.StorageExecutors;
+import io.pomelo.storage.file.Blocks;
+import io.pomelo.storage.log.ReadCallback;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the live records of one range into new files, and installs them if all were readable. One
+ * batch is read, written and synced at a time, so a log sync never queues behind more than one
+ * batch.
+ */
+final class RangeCopy implements ReadCallback {
+  private static final int BATCH_BYTES = 512 << 10;
+
+  private final CompactedStore store;
+  private final PositionRange range;
+  private final long fileBytes;
+  private final Consumer<@Nullable IOException> onFinished;
+  private final ReferenceSet references = new ReferenceSet();
+  private final List<CompactedFile> files = new ArrayList<>();
+  private PositionMap batch = new PositionMap();
+  private @Nullable CompactedFileEncoder openFile;
+
+  /** {@code onFinished} receives null, or the read failure that left the store unchanged. */
+  RangeCopy(
+      CompactedStore store,
+      PositionRange range,
+      long fileBytes,
+      Consumer<@Nullable IOException> onFinished) {
+    this.store = store;
+    this.range = range;
+    this.fileBytes = fileBytes;
+    this.onFinished = onFinished;
+  }
+
+  /** Includes a record that is not below the range, unless it is above it. */
+  void addReference(long position, int size) {
+    if (position < range.end()) {
+      references.addReference(position, size);
+    }
+  }
+
+  void startCopy(StorageExecutors executors) {
+    executors.executeIo(executors.coldRead(), references::sortReferences, this::readNextBatch);
+  }
+
+  private void readNextBatch() {
+    if (!references.hasRemaining()) {
+      store.replaceRange(range, files);
+      onFinished.accept(null);
+      return;
+    }
+    batch = references.takeBatch(Math.min(BATCH_BYTES, fileBytes));
+    long[] positions = new long[batch.getCount()];
+    int[] sizes = new int[batch.getCount()];
+    Arrays.setAll(positions, batch::getPosition);
+    Arrays.setAll(sizes, batch::getSize);
+    store.getRecordReader().readRecords(positions, sizes, batch.getCount(), this);
+  }
+
+  @Override
+  public void onRead(ByteBuf records) {
+    CompactedFileEncoder file =
+        openFile != null ? openFile : new CompactedFileEncoder(store.allocateFileId());
+    long offset = file.getLength();
+    ByteBuf content =
+        Unpooled.buffer(records.readableBytes() + Long.BYTES * batch.getCount() + Blocks.SIZE);
+    file.encodePages(batch, records, content);
+    records.release();
+    openFile = file;
+    if (file.getLength() >= fileBytes || !references.hasRemaining()) {
+      files.add(file.encodeDirectory(content));
+      openFile = null;
+    }
+    store.writeFile(file.getFileId(), offset, content, this::readNextBatch);
+  }
+
+  @Override
+  public void onFailure(IOException failure) {
+    files.forEach(file -> store.deleteFile(file.fileId()));
+    if (openFile != null) {
+      store.deleteFile(openFile.getFileId());
+    }
+    onFinished.accept(failure);
+  }
+}

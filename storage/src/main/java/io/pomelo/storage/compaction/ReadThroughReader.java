@@ -1,0 +1,186 @@
+package io.pomelo.storage.compaction;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.pomelo.storage.StorageExecutors;
+import io.pomelo.storage.compaction.CompactedFileReader.RecordRequest;
+import io.pomelo.storage.file.FileSystem;
+import io.pomelo.storage.log.ReadCallback;
+import io.pomelo.storage.log.RecordReader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads records below the compaction boundary from compacted files, and all others from the log.
+ */
+final class ReadThroughReader implements RecordReader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReadThroughReader.class);
+
+  private final CompactedStore store;
+  private final RecordReader log;
+  private final FileSystem fileSystem;
+  private final StorageExecutors executors;
+  private final ByteBufAllocator allocator;
+
+  ReadThroughReader(
+      CompactedStore store,
+      RecordReader log,
+      FileSystem fileSystem,
+      StorageExecutors executors,
+      ByteBufAllocator allocator) {
+    this.store = store;
+    this.log = log;
+    this.fileSystem = fileSystem;
+    this.executors = executors;
+    this.allocator = allocator;
+  }
+
+  @Override
+  public boolean copyCached(long position, int size, ByteBuf target) {
+    return log.copyCached(position, size, target);
+  }
+
+  @Override
+  public void readRecords(long[] positions, int[] sizes, int count, ReadCallback callback) {
+    if (!hasCompactedRecord(positions, count)) {
+      log.readRecords(positions, sizes, count, callback);
+      return;
+    }
+    SplitRead read = new SplitRead(count);
+    int totalBytes = 0;
+    for (int i = 0; i < count; i++) {
+      if (!read.tryAddRecord(positions[i], sizes[i], totalBytes)) {
+        IOException failure = CompactedFileReader.newMissingRecordException(positions[i]);
+        executors.replica().execute(() -> callback.onFailure(failure));
+        return;
+      }
+      totalBytes = Math.addExact(totalBytes, sizes[i]);
+    }
+    read.readInto(allocator.directBuffer(totalBytes).writerIndex(totalBytes), callback);
+  }
+
+  @Override
+  public void prefetchRecords(long[] positions, int[] sizes, int count, Runnable onComplete) {
+    if (!hasCompactedRecord(positions, count)) {
+      log.prefetchRecords(positions, sizes, count, onComplete);
+      return;
+    }
+    SplitRead read = new SplitRead(count);
+    int maxSize = 0;
+    for (int i = 0; i < count; i++) {
+      if (read.tryAddRecord(positions[i], sizes[i], 0)) {
+        maxSize = Math.max(maxSize, sizes[i]);
+      }
+    }
+    read.prefetchInto(Unpooled.buffer(maxSize), onComplete);
+  }
+
+  private boolean hasCompactedRecord(long[] positions, int count) {
+    for (int i = 0; i < count; i++) {
+      if (positions[i] < store.getBoundary()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** One request, divided between the log and the compacted files. The log is read first. */
+  private final class SplitRead {
+    private final Map<CompactedFile, List<RecordRequest>> requestsByFile = new LinkedHashMap<>();
+    private final long[] logPositions;
+    private final int[] logSizes;
+    private final int[] logTargetOffsets;
+    private int logCount;
+
+    SplitRead(int capacity) {
+      logPositions = new long[capacity];
+      logSizes = new int[capacity];
+      logTargetOffsets = new int[capacity];
+    }
+
+    /** Returns false if neither the log nor a file can hold the record. */
+    boolean tryAddRecord(long position, int size, int targetOffset) {
+      if (position >= store.getBoundary()) {
+        logPositions[logCount] = position;
+        logSizes[logCount] = size;
+        logTargetOffsets[logCount++] = targetOffset;
+        return true;
+      }
+      CompactedFile file = store.findFile(position);
+      if (file != null) {
+        requestsByFile
+            .computeIfAbsent(file, _ -> new ArrayList<>())
+            .add(new RecordRequest(position, size, targetOffset));
+      }
+      return file != null;
+    }
+
+    /** Takes ownership of {@code content}. */
+    void readInto(ByteBuf content, ReadCallback callback) {
+      Runnable unpinFiles = store.pinFiles(requestsByFile.keySet());
+      log.readRecords(
+          logPositions,
+          logSizes,
+          logCount,
+          new ReadCallback() {
+            @Override
+            public void onRead(ByteBuf logRecords) {
+              for (int i = 0; i < logCount; i++) {
+                content.setBytes(logTargetOffsets[i], logRecords, logSizes[i]);
+              }
+              logRecords.release();
+              executors.executeIo(
+                  executors.coldRead(),
+                  () -> {
+                    try {
+                      copyFromFiles(content);
+                      executors
+                          .replica()
+                          .execute(
+                              () -> {
+                                unpinFiles.run();
+                                callback.onRead(content);
+                              });
+                    } catch (IOException e) {
+                      executors.replica().execute(() -> onFailure(e));
+                    }
+                  });
+            }
+
+            @Override
+            public void onFailure(IOException failure) {
+              unpinFiles.run();
+              content.release();
+              callback.onFailure(failure);
+            }
+          });
+    }
+
+    void prefetchInto(ByteBuf scratch, Runnable onComplete) {
+      executors.executeIo(
+          executors.coldRead(),
+          () -> {
+            try {
+              copyFromFiles(scratch);
+            } catch (IOException e) {
+              LOGGER.debug("Prefetch from compacted files failed", e);
+            }
+          },
+          () -> log.prefetchRecords(logPositions, logSizes, logCount, onComplete));
+    }
+
+    private void copyFromFiles(ByteBuf target) throws IOException {
+      for (Map.Entry<CompactedFile, List<RecordRequest>> entry : requestsByFile.entrySet()) {
+        CompactedFile file = entry.getKey();
+        CompactedFileReader.copyRecords(
+            fileSystem, store.resolveFile(file.fileId()), file, entry.getValue(), target);
+      }
+    }
+  }
+}

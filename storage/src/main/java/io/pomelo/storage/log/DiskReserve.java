@@ -1,0 +1,75 @@
+package io.pomelo.storage.log;
+
+import io.pomelo.storage.file.Blocks;
+import io.pomelo.storage.file.FileHandle;
+import io.pomelo.storage.file.OpenMode;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+
+/**
+ * A file of zeros that holds disk space for the time when something else has filled the device.
+ * Shortening it lets a write that lacked space succeed. Methods block, and one thread calls them at
+ * a time.
+ */
+final class DiskReserve {
+  private static final String FILE_NAME = "reserve";
+  private static final int SEGMENT_COUNT = 4;
+  private static final long MAX_BYTES = 128 << 20;
+
+  /** Whatever fills the device also takes released space, so the reserve is released in parts. */
+  private static final int PART_COUNT = 8;
+
+  private final SegmentFiles files;
+  private final Path file;
+  private final long fullBytes;
+  private long size;
+
+  DiskReserve(SegmentFiles files) throws IOException {
+    this.files = files;
+    file = files.directory().resolve(FILE_NAME);
+    fullBytes = computeFullBytes(files.segmentSize());
+    if (files.fileSystem().exists(file)) {
+      try (FileHandle handle = files.fileSystem().open(file, OpenMode.READ)) {
+        size = handle.getSize() / Blocks.SIZE * Blocks.SIZE;
+      }
+    }
+  }
+
+  static long computeFullBytes(long segmentSize) {
+    return Math.min(SEGMENT_COUNT * segmentSize, MAX_BYTES);
+  }
+
+  boolean isFull() {
+    return size >= fullBytes;
+  }
+
+  /** Compares the size with half of the full size, as {@link Long#compare} does. */
+  int compareToHalf() {
+    return Long.compare(size, fullBytes / 2);
+  }
+
+  /** Appends at most the aligned buffer {@code zeros}. */
+  void extendFile(ByteBuffer zeros) throws IOException {
+    int length = (int) Math.min(zeros.capacity(), fullBytes - size);
+    try (FileHandle handle = files.fileSystem().open(file, files.writeMode())) {
+      handle.writeFully(zeros.clear().limit(length), size);
+      handle.sync();
+    }
+    size += length;
+  }
+
+  boolean isEmpty() {
+    return size == 0;
+  }
+
+  void releasePart() throws IOException {
+    long newSize = Math.max(0, size - Blocks.alignUp(fullBytes / PART_COUNT));
+    try (FileHandle handle = files.fileSystem().open(file, OpenMode.WRITE)) {
+      handle.truncate(newSize);
+      size = newSize;
+      // A journaling file system reuses the blocks only after it has committed the truncation.
+      handle.sync();
+    }
+  }
+}
