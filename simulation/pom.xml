@@ -1,0 +1,45 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.pomelo</groupId>
+    <artifactId>pomelo-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>pomelo-simulation</artifactId>
+  <description>The deterministic simulator</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.pomelo</groupId>
+      <artifactId>pomelo-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.pomelo</groupId>
+      <artifactId>pomelo-bench</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.pomelo</groupId>
+      <artifactId>pomelo-storage</artifactId>
+      <type>test-jar</type>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+      <scope>compile</scope>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <!-- Collects the class path that bin/simulate runs. -->
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
+</project>

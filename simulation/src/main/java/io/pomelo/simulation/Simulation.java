@@ -1,0 +1,176 @@
+package io.pomelo.simulation;
+
+import io.pomelo.broker.Broker;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.consumer.QueueDescription;
+import io.pomelo.simulation.check.InvariantChecker;
+import io.pomelo.simulation.check.StaleCommitProbe;
+import io.pomelo.simulation.cluster.ClusterSettings;
+import io.pomelo.simulation.cluster.Machine;
+import io.pomelo.simulation.cluster.NodeInstance;
+import io.pomelo.simulation.cluster.SimulatedCluster;
+import io.pomelo.simulation.fault.FaultScheduler;
+import io.pomelo.simulation.fault.FaultSettings;
+import io.pomelo.simulation.kernel.Kernel;
+import io.pomelo.simulation.kernel.LogCapture;
+import io.pomelo.simulation.kernel.SeededRandom;
+import io.pomelo.simulation.workload.ClientMachine;
+import io.pomelo.simulation.workload.SimulatedWorkload;
+import io.pomelo.simulation.workload.WorkloadSettings;
+import java.io.PrintWriter;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One run: load under faults, then recovery, then the delivery of everything that was promised. */
+public final class Simulation {
+  private static final long FAULT_PHASE_NANOS = 25 * Kernel.SECOND;
+  private static final long PROGRESS_TIMEOUT_NANOS = 90 * Kernel.SECOND;
+
+  private final Kernel kernel;
+  private final SimulatedCluster cluster;
+  private final SimulatedWorkload workload;
+  private final FaultScheduler faults;
+  private final InvariantChecker invariants;
+
+  /** Creates a run that starts with {@link #startCluster} and ends with {@link #finishRun}. */
+  public Simulation(
+      Kernel kernel, ClusterSettings clusterSettings, WorkloadSettings workloadSettings) {
+    LogCapture.installFilter();
+    this.kernel = kernel;
+    cluster = new SimulatedCluster(kernel, clusterSettings);
+    workload = new SimulatedWorkload(kernel, cluster, workloadSettings);
+    faults = new FaultScheduler(kernel, cluster, workload);
+    invariants = new InvariantChecker(kernel);
+    cluster.addObserver(invariants);
+    cluster.addObserver(new StaleCommitProbe(kernel));
+  }
+
+  /**
+   * Runs {@code seed} on the calling thread, and prints its trace to {@code traceOutput} unless
+   * that is null.
+   */
+  public static SeedResult runSeed(long seed, @Nullable PrintWriter traceOutput) {
+    Kernel kernel = new Kernel(seed, traceOutput);
+    Simulation simulation =
+        new Simulation(
+            kernel,
+            drawSettings(kernel, ClusterSettings::drawSettings),
+            drawSettings(kernel, WorkloadSettings::drawSettings));
+    RuntimeException failure = null;
+    try {
+      simulation.startCluster();
+      simulation.faults.runRandomFaults(
+          drawSettings(kernel, FaultSettings::drawSettings), FAULT_PHASE_NANOS);
+      simulation.finishRun();
+    } catch (RuntimeException e) {
+      failure = e;
+      kernel
+          .getTrace()
+          .recordEvent(
+              "simulator", "failed with these replicas:\n" + simulation.cluster.describeReplicas());
+    }
+    return new SeedResult(
+        seed,
+        kernel.getTrace().getHash(),
+        kernel.getTimeNanos(),
+        kernel.getTrace().getCounts(),
+        failure);
+  }
+
+  private static <T> T drawSettings(Kernel kernel, Function<SeededRandom, T> generator) {
+    T settings = generator.apply(kernel.getRandom());
+    kernel.getTrace().recordEvent("simulator", settings.toString());
+    return settings;
+  }
+
+  public Kernel getKernel() {
+    return kernel;
+  }
+
+  public SimulatedCluster getCluster() {
+    return cluster;
+  }
+
+  public SimulatedWorkload getWorkload() {
+    return workload;
+  }
+
+  /** Bootstraps the nodes and starts the load. */
+  public void startCluster() {
+    cluster.bootstrapNodes();
+    runUntil("every group has a leader", cluster::isHealthy);
+    workload.startApplications();
+    faults.startHealthChecks();
+  }
+
+  /**
+   * Checks that the cluster recovers, delivers everything, agrees on its state and stops cleanly.
+   */
+  public void finishRun() {
+    awaitRecovery();
+    awaitDeliveries();
+    stopProcesses();
+  }
+
+  /** The load continues, since recovery must not depend on an idle cluster. */
+  private void awaitRecovery() {
+    runUntil("all nodes and clients have recovered", faults::isHealthy);
+    // Pending timers may fill the disk budget.
+    faults.skipToLastTimer();
+    runUntil("every producer has a new acknowledgement", workload.expectAcknowledgements());
+  }
+
+  private void awaitDeliveries() {
+    workload.stopSending();
+    faults.skipToLastTimer();
+    runUntil(
+        "no transaction is open",
+        () -> cluster.allBrokersMatch(broker -> broker.getTransactions().getOpenCount() == 0));
+    runUntil(
+        "all brokers have the acknowledged topic changes",
+        () -> cluster.allBrokersMatch(broker -> workload.isMetadataCurrent(broker.getMetadata())));
+    runUntil(
+        "all timers have fired and all queues are consumed",
+        () ->
+            !workload.hasIncompleteCalls()
+                && cluster.isIdle()
+                && cluster.allBrokersMatch(Simulation::isDrained));
+    // The checker does not miss a timer that could still be on time.
+    faults.skipToLastTimer();
+    workload.getChecker().reportMissingMessages();
+    workload.checkPromises();
+  }
+
+  private void stopProcesses() {
+    workload.getClients().forEach(ClientMachine::stopGracefully);
+    runUntil("all clients have closed", workload::haveClientsExited);
+    runUntil("the cluster is idle", cluster::isIdle);
+    invariants.checkFinalState();
+    for (Machine machine : cluster.getMachines()) {
+      machine.blockRestart();
+      machine.findInstance().ifPresent(NodeInstance::stopGracefully);
+    }
+    runUntil(
+        "all nodes have stopped",
+        () -> cluster.getMachines().stream().allMatch(machine -> machine.findInstance().isEmpty()));
+  }
+
+  private void runUntil(String description, BooleanSupplier condition) {
+    kernel.runUntil(description, PROGRESS_TIMEOUT_NANOS, condition);
+  }
+
+  private static boolean isDrained(Broker broker) {
+    QueueTable queues = broker.getQueues();
+    return broker.getTransactions().getOpenCount() == 0
+        && broker.getTimers().getPendingCount() == 0
+        && IntStream.range(0, queues.getQueueIdLimit())
+            .allMatch(
+                queueId -> {
+                  long offset = broker.getConsumers().getLowestUnacknowledgedOffset(queueId);
+                  return offset == QueueDescription.NO_SUBSCRIPTION
+                      || offset == queues.getIndexStore().getEndOffset(queueId);
+                });
+  }
+}

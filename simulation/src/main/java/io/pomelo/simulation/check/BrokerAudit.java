@@ -1,0 +1,150 @@
+package io.pomelo.simulation.check;
+
+import io.pomelo.broker.Broker;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.raft.Replica;
+import io.pomelo.raft.ReplicaStatus;
+import io.pomelo.simulation.cluster.Machine;
+import io.pomelo.simulation.kernel.Kernel;
+import io.pomelo.storage.file.Blocks;
+import io.pomelo.storage.index.IndexEntries;
+import io.pomelo.storage.index.QueueIndexStore;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Follows one broker from its recovery or snapshot on. It reads each index entry once, starting
+ * with the recovered ones, and compares entries and state with those of the other replicas.
+ */
+final class BrokerAudit {
+  private static final int READ_ENTRY_COUNT = 128;
+
+  /** State is compared at the positions that are multiples of this, which all replicas agree on. */
+  private static final long SAMPLE_INTERVAL_BYTES = 8 * Blocks.SIZE;
+
+  private final Kernel kernel;
+  private final Machine machine;
+  private final Replica<Broker> replica;
+  private final Broker broker;
+  private final GroupHistory history;
+  private final IndexEntries cachedEntries = new IndexEntries(READ_ENTRY_COUNT);
+  private final Map<Integer, Long> nextOffsetsByQueueId = new HashMap<>();
+  private long sampledPosition = -1;
+  private boolean isReading;
+
+  BrokerAudit(Kernel kernel, Machine machine, Replica<Broker> replica, GroupHistory history) {
+    this.kernel = kernel;
+    this.machine = machine;
+    this.replica = replica;
+    this.history = history;
+    broker = replica.getStateMachine();
+  }
+
+  boolean isAuditOf(Broker candidate) {
+    return broker.equals(candidate);
+  }
+
+  void checkSample(ReplicaStatus status) {
+    long position = status.appliedPosition();
+    // A replica with more to apply may have stopped in the middle of an entry.
+    boolean isBetweenEntries = position >= getDurableCommitPosition(status);
+    if (isBetweenEntries
+        && position != sampledPosition
+        && (sampledPosition < 0 || position % SAMPLE_INTERVAL_BYTES == 0)) {
+      sampledPosition = position;
+      history.checkDigest(machine, position, StateDigest.digestRunningBroker(broker));
+      readIndexes();
+    }
+  }
+
+  /** Compares the complete state of an idle broker that is about to stop. */
+  void checkFinalState() {
+    history.checkDigest(
+        machine, replica.getStatus().appliedPosition(), StateDigest.digestStoppingBroker(broker));
+  }
+
+  private void readIndexes() {
+    QueueTable queues = broker.getQueues();
+    for (int queueId = 0; queueId < queues.getQueueIdLimit() && !isReading; queueId++) {
+      if (queues.findTopic(queueId) != null) {
+        readIndex(queues.getIndexStore(), queueId);
+      }
+    }
+  }
+
+  private void readIndex(QueueIndexStore store, int queueId) {
+    long offset =
+        Math.max(store.getStartOffset(queueId), nextOffsetsByQueueId.getOrDefault(queueId, 0L));
+    while (offset < store.getEndOffset(queueId)) {
+      if (!store.readCached(queueId, offset, READ_ENTRY_COUNT, cachedEntries)) {
+        isReading = true;
+        store.readEntries(queueId, offset, READ_ENTRY_COUNT, new DiskRead(queueId, offset));
+        return;
+      }
+      checkEntries(queueId, cachedEntries);
+      offset = cachedEntries.getEndOffset();
+    }
+  }
+
+  private void checkEntries(int queueId, IndexEntries entries) {
+    nextOffsetsByQueueId.put(queueId, entries.getEndOffset());
+    history.checkIndexEntries(machine, queueId, entries);
+    long limit = getDurableCommitPosition(replica.getStatus());
+    // A flipped bit can shorten the log below the checkpoint. The replica then serves no reads.
+    boolean isRepairingLog =
+        machine.getDisk().hasFlippedBits() && !replica.hasRecentLeaderContact();
+    for (int index = 0; index < entries.getCount() && !isRepairingLog; index++) {
+      if (entries.getPosition(index) + entries.getSize(index) > limit
+          || entries.getVisiblePosition(index) >= limit) {
+        kernel.failRun(
+            "I1: offset "
+                + (entries.getFirstOffset() + index)
+                + " of queue "
+                + queueId
+                + " on "
+                + machine
+                + " points past the durable, committed position "
+                + limit);
+      }
+    }
+  }
+
+  private static long getDurableCommitPosition(ReplicaStatus status) {
+    return Math.min(status.commitPosition(), status.durablePosition());
+  }
+
+  private final class DiskRead implements QueueIndexStore.ReadCallback {
+    private final int queueId;
+    private final long offset;
+
+    DiskRead(int queueId, long offset) {
+      this.queueId = queueId;
+      this.offset = offset;
+    }
+
+    @Override
+    public void onEntries(IndexEntries entries) {
+      isReading = false;
+      checkEntries(queueId, entries);
+      readIndexes();
+    }
+
+    @Override
+    public void onFailure(IOException failure) {
+      isReading = false;
+      nextOffsetsByQueueId.put(queueId, offset + READ_ENTRY_COUNT);
+      if (!machine.isInjectedFailure(failure)) {
+        kernel.failRun(
+            "I3: "
+                + machine
+                + " cannot read offset "
+                + offset
+                + " of queue "
+                + queueId
+                + " from an intact disk",
+            failure);
+      }
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package io.pomelo.simulation.check;
+
+import io.pomelo.broker.Broker;
+import io.pomelo.raft.Replica;
+import io.pomelo.server.NodeReplicas;
+import io.pomelo.simulation.cluster.ClusterObserver;
+import io.pomelo.simulation.cluster.Machine;
+import io.pomelo.simulation.kernel.Kernel;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Checks after every poll that a term has one leader, and audits each broker's indexes and state.
+ */
+public final class InvariantChecker implements ClusterObserver {
+  private static final int CONTROLLER_GROUP_ID = -1;
+
+  private record Term(int groupId, long number) {}
+
+  private final Kernel kernel;
+  private final Map<Term, Machine> leadersByTerm = new HashMap<>();
+  private final Map<Integer, GroupHistory> historiesByGroupId = new HashMap<>();
+  private final Map<Machine, BrokerAudit> audits = new LinkedHashMap<>();
+
+  public InvariantChecker(Kernel kernel) {
+    this.kernel = kernel;
+  }
+
+  @Override
+  public void onPolled(Machine machine, NodeReplicas replicas) {
+    int groupId = machine.getConfig().groupId();
+    Replica<Broker> replica = replicas.getBrokerReplica();
+    checkLeader(machine, groupId, replica);
+    replicas
+        .findControllerReplica()
+        .ifPresent(controller -> checkLeader(machine, CONTROLLER_GROUP_ID, controller));
+    BrokerAudit audit = audits.get(machine);
+    if (audit == null || !audit.isAuditOf(replica.getStateMachine())) {
+      audit =
+          new BrokerAudit(
+              kernel,
+              machine,
+              replica,
+              historiesByGroupId.computeIfAbsent(groupId, _ -> new GroupHistory(kernel)));
+      audits.put(machine, audit);
+    }
+    audit.checkSample(replica.getStatus());
+  }
+
+  /** Compares the complete state of all brokers. The cluster must be idle, and stop afterward. */
+  public void checkFinalState() {
+    audits.values().forEach(BrokerAudit::checkFinalState);
+  }
+
+  private void checkLeader(Machine machine, int groupId, Replica<?> replica) {
+    if (replica.isLeader()) {
+      Term term = new Term(groupId, replica.getStatus().term());
+      Machine leader = leadersByTerm.computeIfAbsent(term, _ -> machine);
+      if (!leader.equals(machine)) {
+        kernel.failRun("election safety: " + leader + " and " + machine + " both lead " + term);
+      }
+    }
+  }
+}

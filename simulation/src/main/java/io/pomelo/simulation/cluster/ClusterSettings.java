@@ -1,0 +1,55 @@
+package io.pomelo.simulation.cluster;
+
+import io.pomelo.broker.core.BrokerOptions;
+import io.pomelo.raft.ReplicaOptions;
+import io.pomelo.server.ReplicaLimits;
+import io.pomelo.simulation.kernel.Kernel;
+import io.pomelo.simulation.kernel.SeededRandom;
+import io.pomelo.storage.file.Blocks;
+import io.pomelo.storage.log.LogOptions;
+
+/**
+ * The shape, speed and limits of a run's cluster. The limits are so small that a few thousand
+ * messages cause checkpoints, cache misses, recycling, compaction and snapshots.
+ *
+ * @param pushLimitBytes the unread bytes at which a client's connection is not writable
+ */
+public record ClusterSettings(
+    int groupCount,
+    long maxNetworkLatencyNanos,
+    long maxDiskLatencyNanos,
+    long pushLimitBytes,
+    ReplicaLimits limits) {
+  private static final int KIBIBYTE = 1 << 10;
+  private static final int MEBIBYTE = 1 << 20;
+
+  public static ClusterSettings drawSettings(SeededRandom random) {
+    long diskBytes = random.nextLogUniform(3 * MEBIBYTE, 32 * MEBIBYTE);
+    return new ClusterSettings(
+        random.nextBoolean(0.8) ? 1 : random.nextInt(2, 4),
+        random.nextLogUniform(100 * Kernel.MICROSECOND, 5 * Kernel.MILLISECOND),
+        random.nextLogUniform(200 * Kernel.MICROSECOND, 10 * Kernel.MILLISECOND),
+        random.nextLogUniform(4 * KIBIBYTE, MEBIBYTE),
+        new ReplicaLimits(
+            new BrokerOptions(random.nextLogUniform(MEBIBYTE, 4 * MEBIBYTE), diskBytes),
+            drawReplicaOptions(random, diskBytes),
+            drawReplicaOptions(random, 512 * KIBIBYTE)));
+  }
+
+  /** Varies around the shares of {@code diskBytes} that a real node uses. */
+  private static ReplicaOptions drawReplicaOptions(SeededRandom random, long diskBytes) {
+    int batchBytes = (int) random.nextLogUniform(8 * KIBIBYTE, 128 * KIBIBYTE);
+    return new ReplicaOptions(
+        new LogOptions(
+            Blocks.alignUp(random.nextLogUniform(diskBytes / 128, diskBytes / 64)),
+            /* tailCacheBytes= */ random.nextLogUniform(16 * KIBIBYTE, MEBIBYTE),
+            /* maxRecycledSegments= */ random.nextInt(5),
+            /* directIo= */ random.nextBoolean(0.8)),
+        batchBytes,
+        /* maxInflightBytes= */ batchBytes * random.nextLong(8, 17),
+        /* checkpointIntervalBytes= */ random.nextLogUniform(diskBytes / 128, diskBytes / 32),
+        /* catchUpRetentionBytes= */ random.nextLogUniform(diskBytes / 16, diskBytes / 10),
+        /* rebuildBytesPerSecond= */ random.nextLogUniform(2 * MEBIBYTE, 64 * MEBIBYTE),
+        /* minFreeDiskBytes= */ diskBytes / 9);
+  }
+}

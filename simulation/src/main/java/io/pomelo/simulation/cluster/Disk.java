@@ -1,0 +1,196 @@
+package io.pomelo.simulation.cluster;
+
+import io.pomelo.simulation.kernel.Kernel;
+import io.pomelo.simulation.kernel.RecoveryPath;
+import io.pomelo.storage.StorageExecutors;
+import io.pomelo.storage.file.Blocks;
+import io.pomelo.storage.file.CrashInjector;
+import io.pomelo.storage.file.FileHandle;
+import io.pomelo.storage.file.FileTreeCopy;
+import io.pomelo.storage.file.MemoryFileSystem;
+import io.pomelo.storage.file.MemoryFileSystem.Operation;
+import io.pomelo.storage.file.OpenMode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** One machine's disk: its files, its latency, and the faults that are armed on its I/O calls. */
+public final class Disk {
+  public static final Path DATA_DIRECTORY = Path.of("/data");
+
+  /** A copy of the data directory, which includes any flipped bits. */
+  public record Image(FileTreeCopy files, boolean hasFlippedBits) {}
+
+  /** An I/O error that the simulator caused. */
+  static final class InjectedIoException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    InjectedIoException(Operation operation, Path path) {
+      super("injected failure of " + operation + " on " + path);
+    }
+  }
+
+  private final Kernel kernel;
+  private final long maxLatencyNanos;
+  private final List<MemoryFileSystem.FaultInjector> injectors = new CopyOnWriteArrayList<>();
+  private MemoryFileSystem fileSystem;
+  private long maxExtraDelayNanos;
+  private int stallCount;
+  private boolean hasFlippedBits;
+
+  Disk(Kernel kernel, long maxLatencyNanos) {
+    this.kernel = kernel;
+    this.maxLatencyNanos = maxLatencyNanos;
+    eraseFiles();
+  }
+
+  public MemoryFileSystem getFileSystem() {
+    return fileSystem;
+  }
+
+  /** Returns whether a bit was flipped since the disk was last erased, even if it is repaired. */
+  public boolean hasFlippedBits() {
+    return hasFlippedBits;
+  }
+
+  /** Replaces the disk with an empty one. No process may be running. */
+  public void eraseFiles() {
+    fileSystem = new MemoryFileSystem();
+    fileSystem.setFaultInjector(this::observeOperation);
+    hasFlippedBits = false;
+  }
+
+  public Image createImage() {
+    List<FileTreeCopy> copies = new ArrayList<>();
+    runWithoutFaults(() -> copies.add(new FileTreeCopy(fileSystem, DATA_DIRECTORY)));
+    return new Image(copies.getFirst(), hasFlippedBits);
+  }
+
+  /** See {@link FileTreeCopy#restoreFiles}. No process may be running. */
+  public void restoreImage(Image image, boolean isInPlace) {
+    runWithoutFaults(() -> image.files().restoreFiles(fileSystem, isInPlace));
+    hasFlippedBits = image.hasFlippedBits();
+  }
+
+  /**
+   * Flips a bit of {@code file}, unless it is empty. Blocks are mostly padding, so their start is
+   * preferred.
+   */
+  public void flipBit(Path file) {
+    runWithoutFaults(
+        () -> {
+          try (FileHandle handle = fileSystem.open(file, OpenMode.READ)) {
+            long size = handle.getSize();
+            if (size > 0) {
+              long blockOffset = kernel.getRandom().nextLong(size) / Blocks.SIZE * Blocks.SIZE;
+              long offset =
+                  blockOffset
+                      + kernel
+                          .getRandom()
+                          .nextLogUniform(1, Math.min(Blocks.SIZE, size - blockOffset))
+                      - 1;
+              fileSystem.flipBit(file, offset);
+              hasFlippedBits = true;
+              kernel
+                  .getTrace()
+                  .recordEvent("fault", "flipped a bit of " + file + " at offset " + offset);
+            }
+          }
+        });
+  }
+
+  /** Delays each I/O task by up to {@code maxDelayNanos} until the result is run. */
+  public Runnable delayTasks(long maxDelayNanos) {
+    maxExtraDelayNanos += maxDelayNanos;
+    return () -> maxExtraDelayNanos -= maxDelayNanos;
+  }
+
+  /** Completes no I/O task until the result is run. */
+  public Runnable stallTasks() {
+    stallCount++;
+    return () -> stallCount--;
+  }
+
+  /**
+   * Fails one call of {@code operations}, after {@code skippedCount} others. The result disarms it.
+   */
+  public Runnable armIoError(Set<Operation> operations, int skippedCount) {
+    AtomicInteger remainingCount = new AtomicInteger(skippedCount);
+    return addInjector(
+        (operation, path) -> {
+          if (operations.contains(operation) && remainingCount.getAndDecrement() == 0) {
+            throw new InjectedIoException(operation, path);
+          }
+        });
+  }
+
+  /** Runs {@code injector} before every I/O call until the result is run. */
+  Runnable addInjector(MemoryFileSystem.FaultInjector injector) {
+    injectors.add(injector);
+    return () -> injectors.remove(injector);
+  }
+
+  boolean isStalled() {
+    return stallCount > 0;
+  }
+
+  long drawLatencyNanos() {
+    return kernel.getRandom().nextLong(maxLatencyNanos + maxExtraDelayNanos);
+  }
+
+  /** Runs the first few I/O calls of a task that was in progress when its process ended. */
+  void runPartially(Runnable task) {
+    runWithoutFaults(
+        () ->
+            new CrashInjector(kernel.getRandom().nextInt(5)).runUntilCrash(fileSystem, task::run));
+  }
+
+  private void runWithoutFaults(StorageExecutors.IoTask task) {
+    fileSystem.setFaultInjector(MemoryFileSystem.FaultInjector.NONE);
+    try {
+      task.run();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      fileSystem.setFaultInjector(this::observeOperation);
+    }
+  }
+
+  private void observeOperation(Operation operation, Path path) throws IOException {
+    String name = path.toString();
+    kernel.getTrace().recordValue(31L * name.hashCode() + operation.name().hashCode());
+    for (MemoryFileSystem.FaultInjector injector : injectors) {
+      injector.beforeOperation(operation, path);
+    }
+    RecoveryPath reachedPath = findRecoveryPath(operation, name);
+    if (reachedPath != null) {
+      kernel.getTrace().countEvent(reachedPath);
+    }
+  }
+
+  private static @Nullable RecoveryPath findRecoveryPath(Operation operation, String path) {
+    if (operation == Operation.RENAME && path.contains("checkpoint")) {
+      return RecoveryPath.CHECKPOINT_PUBLISHED;
+    }
+    if (operation == Operation.RENAME && path.endsWith(".log")) {
+      return RecoveryPath.SEGMENT_RECYCLED;
+    }
+    if (operation == Operation.WRITE && path.endsWith(".queue")) {
+      return path.contains("/index/")
+          ? RecoveryPath.INDEX_FILE_WRITTEN
+          : RecoveryPath.SCHEDULE_FILE_WRITTEN;
+    }
+    if (operation == Operation.READ && path.endsWith(".queue")) {
+      return path.contains("/index/")
+          ? RecoveryPath.INDEX_FILE_READ
+          : RecoveryPath.SCHEDULE_FILE_READ;
+    }
+    return null;
+  }
+}

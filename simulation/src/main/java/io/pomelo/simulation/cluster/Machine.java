@@ -1,0 +1,177 @@
+package io.pomelo.simulation.cluster;
+
+import io.pomelo.broker.core.BrokerOptions;
+import io.pomelo.server.Failures;
+import io.pomelo.server.NodeReplicas;
+import io.pomelo.server.config.Budgets;
+import io.pomelo.server.config.HostPort;
+import io.pomelo.server.config.NodeConfig;
+import io.pomelo.simulation.kernel.HostClock;
+import io.pomelo.simulation.kernel.Kernel;
+import io.pomelo.simulation.kernel.RecoveryPath;
+import io.pomelo.simulation.kernel.SimulatedProcess;
+import io.pomelo.simulation.network.Host;
+import io.pomelo.storage.CorruptionException;
+import io.pomelo.storage.file.DiskFullException;
+import io.pomelo.storage.file.MemoryFileSystem.Operation;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A machine that runs one node, with a supervisor that restarts the process whenever it ends. */
+public final class Machine implements SimulatedProcess.Observer {
+  public static final int CLIENT_PORT = 7400;
+  static final int PEER_PORT = 7401;
+
+  private final Kernel kernel;
+  private final SimulatedCluster cluster;
+  private final NodeConfig config;
+  private final Host host;
+  private final HostClock clock;
+  private final Disk disk;
+  private @Nullable NodeInstance instance;
+  private int restartBlockCount;
+
+  Machine(Kernel kernel, SimulatedCluster cluster, ClusterSettings settings, int nodeId) {
+    this.kernel = kernel;
+    this.cluster = cluster;
+    String name = "node-" + nodeId;
+    BrokerOptions options = settings.limits().broker();
+    config =
+        new NodeConfig(
+            nodeId,
+            nodeId / NodeConfig.NODES_PER_GROUP,
+            Disk.DATA_DIRECTORY,
+            name,
+            new HostPort(name, CLIENT_PORT),
+            new HostPort(name, PEER_PORT),
+            new Budgets(options.memoryBudgetBytes(), options.diskBudgetBytes(), 1));
+    host = new Host(kernel, name, settings.maxNetworkLatencyNanos());
+    clock = new HostClock(kernel);
+    disk = new Disk(kernel, settings.maxDiskLatencyNanos());
+  }
+
+  public NodeConfig getConfig() {
+    return config;
+  }
+
+  public Host getHost() {
+    return host;
+  }
+
+  public HostClock getClock() {
+    return clock;
+  }
+
+  public Disk getDisk() {
+    return disk;
+  }
+
+  /** Returns the current process, or nothing while the node is down. */
+  public Optional<NodeInstance> findInstance() {
+    return Optional.ofNullable(instance);
+  }
+
+  /** Returns the replicas of the current process, if it has opened them. */
+  public Optional<NodeReplicas> findReplicas() {
+    return findInstance().flatMap(NodeInstance::findReplicas);
+  }
+
+  /** Keeps the supervisor from starting a process until the result is run. */
+  public Runnable blockRestart() {
+    restartBlockCount++;
+    return () -> {
+      restartBlockCount--;
+      startProcess();
+    };
+  }
+
+  /** Ends the process. Its connections close, and its unsynced writes stay in the page cache. */
+  public void killProcess() {
+    endProcess();
+    host.closeSockets();
+    disk.getFileSystem().simulateProcessKill();
+  }
+
+  /** Ends the process. Peers get no signal, and any subset of the unsynced sectors survives. */
+  public void cutPower() {
+    endProcess();
+    host.cutPower();
+    disk.getFileSystem().simulatePowerLoss(kernel.getRandom());
+  }
+
+  /**
+   * Ends the process before a call of {@code operations}, after {@code skippedCount} others, and
+   * then runs {@code crash}, which must kill it or cut its power. The result disarms the crash.
+   */
+  public Runnable armCrash(Set<Operation> operations, int skippedCount, Runnable crash) {
+    CrashPoint crashPoint = new CrashPoint(this, operations, skippedCount, crash);
+    return crashPoint::disarm;
+  }
+
+  void startProcess() {
+    if (instance == null && restartBlockCount == 0) {
+      kernel.getTrace().recordEvent(host.getName(), "starts");
+      host.restorePower();
+      instance =
+          new NodeInstance(new SimulatedProcess(kernel, host.getName(), this), this, cluster);
+    }
+  }
+
+  private void endProcess() {
+    if (instance != null) {
+      instance.terminate();
+      instance = null;
+      kernel.scheduleEvent(
+          kernel.getRandom().nextLogUniform(10 * Kernel.MILLISECOND, Kernel.SECOND),
+          this::startProcess);
+    }
+  }
+
+  /** A node may stop only because of an error that the simulator injected. */
+  @Override
+  public void onUncaughtException(Throwable failure) {
+    kernel.getTrace().recordEvent(host.getName(), "stops: " + Failures.describeFailure(failure));
+    boolean hasRecovered = findReplicas().isPresent();
+    killProcess();
+    if (hasCause(failure, Disk.InjectedIoException.class)
+        || hasCause(failure, DiskFullException.class)) {
+      kernel.getTrace().countEvent(RecoveryPath.STOPPED_BY_IO_ERROR);
+    } else if (!disk.hasFlippedBits() || !hasCause(failure, CorruptionException.class)) {
+      kernel.failRun(this + " stopped: " + failure, failure);
+    } else if (hasRecovered) {
+      kernel.getTrace().countEvent(RecoveryPath.STOPPED_BY_CORRUPTION);
+    } else {
+      // The operator's remedy for a node that refuses to start.
+      kernel.getTrace().countEvent(RecoveryPath.ERASED_AFTER_REFUSED_START);
+      disk.eraseFiles();
+    }
+  }
+
+  /**
+   * Repair from a peer would hide that a crash has damaged synced data, so it is a failure itself.
+   */
+  @Override
+  public void onPathReached(RecoveryPath path, String message) {
+    if (path.isRepair() && !disk.hasFlippedBits()) {
+      kernel.failRun("I3: " + this + " found damage on an intact disk: " + message);
+    }
+  }
+
+  /**
+   * Returns whether {@code failure} is the expected result of an injected I/O error or bit flip.
+   */
+  public boolean isInjectedFailure(Throwable failure) {
+    return hasCause(failure, Disk.InjectedIoException.class)
+        || (disk.hasFlippedBits() && hasCause(failure, CorruptionException.class));
+  }
+
+  private static boolean hasCause(@Nullable Throwable failure, Class<? extends Throwable> type) {
+    return failure != null && (type.isInstance(failure) || hasCause(failure.getCause(), type));
+  }
+
+  @Override
+  public String toString() {
+    return host.getName();
+  }
+}

@@ -1,0 +1,176 @@
+package io.pomelo.simulation.cluster;
+
+import io.pomelo.controller.MetadataSynchronizer;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.metadata.MetadataUpdate;
+import io.pomelo.protocol.metadata.WatchMetadataRequest;
+import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.protocol.node.NodeDescriptor;
+import io.pomelo.server.NodeDirectory;
+import io.pomelo.server.NodeEnvironment;
+import io.pomelo.server.NodeReplicas;
+import io.pomelo.server.NodeRouter;
+import io.pomelo.simulation.kernel.EventLoop;
+import io.pomelo.simulation.kernel.Kernel;
+import io.pomelo.simulation.kernel.SimulatedProcess;
+import io.pomelo.storage.file.FileSystem;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One process of a node: the counterpart of the server's {@code Node}, around the same {@link
+ * NodeRouter}.
+ */
+public final class NodeInstance {
+  private static final long POLL_INTERVAL_NANOS = 10 * Kernel.MILLISECOND;
+
+  private final SimulatedProcess process;
+  private final Machine machine;
+  private final SimulatedCluster cluster;
+  private final EventLoop replicaThread;
+  private final IoThreads ioThreads;
+  private @Nullable NodeDirectory directory;
+  private @Nullable NodeRouter router;
+  private boolean isStopping;
+  private boolean isClosed;
+
+  NodeInstance(SimulatedProcess process, Machine machine, SimulatedCluster cluster) {
+    this.process = process;
+    this.machine = machine;
+    this.cluster = cluster;
+    replicaThread = new EventLoop(process, this::poll);
+    ioThreads = new IoThreads(process, machine.getDisk());
+    replicaThread.execute(
+        () -> {
+          try {
+            recoverNode();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+
+  public SimulatedProcess getProcess() {
+    return process;
+  }
+
+  /** Stops as on SIGTERM, and checks that every buffer and file was released. */
+  public void stopGracefully() {
+    if (!isStopping) {
+      isStopping = true;
+      replicaThread.execute(
+          () -> {
+            var _ =
+                findReplicas()
+                    .map(NodeReplicas::transferLeadership)
+                    .orElseGet(CompletableFuture::allOf)
+                    .thenRun(() -> replicaThread.execute(this::closeReplicas));
+          });
+    }
+  }
+
+  Optional<NodeReplicas> findReplicas() {
+    return router == null || isClosed ? Optional.empty() : router.getReplicas();
+  }
+
+  NodeDescriptor getDescriptor() {
+    return Objects.requireNonNull(directory).getDescriptor();
+  }
+
+  void acceptPlan(BootstrapPlan plan) {
+    replicaThread.execute(() -> Objects.requireNonNull(router).acceptPlan(plan));
+  }
+
+  void terminate() {
+    process.terminate();
+    ioThreads.interruptTasks();
+  }
+
+  private void recoverNode() throws IOException {
+    RandomGenerator random = process.getKernel().getRandom();
+    FileSystem fileSystem = machine.getDisk().getFileSystem();
+    ClusterSettings settings = cluster.getSettings();
+    PeerLinks peerLinks = new PeerLinks(machine, cluster, replicaThread);
+    directory = NodeDirectory.open(machine.getConfig(), fileSystem, random);
+    NodeRouter newRouter =
+        new NodeRouter(
+            directory,
+            settings.limits(),
+            new NodeEnvironment(
+                machine.getClock(),
+                random,
+                fileSystem,
+                process.getAllocator(),
+                /* processId= */ 1,
+                ioThreads.createExecutors(replicaThread),
+                ioThreads.createExecutors(replicaThread),
+                peerLinks::createTransport,
+                _ -> this::sendWatchRequest));
+    router = newRouter;
+    BootstrapPlan plan = directory.readPlan();
+    if (plan != null) {
+      newRouter.startReplicas(plan);
+    }
+    peerLinks.bindPort(newRouter);
+    machine
+        .getHost()
+        .bindPort(
+            Machine.CLIENT_PORT,
+            replicaThread,
+            socket -> new AcceptedClient(socket, process, machine, cluster, newRouter));
+    schedulePoll();
+  }
+
+  private void sendWatchRequest(
+      int nodeId, WatchMetadataRequest request, MetadataSynchronizer.ResponseCallback callback) {
+    SingleRequest.sendRequest(
+        machine.getHost(),
+        replicaThread,
+        cluster.getMachines().get(nodeId),
+        FrameType.WATCH_METADATA,
+        request,
+        body -> callback.onUpdate(MetadataUpdate.decode(body)),
+        callback::onFailure);
+  }
+
+  private void schedulePoll() {
+    process.scheduleTask(
+        POLL_INTERVAL_NANOS,
+        () -> {
+          schedulePoll();
+          poll();
+        });
+  }
+
+  private void poll() {
+    findReplicas()
+        .ifPresent(
+            replicas -> {
+              replicas.poll();
+              cluster.getObservers().forEach(observer -> observer.onPolled(machine, replicas));
+            });
+    if (isClosed && ioThreads.isIdle() && replicaThread.isIdle()) {
+      exitProcess();
+    }
+  }
+
+  private void closeReplicas() {
+    findReplicas().ifPresent(NodeReplicas::close);
+    isClosed = true;
+    machine.getHost().closeSockets();
+  }
+
+  private void exitProcess() {
+    process.exitNormally();
+    int handleCount = machine.getDisk().getFileSystem().getOpenHandleCount();
+    if (handleCount != 0) {
+      process.getKernel().failRun(machine + " leaked " + handleCount + " open files");
+    }
+    machine.killProcess();
+  }
+}

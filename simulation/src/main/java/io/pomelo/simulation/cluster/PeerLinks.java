@@ -1,0 +1,123 @@
+package io.pomelo.simulation.cluster;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.raft.PeerTransport;
+import io.pomelo.server.transport.PeerFrameType;
+import io.pomelo.server.transport.PeerHandler;
+import io.pomelo.simulation.kernel.EventLoop;
+import io.pomelo.simulation.kernel.Kernel;
+import io.pomelo.simulation.network.Socket;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The counterpart of the server's {@code PeerNetwork}: one connection to each peer, opened on
+ * demand.
+ */
+final class PeerLinks {
+  private static final long UNACKNOWLEDGED_TIMEOUT_NANOS = 3 * Kernel.SECOND;
+  private static final int NO_NODE = -1;
+
+  private final Machine machine;
+  private final SimulatedCluster cluster;
+  private final EventLoop replicaThread;
+  private final Map<Integer, Socket> socketsByNodeId = new HashMap<>();
+  private @Nullable PeerHandler handler;
+
+  PeerLinks(Machine machine, SimulatedCluster cluster, EventLoop replicaThread) {
+    this.machine = machine;
+    this.cluster = cluster;
+    this.replicaThread = replicaThread;
+  }
+
+  void bindPort(PeerHandler peerHandler) {
+    handler = peerHandler;
+    machine.getHost().bindPort(Machine.PEER_PORT, replicaThread, _ -> new Receiver());
+  }
+
+  PeerTransport createTransport(PeerFrameType type) {
+    return (nodeId, message) -> {
+      ByteBuf frame =
+          replicaThread
+              .getProcess()
+              .getAllocator()
+              .buffer(1 + Integer.BYTES + message.readableBytes());
+      frame
+          .writeBoolean(type == PeerFrameType.BROKER_MESSAGE)
+          .writeInt(machine.getConfig().nodeId())
+          .writeBytes(message);
+      message.release();
+      socketsByNodeId.computeIfAbsent(nodeId, this::openSocket).sendMessage(frame);
+    };
+  }
+
+  private Socket openSocket(int nodeId) {
+    Socket socket =
+        machine
+            .getHost()
+            .openSocket(
+                cluster.getMachines().get(nodeId).getHost(),
+                Machine.PEER_PORT,
+                replicaThread,
+                _ -> new OutboundListener(nodeId));
+    socket.setTimeoutNanos(UNACKNOWLEDGED_TIMEOUT_NANOS);
+    return socket;
+  }
+
+  private PeerHandler getHandler() {
+    return Objects.requireNonNull(handler);
+  }
+
+  private final class OutboundListener implements Socket.Listener {
+    private final int nodeId;
+    private boolean wasConnected;
+
+    OutboundListener(int nodeId) {
+      this.nodeId = nodeId;
+    }
+
+    @Override
+    public void onConnected() {
+      wasConnected = true;
+    }
+
+    @Override
+    public void onMessage(ByteBuf message) {
+      throw new IllegalStateException("node " + nodeId + " sent on a connection that it accepted");
+    }
+
+    @Override
+    public void onClosed(String reason) {
+      socketsByNodeId.remove(nodeId);
+      if (wasConnected) {
+        getHandler().onPeerDisconnected(nodeId);
+      }
+    }
+  }
+
+  private final class Receiver implements Socket.Listener {
+    private int sourceNodeId = NO_NODE;
+
+    @Override
+    public void onMessage(ByteBuf frame) {
+      if (getHandler().getPlan() == null) {
+        // A real node drops the message and asks the sender for its plan.
+        getHandler().acceptPlan(cluster.getPlan());
+        return;
+      }
+      PeerFrameType type =
+          frame.readBoolean() ? PeerFrameType.BROKER_MESSAGE : PeerFrameType.CONTROLLER_MESSAGE;
+      sourceNodeId = frame.readInt();
+      getHandler().handlePeerMessage(type, sourceNodeId, frame);
+    }
+
+    @Override
+    public void onClosed(String reason) {
+      if (sourceNodeId != NO_NODE) {
+        getHandler().onPeerDisconnected(sourceNodeId);
+      }
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package io.pomelo.simulation.cluster;
+
+import io.pomelo.raft.Replica;
+import io.pomelo.server.NodeReplicas;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/** The replicas of one Raft group: a broker group or the controller. */
+public final class ReplicaGroup {
+  private final List<Machine> machines;
+  private final Function<NodeReplicas, Replica<?>> replicaSelector;
+  private long recoveryPosition;
+
+  ReplicaGroup(List<Machine> machines, Function<NodeReplicas, Replica<?>> replicaSelector) {
+    this.machines = machines;
+    this.replicaSelector = replicaSelector;
+  }
+
+  public List<Machine> getMachines() {
+    return machines;
+  }
+
+  /** Returns the machine of the leader with the highest term. */
+  public Optional<Machine> findLeader() {
+    return machines.stream()
+        .filter(machine -> findReplica(machine).filter(Replica::isLeader).isPresent())
+        .max(
+            Comparator.comparingLong(
+                machine -> findReplica(machine).orElseThrow().getStatus().term()));
+  }
+
+  /**
+   * Returns whether every replica votes, follows one leader and has passed the recovery position.
+   */
+  boolean isHealthy() {
+    List<Replica<?>> replicas = listReplicas();
+    return replicas.size() == machines.size()
+        && replicas.stream().anyMatch(Replica::isLeader)
+        && replicas.stream().map(Replica::getLeaderId).distinct().count() == 1
+        && replicas.stream()
+            .allMatch(
+                replica ->
+                    replica.hasRecentLeaderContact()
+                        && replica
+                            .getStatus()
+                            .membership()
+                            .equals(replicas.getFirst().getStatus().membership())
+                        && replica.getStatus().appliedPosition() >= recoveryPosition);
+  }
+
+  /** Returns whether every replica has applied the whole log of every other. */
+  boolean isIdle() {
+    return isHealthy()
+        && listReplicas().stream()
+                .map(Replica::getStatus)
+                .flatMapToLong(
+                    status -> LongStream.of(status.appliedPosition(), status.endPosition()))
+                .distinct()
+                .count()
+            == 1;
+  }
+
+  /** Makes {@link #isHealthy} false until every replica has applied what is committed now. */
+  void raiseRecoveryPosition() {
+    for (Replica<?> replica : listReplicas()) {
+      recoveryPosition = Math.max(recoveryPosition, replica.getStatus().commitPosition());
+    }
+  }
+
+  private List<Replica<?>> listReplicas() {
+    return machines.stream().flatMap(machine -> findReplica(machine).stream()).toList();
+  }
+
+  private Optional<Replica<?>> findReplica(Machine machine) {
+    return machine.findReplicas().map(replicaSelector);
+  }
+
+  @Override
+  public String toString() {
+    return machines.stream()
+        .map(
+            machine ->
+                "  "
+                    + machine
+                    + ": "
+                    + findReplica(machine)
+                        .map(replica -> replica.getStatus().toString())
+                        .orElse("down"))
+        .collect(Collectors.joining("\n"));
+  }
+}

@@ -1,0 +1,180 @@
+package io.pomelo.simulation.fault;
+
+import io.pomelo.simulation.cluster.Disk;
+import io.pomelo.simulation.cluster.Machine;
+import io.pomelo.simulation.cluster.SimulatedCluster;
+import io.pomelo.simulation.kernel.Kernel;
+import io.pomelo.simulation.kernel.SeededRandom;
+import io.pomelo.storage.file.MemoryFileSystem;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The faults that destroy synced data. A majority tolerates that on one node, so all of them affect
+ * the same machine until the cluster has recovered.
+ */
+final class DataLossFaults {
+  private static final long MEAN_BACKUP_INTERVAL_NANOS = 4 * Kernel.SECOND;
+
+  private record Backup(Disk.Image image, MemoryFileSystem source) {}
+
+  private final Kernel kernel;
+  private final SeededRandom random;
+  private final SimulatedCluster cluster;
+  private final Targets targets;
+  private final Map<Machine, Backup> backups = new LinkedHashMap<>();
+  private @Nullable Machine damagedMachine;
+  private boolean isRollbackPending;
+  private long nextBackupNanos;
+
+  DataLossFaults(Kernel kernel, SimulatedCluster cluster, Targets targets) {
+    this.kernel = kernel;
+    this.cluster = cluster;
+    this.targets = targets;
+    random = kernel.getRandom();
+  }
+
+  /** Takes backups, and lets another machine lose data. The first call precedes all faults. */
+  void onClusterHealthy() {
+    isRollbackPending = false;
+    if (!hasLatentDamage()) {
+      damagedMachine = null;
+    }
+    if (kernel.getTimeNanos() >= nextBackupNanos) {
+      nextBackupNanos = kernel.getTimeNanos() + random.nextLong(2 * MEAN_BACKUP_INTERVAL_NANOS);
+      for (Machine machine :
+          backups.isEmpty()
+              ? cluster.getMachines()
+              : List.of(random.chooseElement(cluster.getMachines()))) {
+        backups.put(
+            machine,
+            new Backup(machine.getDisk().createImage(), machine.getDisk().getFileSystem()));
+      }
+    }
+  }
+
+  /** Returns whether a disk may hold a flipped bit that its node has not noticed. */
+  boolean hasLatentDamage() {
+    return damagedMachine != null && damagedMachine.getDisk().hasFlippedBits();
+  }
+
+  /** Only reachable peers reveal a rollback, so no other fault may begin while this is true. */
+  boolean isRollbackPending() {
+    return isRollbackPending;
+  }
+
+  boolean canRollBack() {
+    return !listRollbackTargets().isEmpty();
+  }
+
+  Runnable wipeDisk(long durationNanos) {
+    return damageStoppedMachine(durationNanos, machine -> machine.getDisk().eraseFiles());
+  }
+
+  Runnable restoreDisk(long durationNanos) {
+    return damageStoppedMachine(
+        durationNanos, machine -> restoreBackup(machine, /* isInPlace= */ false));
+  }
+
+  Runnable flipBits(long durationNanos) {
+    if (random.nextBoolean()) {
+      return damageStoppedMachine(durationNanos, this::flipRandomBits);
+    }
+    flipRandomBits(chooseMachine());
+    return () -> {};
+  }
+
+  Runnable rollBackVolume() {
+    Machine machine = targets.chooseFrom(listRollbackTargets());
+    damagedMachine = machine;
+    isRollbackPending = true;
+    machine.killProcess();
+    restoreBackup(machine, /* isInPlace= */ true);
+    return machine.blockRestart();
+  }
+
+  /** A volume can be rolled back only to a snapshot of itself, not of the disk that it replaced. */
+  private List<Machine> listRollbackTargets() {
+    return backups.entrySet().stream()
+        .filter(entry -> entry.getValue().source().equals(entry.getKey().getDisk().getFileSystem()))
+        .map(Map.Entry::getKey)
+        .filter(machine -> damagedMachine == null || machine.equals(damagedMachine))
+        .toList();
+  }
+
+  private void restoreBackup(Machine machine, boolean isInPlace) {
+    machine.getDisk().restoreImage(Objects.requireNonNull(backups.get(machine)).image(), isInPlace);
+  }
+
+  private Machine chooseMachine() {
+    damagedMachine =
+        damagedMachine == null
+            ? targets.chooseMachine()
+            : targets.chooseFrom(List.of(damagedMachine));
+    return damagedMachine;
+  }
+
+  private Runnable damageStoppedMachine(long durationNanos, Consumer<Machine> damage) {
+    Machine machine = chooseMachine();
+    Runnable stopAndDamage =
+        () -> {
+          machine.killProcess();
+          damage.accept(machine);
+        };
+    if (random.nextBoolean()) {
+      return damageWithLaggingPeer(machine, durationNanos, stopAndDamage);
+    }
+    stopAndDamage.run();
+    return machine.blockRestart();
+  }
+
+  /**
+   * The worst case for a lost disk: one peer has missed the newest commits, and the only peer that
+   * has them is unreachable afterward. If the damaged node votes, those commits are lost.
+   */
+  private Runnable damageWithLaggingPeer(
+      Machine machine, long durationNanos, Runnable stopAndDamage) {
+    List<Machine> peers =
+        new ArrayList<>(cluster.getBrokerGroups().get(machine.getConfig().groupId()).getMachines());
+    peers.remove(machine);
+    Collections.shuffle(peers, random);
+    kernel.getTrace().recordEvent("fault", "isolates " + peers.getFirst());
+    UndoList isolation =
+        new UndoList()
+            .blockBothDirections(List.of(peers.getFirst().getHost()), targets.listNodeHosts());
+    kernel.scheduleEvent(
+        durationNanos / 4,
+        () -> {
+          kernel
+              .getTrace()
+              .recordEvent(
+                  "fault", "damages " + machine + ", and isolates " + peers.getLast() + " instead");
+          stopAndDamage.run();
+          isolation.run();
+          isolation.blockBothDirections(
+              List.of(peers.getLast().getHost()), targets.listNodeHosts());
+        });
+    return isolation;
+  }
+
+  /** Chooses a directory first, so that the many segments do not hide the other files. */
+  private void flipRandomBits(Machine machine) {
+    List<Path> files = machine.getDisk().getFileSystem().listFilesRecursively(Disk.DATA_DIRECTORY);
+    List<Path> directories = files.stream().map(Path::getParent).distinct().toList();
+    for (long count = files.isEmpty() ? 0 : random.nextLogUniform(1, 6); count > 0; count--) {
+      Path directory = random.chooseElement(directories);
+      machine
+          .getDisk()
+          .flipBit(
+              random.chooseElement(
+                  files.stream().filter(file -> file.startsWith(directory)).toList()));
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package io.pomelo.simulation.fault;
+
+import io.pomelo.bench.checker.Outage;
+import io.pomelo.simulation.cluster.SimulatedCluster;
+import io.pomelo.simulation.kernel.Kernel;
+import io.pomelo.simulation.workload.SimulatedWorkload;
+import org.jspecify.annotations.Nullable;
+
+/** Starts and ends random faults, and tells the checker when they excuse a late timer. */
+public final class FaultScheduler {
+  private static final long HEALTH_CHECK_INTERVAL_NANOS = 100 * Kernel.MILLISECOND;
+
+  /** Covers the lease of a crashed consumer, which a new leader honors in full. */
+  private static final long CONSUMER_RECOVERY_NANOS = 5 * Kernel.SECOND;
+
+  private final Kernel kernel;
+  private final SimulatedCluster cluster;
+  private final SimulatedWorkload workload;
+
+  private final DataLossFaults dataLossFaults;
+  private final FaultActions actions;
+  private @Nullable Outage outage;
+  private long lastUnhealthyNanos;
+  private int activeCount;
+  private boolean isHealthy = true;
+
+  public FaultScheduler(Kernel kernel, SimulatedCluster cluster, SimulatedWorkload workload) {
+    this.kernel = kernel;
+    this.cluster = cluster;
+    this.workload = workload;
+
+    Targets targets = new Targets(kernel, cluster, workload);
+    dataLossFaults = new DataLossFaults(kernel, cluster, targets);
+    actions = new FaultActions(kernel, cluster, workload, targets, dataLossFaults);
+  }
+
+  public void startHealthChecks() {
+    checkHealth();
+  }
+
+  /**
+   * Runs the simulation while it starts faults. Those that are still active end at their own time.
+   */
+  public void runRandomFaults(FaultSettings settings, long durationNanos) {
+    long endNanos = kernel.getTimeNanos() + durationNanos;
+    while (kernel.getTimeNanos() < endNanos) {
+      kernel.runFor(kernel.getRandom().nextLong(2 * settings.meanIntervalNanos()));
+      boolean mustRecover = settings.maxActiveCount() == 1 || dataLossFaults.isRollbackPending();
+      if (mustRecover ? isHealthy : activeCount < settings.maxActiveCount()) {
+        injectFault(
+            kernel.getRandom().chooseElement(settings.types()),
+            settings.drawDurationNanos(kernel.getRandom()));
+      }
+    }
+  }
+
+  /**
+   * Returns whether no fault is active, and all nodes and clients have recovered from the last one.
+   */
+  public boolean isHealthy() {
+    return isHealthy;
+  }
+
+  /** Advances all wall clocks until every timer is due. */
+  public void skipToLastTimer() {
+    beginOutage();
+    kernel.skipWallTime(SimulatedWorkload.MAX_DELAY);
+  }
+
+  private void injectFault(FaultType type, long durationNanos) {
+    if (type == FaultType.ROLLED_BACK_VOLUME && !(isHealthy && dataLossFaults.canRollBack())) {
+      return;
+    }
+    if (!isHealthy || !type.keepsTimerBound() || dataLossFaults.hasLatentDamage()) {
+      beginOutage();
+    }
+
+    kernel.getTrace().countEvent(type);
+    kernel
+        .getTrace()
+        .recordEvent("fault", type + " begins, for " + durationNanos / Kernel.MILLISECOND + " ms");
+    cluster.raiseRecoveryPositions();
+    isHealthy = false;
+    activeCount++;
+    Runnable undo = actions.injectFault(type, durationNanos);
+    kernel.scheduleEvent(
+        durationNanos,
+        () -> {
+          kernel.getTrace().recordEvent("fault", type + " ends");
+          undo.run();
+          activeCount--;
+          cluster.raiseRecoveryPositions();
+        });
+  }
+
+  private void beginOutage() {
+    lastUnhealthyNanos = kernel.getTimeNanos();
+    if (outage == null) {
+      outage = workload.getChecker().beginMajorityOutage();
+    }
+  }
+
+  private void checkHealth() {
+    isHealthy = activeCount == 0 && cluster.isHealthy() && workload.areClientsRunning();
+    if (isHealthy) {
+      dataLossFaults.onClusterHealthy();
+    } else {
+      lastUnhealthyNanos = kernel.getTimeNanos();
+    }
+    if (outage != null && kernel.getTimeNanos() - lastUnhealthyNanos >= CONSUMER_RECOVERY_NANOS) {
+      outage.close();
+      outage = null;
+    }
+    kernel.scheduleEvent(HEALTH_CHECK_INTERVAL_NANOS, this::checkHealth);
+  }
+}

@@ -1,0 +1,50 @@
+package io.pomelo.simulation.fault;
+
+/** The faults that a seed can enable. */
+public enum FaultType {
+  NODE_ISOLATION(true),
+  PARTITION(false),
+  ONE_WAY_PARTITION(false),
+  NETWORK_DELAY(false),
+  CONNECTION_RESET(true),
+  NODE_PAUSE(true),
+  NODE_KILL(true),
+  NODE_RESTART(true),
+  POWER_LOSS(true),
+  POWER_LOSS_OF_ALL_NODES(false),
+  CRASH_POINT(false),
+  CRASH_POINT_IN_RECOVERY(true),
+  CLOCK_STEP_FORWARD(true),
+  CLOCK_STEP_BACKWARD(true),
+  TIME_SKIP(false),
+  SLOW_DISK(false),
+  STALLED_DISK(true),
+  FULL_DISK(false),
+  SYNC_ERROR(true),
+  WRITE_ERROR(true),
+  BIT_FLIP(false),
+  WIPED_DISK(false),
+  RESTORED_DISK(false),
+  ROLLED_BACK_VOLUME(true),
+  CLIENT_PAUSE(false),
+  CLIENT_CLOCK_STEP(true),
+  PRODUCER_CRASH(true),
+  PRODUCER_RESTART(true),
+  CONSUMER_CRASH(false),
+  CONSUMER_RESTART(false),
+  FAILING_KEY(false);
+
+  private final boolean keepsTimerBound;
+
+  FaultType(boolean keepsTimerBound) {
+    this.keepsTimerBound = keepsTimerBound;
+  }
+
+  /**
+   * Returns whether timers must be at most 5 s late when this is the only fault of a healthy
+   * cluster.
+   */
+  boolean keepsTimerBound() {
+    return keepsTimerBound;
+  }
+}

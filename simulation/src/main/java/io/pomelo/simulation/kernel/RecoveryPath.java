@@ -1,0 +1,75 @@
+package io.pomelo.simulation.kernel;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The recovery and maintenance paths that runs should reach. Most are recognized by a part of their
+ * log statement; a test fails if a statement's text changes so that its path is no longer counted.
+ */
+public enum RecoveryPath {
+  ELECTION_WON("leads term"),
+  LEADER_STEPPED_DOWN("steps down in term"),
+  MEMBERSHIP_CHANGED("changes the group"),
+  SNAPSHOT_INSTALLED("installed the checkpoint"),
+  SNAPSHOT_RESTARTED("restarts its snapshot transfer"),
+  OLD_DISK_REPORTED_BY_PEER("has an old copy of its data"),
+  OLD_DISK_CAUGHT_UP("caught up after a restore"),
+  LOG_END_RECOVERED("ends at unwritten or torn space"),
+  MIRRORED_COPY_IGNORED("Ignoring one of two copies"),
+  DAMAGED_LOG_REFETCHED("must be fetched from a peer"),
+  DAMAGED_CHECKPOINT_DISCARDED("Discarding checkpoint"),
+  DAMAGED_STATE_REBUILT("Rebuilding the state"),
+  DISK_SPACE_REGAINED("has space again"),
+  DELIVERY_STREAM_MOVED("Leaving the delivery stream"),
+  CONSUMER_LEASE_EXPIRED("The lease of a member"),
+  CHECKPOINT_PUBLISHED,
+  SEGMENT_RECYCLED,
+  INDEX_FILE_WRITTEN,
+  INDEX_FILE_READ,
+  SCHEDULE_FILE_WRITTEN,
+  SCHEDULE_FILE_READ,
+  CRASH_AT_IO_CALL,
+  CRASH_DURING_RECOVERY,
+  STOPPED_BY_IO_ERROR,
+  STOPPED_BY_CORRUPTION,
+  ERASED_AFTER_REFUSED_START,
+  SEND_ACKNOWLEDGED,
+  SEND_REFUSED,
+  SEND_OUTCOME_UNKNOWN,
+  TRANSACTION_CHECKED,
+  OPPOSITE_DECISION_REFUSED,
+  TIMER_CANCELLED,
+  TIMER_DELIVERED,
+  DISTANT_TIMER_DELIVERED,
+  MESSAGE_REDELIVERED,
+  STALE_COMMIT_REJECTED;
+
+  private static final List<RecoveryPath> PATHS = List.of(values());
+
+  private final @Nullable String logText;
+
+  RecoveryPath() {
+    this.logText = null;
+  }
+
+  RecoveryPath(String logText) {
+    this.logText = logText;
+  }
+
+  /** Returns whether the path repairs synced data, which no crash may damage. */
+  public boolean isRepair() {
+    return this == DAMAGED_LOG_REFETCHED
+        || this == DAMAGED_CHECKPOINT_DISCARDED
+        || this == DAMAGED_STATE_REBUILT;
+  }
+
+  static @Nullable RecoveryPath findByLogTemplate(String template) {
+    for (RecoveryPath path : PATHS) {
+      if (path.logText != null && template.contains(path.logText)) {
+        return path;
+      }
+    }
+    return null;
+  }
+}

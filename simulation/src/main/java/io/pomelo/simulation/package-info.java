@@ -1,0 +1,8 @@
+/**
+ * Runs a whole cluster and its clients from one seed, on one thread, in virtual time. See
+ * docs/testing.md.
+ */
+@NullMarked
+package io.pomelo.simulation;
+
+import org.jspecify.annotations.NullMarked;

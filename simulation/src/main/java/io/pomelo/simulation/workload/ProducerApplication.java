@@ -1,0 +1,202 @@
+package io.pomelo.simulation.workload;
+
+import io.pomelo.bench.checker.CancelOutcome;
+import io.pomelo.bench.checker.DeliveryListener;
+import io.pomelo.bench.checker.MessageBody;
+import io.pomelo.bench.checker.PromiseChecker;
+import io.pomelo.bench.checker.SendOutcome;
+import io.pomelo.bench.checker.Sender;
+import io.pomelo.bench.checker.TrackedMessage;
+import io.pomelo.bench.checker.TrackedTransaction;
+import io.pomelo.client.CancelResult;
+import io.pomelo.client.Message;
+import io.pomelo.client.ProducerOptions;
+import io.pomelo.client.SendOutcomeUnknownException;
+import io.pomelo.client.SendRefusedException;
+import io.pomelo.client.SendResult;
+import io.pomelo.client.TransactionProducer;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.simulation.kernel.Kernel;
+import io.pomelo.simulation.kernel.RecoveryPath;
+import io.pomelo.simulation.kernel.SeededRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends plain, delayed and transactional messages without waiting for earlier ones, and cancels
+ * timers.
+ */
+final class ProducerApplication {
+  private static final int MAX_BURST_SIZE = 150;
+  private static final int MAX_BURST_BODY_BYTES = 64;
+  private static final long MAX_NEAR_DELAY_MS = 12_000;
+
+  private record Send(TrackedMessage tracked, Message message) {}
+
+  private final SimulatedWorkload workload;
+  private final WorkloadSettings settings;
+  private final Kernel kernel;
+  private final SeededRandom random;
+  private final PromiseChecker checker;
+  private final ClientProcess process;
+  private final Sender sender;
+  private final Runnable onAcknowledged;
+  private final TransactionResolver resolver;
+  private final TransactionProducer producer;
+
+  ProducerApplication(
+      SimulatedWorkload workload, ClientProcess process, Sender sender, Runnable onAcknowledged) {
+    this.workload = workload;
+    this.process = process;
+    this.sender = sender;
+    this.onAcknowledged = onAcknowledged;
+    settings = workload.getSettings();
+    kernel = workload.getKernel();
+    random = kernel.getRandom();
+    checker = workload.getChecker();
+    resolver = new TransactionResolver(workload, process);
+    producer =
+        process
+            .getClient()
+            .newTransactionProducer(
+                "checkout",
+                resolver::answerCheck,
+                ProducerOptions.DEFAULT
+                    .withBlockWhenFull(false)
+                    .withSendTimeout(Duration.ofMillis(random.nextLogUniform(500, 10_000)))
+                    .withCheckConcurrency((int) random.nextLogUniform(2, 128)));
+  }
+
+  void scheduleOperation() {
+    process.scheduleStep(
+        random.nextLong(2 * settings.meanIntervalNanos()),
+        () -> {
+          if (workload.isSending()) {
+            startOperation();
+            scheduleOperation();
+          }
+        });
+  }
+
+  private void startOperation() {
+    if (random.nextBoolean(settings.burstShare())) {
+      for (int count = random.nextInt(MAX_BURST_SIZE); count > 0; count--) {
+        sendMessage(MAX_BURST_BODY_BYTES);
+      }
+    } else if (random.nextBoolean(settings.transactionShare())) {
+      prepareTransaction();
+    } else {
+      sendMessage(settings.maxBodyBytes());
+    }
+  }
+
+  private void sendMessage(int maxBodyBytes) {
+    Send send = createSend(workload.drawKey(), maxBodyBytes, null);
+    process.handleResult(
+        producer.sendAsync(send.message()),
+        result -> recordAcknowledgement(send, result),
+        failure -> recordFailure(send, failure));
+  }
+
+  private void prepareTransaction() {
+    TrackedTransaction tracked = new TrackedTransaction();
+    String key = workload.drawKey();
+    List<Send> sends =
+        IntStream.range(0, random.nextInt(1, 4))
+            .mapToObj(_ -> createSend(key, settings.maxBodyBytes(), tracked))
+            .toList();
+    process.handleResult(
+        producer.prepareAsync(sends.stream().map(Send::message).toList()),
+        transaction -> {
+          for (int index = 0; index < sends.size(); index++) {
+            recordAcknowledgement(sends.get(index), transaction.getSendResults().get(index));
+          }
+          resolver.scheduleDecision(transaction, tracked);
+        },
+        failure -> {
+          sends.forEach(send -> recordFailure(send, failure));
+          checker.recordDecision(tracked, /* committed= */ false);
+        });
+  }
+
+  private Send createSend(String key, int maxBodyBytes, @Nullable TrackedTransaction transaction) {
+    String topic = random.chooseElement(SimulatedWorkload.TOPICS);
+    Message.Builder builder = Message.builder(topic).key(key);
+    long dueAtMs = TrackedMessage.NOT_DELAYED;
+    DeliveryListener listener = _ -> {};
+    if (random.nextBoolean(settings.timerShare())) {
+      boolean isDistant = random.nextBoolean(settings.distantTimerShare());
+      dueAtMs =
+          kernel.getWallTimeMs()
+              + random.nextLong(
+                  -500, isDistant ? SimulatedWorkload.MAX_DELAY.toMillis() : MAX_NEAR_DELAY_MS);
+      builder.deliverAt(Instant.ofEpochMilli(dueAtMs));
+      listener =
+          _ ->
+              kernel
+                  .getTrace()
+                  .countEvent(
+                      isDistant
+                          ? RecoveryPath.DISTANT_TIMER_DELIVERED
+                          : RecoveryPath.TIMER_DELIVERED);
+    }
+    TrackedMessage tracked =
+        checker.registerSend(
+            workload.getKeyHistory(topic, key), sender, dueAtMs, transaction, listener);
+    int bodyBytes = (int) random.nextLogUniform(MessageBody.MIN_SIZE, maxBodyBytes);
+    return new Send(tracked, builder.body(checker.createBody(tracked, bodyBytes)).build());
+  }
+
+  private void recordAcknowledgement(Send send, SendResult result) {
+    kernel.getTrace().countEvent(RecoveryPath.SEND_ACKNOWLEDGED);
+    checker.recordSendOutcome(send.tracked(), SendOutcome.ACKNOWLEDGED);
+    onAcknowledged.run();
+    if (result.getTimerHandle().isPresent() && random.nextBoolean(0.1)) {
+      // Half of the cancellations race with the firing.
+      long delayMs =
+          random.nextBoolean()
+              ? random.nextLong(MAX_NEAR_DELAY_MS)
+              : Math.min(
+                  MAX_NEAR_DELAY_MS,
+                  result.getDeliverAtMs() - kernel.getWallTimeMs() + random.nextLong(100));
+      process.scheduleStep(
+          delayMs * Kernel.MILLISECOND,
+          () -> cancelTimer(send.tracked(), result.getTimerHandle().orElseThrow()));
+    }
+  }
+
+  private void recordFailure(Send send, PomeloException failure) {
+    switch (failure) {
+      case SendRefusedException _ -> {
+        kernel.getTrace().countEvent(RecoveryPath.SEND_REFUSED);
+        checker.recordSendOutcome(send.tracked(), SendOutcome.REFUSED);
+      }
+      case SendOutcomeUnknownException _ -> {
+        kernel.getTrace().countEvent(RecoveryPath.SEND_OUTCOME_UNKNOWN);
+        checker.recordSendOutcome(send.tracked(), SendOutcome.UNKNOWN);
+      }
+      default -> process.reportUnexpected(failure);
+    }
+  }
+
+  private void cancelTimer(TrackedMessage message, String timerHandle) {
+    if (!workload.isSending()) {
+      return;
+    }
+    checker.recordCancelOutcome(message, CancelOutcome.UNKNOWN);
+    process.handleResult(
+        producer.cancelTimerAsync(timerHandle),
+        result -> {
+          if (result == CancelResult.CANCELLED) {
+            kernel.getTrace().countEvent(RecoveryPath.TIMER_CANCELLED);
+            checker.recordCancelOutcome(message, CancelOutcome.CANCELLED);
+          } else {
+            checker.recordCancelOutcome(message, CancelOutcome.NOT_CANCELLED);
+          }
+        },
+        _ -> {});
+  }
+}

@@ -1,0 +1,205 @@
+package io.pomelo.simulation.workload;
+
+import io.pomelo.bench.checker.KeyHistory;
+import io.pomelo.bench.checker.PromiseChecker;
+import io.pomelo.bench.checker.Sender;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.simulation.cluster.SimulatedCluster;
+import io.pomelo.simulation.kernel.Kernel;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** The applications of a run, and the state that outlives their processes. */
+public final class SimulatedWorkload {
+  static final List<String> TOPICS = List.of("orders", "payments");
+
+  /**
+   * The longest delay of a message. Beyond an hour, timers go to coarse buckets that are split
+   * later.
+   */
+  public static final Duration MAX_DELAY = Duration.ofHours(4);
+
+  private static final int RECENT_MESSAGE_COUNT = 1 << 16;
+  private static final long START_TIMEOUT_NANOS = 20 * Kernel.SECOND;
+
+  private final Kernel kernel;
+  private final SimulatedCluster cluster;
+  private final WorkloadSettings settings;
+  private final List<String> consumerGroups;
+  private final PromiseChecker checker;
+  private final TransactionLedger ledger;
+  private final TopicAdministrator administrator;
+  private final Map<String, KeyHistory> keyHistories = new HashMap<>();
+  private final List<ClientMachine> producers = new ArrayList<>();
+  private final List<ClientMachine> consumers = new ArrayList<>();
+  private final List<ClientMachine> clients = new ArrayList<>();
+  private final List<String> failingKeys = new ArrayList<>();
+  private final Set<String> acknowledgedProducers = new HashSet<>();
+  private int producerProcessCount;
+  private boolean isSending = true;
+
+  public SimulatedWorkload(Kernel kernel, SimulatedCluster cluster, WorkloadSettings settings) {
+    this.kernel = kernel;
+    this.cluster = cluster;
+    this.settings = settings;
+    consumerGroups =
+        IntStream.range(0, settings.consumerGroupCount())
+            .mapToObj(index -> "group-" + index)
+            .toList();
+    checker =
+        new PromiseChecker(
+            kernel.getRandom().nextInt(),
+            consumerGroups,
+            () -> Instant.ofEpochMilli(kernel.getWallTimeMs()),
+            RECENT_MESSAGE_COUNT);
+    ledger = new TransactionLedger(checker);
+    administrator = new TopicAdministrator(kernel, this::isSending);
+  }
+
+  /**
+   * Creates the topics and subscriptions, so that retention protects every message, and starts
+   * sending.
+   */
+  public void startApplications() {
+    int queueCount = settings.queuesPerGroup() * cluster.getSettings().groupCount();
+    addClient(
+        "admin",
+        process -> administrator.createTopics(process, TOPICS, queueCount, settings.retention()));
+    kernel.runUntil(
+        "the topics exist",
+        START_TIMEOUT_NANOS,
+        () -> TOPICS.stream().allMatch(administrator::hasTopic));
+    for (int index = 0; index < consumerGroups.size() * settings.membersPerGroup(); index++) {
+      int groupIndex = index % consumerGroups.size();
+      consumers.add(
+          addClient(
+              "consumer-" + index,
+              process ->
+                  new ConsumerApplication(this, process, groupIndex, consumerGroups.get(groupIndex))
+                      .startConsumer()));
+    }
+    kernel.runUntil(
+        "the subscriptions exist",
+        START_TIMEOUT_NANOS,
+        () ->
+            cluster.allBrokersMatch(
+                broker ->
+                    broker.getConsumers().getSubscriptionVersion()
+                        == (long) consumerGroups.size() * TOPICS.size()));
+    for (int index = 0; index < settings.producerCount(); index++) {
+      String name = "producer-" + index;
+      producers.add(
+          addClient(
+              name,
+              process ->
+                  new ProducerApplication(
+                          this,
+                          process,
+                          new Sender(producerProcessCount++, /* pipelined= */ true),
+                          () -> acknowledgedProducers.add(name))
+                      .scheduleOperation()));
+    }
+  }
+
+  public List<ClientMachine> getProducers() {
+    return producers;
+  }
+
+  public List<ClientMachine> getConsumers() {
+    return consumers;
+  }
+
+  public List<ClientMachine> getClients() {
+    return clients;
+  }
+
+  public PromiseChecker getChecker() {
+    return checker;
+  }
+
+  /** Makes all handlers fail for one busy key until the result is run. */
+  public Runnable failKey() {
+    String key = drawKey();
+    failingKeys.add(key);
+    return () -> failingKeys.remove(key);
+  }
+
+  /** Returns a condition that holds once every producer has had a further send acknowledged. */
+  public BooleanSupplier expectAcknowledgements() {
+    acknowledgedProducers.clear();
+    return () -> acknowledgedProducers.size() == producers.size();
+  }
+
+  /** Starts no further operations. Producers still decide transactions and answer checks. */
+  public void stopSending() {
+    isSending = false;
+  }
+
+  /** Returns whether {@code metadata} reflects every acknowledged topic creation and deletion. */
+  public boolean isMetadataCurrent(ClusterMetadata metadata) {
+    return administrator.matchesMetadata(metadata);
+  }
+
+  /** Returns whether a producer still waits for the result of a call. */
+  public boolean hasIncompleteCalls() {
+    return producers.stream().anyMatch(ClientMachine::hasIncompleteCalls);
+  }
+
+  public boolean areClientsRunning() {
+    return clients.stream().allMatch(ClientMachine::isRunning);
+  }
+
+  public boolean haveClientsExited() {
+    return clients.stream().noneMatch(ClientMachine::isAlive);
+  }
+
+  /** Fails the run if the history so far breaks a promise. */
+  public void checkPromises() {
+    if (checker.getViolations().getTotalCount() > 0) {
+      kernel.failRun(checker.getViolations().getExamples().getFirst());
+    }
+  }
+
+  Kernel getKernel() {
+    return kernel;
+  }
+
+  WorkloadSettings getSettings() {
+    return settings;
+  }
+
+  TransactionLedger getLedger() {
+    return ledger;
+  }
+
+  boolean isSending() {
+    return isSending;
+  }
+
+  boolean isKeyFailing(String key) {
+    return failingKeys.contains(key);
+  }
+
+  /** Returns a key; a few are far busier than the rest. */
+  String drawKey() {
+    return "key-" + kernel.getRandom().nextLogUniform(1, settings.keyCount());
+  }
+
+  KeyHistory getKeyHistory(String topic, String key) {
+    return keyHistories.computeIfAbsent(topic + "/" + key, _ -> checker.createKey(topic, key));
+  }
+
+  private ClientMachine addClient(String name, Consumer<ClientProcess> application) {
+    clients.add(new ClientMachine(kernel, cluster, name, application));
+    return clients.getLast();
+  }
+}

@@ -1,0 +1,114 @@
+package io.pomelo.simulation.workload;
+
+import io.pomelo.bench.checker.PromiseChecker;
+import io.pomelo.bench.checker.TrackedTransaction;
+import io.pomelo.client.OpenTransaction;
+import io.pomelo.client.Transaction;
+import io.pomelo.client.TransactionConflictException;
+import io.pomelo.client.TransactionState;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.simulation.kernel.Kernel;
+import io.pomelo.simulation.kernel.RecoveryPath;
+import io.pomelo.simulation.kernel.SeededRandom;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Decides a producer's transactions in the ledger, reports the decisions, and answers the broker's
+ * checks.
+ */
+final class TransactionResolver {
+  private final Kernel kernel;
+  private final SeededRandom random;
+  private final PromiseChecker checker;
+  private final TransactionLedger ledger;
+  private final ClientProcess process;
+
+  TransactionResolver(SimulatedWorkload workload, ClientProcess process) {
+    this.process = process;
+    kernel = workload.getKernel();
+    random = kernel.getRandom();
+    checker = workload.getChecker();
+    ledger = workload.getLedger();
+  }
+
+  TransactionState answerCheck(OpenTransaction check) {
+    kernel.getTrace().countEvent(RecoveryPath.TRANSACTION_CHECKED);
+    if (check.checkCount() <= 1 && random.nextBoolean(0.1)) {
+      return TransactionState.UNKNOWN;
+    }
+    return ledger.decideTransaction(check.transactionId(), /* commit= */ false)
+        ? TransactionState.COMMITTED
+        : TransactionState.ROLLED_BACK;
+  }
+
+  /** A few local transactions outlast the first check, and a few decisions are left to a check. */
+  void scheduleDecision(Transaction transaction, TrackedTransaction tracked) {
+    ledger.registerTransaction(transaction.getId(), tracked);
+    long maxDelayNanos = random.nextBoolean(0.05) ? 5 * Kernel.SECOND : 50 * Kernel.MILLISECOND;
+    process.scheduleStep(
+        random.nextLong(maxDelayNanos),
+        () -> {
+          boolean isCommitted =
+              ledger.decideTransaction(transaction.getId(), random.nextBoolean(0.75));
+          if (random.nextBoolean(0.97)) {
+            sendDecision(transaction, tracked, isCommitted);
+          }
+        });
+  }
+
+  private void sendDecision(Transaction transaction, TrackedTransaction tracked, boolean commit) {
+    process.handleResult(
+        startDecision(transaction, commit),
+        _ -> {
+          if (commit) {
+            checker.recordCommitAcknowledgement(tracked);
+          }
+          if (random.nextBoolean(0.1)) {
+            process.scheduleStep(
+                random.nextLong(3 * Kernel.SECOND),
+                () -> sendOppositeDecision(transaction, tracked, commit));
+          }
+        },
+        failure -> {
+          if (failure instanceof TransactionConflictException) {
+            checker.recordDecisionConflict(tracked);
+          } else {
+            checkIsTimeout(failure);
+          }
+        });
+  }
+
+  /**
+   * The broker must refuse the opposite of an acknowledged decision, and then still accept the
+   * original.
+   */
+  private void sendOppositeDecision(
+      Transaction transaction, TrackedTransaction tracked, boolean isCommitted) {
+    process.handleResult(
+        startDecision(transaction, !isCommitted),
+        _ ->
+            kernel.failRun(
+                "P3: transaction "
+                    + transaction.getId()
+                    + " accepted both a commit and a rollback"),
+        failure -> {
+          if (failure instanceof TransactionConflictException) {
+            kernel.getTrace().countEvent(RecoveryPath.OPPOSITE_DECISION_REFUSED);
+            process.scheduleStep(0, () -> sendDecision(transaction, tracked, isCommitted));
+          } else {
+            checkIsTimeout(failure);
+          }
+        });
+  }
+
+  private void checkIsTimeout(PomeloException failure) {
+    if (failure.getErrorCode() != ErrorCode.TIMEOUT) {
+      process.reportUnexpected(failure);
+    }
+  }
+
+  private static CompletableFuture<Void> startDecision(Transaction transaction, boolean commit) {
+    return commit ? transaction.commitAsync() : transaction.rollbackAsync();
+  }
+}
