@@ -1,34 +1,27 @@
 package io.pomelo.bench.checker;
 
 import java.time.InstantSource;
-import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
-/**
- * A declared interval in which P4's lateness bound does not apply. It lasts until it is closed, and
- * excuses no other violation.
- */
+/** An {@link OutageInterval} that lasts until it is closed. It excuses only lateness. */
 public final class Outage implements AutoCloseable {
   private final InstantSource clock;
-  private final @Nullable String consumerGroup;
-  private final long startMs;
-  private final AtomicLong endMs = new AtomicLong(Long.MAX_VALUE);
+  private volatile OutageInterval interval;
 
-  /** A null {@code consumerGroup} means all of them. */
-  Outage(InstantSource clock, @Nullable String consumerGroup) {
+  Outage(InstantSource clock, OutageInterval interval) {
     this.clock = clock;
-    this.consumerGroup = consumerGroup;
-    this.startMs = clock.millis();
+    this.interval = interval;
   }
 
-  boolean overlapsInterval(String group, long fromMs, long toMs) {
-    return (consumerGroup == null || consumerGroup.equals(group))
-        && startMs <= toMs
-        && endMs.get() >= fromMs;
+  OutageInterval getInterval() {
+    return interval;
   }
 
   @Override
-  public void close() {
-    endMs.compareAndSet(Long.MAX_VALUE, clock.millis());
+  public synchronized void close() {
+    interval =
+        new OutageInterval(
+            interval.consumerGroup(),
+            interval.startMs(),
+            Math.min(interval.endMs(), clock.millis()));
   }
 }

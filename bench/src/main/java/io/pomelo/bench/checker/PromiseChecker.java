@@ -148,6 +148,21 @@ public final class PromiseChecker {
     return timerChecker.beginOutage(groups.get(groupIndex));
   }
 
+  /** Declares an outage, even a past one, and withdraws the LATE violations that it excuses. */
+  public void declareOutage(OutageInterval interval) {
+    timerChecker.declareOutage(interval);
+  }
+
+  /** Returns all outages; one that is still open ends at {@link Long#MAX_VALUE}. */
+  public List<OutageInterval> listOutages() {
+    return timerChecker.listOutages();
+  }
+
+  /** Returns all timers that arrived more than 5 s late, excused or not, ordered by due time. */
+  public List<LateTimers> listLateTimers() {
+    return timerChecker.listLateTimers();
+  }
+
   /** Records a delivery. Call it inside the handler, which runs serially for one key. */
   public void recordDelivery(int groupIndex, Delivery delivery) {
     String group = groups.get(groupIndex);
@@ -204,6 +219,11 @@ public final class PromiseChecker {
 
   public long getSentCount() {
     return nextMessageId.get();
+  }
+
+  /** Returns the number of messages in memory: those that a group has yet to, or may, receive. */
+  public int getUnfinishedCount() {
+    return unfinishedMessages.size();
   }
 
   public ViolationLog getViolations() {

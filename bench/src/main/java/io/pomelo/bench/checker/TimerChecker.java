@@ -13,15 +13,44 @@ final class TimerChecker {
   private final ViolationLog violations;
   private final List<Outage> outages = new CopyOnWriteArrayList<>();
 
+  /** Guarded by this checker's monitor, which only late timers take. */
+  private final LateTimerLog lateTimers = new LateTimerLog();
+
   TimerChecker(InstantSource clock, ViolationLog violations) {
     this.clock = clock;
     this.violations = violations;
   }
 
   Outage beginOutage(@Nullable String consumerGroup) {
-    Outage outage = new Outage(clock, consumerGroup);
+    Outage outage =
+        new Outage(clock, new OutageInterval(consumerGroup, clock.millis(), Long.MAX_VALUE));
     outages.add(outage);
     return outage;
+  }
+
+  /** Adds an interval that may lie in the past, and withdraws the violations that it excuses. */
+  synchronized void declareOutage(OutageInterval interval) {
+    outages.add(new Outage(clock, interval));
+    // A bucket with an unexcused timer at either end remains a violation as a whole.
+    if (lateTimers.excuseBuckets(
+        timers ->
+            excusesTimer(interval, timers.consumerGroup(), timers.firstDueAtMs())
+                && excusesTimer(interval, timers.consumerGroup(), timers.lastDueAtMs()))) {
+      List<LateTimers> remaining =
+          lateTimers.listRanges().stream().filter(timers -> !timers.excused()).toList();
+      violations.replaceViolations(
+          ViolationType.LATE,
+          remaining.stream().mapToLong(LateTimers::count).sum(),
+          remaining.stream().map(LateTimers::formatDescription));
+    }
+  }
+
+  List<OutageInterval> listOutages() {
+    return outages.stream().map(Outage::getInterval).toList();
+  }
+
+  synchronized List<LateTimers> listLateTimers() {
+    return lateTimers.listRanges();
   }
 
   /** Returns whether the message is a timer that could still arrive on time. */
@@ -44,17 +73,34 @@ final class TimerChecker {
     }
     // The broker cannot fire a timer before it has stored the message and its commit.
     long deliverableAtMs = Math.max(message.dueAtMs, message.getConfirmedAtMs());
-    if (nowMs - deliverableAtMs > MAX_LATENESS_MS && !isExcused(group, deliverableAtMs)) {
+    if (nowMs - deliverableAtMs > MAX_LATENESS_MS) {
+      recordLateArrival(group, message, deliverableAtMs, nowMs);
+    }
+  }
+
+  private synchronized void recordLateArrival(
+      String group, TrackedMessage message, long deliverableAtMs, long nowMs) {
+    boolean excused =
+        outages.stream()
+            .anyMatch(outage -> excusesTimer(outage.getInterval(), group, deliverableAtMs));
+    lateTimers.addTimers(
+        new LateTimers(
+            group,
+            excused,
+            1,
+            deliverableAtMs,
+            deliverableAtMs,
+            nowMs,
+            nowMs,
+            nowMs - deliverableAtMs));
+    if (!excused) {
       violations.addViolation(
           ViolationType.LATE,
           "group " + group + " received " + message + " " + (nowMs - deliverableAtMs) + " ms late");
     }
   }
 
-  private boolean isExcused(String group, long deliverableAtMs) {
-    return outages.stream()
-        .anyMatch(
-            outage ->
-                outage.overlapsInterval(group, deliverableAtMs, deliverableAtMs + MAX_LATENESS_MS));
+  private static boolean excusesTimer(OutageInterval outage, String group, long deliverableAtMs) {
+    return outage.overlapsInterval(group, deliverableAtMs, deliverableAtMs + MAX_LATENESS_MS);
   }
 }

@@ -4,18 +4,26 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Counts every violation and keeps the first descriptions of each type. Thread-safe. */
 public final class ViolationLog {
   private static final int MAX_EXAMPLES_PER_TYPE = 5;
 
   private final Map<ViolationType, Long> counts = new EnumMap<>(ViolationType.class);
-  private final List<String> examples = new ArrayList<>();
+  private final Map<ViolationType, List<String>> examples = new EnumMap<>(ViolationType.class);
 
   synchronized void addViolation(ViolationType type, String description) {
     if (counts.merge(type, 1L, Long::sum) <= MAX_EXAMPLES_PER_TYPE) {
-      examples.add(type.getPromise() + " " + type + ": " + description);
+      addExample(type, description);
     }
+  }
+
+  /** Replaces the count and the examples of {@code type}. */
+  synchronized void replaceViolations(ViolationType type, long count, Stream<String> descriptions) {
+    counts.compute(type, (_, _) -> count == 0 ? null : count);
+    examples.remove(type);
+    descriptions.limit(MAX_EXAMPLES_PER_TYPE).forEach(description -> addExample(type, description));
   }
 
   public synchronized long getTotalCount() {
@@ -27,6 +35,12 @@ public final class ViolationLog {
   }
 
   public synchronized List<String> getExamples() {
-    return List.copyOf(examples);
+    return examples.values().stream().flatMap(List::stream).toList();
+  }
+
+  private void addExample(ViolationType type, String description) {
+    examples
+        .computeIfAbsent(type, _ -> new ArrayList<>())
+        .add(type.getPromise() + " " + type + ": " + description);
   }
 }

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,7 +49,10 @@ public final class BenchRun implements AutoCloseable {
   private final Deque<AutoCloseable> resources;
   private final RunContext context;
   private final RunMonitor monitor;
-  private final CompletableFuture<BenchReport> report;
+  private final CompletableFuture<BenchReport> report = new CompletableFuture<>();
+
+  /** Completes with the reason for ending the run before its drain is over. */
+  private final CompletableFuture<String> abortReason = new CompletableFuture<>();
 
   private BenchRun(BrokerDriver driver, RunOptions options, Deque<AutoCloseable> resources)
       throws IOException, InterruptedException {
@@ -57,10 +61,7 @@ public final class BenchRun implements AutoCloseable {
     // Independent of the seed, so that runs with one seed can follow or overlap each other.
     int runId = ThreadLocalRandom.current().nextInt();
     String namePrefix = "bench-" + HexFormat.of().toHexDigits(runId) + "-";
-    CompletableFuture<BenchReport> result = new CompletableFuture<>();
-    report = result;
-    context = createContext(options, runId, (_, failure) -> result.completeExceptionally(failure));
-
+    context = createContext(options, runId, this::handleThreadFailure);
     TransactionDecider decider =
         new TransactionDecider(context, openLedger(options.ledgerDirectory, namePrefix, resources));
     int groupCount = driver.getGroupCount();
@@ -97,9 +98,9 @@ public final class BenchRun implements AutoCloseable {
         Thread.ofPlatform()
             .name("bench-monitor")
             .daemon()
-            .uncaughtExceptionHandler(context.failureHandler())
+            .uncaughtExceptionHandler((_, failure) -> report.completeExceptionally(failure))
             .start(() -> produceReport(description));
-    resources.push(monitorThread::interrupt);
+    var _ = abortReason.thenRun(monitorThread::interrupt);
   }
 
   /** Creates the run's topics and clients, and returns when the warm-up starts. */
@@ -161,34 +162,69 @@ public final class BenchRun implements AutoCloseable {
     context.timeline().endMeasurement();
   }
 
-  /** Waits for the end of the drain. Throws the exception of a generator thread that failed. */
+  /** Ends the run without a drain. Its report then has {@code reason} as an error. */
+  public void abortRun(String reason) {
+    abortReason.complete(reason);
+  }
+
+  /**
+   * Waits for the end of the drain.
+   *
+   * @throws IllegalStateException if the report has errors
+   */
   public BenchReport awaitReport() throws InterruptedException {
+    BenchReport result = getReport();
+    if (!result.errors().isEmpty()) {
+      throw new IllegalStateException("the run failed: " + String.join("; ", result.errors()));
+    }
+    return result;
+  }
+
+  /**
+   * Waits for the report, even one with errors. An interrupt aborts the run, and becomes an error.
+   */
+  public BenchReport awaitReportOrAbort() throws InterruptedException {
     try {
-      return report.get();
-    } catch (ExecutionException e) {
-      throw new IllegalStateException("the run failed: " + e.getCause(), e);
+      return getReport();
+    } catch (InterruptedException e) {
+      abortRun("interrupted before the end of the drain, so missing messages are not reported");
+      return getReport();
     }
   }
 
   /** Stops the clients, and deletes the run's topics, subscriptions and ledger. */
   @Override
   public synchronized void close() {
-    report.cancel(false);
+    abortRun("the run was closed before the end of its drain");
     closeResources(resources);
   }
 
+  private BenchReport getReport() throws InterruptedException {
+    try {
+      return report.get();
+    } catch (ExecutionException e) {
+      throw new IllegalStateException("the run's monitor failed: " + e.getCause(), e);
+    }
+  }
+
+  private void handleThreadFailure(Thread thread, Throwable failure) {
+    if (abortReason.complete("a generator thread failed: " + failure)) {
+      LOG.error("thread {} failed", thread, failure);
+    }
+  }
+
   private void produceReport(RunDescription description) {
+    Measurements measurements = context.measurements();
     try {
       monitor.awaitDrain();
-      report.complete(
-          ReportBuilder.buildReport(
-              description,
-              context.options().workload.thresholds(),
-              context.measurements(),
-              context.checker()));
     } catch (InterruptedException e) {
-      report.completeExceptionally(e);
+      stopSending();
+      measurements.recordRunError(abortReason.join());
     }
+    monitor.loadOutages().forEach(measurements::recordRunError);
+    report.complete(
+        ReportBuilder.buildReport(
+            description, context.options().workload.thresholds(), measurements, context.checker()));
   }
 
   private static RunContext createContext(
@@ -201,6 +237,7 @@ public final class BenchRun implements AutoCloseable {
         timeline,
         new Measurements(timeline, groups.size()),
         new PromiseChecker(runId, groups),
+        new AtomicBoolean(),
         failureHandler);
   }
 

@@ -7,12 +7,17 @@ import io.pomelo.bench.driver.BrokerDriver.GroupMember;
 import io.pomelo.bench.report.Timeline;
 import io.pomelo.bench.workload.Workload.ConsumerGroupSpec;
 import io.pomelo.bench.workload.Workload.OfflinePeriod;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Units;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 
 /** The members of one consumer group, their handler and their offline periods. */
 final class ConsumerGroupRunner implements AutoCloseable {
@@ -27,6 +32,7 @@ final class ConsumerGroupRunner implements AutoCloseable {
   private final String groupName;
   private final List<GroupMember> members = new CopyOnWriteArrayList<>();
   private final Thread offlineScheduler;
+  private final ExecutorService memberStarter = Executors.newVirtualThreadPerTaskExecutor();
 
   ConsumerGroupRunner(
       RunContext context,
@@ -47,10 +53,7 @@ final class ConsumerGroupRunner implements AutoCloseable {
   }
 
   void startMembers() {
-    List<String> topicNames = topics.getNames();
-    ParallelTasks.runCopies(
-        spec.memberCount(),
-        () -> members.add(driver.startMember(groupName, topicNames, this::handleDelivery)));
+    ParallelTasks.runCopies(spec.memberCount(), this::startMember);
   }
 
   /** Waits until the members own all queues, and each owns one if there are enough. */
@@ -85,8 +88,27 @@ final class ConsumerGroupRunner implements AutoCloseable {
     offlineScheduler.start();
   }
 
-  void throwIfMemberFailed() {
-    members.forEach(GroupMember::throwIfFailed);
+  /**
+   * Records each member that an error has stopped, and starts another so that checking continues.
+   */
+  void replaceFailedMembers() {
+    for (GroupMember member : List.copyOf(members)) {
+      try {
+        member.throwIfFailed();
+      } catch (RuntimeException e) {
+        context
+            .measurements()
+            .recordRunError(
+                "a member of consumer group "
+                    + spec.name()
+                    + " stopped at "
+                    + Instant.now()
+                    + ": "
+                    + e.getMessage());
+        members.remove(member);
+        memberStarter.execute(() -> replaceMember(member));
+      }
+    }
   }
 
   /** Returns whether the group is in an offline period, which the drain must not time out. */
@@ -97,8 +119,27 @@ final class ConsumerGroupRunner implements AutoCloseable {
   @Override
   public void close() throws InterruptedException {
     offlineScheduler.interrupt();
+    memberStarter.shutdownNow();
     offlineScheduler.join();
+    memberStarter.close();
     stopMembers();
+  }
+
+  private void startMember() {
+    members.add(driver.startMember(groupName, topics.getNames(), this::handleDelivery));
+  }
+
+  private void replaceMember(GroupMember failed) {
+    failed.close();
+    while (!Thread.currentThread().isInterrupted()) {
+      try {
+        startMember();
+        return;
+      } catch (PomeloException e) {
+        // The cluster is unavailable, which the report shows as failed sends.
+        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      }
+    }
   }
 
   private void handleDelivery(Delivery delivery) throws InterruptedException {

@@ -61,7 +61,8 @@ final class Pacer implements Runnable {
           next != null;
           next = schedule.takeNextStep()) {
         long nowNanos = timeline.sleepUntil(next.timeNanos());
-        if (nowNanos > timeline.getEndNanos() + OVERRUN_NANOS) {
+        if (mustSkipStep(next, nowNanos)) {
+          next.execution().anySendFailed = true;
           context
               .measurements()
               .recordCount(CountMetric.UNSENT, next.timeNanos(), next.step().getMessageCount());
@@ -76,6 +77,16 @@ final class Pacer implements Runnable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /**
+   * A step that has waited for the whole send timeout is abandoned, as its request would be. That
+   * bounds the burst after an outage, however long the outage is.
+   */
+  private boolean mustSkipStep(ScheduledStep step, long nowNanos) {
+    return nowNanos > context.timeline().getEndNanos() + OVERRUN_NANOS
+        || nowNanos - step.timeNanos() > context.options().workload.sendTimeout().toNanos()
+        || context.sendingSuspended().get();
   }
 
   private void startPipelinedSend(ScheduledStep scheduled) throws InterruptedException {

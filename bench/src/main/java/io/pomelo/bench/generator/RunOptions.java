@@ -7,9 +7,11 @@ import io.pomelo.bench.workload.Workload.TopicSet;
 import io.pomelo.protocol.Units;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A workload with the overrides of one run. Do not change it while that run is in progress. */
 public final class RunOptions {
@@ -20,6 +22,7 @@ public final class RunOptions {
   BodySize bodySize;
   Duration drainTimeout = Duration.ofSeconds(60);
   Path ledgerDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+  @Nullable Path outageFile;
   Consumer<Progress> progressListener = _ -> {};
   private OptionalLong totalRate = OptionalLong.empty();
   private OptionalInt queueCount = OptionalInt.empty();
@@ -79,6 +82,16 @@ public final class RunOptions {
   /** Sets the directory in which the run creates its ledger file, and later deletes it. */
   public RunOptions ledgerDirectory(Path ledgerDirectory) {
     this.ledgerDirectory = ledgerDirectory;
+    return this;
+  }
+
+  /** Sets an existing file of intervals without a majority, which the run rereads every second. */
+  public RunOptions outageFile(Path outageFile) {
+    List<String> errors = OutageFile.readFile(outageFile).errors();
+    if (!errors.isEmpty()) {
+      throw new IllegalArgumentException(errors.getFirst());
+    }
+    this.outageFile = outageFile;
     return this;
   }
 

@@ -1,5 +1,7 @@
 package io.pomelo.bench.report;
 
+import io.pomelo.bench.checker.LateTimers;
+import io.pomelo.bench.checker.OutageInterval;
 import io.pomelo.bench.checker.ViolationType;
 import java.util.List;
 import java.util.Map;
@@ -8,11 +10,14 @@ import java.util.Map;
  * The result of a run; docs/benchmark.md defines each field. Rates and latencies cover the measured
  * period. Counts cover the whole run, so a failure in the warm-up or the drain is not hidden.
  *
+ * @param errors failures of the run other than failed sends and violations
  * @param limitFailures the reasons why the run is not within limits
  */
 public record BenchReport(
     RunDescription run,
+    long measuredFromMs,
     double durationS,
+    List<String> errors,
     boolean withinLimits,
     List<String> limitFailures,
     double acknowledgedPerS,
@@ -29,6 +34,8 @@ public record BenchReport(
     long violationCount,
     Map<ViolationType, Long> violations,
     List<String> violationExamples,
+    List<LateTimers> lateTimers,
+    List<OutageInterval> outages,
     Counts counts,
     List<WindowReport> windows) {
 

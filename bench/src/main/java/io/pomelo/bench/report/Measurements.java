@@ -1,14 +1,14 @@
 package io.pomelo.bench.report;
 
+import io.pomelo.bench.checker.ViolationLog;
+import io.pomelo.bench.checker.ViolationType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Set;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -19,7 +19,6 @@ import org.agrona.collections.Int2ObjectHashMap;
  */
 public final class Measurements {
   private static final int STRIPE_COUNT = 64;
-  private static final int MAX_ERROR_EXAMPLES = 5;
 
   /** Guarded by its own monitor. */
   private static final class Stripe {
@@ -40,7 +39,8 @@ public final class Measurements {
   private final Timeline timeline;
   private final int groupCount;
   private final Stripe[] stripes = new Stripe[STRIPE_COUNT];
-  private final Set<String> sendErrors = new LinkedHashSet<>();
+  private final ErrorExamples sendErrors = new ErrorExamples();
+  private final ErrorExamples runErrors = new ErrorExamples();
   private final Samples wholeRun = new Samples();
   private final Map<Integer, Samples> windows = new HashMap<>();
   private final Map<Integer, LongSummaryStatistics> lagsByWindow = new HashMap<>();
@@ -98,13 +98,13 @@ public final class Measurements {
     }
   }
 
-  /** Keeps the first few distinct error messages. */
   public void recordSendError(String error) {
-    synchronized (sendErrors) {
-      if (sendErrors.size() < MAX_ERROR_EXAMPLES) {
-        sendErrors.add(error);
-      }
-    }
+    sendErrors.addError(error);
+  }
+
+  /** Records a failure that is neither a failed send nor a violation. It fails the run. */
+  public void recordRunError(String error) {
+    runErrors.addError(error);
   }
 
   /** Returns the count since the start of the run. Any thread may call this. */
@@ -119,7 +119,13 @@ public final class Measurements {
   }
 
   /** Moves the samples recorded since the last call into their windows, and returns them. */
-  public Progress collectSamples(long violationCount) {
+  public Progress collectSamples(ViolationLog violations) {
+    // A later declaration can withdraw LATE violations, so only the report adds them to windows.
+    long violationCount =
+        violations.getCounts().entrySet().stream()
+            .filter(entry -> entry.getKey() != ViolationType.LATE)
+            .mapToLong(Map.Entry::getValue)
+            .sum();
     long nowNanos = timeline.getNowNanos();
     long intervalNanos = nowNanos - lastCollectionNanos;
     long midpointNanos = nowNanos - intervalNanos / 2;
@@ -155,7 +161,7 @@ public final class Measurements {
         Duration.ofNanos(intervalNanos),
         interval,
         lag,
-        violationCount);
+        violations.getTotalCount());
   }
 
   /** Returns all collected samples, those of the warm-up and the drain included. */
@@ -176,9 +182,11 @@ public final class Measurements {
   }
 
   List<String> getSendErrors() {
-    synchronized (sendErrors) {
-      return List.copyOf(sendErrors);
-    }
+    return sendErrors.getMessages();
+  }
+
+  List<String> getRunErrors() {
+    return runErrors.getMessages();
   }
 
   private static void mergeWindows(Map<Integer, Samples> source, Map<Integer, Samples> target) {

@@ -1,5 +1,6 @@
 package io.pomelo.bench.report;
 
+import io.pomelo.bench.checker.LateTimers;
 import io.pomelo.bench.checker.PromiseChecker;
 import io.pomelo.bench.checker.ViolationLog;
 import io.pomelo.bench.report.BenchReport.Counts;
@@ -8,6 +9,7 @@ import io.pomelo.bench.workload.Workload.Thresholds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.concurrent.TimeUnit;
 
 /** Turns a finished run's measurements and history into its report. */
 public final class ReportBuilder {
@@ -21,7 +23,9 @@ public final class ReportBuilder {
       PromiseChecker checker) {
 
     ViolationLog violations = checker.getViolations();
-    measurements.collectSamples(violations.getTotalCount());
+    measurements.collectSamples(violations);
+    List<LateTimers> lateTimers = checker.listLateTimers();
+    addLatenessViolations(measurements, lateTimers);
     Samples measured = new Samples();
     List<WindowReport> windows = new ArrayList<>();
     for (int index = 0; index < measurements.getTimeline().getWindowCount(); index++) {
@@ -35,7 +39,9 @@ public final class ReportBuilder {
     double durationS = windows.getLast().endS();
     return new BenchReport(
         run,
+        measurements.getTimeline().getOriginMs(),
         durationS,
+        measurements.getRunErrors(),
         failures.isEmpty(),
         failures,
         computeRate(measured, CountMetric.ACKNOWLEDGED, durationS),
@@ -52,8 +58,25 @@ public final class ReportBuilder {
         violations.getTotalCount(),
         violations.getCounts(),
         violations.getExamples(),
+        lateTimers,
+        checker.listOutages(),
         buildCounts(wholeRun, checker.getRedeliveryCount(), checker.countPendingTimers()),
         windows);
+  }
+
+  /** Counts each unexcused range in the window in which its first timer was due. */
+  private static void addLatenessViolations(
+      Measurements measurements, List<LateTimers> lateTimers) {
+    Timeline timeline = measurements.getTimeline();
+    for (LateTimers timers : lateTimers) {
+      if (!timers.excused()) {
+        long dueNanos =
+            TimeUnit.MILLISECONDS.toNanos(timers.firstDueAtMs() - timeline.getOriginMs());
+        measurements
+            .getWindow(timeline.getWindowIndex(dueNanos))
+            .addCount(CountMetric.VIOLATION, timers.count());
+      }
+    }
   }
 
   private static WindowReport buildWindow(Measurements measurements, int index) {

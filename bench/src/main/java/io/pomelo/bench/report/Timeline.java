@@ -38,6 +38,11 @@ public final class Timeline {
     return System.nanoTime() - originNanos;
   }
 
+  /** Returns the end of the warm-up in Unix milliseconds. */
+  public long getOriginMs() {
+    return System.currentTimeMillis() - TimeUnit.NANOSECONDS.toMillis(getNowNanos());
+  }
+
   /** Returns the start of the warm-up. */
   public long getStartNanos() {
     return startNanos;

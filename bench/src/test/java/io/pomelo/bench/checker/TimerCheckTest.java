@@ -2,6 +2,7 @@ package io.pomelo.bench.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +35,43 @@ class TimerCheckTest {
     history.nowMs = timer.dueAtMs + 10_000;
     history.deliverToAll(timer);
     assertThat(history.finishHistory()).isEqualTo(expected == null ? Set.of() : Set.of(expected));
+  }
+
+  @Test
+  void withdrawsOnlyTheViolationsThatALaterDeclarationExcuses() {
+    TrackedMessage first = history.sendTimer(DELAY_MS);
+    TrackedMessage second = history.sendTimer(DELAY_MS + 500);
+    TrackedMessage third = history.sendTimer(DELAY_MS + 700);
+    long receivedAtMs = first.dueAtMs + 9_000;
+    history.nowMs = receivedAtMs;
+    history.deliverTo(0, first, second, third);
+    assertThat(checker.getViolations().getTotalCount()).isEqualTo(3);
+
+    checker.declareOutage(new OutageInterval(null, first.dueAtMs - 1_000, third.dueAtMs - 1));
+
+    assertThat(checker.getViolations().getCounts()).isEqualTo(Map.of(ViolationType.LATE, 1L));
+    assertThat(checker.getViolations().getExamples())
+        .singleElement()
+        .asString()
+        .contains("8,300 ms late");
+    assertThat(checker.listLateTimers())
+        .containsExactly(
+            new LateTimers(
+                "stock", true, 2, first.dueAtMs, second.dueAtMs, receivedAtMs, receivedAtMs, 9_000),
+            new LateTimers(
+                "stock",
+                false,
+                1,
+                third.dueAtMs,
+                third.dueAtMs,
+                receivedAtMs,
+                receivedAtMs,
+                8_300));
+
+    checker.declareOutage(new OutageInterval(null, third.dueAtMs, third.dueAtMs));
+
+    assertThat(checker.getViolations().getCounts()).isEmpty();
+    assertThat(checker.getViolations().getExamples()).isEmpty();
   }
 
   @Test

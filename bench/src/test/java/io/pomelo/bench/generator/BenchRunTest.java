@@ -3,10 +3,12 @@ package io.pomelo.bench.generator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.pomelo.bench.checker.OutageInterval;
 import io.pomelo.bench.checker.SendOutcome;
 import io.pomelo.bench.checker.ViolationType;
 import io.pomelo.bench.report.BenchReport;
 import io.pomelo.bench.workload.WorkloadFiles;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.IntSummaryStatistics;
@@ -113,14 +115,8 @@ class BenchRunTest {
 
   @Test
   void chargesOneStallToEverySendThatWasScheduledDuringIt() throws Exception {
-    AtomicBoolean stalled = new AtomicBoolean();
-    driver.sendHook =
-        () ->
-            stalled.getAndSet(true)
-                ? SendOutcome.ACKNOWLEDGED
-                : new CompletableFuture<SendOutcome>()
-                    .completeOnTimeout(SendOutcome.ACKNOWLEDGED, 1, TimeUnit.SECONDS)
-                    .join();
+    stallFirstSend();
+
     BenchReport report = BenchRun.runWorkload(driver, createOptions(ONE_CALLER));
 
     assertThat(report.sendAckMs().p50()).isGreaterThan(400);
@@ -153,6 +149,54 @@ class BenchRunTest {
         };
     assertThatThrownBy(() -> BenchRun.runWorkload(driver, createOptions(ONE_CALLER)))
         .hasMessageContaining("driver defect");
+  }
+
+  @Test
+  void reportsWhatItCheckedBeforeAnInterrupt() throws Exception {
+    try (BenchRun run = BenchRun.start(driver, createOptions(MIXED))) {
+      run.awaitAcknowledgements(100);
+      Thread.currentThread().interrupt();
+
+      BenchReport report = run.awaitReportOrAbort();
+
+      assertThat(report.errors()).singleElement().asString().contains("interrupted");
+      assertThat(report.counts().acknowledged()).isGreaterThanOrEqualTo(100);
+    }
+  }
+
+  @Test
+  void abandonsStepsThatHaveWaitedForTheSendTimeout() throws Exception {
+    stallFirstSend();
+    String workload = ONE_CALLER.replace("callers: 1", "callers: 1, send-timeout: 500ms");
+
+    BenchReport report = BenchRun.runWorkload(driver, createOptions(workload));
+
+    assertThat(report.counts().unsent()).isGreaterThan(400);
+    assertThat(report.violationCount()).isZero();
+  }
+
+  @Test
+  void readsOutagesThatAreDeclaredDuringTheRun(@TempDir Path outageDirectory) throws Exception {
+    Path file = Files.createFile(outageDirectory.resolve("outages"));
+    try (BenchRun run = BenchRun.start(driver, createOptions(MIXED).outageFile(file))) {
+      run.awaitAcknowledgements(10);
+      Files.writeString(file, "1700000000000 1700000005000\n");
+      run.stopSending();
+
+      assertThat(run.awaitReport().outages())
+          .containsOnlyOnce(new OutageInterval(null, 1700000000000L, 1700000005000L));
+    }
+  }
+
+  private void stallFirstSend() {
+    AtomicBoolean isStalled = new AtomicBoolean();
+    driver.sendHook =
+        () ->
+            isStalled.getAndSet(true)
+                ? SendOutcome.ACKNOWLEDGED
+                : new CompletableFuture<SendOutcome>()
+                    .completeOnTimeout(SendOutcome.ACKNOWLEDGED, 1, TimeUnit.SECONDS)
+                    .join();
   }
 
   private BenchReport runMixedWorkload() throws Exception {

@@ -52,7 +52,9 @@ class MaxRateSearchTest {
       long rate, boolean withinLimits, Map<ViolationType, Long> violations) {
     return new BenchReport(
         null,
+        0,
         1,
+        List.of(),
         withinLimits,
         List.of(),
         (double) rate,
@@ -68,6 +70,8 @@ class MaxRateSearchTest {
         List.of(),
         violations.size(),
         violations,
+        List.of(),
+        List.of(),
         List.of(),
         null,
         List.of());

@@ -101,6 +101,13 @@ final class BenchRunCommand implements Callable<Integer> {
   private Optional<Path> ledgerDirectory = Optional.empty();
 
   @Option(
+      names = "--outage-file",
+      paramLabel = "FILE",
+      description =
+          "File of 'START_MS END_MS' lines: intervals without a majority, which excuse late timers. It is reread until the run ends.")
+  private Optional<Path> outageFile = Optional.empty();
+
+  @Option(
       names = "--report",
       paramLabel = "FILE",
       description = "Also write the JSON report to FILE.")
@@ -126,22 +133,12 @@ final class BenchRunCommand implements Callable<Integer> {
     BenchReport report;
     try (ShutdownGuard _ = new ShutdownGuard();
         BrokerDriver driver = new PomeloDriver(server.getServers())) {
-      if (findMaxRate) {
-        MaxRateSearch.Result result =
-            MaxRateSearch.findMaxRate(
-                options.getRate(driver.getGroupCount()),
-                trialRate -> runTrial(driver, options.rate(trialRate)));
-        report = result.report();
-        publishResult(
-            new SearchReport(result.maxRatePerS(), result.trials(), report),
-            ReportText.formatSearch(result));
-      } else {
-        report = runWorkload(driver, options);
-        publishResult(report, ReportText.formatReport(report));
-      }
+      report = findMaxRate ? runSearch(driver, options) : runOnce(driver, options);
     }
     boolean failed =
-        report.violationCount() > 0 || ((requireLimits || findMaxRate) && !report.withinLimits());
+        report.violationCount() > 0
+            || !report.errors().isEmpty()
+            || ((requireLimits || findMaxRate) && !report.withinLimits());
     return failed ? ExitCode.SOFTWARE : ExitCode.OK;
   }
 
@@ -160,22 +157,46 @@ final class BenchRunCommand implements Callable<Integer> {
       queueCount.ifPresent(options::queueCount);
       drainTimeout.ifPresent(options::drainTimeout);
       ledgerDirectory.ifPresent(options::ledgerDirectory);
-      return options;
+      outageFile.ifPresent(options::outageFile);
+      return options.progressListener(new ProgressPrinter(output.getErr())::printProgress);
     } catch (IllegalArgumentException e) {
       throw new ParameterException(
           Objects.requireNonNull(command).commandLine(), e.getMessage(), e);
     }
   }
 
+  private BenchReport runOnce(BrokerDriver driver, RunOptions options)
+      throws IOException, InterruptedException {
+    printSetUp(driver, options);
+    try (BenchRun run = BenchRun.start(driver, options)) {
+      BenchReport report = run.awaitReportOrAbort();
+      // Before the clean-up, which is slow on an unavailable cluster.
+      publishResult(report, ReportText.formatReport(report));
+      return report;
+    }
+  }
+
+  private BenchReport runSearch(BrokerDriver driver, RunOptions options)
+      throws IOException, InterruptedException {
+    MaxRateSearch.Result result =
+        MaxRateSearch.findMaxRate(
+            options.getRate(driver.getGroupCount()),
+            trialRate -> runTrial(driver, options.rate(trialRate)));
+    publishResult(
+        new SearchReport(result.maxRatePerS(), result.trials(), result.report()),
+        ReportText.formatSearch(result));
+    return result.report();
+  }
+
   private BenchReport runTrial(BrokerDriver driver, RunOptions options)
       throws IOException, InterruptedException {
-    BenchReport report = runWorkload(driver, options);
+    printSetUp(driver, options);
+    BenchReport report = BenchRun.runWorkload(driver, options);
     output.getErr().println(ReportText.formatVerdict(report));
     return report;
   }
 
-  private BenchReport runWorkload(BrokerDriver driver, RunOptions options)
-      throws IOException, InterruptedException {
+  private void printSetUp(BrokerDriver driver, RunOptions options) {
     output
         .getErr()
         .printf(
@@ -183,8 +204,6 @@ final class BenchRunCommand implements Callable<Integer> {
             "Creating topics and clients for %s at %,d messages/s...%n",
             workload,
             options.getRate(driver.getGroupCount()));
-    return BenchRun.runWorkload(
-        driver, options.progressListener(new ProgressPrinter(output.getErr())::printProgress));
   }
 
   private void publishResult(Object result, String text) throws IOException {

@@ -3,6 +3,7 @@ package io.pomelo.cli.bench;
 import io.pomelo.bench.generator.MaxRateSearch;
 import io.pomelo.bench.report.BenchReport;
 import io.pomelo.bench.report.Percentiles;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
@@ -18,7 +19,11 @@ final class ReportText {
         formatThroughput(report),
         formatLatencies(report),
         formatPromises(report),
-        formatVerdict(report));
+        formatErrors(report.errors()) + formatVerdict(report));
+  }
+
+  static String formatErrors(List<String> errors) {
+    return errors.stream().map(error -> "Error: " + error + "\n").collect(Collectors.joining());
   }
 
   static String formatSearch(MaxRateSearch.Result result) {
@@ -101,6 +106,13 @@ final class ReportText {
             String.format(Locale.ROOT, "%,d timer deliveries", counts.deliveredTimers()))
         + report.violationExamples().stream()
             .map(example -> "  " + example + "\n")
+            .collect(Collectors.joining())
+        + report.lateTimers().stream()
+            .map(
+                timers ->
+                    (timers.excused() ? "  excused: " : "  not excused: ")
+                        + timers.formatDescription()
+                        + "\n")
             .collect(Collectors.joining());
   }
 

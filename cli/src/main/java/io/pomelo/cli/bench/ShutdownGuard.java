@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  * exit until it is closed. That thread's inner try-with-resources blocks thus still clean up.
  */
 final class ShutdownGuard implements AutoCloseable {
-  private static final long CLEAN_UP_TIMEOUT_SECONDS = 30;
+  private static final long CLEAN_UP_TIMEOUT_SECONDS = 120;
 
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
