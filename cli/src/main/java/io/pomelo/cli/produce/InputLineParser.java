@@ -77,8 +77,8 @@ final class InputLineParser {
         case "key" -> message.key(readString(parser));
         case "tag" -> message.tag(readString(parser));
         case "properties" -> readProperties(parser, message);
-        case "delay_ms" -> delayMs = readInteger(parser);
-        case "deliver_at_ms" -> deliverAtMs = readInteger(parser);
+        case "delay_ms" -> delayMs = readMillis(parser);
+        case "deliver_at_ms" -> deliverAtMs = readMillis(parser);
         case "transaction" -> transaction = parseTransactionAction(readString(parser));
         default ->
             throw newInputException(
@@ -116,8 +116,12 @@ final class InputLineParser {
     return parser.getString();
   }
 
-  private static long readInteger(JsonParser parser) {
-    checkType(parser, JsonToken.VALUE_NUMBER_INT, "an integer");
+  /** Scripts often compute times as floating-point numbers. Rounding up makes no message early. */
+  private static long readMillis(JsonParser parser) {
+    if (parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT)) {
+      return (long) Math.ceil(parser.getDoubleValue());
+    }
+    checkType(parser, JsonToken.VALUE_NUMBER_INT, "a number");
     return parser.getLongValue();
   }
 

@@ -53,8 +53,7 @@ class InputLineParserTest {
       {"body":{"id":1}}                           | field 'body' must be a string, but is an object
       {"body":"x","key":17}                       | field 'key' must be a string, but is 17
       {"body":"x","delay":5}                      | unknown field 'delay'
-      {"body":"x","delay_ms":"5s"}                | must be an integer, but is the string '5s'
-      {"body":"x","delay_ms":1.5}                 | must be an integer, but is 1.5
+      {"body":"x","delay_ms":"5s"}                | must be a number, but is the string '5s'
       {"body":"x","delay_ms":-1}                  | delay is -1 ms
       {"body":"x","delay_ms":9223372036854775807} | above the limit of 31622400000 ms
       {"body":"x","delay_ms":9223372036854775808} | out of range
@@ -66,6 +65,13 @@ class InputLineParserTest {
     assertThatThrownBy(() -> parseLine(line))
         .isInstanceOf(PomeloException.class)
         .hasMessageContaining(expectedError);
+  }
+
+  @Test
+  void roundsFractionalTimeUp() {
+    InputLine line = parseLine("{\"body\":\"x\",\"deliver_at_ms\":1800000000000.25}");
+
+    assertThat(line.message().getDeliverAtMs(0)).isEqualTo(1_800_000_000_001L);
   }
 
   @Test
