@@ -175,6 +175,11 @@ class ProducerTest {
         producer.cancelTimerAsync(result.getMessageId()),
         PomeloException.class,
         ErrorCode.INVALID_ARGUMENT);
+    cluster.awaitFailure(
+        producer.cancelTimerAsync(
+            handle.replace("-" + expectedDueMs, "-" + (expectedDueMs + 1000))),
+        PomeloException.class,
+        ErrorCode.INVALID_ARGUMENT);
     assertThat(cluster.awaitResult(sendBody("plain")).getTimerHandle()).isEmpty();
   }
 

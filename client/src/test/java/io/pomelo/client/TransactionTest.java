@@ -39,8 +39,8 @@ class TransactionTest {
             MessageRecord.FLAG_TRANSACTIONAL | MessageRecord.FLAG_TRANSACTION_CONTINUES,
             MessageRecord.FLAG_TRANSACTIONAL);
     assertThat(transaction.getId()).isEqualTo("1f2e3d4c-0-" + group.records.get(0).position());
-    assertThat(transaction.getSendResults().get(1).getTimerHandle())
-        .contains("1f2e3d4c-0-" + timer.position() + "-" + timer.deliverAtMs());
+    assertThat(transaction.getSendResults().get(1).getTimerHandle().orElseThrow())
+        .startsWith("1f2e3d4c-0-" + timer.position() + "-" + timer.deliverAtMs() + "-");
   }
 
   @Test

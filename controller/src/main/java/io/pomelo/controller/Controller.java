@@ -53,10 +53,11 @@ public final class Controller implements StateMachine, RequestHandler {
   @Override
   public void handleRequest(Request request, ByteBuf body) {
     if (request.type() == FrameType.WATCH_METADATA) {
-      handleWatch(request, WatchMetadataRequest.decode(body));
+      handleWatch(request, request.decodeBody(body, WatchMetadataRequest::decode));
     } else {
-      proposer.proposeRequest(
-          request, request.type().getCode(), decodeChange(request.type(), body));
+      TopicChangeRequest change =
+          request.decodeBody(body, source -> decodeChange(request.type(), source));
+      proposer.proposeRequest(request, request.type().getCode(), change);
     }
   }
 

@@ -28,6 +28,11 @@ final class QueuePlacer implements Encodable {
   /** Together with {@link TopicCatalog#MAX_TOPICS}, keeps a full metadata image below 8 MiB. */
   private static final int MAX_QUEUE_RANGES = 200_000;
 
+  /**
+   * Queue ids are never reused, and each one, live or deleted, costs every replica about 100 bytes.
+   */
+  static final int MAX_QUEUE_IDS_PER_GROUP = 2_000_000;
+
   private final Map<Integer, Integer> nextQueueIdsByGroup = new TreeMap<>();
 
   static QueuePlacer decode(ByteBuf source) {
@@ -100,7 +105,7 @@ final class QueuePlacer implements Encodable {
       Limits.checkLimit(
           "count of queues ever created in group " + range.groupId(),
           (long) range.firstQueueId() + range.queueCount(),
-          Integer.MAX_VALUE,
+          MAX_QUEUE_IDS_PER_GROUP,
           "queues");
     }
   }

@@ -70,6 +70,20 @@ class ControllerTest {
   }
 
   @Test
+  void deletedQueuesCountTowardTheLimitOfQueueIds() {
+    int queueCount = 3 * QueuePlacer.MAX_QUEUES_PER_GROUP;
+    for (int i = 0;
+        i < QueuePlacer.MAX_QUEUE_IDS_PER_GROUP / QueuePlacer.MAX_QUEUES_PER_GROUP;
+        i++) {
+      createTopic("orders", queueCount);
+      changeTopic(FrameType.DELETE_TOPIC, new DeleteTopicRequest(newOperationId(), "orders"));
+    }
+
+    assertThatThrownBy(() -> createTopic("orders", 3))
+        .hasMessageContaining("queues ever created in group 0 is 2000001");
+  }
+
+  @Test
   void smallTopicsRotateOverGroups() {
     assertThat(IntStream.range(0, 4).map(i -> createTopic("topic-" + i, 1).routeKey(1).groupId()))
         .containsExactly(0, 1, 2, 0);

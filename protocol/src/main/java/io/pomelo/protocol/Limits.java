@@ -21,6 +21,11 @@ public final class Limits {
 
   public static final int MAX_TRANSACTION_MESSAGES = 1024;
 
+  /**
+   * The body of a request that is written to the log. It must fit one entry and one peer message.
+   */
+  public static final int MAX_COMMAND_BYTES = 12 << 20;
+
   /** A whole frame, header included. */
   public static final int MAX_FRAME_BYTES = 16 << 20;
 

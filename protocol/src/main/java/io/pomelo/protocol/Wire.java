@@ -22,6 +22,23 @@ public final class Wire {
     return new PomeloException(ErrorCode.MALFORMED_FRAME, "malformed frame: " + reason);
   }
 
+  /**
+   * Runs {@code decoder}, and raises {@link ErrorCode#MALFORMED_FRAME} if it reads past the end of
+   * {@code source}. The decoder must do nothing else, or its defects would pass for bad input.
+   */
+  public static <T> T decodeUntrusted(
+      ByteBuf source, String contentName, Function<ByteBuf, T> decoder) {
+    int size = source.readableBytes();
+    try {
+      return decoder.apply(source);
+    } catch (IndexOutOfBoundsException e) {
+      throw new PomeloException(
+          ErrorCode.MALFORMED_FRAME,
+          "malformed frame: " + contentName + " body of " + size + " bytes is truncated",
+          e);
+    }
+  }
+
   /** Writes {@code value} as an unsigned LEB128 integer. */
   public static void writeVarLong(ByteBuf target, long value) {
     long remainder = value;

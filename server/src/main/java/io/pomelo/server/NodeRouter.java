@@ -97,9 +97,10 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
   private void handleNodeRequest(Request request, ByteBuf body) {
     switch (request.type()) {
       case GET_NODE_STATUS ->
-          request.sendResponse(getStatus(NodeStatusRequest.decode(body).includePlan()));
+          request.sendResponse(
+              getStatus(request.decodeBody(body, NodeStatusRequest::decode).includePlan()));
       case BOOTSTRAP -> {
-        acceptPlan(BootstrapPlan.decode(body));
+        acceptPlan(request.decodeBody(body, BootstrapPlan::decode));
         request.sendResponse(_ -> {});
       }
       default ->

@@ -9,6 +9,7 @@ import io.pomelo.raft.machine.Proposer;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -36,9 +37,15 @@ public final class Dispatcher {
     this.proposer = proposer;
   }
 
-  /** Registers a handler that follows {@link io.pomelo.protocol.frame.RequestHandler}'s rules. */
-  public void registerRequestHandler(FrameType type, BiConsumer<Request, ByteBuf> handler) {
-    if (requestHandlers.put(type, handler) != null) {
+  /**
+   * Registers a handler, which receives the decoded body and refuses a request with a {@link
+   * PomeloException}.
+   */
+  public <T> void registerRequestHandler(
+      FrameType type, Function<ByteBuf, T> decoder, BiConsumer<Request, T> handler) {
+    BiConsumer<Request, ByteBuf> decodingHandler =
+        (request, body) -> handler.accept(request, request.decodeBody(body, decoder));
+    if (requestHandlers.put(type, decodingHandler) != null) {
       throw new IllegalStateException("frame type " + type + " has two handlers");
     }
   }

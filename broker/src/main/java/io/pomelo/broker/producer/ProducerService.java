@@ -17,6 +17,7 @@ import io.pomelo.protocol.producer.ProduceBatch;
 import io.pomelo.protocol.producer.ProduceResponse;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProducerService implements BrokerComponent {
   private static final int PRODUCE = 18;
+
+  /** A connection's closed sessions are dropped each time that it has this many more senders. */
+  private static final int SENDER_CLEANUP_INTERVAL = 1024;
 
   /** What the leader knows of a session that sends on one connection. */
   private static final class Sender {
@@ -57,7 +61,9 @@ public final class ProducerService implements BrokerComponent {
     this.transactions = transactions;
     this.diskUsage = diskUsage;
     router = new RecordRouter(queues, timers, transactions);
-    context.dispatcher().registerRequestHandler(FrameType.PRODUCE, this::handleProduce);
+    context
+        .dispatcher()
+        .registerRequestHandler(FrameType.PRODUCE, Function.identity(), this::handleProduce);
     context.dispatcher().registerCommandHandler(PRODUCE, this::applyProduce);
   }
 
@@ -130,10 +136,7 @@ public final class ProducerService implements BrokerComponent {
    */
   private void reserveSequence(
       ClientConnection connection, ProducerSession session, ProduceBatch batch) {
-    Sender sender =
-        sendersByConnection
-            .computeIfAbsent(connection, _ -> new Long2ObjectHashMap<>())
-            .computeIfAbsent(session.getId(), _ -> new Sender());
+    Sender sender = getOrAddSender(connection, session.getId());
     long lastSequence =
         Math.max(
             session.getLastAppliedSequence(),
@@ -144,6 +147,15 @@ public final class ProducerService implements BrokerComponent {
     }
     sender.epoch = batch.epoch();
     sender.lastProposedSequence = Math.max(lastSequence, batch.sequence());
+  }
+
+  private Sender getOrAddSender(ClientConnection connection, long sessionId) {
+    Long2ObjectHashMap<Sender> senders =
+        sendersByConnection.computeIfAbsent(connection, _ -> new Long2ObjectHashMap<>());
+    if (senders.size() % SENDER_CLEANUP_INTERVAL == 0 && !senders.containsKey(sessionId)) {
+      senders.keySet().removeIf(senderId -> sessions.findSession(senderId) == null);
+    }
+    return senders.computeIfAbsent(sessionId, _ -> new Sender());
   }
 
   private boolean applyProduce(Command command) {
@@ -159,6 +171,7 @@ public final class ProducerService implements BrokerComponent {
     if (batch.epoch() != session.getEpoch()) {
       SessionTable.refuseEpoch(command, session, batch.epoch());
     } else if (batch.sequence() == lastSequence + 1) {
+      int previousRejectionCount = session.getRejectionCount();
       session.beginBatch(batch.acknowledgedSequence());
       ProduceResponse response =
           router.routeRecords(
@@ -167,6 +180,7 @@ public final class ProducerService implements BrokerComponent {
               command.position() + ProduceBatch.HEADER_SIZE,
               command.timestampMs());
       session.endBatch(response);
+      sessions.addRejectionCount(session.getRejectionCount() - previousRejectionCount);
       command.sendResponse(response);
     } else {
       session

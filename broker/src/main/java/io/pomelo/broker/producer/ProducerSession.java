@@ -22,6 +22,7 @@ final class ProducerSession implements Encodable {
   private final NavigableMap<Long, Long> rejectedKeys = new TreeMap<>();
 
   private int epoch;
+  private int rejectedRecordCount;
   private long lastAppliedSequence;
   private long lastActiveMs;
 
@@ -36,7 +37,7 @@ final class ProducerSession implements Encodable {
         new ProducerSession(source.readLong(), Wire.readString(source), source.readInt());
     session.lastAppliedSequence = source.readLong();
     session.lastActiveMs = source.readLong();
-    session.responses.addAll(Wire.readList(source, ProduceResponse::decode));
+    Wire.readList(source, ProduceResponse::decode).forEach(session::endBatch);
     for (int remaining = Wire.readCount(source); remaining > 0; remaining--) {
       session.rejectedKeys.put(source.readLong(), source.readLong());
     }
@@ -94,7 +95,7 @@ final class ProducerSession implements Encodable {
         Math.clamp(
             lastAppliedSequence - acknowledgedSequence, 0, ProduceBatch.MAX_UNANSWERED_BATCHES - 1);
     while (responses.size() > keptCount) {
-      responses.remove();
+      rejectedRecordCount -= responses.remove().rejections().size();
     }
     if (!rejectedKeys.isEmpty()) {
       rejectedKeys.values().removeIf(sequence -> sequence <= acknowledgedSequence);
@@ -104,6 +105,12 @@ final class ProducerSession implements Encodable {
 
   void endBatch(ProduceResponse response) {
     responses.add(response);
+    rejectedRecordCount += response.rejections().size();
+  }
+
+  /** Returns the number of rejected records and keys that the session keeps in memory. */
+  int getRejectionCount() {
+    return rejectedRecordCount + rejectedKeys.size();
   }
 
   boolean isKeyRejected(long orderKey) {

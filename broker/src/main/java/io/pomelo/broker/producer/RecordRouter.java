@@ -24,6 +24,14 @@ final class RecordRouter {
   /** Clients enforce the delay limit exactly; the broker allows for a client's clock error. */
   private static final long CLOCK_TOLERANCE_MS = TimeUnit.DAYS.toMillis(1);
 
+  /**
+   * Each due second needs a bucket. Future ones are merged into coarse buckets, but past ones are
+   * not, so their number needs a limit.
+   */
+  private static final int MAX_PENDING_SECONDS = 16_384;
+
+  private static final long LONG_OVERDUE_MS = TimeUnit.HOURS.toMillis(1);
+
   private record Refusal(ErrorCode errorCode, String message) {}
 
   private static final Refusal TOPIC_DELETED =
@@ -40,6 +48,12 @@ final class RecordRouter {
       new Refusal(
           ErrorCode.LIMIT_EXCEEDED,
           "the due second has reached the limit of " + Limits.MAX_TIMERS_PER_SECOND + " timers");
+  private static final Refusal TOO_MANY_OVERDUE_SECONDS =
+      new Refusal(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the timer is over an hour overdue, and "
+              + MAX_PENDING_SECONDS
+              + " due seconds are pending");
   private static final Refusal DELAY_TOO_LONG =
       new Refusal(
           ErrorCode.LIMIT_EXCEEDED,
@@ -107,6 +121,10 @@ final class RecordRouter {
     }
     if (deliverAtMs > timestampMs + Limits.MAX_DELAY_MS + CLOCK_TOLERANCE_MS) {
       return DELAY_TOO_LONG;
+    }
+    if (deliverAtMs < timestampMs - LONG_OVERDUE_MS
+        && timers.getPendingSecondCount() >= MAX_PENDING_SECONDS) {
+      return TOO_MANY_OVERDUE_SECONDS;
     }
     return timers.isSecondFull(deliverAtMs) ? SECOND_FULL : null;
   }

@@ -15,7 +15,8 @@ import io.pomelo.protocol.producer.OpenSessionRequest;
 import io.pomelo.protocol.producer.OpenSessionResponse;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
-import java.util.Iterator;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +33,9 @@ public final class SessionTable implements BrokerComponent {
   /** Above this count, the least recently active sessions expire early. */
   private static final int MAX_SESSIONS = 200_000;
 
+  /** Above this many remembered rejections in all sessions, the session with the most expires. */
+  static final int MAX_REJECTIONS = 1 << 18;
+
   private static final int OPEN_SESSION = 16;
   private static final int CLOSE_SESSION = 17;
   private static final String SECTION = "producer-sessions";
@@ -42,6 +46,8 @@ public final class SessionTable implements BrokerComponent {
   /** In order of last activity. */
   private final SequencedMap<Long, ProducerSession> sessions = new LinkedHashMap<>();
 
+  private long rejectionCount;
+
   public SessionTable(
       BrokerContext context, Checkpoint checkpoint, TransactionService transactions) {
     this.context = context;
@@ -50,20 +56,18 @@ public final class SessionTable implements BrokerComponent {
     if (section != null) {
       Wire.readList(section, ProducerSession::decode)
           .forEach(session -> sessions.put(session.getId(), session));
+      rejectionCount =
+          sessions.values().stream().mapToLong(ProducerSession::getRejectionCount).sum();
     }
     Dispatcher dispatcher = context.dispatcher();
     dispatcher.registerRequestHandler(
         FrameType.OPEN_SESSION,
-        (request, body) ->
-            context
-                .proposer()
-                .proposeRequest(request, OPEN_SESSION, OpenSessionRequest.decode(body)));
+        OpenSessionRequest::decode,
+        (request, open) -> context.proposer().proposeRequest(request, OPEN_SESSION, open));
     dispatcher.registerRequestHandler(
         FrameType.CLOSE_SESSION,
-        (request, body) ->
-            context
-                .proposer()
-                .proposeRequest(request, CLOSE_SESSION, CloseSessionRequest.decode(body)));
+        CloseSessionRequest::decode,
+        (request, close) -> context.proposer().proposeRequest(request, CLOSE_SESSION, close));
     dispatcher.registerCommandHandler(OPEN_SESSION, this::applyOpen);
     dispatcher.registerCommandHandler(CLOSE_SESSION, this::applyClose);
   }
@@ -88,6 +92,17 @@ public final class SessionTable implements BrokerComponent {
       sessions.putLast(sessionId, session);
     }
     return session;
+  }
+
+  /** Records how a batch has changed the rejection count of its session, and enforces the limit. */
+  void addRejectionCount(int difference) {
+    rejectionCount += difference;
+    if (rejectionCount > MAX_REJECTIONS) {
+      removeSession(
+          Collections.max(
+                  sessions.values(), Comparator.comparingInt(ProducerSession::getRejectionCount))
+              .getId());
+    }
   }
 
   static void refuseEpoch(Command command, ProducerSession session, int epoch) {
@@ -125,8 +140,7 @@ public final class SessionTable implements BrokerComponent {
   }
 
   private boolean applyClose(Command command) {
-    ProducerSession session =
-        sessions.remove(CloseSessionRequest.decode(command.body()).sessionId());
+    ProducerSession session = removeSession(CloseSessionRequest.decode(command.body()).sessionId());
     if (session != null && !session.getProducerGroup().isEmpty()) {
       transactions.onSessionDisconnected(session.getId());
     }
@@ -138,11 +152,18 @@ public final class SessionTable implements BrokerComponent {
    * Only opening a session grows the table, so expiring then bounds it with no command of its own.
    */
   private void expireSessions(long nowMs) {
-    Iterator<ProducerSession> oldestFirst = sessions.values().iterator();
-    while (oldestFirst.hasNext()
-        && (nowMs - oldestFirst.next().getLastActiveMs() > IDLE_TIMEOUT_MS
+    while (!sessions.isEmpty()
+        && (nowMs - sessions.firstEntry().getValue().getLastActiveMs() > IDLE_TIMEOUT_MS
             || sessions.size() >= MAX_SESSIONS)) {
-      oldestFirst.remove();
+      removeSession(sessions.firstEntry().getKey());
     }
+  }
+
+  private @Nullable ProducerSession removeSession(long sessionId) {
+    ProducerSession session = sessions.remove(sessionId);
+    if (session != null) {
+      rejectionCount -= session.getRejectionCount();
+    }
+    return session;
   }
 }

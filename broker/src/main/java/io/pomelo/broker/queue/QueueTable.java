@@ -70,9 +70,8 @@ public final class QueueTable implements BrokerComponent {
         });
     dispatcher.registerRequestHandler(
         FrameType.GET_METADATA,
-        (request, body) ->
-            request.sendResponse(
-                metadata.getUpdateSince(GetMetadataRequest.decode(body).knownVersion())));
+        GetMetadataRequest::decode,
+        (request, query) -> request.sendResponse(metadata.getUpdateSince(query.knownVersion())));
   }
 
   public void addListener(QueueListener listener) {

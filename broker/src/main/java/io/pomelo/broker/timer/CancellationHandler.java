@@ -1,6 +1,5 @@
 package io.pomelo.broker.timer;
 
-import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.core.Command;
 import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.protocol.ErrorCode;
@@ -35,12 +34,12 @@ final class CancellationHandler {
   }
 
   void registerHandlers(Dispatcher dispatcher) {
-    dispatcher.registerRequestHandler(FrameType.CANCEL_TIMERS, this::handleRequest);
+    dispatcher.registerRequestHandler(
+        FrameType.CANCEL_TIMERS, CancelTimersRequest::decode, this::handleRequest);
     dispatcher.registerCommandHandler(CANCEL_COMMAND, this::applyCommand);
   }
 
-  private void handleRequest(Request request, ByteBuf body) {
-    CancelTimersRequest cancellation = CancelTimersRequest.decode(body);
+  private void handleRequest(Request request, CancelTimersRequest cancellation) {
     if (unansweredTimerCount >= MAX_UNANSWERED_TIMERS) {
       throw new PomeloException(
           ErrorCode.OVERLOADED,
@@ -63,23 +62,31 @@ final class CancellationHandler {
     for (CancelTimersRequest.Timer timer : timers) {
       if (heldTimers.isHeld(timer.position())) {
         heldTimers.cancelTimer(timer.position());
-      } else {
+      } else if (precedesCommand(timer, command)) {
         store.cancelTimer(timer.deliverAtMs(), timer.position());
       }
     }
     Request request = command.request();
     if (request != null) {
-      resolveOutcomes(timers, new PendingResponse(request, timers.size()));
+      resolveOutcomes(command, timers, new PendingResponse(request, timers.size()));
     }
     return true;
   }
 
-  private void resolveOutcomes(List<CancelTimersRequest.Timer> timers, PendingResponse response) {
+  /** A handle with a later position must not cancel the timer that is stored there afterward. */
+  private static boolean precedesCommand(CancelTimersRequest.Timer timer, Command command) {
+    return timer.position() >= 0 && timer.position() < command.position();
+  }
+
+  private void resolveOutcomes(
+      Command command, List<CancelTimersRequest.Timer> timers, PendingResponse response) {
     for (int i = 0; i < timers.size(); i++) {
       int index = i;
       CancelTimersRequest.Timer timer = timers.get(index);
       if (heldTimers.isHeld(timer.position())) {
         response.setOutcome(index, CancelOutcome.CANCELLED);
+      } else if (!precedesCommand(timer, command)) {
+        response.setOutcome(index, CancelOutcome.NOT_FOUND);
       } else {
         store.resolveOutcome(
             timer.deliverAtMs(), timer.position(), outcome -> response.setOutcome(index, outcome));

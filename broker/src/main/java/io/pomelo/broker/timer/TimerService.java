@@ -57,6 +57,11 @@ public final class TimerService implements BrokerComponent {
     return store.countTimersInSecond(deliverAtMs) >= Limits.MAX_TIMERS_PER_SECOND;
   }
 
+  /** Returns the replicated count of fine buckets that have pending timers. */
+  public int getPendingSecondCount() {
+    return store.getPendingSecondCount();
+  }
+
   /**
    * Makes a delayed half message cancellable until {@link #scheduleTimer} or {@link
    * #dropHeldTimer}.

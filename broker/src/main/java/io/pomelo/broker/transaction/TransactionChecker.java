@@ -3,10 +3,12 @@ package io.pomelo.broker.transaction;
 import static io.pomelo.broker.transaction.RowPool.NO_ROW;
 
 import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Frames;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.LongArrayQueue;
 import org.agrona.collections.LongHashSet;
@@ -35,6 +38,7 @@ final class TransactionChecker {
 
   private static final int MAX_ENTRIES_PER_POLL = 4096;
   private static final int MAX_READS_IN_FLIGHT = 4;
+  private static final int MAX_GROUPS_PER_CONNECTION = 1024;
 
   /** A producer group's due transactions, and its members that have credits, in turn order. */
   private static final class ProducerGroup {
@@ -47,6 +51,9 @@ final class TransactionChecker {
   private final TransactionDescriber describer;
   private final CheckSchedule schedule;
   private final Map<String, ProducerGroup> groups = new HashMap<>();
+
+  /** The groups for which each connection has credits. */
+  private final Map<ClientConnection, Set<String>> groupNamesByConnection = new HashMap<>();
 
   /** The groups that have both a due transaction and a credit, in turn order. */
   private final SequencedSet<String> readyGroups = new LinkedHashSet<>();
@@ -81,14 +88,25 @@ final class TransactionChecker {
   }
 
   void onConnectionClosed(ClientConnection connection) {
-    List.copyOf(groups.keySet()).forEach(name -> setCredits(name, connection, 0));
+    List.copyOf(getGroupNames(connection)).forEach(name -> setCredits(name, connection, 0));
+    groupNamesByConnection.remove(connection);
   }
 
   void setCredits(String groupName, ClientConnection connection, int credits) {
+    Set<String> groupNames = getGroupNames(connection);
+    if (credits > 0 && !groupNames.contains(groupName)) {
+      Limits.checkLimit(
+          "the connection's count of checked producer groups",
+          groupNames.size() + 1L,
+          MAX_GROUPS_PER_CONNECTION,
+          "groups");
+    }
     ProducerGroup group = getGroup(groupName);
     if (credits == 0) {
+      groupNames.remove(groupName);
       group.credits.remove(connection);
     } else {
+      groupNames.add(groupName);
       group.credits.put(connection, credits);
     }
     updateGroup(groupName, group);
@@ -149,6 +167,10 @@ final class TransactionChecker {
                     checks));
           });
     }
+  }
+
+  private Set<String> getGroupNames(ClientConnection connection) {
+    return groupNamesByConnection.computeIfAbsent(connection, _ -> new HashSet<>());
   }
 
   private ProducerGroup getGroup(String groupName) {

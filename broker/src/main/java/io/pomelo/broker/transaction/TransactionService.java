@@ -73,13 +73,13 @@ public final class TransactionService implements BrokerComponent {
     Dispatcher dispatcher = context.dispatcher();
     dispatcher.registerRequestHandler(
         FrameType.DECIDE_TRANSACTIONS,
-        (request, body) ->
-            context
-                .proposer()
-                .proposeRequest(
-                    request, DECIDE_TRANSACTIONS, DecideTransactionsRequest.decode(body)));
-    dispatcher.registerRequestHandler(FrameType.GRANT_CHECK_CREDITS, this::handleGrantCredits);
-    dispatcher.registerRequestHandler(FrameType.LIST_TRANSACTIONS, this::handleList);
+        DecideTransactionsRequest::decode,
+        (request, decisions) ->
+            context.proposer().proposeRequest(request, DECIDE_TRANSACTIONS, decisions));
+    dispatcher.registerRequestHandler(
+        FrameType.GRANT_CHECK_CREDITS, GrantCheckCreditsRequest::decode, this::handleGrantCredits);
+    dispatcher.registerRequestHandler(
+        FrameType.LIST_TRANSACTIONS, ListTransactionsRequest::decode, this::handleList);
     dispatcher.registerCommandHandler(DECIDE_TRANSACTIONS, this::applyDecisions);
     dispatcher.registerCommandHandler(RELEASE_MESSAGES, _ -> applyRelease());
   }
@@ -220,8 +220,7 @@ public final class TransactionService implements BrokerComponent {
     return message;
   }
 
-  private void handleGrantCredits(Request request, ByteBuf body) {
-    GrantCheckCreditsRequest grant = GrantCheckCreditsRequest.decode(body);
+  private void handleGrantCredits(Request request, GrantCheckCreditsRequest grant) {
     if (context.proposer().checkLeadership(request)) {
       Objects.requireNonNull(checker)
           .setCredits(grant.producerGroup(), request.connection(), grant.credits());
@@ -229,11 +228,11 @@ public final class TransactionService implements BrokerComponent {
     }
   }
 
-  private void handleList(Request request, ByteBuf body) {
-    long afterPosition = ListTransactionsRequest.decode(body).afterPosition();
+  private void handleList(Request request, ListTransactionsRequest page) {
+
     if (context.proposer().checkLeadership(request)) {
       TransactionDescriber.Batch batch = describer.newBatch();
-      for (int transaction = transactions.findTransactionAfter(afterPosition);
+      for (int transaction = transactions.findTransactionAfter(page.afterPosition());
           transaction != NO_ROW && !batch.isFull();
           transaction = transactions.getNext(transaction)) {
         batch.addTransaction(transaction);

@@ -104,10 +104,27 @@ final class TimerCancellationTest {
                 new Timer(Long.MIN_VALUE, -1),
                 new Timer(Long.MAX_VALUE, Long.MAX_VALUE)))
         .containsOnly(TIMER_NOT_FOUND);
-    assertThat(cancelTimers(new Timer(-1, timers.startMs + 1000))).containsExactly(NONE);
+    assertThat(cancelTimers(new Timer(-1, timers.startMs + 1000))).containsExactly(TIMER_NOT_FOUND);
     assertThat(cancelTimers()).isEmpty();
     node.advanceMs(1000);
     assertThat(timers.readBodies()).containsExactly("timeout");
+  }
+
+  @Test
+  void handleAheadOfTheLogDoesNotCancelALaterTimer() {
+    timers.sendDelayed("earlier", 1000);
+    long probeStart = node.log.getEndPosition();
+    cancelTimers(new Timer(-1, 0));
+    long distanceToNextRecord = timers.sendDelayed("probe", 1000).position() - probeStart;
+    Timer invented =
+        new Timer(node.log.getEndPosition() + distanceToNextRecord, timers.startMs + 1000);
+
+    List<ErrorCode> results = cancelTimers(invented);
+    assertThat(timers.sendDelayed("later", 1000)).isEqualTo(invented);
+    node.advanceMs(1000);
+
+    assertThat(timers.readBodies()).containsExactly("earlier", "probe", "later");
+    assertThat(results).containsExactly(TIMER_NOT_FOUND);
   }
 
   @Test

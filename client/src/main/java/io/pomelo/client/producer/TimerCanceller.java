@@ -30,8 +30,8 @@ final class TimerCanceller {
               ErrorCode.INVALID_ARGUMENT,
               "timer handle '"
                   + timerHandle
-                  + "' must have the form CLUSTER-GROUP-POSITION-DUE_TIME, such as "
-                  + "1f2e3d4c-0-8236-1800000000000"));
+                  + "' must have the form CLUSTER-GROUP-POSITION-DUE_TIME-CHECKSUM, "
+                  + "exactly as its send returned it"));
     }
     return batcher
         .submitItem(message.id(), new Timer(message.id().position(), message.deliverAtMs()))

@@ -11,7 +11,7 @@ import java.util.List;
  * stores the union with what it has, so repeated and reordered commits are harmless. A commit needs
  * no lease and renews none. The response is a {@link CommitProgressResponse}, or UNKNOWN_MEMBER.
  *
- * @param commits in any order; ascending queue ids encode shortest
+ * @param commits at most one per queue, in any order; ascending queue ids encode shortest
  */
 public record CommitProgressRequest(long membershipId, List<QueueCommit> commits)
     implements Encodable {
@@ -58,6 +58,16 @@ public record CommitProgressRequest(long membershipId, List<QueueCommit> commits
           QueueProgress.readRanges(source, watermark),
           source.readBoolean());
     }
+  }
+
+  /** Checks an untrusted request, and returns {@code source} with its indexes unchanged. */
+  public static ByteBuf validate(ByteBuf source) {
+    ByteBuf unread = source.slice();
+    readCommits(unread, (queueId, epoch, watermark, ranges, release) -> {});
+    if (unread.isReadable()) {
+      throw Wire.newMalformedException(unread.readableBytes() + " bytes follow the last commit");
+    }
+    return source;
   }
 
   public static CommitProgressRequest decode(ByteBuf source) {

@@ -10,7 +10,8 @@ import java.util.List;
  *
  * @param rejectedQueueIds queues that were left unchanged, and whose commit must not be retried:
  *     the member does not own them at the given epoch (as after a repeated release, or a topic's
- *     deletion), or the progress passes the queue's end
+ *     deletion), the progress passes the queue's end, or the request has already committed the
+ *     queue
  */
 public record CommitProgressResponse(List<Integer> rejectedQueueIds) implements Encodable {
   @Override

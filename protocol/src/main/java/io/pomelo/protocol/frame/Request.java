@@ -1,10 +1,20 @@
 package io.pomelo.protocol.frame;
 
+import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.Wire;
+import java.util.function.Function;
 
 /** A received request, without its body. It may be kept and answered later, once. */
 public record Request(ClientConnection connection, FrameType type, int requestId) {
+  /**
+   * Runs {@code decoder}, which must change no state, and reports a truncated body as malformed.
+   */
+  public <T> T decodeBody(ByteBuf body, Function<ByteBuf, T> decoder) {
+    return Wire.decodeUntrusted(body, type.name(), decoder);
+  }
+
   /** Sends a successful response, unless the request is one-way. */
   public void sendResponse(Encodable body) {
     if (requestId != Frames.NO_REQUEST_ID) {

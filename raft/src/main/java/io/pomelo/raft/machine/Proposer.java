@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.Request;
 import java.util.ArrayDeque;
@@ -11,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Proposes commands, and keeps each client request until its command is applied. */
 public final class Proposer {
+  /** Bounds memory whatever clients send. It is far above the limit of sends, which stop first. */
+  private static final long MAX_UNAPPLIED_BYTES = 128L << 20;
+
   private record PendingRequest(long position, Request request) {}
 
   private final ReplicatedLog log;
@@ -41,11 +46,25 @@ public final class Proposer {
     return log.propose(commandType, encodeBody(body));
   }
 
-  /** Proposes a command for {@code request}, or redirects the request if this is not the leader. */
+  /**
+   * Proposes a command for {@code request}, or redirects the request if this is not the leader.
+   *
+   * @throws PomeloException if the command or the backlog of commands is too large
+   */
   public void proposeRequest(Request request, int commandType, ByteBuf body) {
-    if (checkLeadership(request)) {
-      pendingRequests.add(new PendingRequest(log.propose(commandType, body), request));
+    Limits.checkLimit("request size", body.readableBytes(), Limits.MAX_COMMAND_BYTES, "bytes");
+    if (!checkLeadership(request)) {
+      return;
     }
+    if (log.getUnappliedBytes() > MAX_UNAPPLIED_BYTES) {
+      throw new PomeloException(
+          ErrorCode.OVERLOADED,
+          "the leader has "
+              + log.getUnappliedBytes()
+              + " bytes of unapplied requests, above its limit of "
+              + MAX_UNAPPLIED_BYTES);
+    }
+    pendingRequests.add(new PendingRequest(log.propose(commandType, body), request));
   }
 
   public void proposeRequest(Request request, int commandType, Encodable body) {

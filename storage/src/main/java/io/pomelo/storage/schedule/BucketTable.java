@@ -83,6 +83,10 @@ final class BucketTable implements Encodable {
     return pendingCount;
   }
 
+  int getPendingFineBucketCount() {
+    return pendingFineBuckets.size();
+  }
+
   /** Returns the highest due time ever fired. It never decides whether a timer may fire. */
   long getHighestFiredMs() {
     return highestFiredMs;

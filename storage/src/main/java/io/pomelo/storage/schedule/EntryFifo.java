@@ -2,6 +2,7 @@ package io.pomelo.storage.schedule;
 
 import io.pomelo.storage.queue.EntryBatch;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A queue of entries in linked pages of growing size, so that growth never copies. */
@@ -41,6 +42,14 @@ final class EntryFifo {
 
   int getHeadIndex() {
     return headIndex;
+  }
+
+  void forEachPosition(LongConsumer action) {
+    for (Page page = head; page != null; page = page.next) {
+      for (int index = page == head ? headIndex : 0; index < page.getCount(); index++) {
+        action.accept(page.getPosition(index));
+      }
+    }
   }
 
   void removeHead() {

@@ -18,7 +18,8 @@ final class LoadedBucket {
   /** An entry's attribute is its queue offset minus baseOffset, then its target queue id. */
   private final @Nullable EntryFifo[] slots = new EntryFifo[SLOT_COUNT];
 
-  private final PositionSet cancelledPositions = new PositionSet();
+  private PositionSet cancelledPositions = new PositionSet();
+  private long loadedTimerCount;
 
   /** All slots below this one are empty. */
   private int firstSlot = SLOT_COUNT;
@@ -36,6 +37,10 @@ final class LoadedBucket {
 
   boolean isCancelled(long position) {
     return cancelledPositions.contains(position);
+  }
+
+  long getCancelledCount() {
+    return cancelledPositions.getSize();
   }
 
   /** Returns the earliest due time, or Long.MAX_VALUE if no timer is pending. */
@@ -79,7 +84,7 @@ final class LoadedBucket {
       int slotIndex = ScheduleEvents.getRelativeDueMs(events.getAttribute(i));
       switch (kind) {
         case ScheduleEvents.SCHEDULE -> addTimer(slotIndex, events, i);
-        case ScheduleEvents.CANCEL -> cancelledPositions.add(events.getPosition(i));
+        case ScheduleEvents.CANCEL -> addCancellation(events.getPosition(i));
         case ScheduleEvents.FIRE -> removeFiredTimers(slotIndex, events.getPosition(i));
         default -> throw new IllegalStateException("unknown schedule event kind " + kind);
       }
@@ -101,6 +106,33 @@ final class LoadedBucket {
         events.getKeyHash(index),
         (relativeOffset << Integer.SIZE) | Integer.toUnsignedLong(targetQueueId));
     firstSlot = Math.min(firstSlot, slotIndex);
+    loadedTimerCount++;
+  }
+
+  /**
+   * Only cancellations that name no timer can outnumber the timers, and cause the scan that drops
+   * them.
+   */
+  private void addCancellation(long position) {
+    cancelledPositions.add(position);
+    if (getCancelledCount() > 2 * loadedTimerCount + SLOT_COUNT) {
+      dropUnmatchedCancellations();
+    }
+  }
+
+  private void dropUnmatchedCancellations() {
+    PositionSet matched = new PositionSet();
+    for (EntryFifo slot : slots) {
+      if (slot != null) {
+        slot.forEachPosition(
+            position -> {
+              if (isCancelled(position)) {
+                matched.add(position);
+              }
+            });
+      }
+    }
+    cancelledPositions = matched;
   }
 
   /** Has no effect if {@link #fireTimers} on this instance produced the range. */

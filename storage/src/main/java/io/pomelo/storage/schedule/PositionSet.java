@@ -10,10 +10,18 @@ final class PositionSet {
 
   private final Int2ObjectHashMap<LongHashSet> shards = new Int2ObjectHashMap<>();
 
+  private long size;
+
+  long getSize() {
+    return size;
+  }
+
   void add(long position) {
-    shards
-        .computeIfAbsent(Math.floorMod(position, SHARD_COUNT), _ -> new LongHashSet())
-        .add(position);
+    LongHashSet shard =
+        shards.computeIfAbsent(Math.floorMod(position, SHARD_COUNT), _ -> new LongHashSet());
+    if (shard.add(position)) {
+      size++;
+    }
   }
 
   boolean contains(long position) {

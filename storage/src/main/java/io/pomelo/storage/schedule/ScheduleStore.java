@@ -113,6 +113,11 @@ public final class ScheduleStore {
     return bucket == null ? 0 : bucket.countTimersInSecond(dueMs);
   }
 
+  /** Returns the replicated count of fine buckets that have pending timers. */
+  public int getPendingSecondCount() {
+    return table.getPendingFineBucketCount();
+  }
+
   /**
    * Adds a timer for the record at {@code position}, which identifies it.
    *

@@ -1,6 +1,5 @@
 package io.pomelo.broker.consumer.delivery;
 
-import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.consumer.group.GroupState;
 import io.pomelo.broker.consumer.group.TagFilter;
 import io.pomelo.broker.consumer.group.TopicLookup;
@@ -47,16 +46,16 @@ public final class FetchService {
     brokerGroupId = context.groupId();
     indexStore = queueTable.getIndexStore();
     Dispatcher dispatcher = context.dispatcher();
-    dispatcher.registerRequestHandler(FrameType.FETCH, this::handleFetch);
-    dispatcher.registerRequestHandler(FrameType.DESCRIBE_QUEUES, this::handleDescribeQueues);
+    dispatcher.registerRequestHandler(FrameType.FETCH, FetchRequest::decode, this::handleFetch);
+    dispatcher.registerRequestHandler(
+        FrameType.DESCRIBE_QUEUES, DescribeQueuesRequest::decode, this::handleDescribeQueues);
   }
 
   public void onConnectionClosed(ClientConnection connection) {
     pendingFetchCounts.remove(connection);
   }
 
-  private void handleFetch(Request request, ByteBuf body) {
-    FetchRequest fetch = FetchRequest.decode(body);
+  private void handleFetch(Request request, FetchRequest fetch) {
     health.checkAvailability();
     TagFilter tagFilter =
         fetch.membershipId() == FetchRequest.NO_MEMBERSHIP ? TagFilter.ALL : getGrantFilter(fetch);
@@ -107,8 +106,7 @@ public final class FetchService {
     return tagFilter;
   }
 
-  private void handleDescribeQueues(Request request, ByteBuf body) {
-    DescribeQueuesRequest describe = DescribeQueuesRequest.decode(body);
+  private void handleDescribeQueues(Request request, DescribeQueuesRequest describe) {
     health.checkAvailability();
     TopicMetadata topic =
         TopicLookup.getTopic(queueTable, describe.topicId(), describe.requiredMetadataVersion());

@@ -1,6 +1,5 @@
 package io.pomelo.broker.consumer.delivery;
 
-import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.consumer.group.AssignmentListener;
 import io.pomelo.broker.consumer.group.GroupState;
 import io.pomelo.broker.consumer.group.TagFilter;
@@ -56,9 +55,17 @@ public final class StreamService implements AssignmentListener {
     unappliedGrants = new UnappliedGrants(context.clock());
     lastCheckNanos = context.clock().getMonotonicNanos();
     groups.addListener(this);
-    context.dispatcher().registerRequestHandler(FrameType.OPEN_STREAM, this::handleOpen);
-    context.dispatcher().registerRequestHandler(FrameType.UPDATE_STREAM, this::handleUpdate);
-    context.dispatcher().registerRequestHandler(FrameType.CLOSE_STREAM, this::handleClose);
+    context
+        .dispatcher()
+        .registerRequestHandler(FrameType.OPEN_STREAM, OpenStreamRequest::decode, this::handleOpen);
+    context
+        .dispatcher()
+        .registerRequestHandler(
+            FrameType.UPDATE_STREAM, UpdateStreamRequest::decode, this::handleUpdate);
+    context
+        .dispatcher()
+        .registerRequestHandler(
+            FrameType.CLOSE_STREAM, CloseStreamRequest::decode, this::handleClose);
   }
 
   public void onMessagePublished(int queueId) {
@@ -120,8 +127,7 @@ public final class StreamService implements AssignmentListener {
     }
   }
 
-  private void handleOpen(Request request, ByteBuf body) {
-    OpenStreamRequest open = OpenStreamRequest.decode(body);
+  private void handleOpen(Request request, OpenStreamRequest open) {
     long membershipId = open.membershipId();
     health.checkAvailability();
     if (groups.hasMembershipEnded(membershipId)) {
@@ -149,8 +155,7 @@ public final class StreamService implements AssignmentListener {
     }
   }
 
-  private void handleUpdate(Request request, ByteBuf body) {
-    UpdateStreamRequest update = UpdateStreamRequest.decode(body);
+  private void handleUpdate(Request request, UpdateStreamRequest update) {
     DeliveryStream stream = streams.findStream(request.connection(), update.streamId());
     if (stream == null) {
       throw new PomeloException(
@@ -166,9 +171,8 @@ public final class StreamService implements AssignmentListener {
     addQueues(stream, update.addedQueues());
   }
 
-  private void handleClose(Request request, ByteBuf body) {
-    DeliveryStream stream =
-        streams.findStream(request.connection(), CloseStreamRequest.decode(body).streamId());
+  private void handleClose(Request request, CloseStreamRequest close) {
+    DeliveryStream stream = streams.findStream(request.connection(), close.streamId());
     if (stream != null) {
       stream.close();
     }

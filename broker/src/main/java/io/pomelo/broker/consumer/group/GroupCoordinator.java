@@ -7,7 +7,6 @@ import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
-import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.consumer.CommitProgressRequest;
 import io.pomelo.protocol.consumer.HeartbeatRequest;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
@@ -43,10 +42,14 @@ public final class GroupCoordinator {
     leases = new LeaseTable(context.clock());
     state.addListener(leases);
     Dispatcher dispatcher = context.dispatcher();
-    dispatcher.registerRequestHandler(FrameType.JOIN_GROUP, this::handleJoin);
-    dispatcher.registerRequestHandler(FrameType.HEARTBEAT, this::handleHeartbeat);
-    dispatcher.registerRequestHandler(FrameType.COMMIT_PROGRESS, this::handleCommit);
-    dispatcher.registerRequestHandler(FrameType.LEAVE_GROUP, this::handleLeave);
+    dispatcher.registerRequestHandler(
+        FrameType.JOIN_GROUP, JoinGroupRequest::decode, this::handleJoin);
+    dispatcher.registerRequestHandler(
+        FrameType.HEARTBEAT, HeartbeatRequest::decode, this::handleHeartbeat);
+    dispatcher.registerRequestHandler(
+        FrameType.COMMIT_PROGRESS, CommitProgressRequest::validate, this::handleCommit);
+    dispatcher.registerRequestHandler(
+        FrameType.LEAVE_GROUP, LeaveGroupRequest::decode, this::handleLeave);
     dispatcher.registerCommandHandler(JOIN_COMMAND, this::applyJoin);
     dispatcher.registerCommandHandler(COMMIT_COMMAND, this::applyCommit);
     dispatcher.registerCommandHandler(REMOVE_MEMBER_COMMAND, this::applyRemoval);
@@ -72,12 +75,11 @@ public final class GroupCoordinator {
     proposer.proposeCommand(REMOVE_MEMBER_COMMAND, new LeaveGroupRequest(membershipId));
   }
 
-  private void handleJoin(Request request, ByteBuf body) {
-    proposer.proposeRequest(request, JOIN_COMMAND, JoinGroupRequest.decode(body));
+  private void handleJoin(Request request, JoinGroupRequest join) {
+    proposer.proposeRequest(request, JOIN_COMMAND, join);
   }
 
-  private void handleHeartbeat(Request request, ByteBuf body) {
-    HeartbeatRequest heartbeat = HeartbeatRequest.decode(body);
+  private void handleHeartbeat(Request request, HeartbeatRequest heartbeat) {
     if (!proposer.checkLeadership(request)) {
       return;
     }
@@ -106,16 +108,12 @@ public final class GroupCoordinator {
   }
 
   private void handleCommit(Request request, ByteBuf body) {
-    ByteBuf unread = body.duplicate();
-    CommitProgressRequest.readCommits(unread, (_, _, _, _, _) -> {});
-    if (unread.isReadable()) {
-      throw Wire.newMalformedException(unread.readableBytes() + " bytes follow the last commit");
-    }
+
     proposer.proposeRequest(request, COMMIT_COMMAND, body);
   }
 
-  private void handleLeave(Request request, ByteBuf body) {
-    proposer.proposeRequest(request, REMOVE_MEMBER_COMMAND, LeaveGroupRequest.decode(body));
+  private void handleLeave(Request request, LeaveGroupRequest leave) {
+    proposer.proposeRequest(request, REMOVE_MEMBER_COMMAND, leave);
   }
 
   private boolean applyJoin(Command command) {

@@ -15,6 +15,7 @@ import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.index.QueueIndexStore;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -166,18 +167,23 @@ public final class GroupState {
   /** Applies an encoded, well-formed {@link CommitProgressRequest}. */
   CommitProgressResponse commitProgress(Member member, ByteBuf request) {
     List<Integer> rejectedQueueIds = new IntArrayList();
+    // Merging takes time in proportion to the stored ranges, so a request may not repeat a queue.
+    BitSet mergedQueueIds = new BitSet();
     Set<Subscription> subscriptionsWithReleases = new LinkedHashSet<>();
     CommitProgressRequest.readCommits(
         request,
         (queueId, epoch, watermark, ranges, release) -> {
           Subscription subscription = findGrantedSubscription(member, queueId, epoch);
           long endOffset = ranges.isEmpty() ? watermark : ranges.getLast().endOffset();
-          if (subscription == null || endOffset > indexStore.getEndOffset(queueId)) {
+          if (subscription == null
+              || endOffset > indexStore.getEndOffset(queueId)
+              || mergedQueueIds.get(queueId)) {
             rejectedQueueIds.add(queueId);
             return;
           }
           int slot = directory.getSlot(queueId);
           subscription.mergeProgress(slot, watermark, ranges);
+          mergedQueueIds.set(queueId);
           if (release && subscription.getOwnership().isRevoked(slot)) {
             endGrant(subscription, slot);
             subscriptionsWithReleases.add(subscription);

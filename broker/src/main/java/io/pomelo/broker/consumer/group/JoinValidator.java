@@ -17,6 +17,7 @@ final class JoinValidator {
   private static final int MAX_MEMBERS = 1 << 16;
   private static final int MAX_SUBSCRIPTIONS = 1 << 17;
   private static final int MAX_SUBSCRIBED_QUEUES = 1 << 22;
+  private static final int MAX_TAGS = 1 << 18;
 
   private final GroupDirectory directory;
   private final QueueTable queueTable;
@@ -49,24 +50,38 @@ final class JoinValidator {
     }
     long subscriptionCount = directory.getSubscriptionCount();
     long queueCount = directory.getSubscribedQueueCount();
+    long addedTagCount = 0;
     for (TopicSubscription requested : request.topics()) {
       TopicMetadata topic =
           TopicLookup.getTopic(queueTable, requested.topicId(), request.requiredMetadataVersion());
       Subscription subscription = group.findSubscription(topic.topicId());
       if (subscription == null) {
         subscriptionCount++;
+        addedTagCount += requested.tags().size();
         queueCount +=
             topic.queueRanges().stream()
                 .filter(range -> range.groupId() == brokerGroupId)
                 .mapToInt(QueueRange::queueCount)
                 .sum();
-      } else if (!subscription.getMembers().isEmpty()) {
+      } else if (subscription.getMembers().isEmpty()) {
+        addedTagCount += requested.tags().size() - countTags(subscription);
+      } else {
         checkSameTags(subscription, topic.name(), requested.tags());
       }
     }
     Limits.checkLimit("subscription count", subscriptionCount, MAX_SUBSCRIPTIONS, "subscriptions");
     Limits.checkLimit(
         "total size of all subscriptions", queueCount, MAX_SUBSCRIBED_QUEUES, "queues");
+    if (addedTagCount > 0) {
+      long tagCount =
+          directory.listSubscriptions().stream().mapToLong(JoinValidator::countTags).sum();
+      Limits.checkLimit(
+          "total size of all tag filters", tagCount + addedTagCount, MAX_TAGS, "tags");
+    }
+  }
+
+  private static int countTags(Subscription subscription) {
+    return subscription.getTagFilter().getTags().size();
   }
 
   /** Members with different filters would each skip messages that the other one expects. */
