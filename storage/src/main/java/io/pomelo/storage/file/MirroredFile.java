@@ -6,7 +6,6 @@ import io.pomelo.storage.CorruptionException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,19 +41,23 @@ public final class MirroredFile {
    * @throws CorruptionException if both files are damaged
    */
   public @Nullable ByteBuf recover() throws IOException {
-    for (Path source : List.of(primary, secondary)) {
-      ByteBuf payload = readIfIntact(source);
-      if (payload != null) {
-        // After a process kill, the source may exist only in the page cache.
-        try (FileHandle handle = fileSystem.open(source, OpenMode.WRITE)) {
-          handle.sync();
-        }
-        fileSystem.syncDirectory(directory);
-        overwriteFile(
-            source.equals(primary) ? secondary : primary,
-            format.encode(target -> target.writeBytes(payload.duplicate())));
-        return payload;
+    ByteBuf primaryPayload = readIfIntact(primary);
+    ByteBuf secondaryPayload = readIfIntact(secondary);
+    ByteBuf payload = primaryPayload == null ? secondaryPayload : primaryPayload;
+    if (payload != null) {
+      ByteBuf envelope = format.encode(target -> target.writeBytes(payload.duplicate()));
+      if (secondaryPayload != null && !secondaryPayload.equals(payload)) {
+        // The primary's sync may have failed, and then only writing it again makes it durable.
+        overwriteFile(primary, envelope);
       }
+      // After a process kill, the source may exist only in the page cache.
+      try (FileHandle handle =
+          fileSystem.open(primaryPayload == null ? secondary : primary, OpenMode.WRITE)) {
+        handle.sync();
+      }
+      fileSystem.syncDirectory(directory);
+      overwriteFile(primaryPayload == null ? primary : secondary, envelope);
+      return payload;
     }
     if (fileSystem.exists(secondary)) {
       throw new CorruptionException(

@@ -3,14 +3,21 @@ package io.pomelo.storage.file;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
+import java.util.random.RandomGenerator;
 
 /** The content of one simulated file: what readers see, and what would survive a power loss. */
 final class MemoryFile {
   private static final int SECTOR_SIZE = 512;
+
+  /** Most of a block can be padding, but damage to this many leading bytes always matters. */
+  private static final int HEADER_BYTES = 16;
+
   private static final byte[] ZERO_BLOCK = new byte[Blocks.SIZE];
 
   final long inode;
@@ -20,6 +27,9 @@ final class MemoryFile {
 
   /** The earlier versions of each block that changed since the last sync, the durable one first. */
   private final Map<Long, List<byte[]>> earlierVersions = new TreeMap<>();
+
+  /** Blocks that a failed sync has marked clean. Only another write makes them dirty again. */
+  private final Set<Long> abandonedBlocks = new HashSet<>();
 
   private final List<Long> earlierSizes = new ArrayList<>();
   private long size;
@@ -68,8 +78,25 @@ final class MemoryFile {
   }
 
   void sync() {
-    earlierVersions.clear();
+    earlierVersions.keySet().retainAll(abandonedBlocks);
     earlierSizes.clear();
+  }
+
+  /**
+   * As on Linux, the dirty blocks stay readable, and a later sync succeeds without writing them.
+   */
+  void failSync() {
+    abandonedBlocks.addAll(earlierVersions.keySet());
+  }
+
+  void damageUnsyncedBlocks(RandomGenerator random) {
+    for (long blockIndex : earlierVersions.keySet()) {
+      if (random.nextBoolean()) {
+        flipBit(
+            blockIndex * Blocks.SIZE
+                + random.nextInt(random.nextBoolean() ? HEADER_BYTES : Blocks.SIZE));
+      }
+    }
   }
 
   /** Changes a bit in all versions, as a media error does. */
@@ -99,6 +126,7 @@ final class MemoryFile {
     earlierSizes.add(size);
     size = earlierSizes.get(chooseVersion.applyAsInt(earlierSizes.size()));
     clearBeyondSize();
+    abandonedBlocks.clear();
     sync();
   }
 
@@ -115,6 +143,7 @@ final class MemoryFile {
   }
 
   private void replaceBlock(long blockIndex, byte[] block) {
+    abandonedBlocks.remove(blockIndex);
     earlierVersions.computeIfAbsent(blockIndex, _ -> new ArrayList<>()).add(getBlock(blockIndex));
     if (Arrays.equals(block, ZERO_BLOCK)) {
       blocks.remove(blockIndex);

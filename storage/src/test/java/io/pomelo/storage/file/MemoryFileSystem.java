@@ -96,6 +96,13 @@ public final class MemoryFileSystem implements FileSystem {
     content.flipBit(Objects.checkIndex(offset, content.getSize()));
   }
 
+  /**
+   * Corrupts about half of the unsynced blocks, as a device may do when its power fails in a write.
+   */
+  public synchronized void damageUnsyncedBlocks(RandomGenerator random) {
+    files.values().forEach(file -> file.damageUnsyncedBlocks(random));
+  }
+
   /** Closes all handles and locks. Unsynced changes stay visible, and stay unsynced. */
   public synchronized void simulateProcessKill() {
     openHandles.clear();
@@ -304,7 +311,14 @@ public final class MemoryFileSystem implements FileSystem {
     @Override
     public void sync() throws IOException {
       synchronized (MemoryFileSystem.this) {
-        beginOperation(Operation.SYNC);
+        try {
+          beginOperation(Operation.SYNC);
+        } catch (IOException e) {
+          if (mode != OpenMode.DIRECT_WRITE) {
+            file.failSync();
+          }
+          throw e;
+        }
         file.sync();
       }
     }

@@ -2,6 +2,7 @@ package io.pomelo.storage.file;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -46,11 +47,33 @@ class MemoryFileSystemTest {
 
       fileSystem.simulatePowerLoss(random);
 
-      ByteBuffer content = ByteBuffer.allocate(1_024);
-      fileSystem.open(FILE, OpenMode.READ).readFully(content, 0);
-      outcomes.add(new String(content.array(), 511, 2, UTF_8));
+      outcomes.add(readContent().substring(511, 513));
     }
     assertThat(outcomes).containsExactly("aa", "ab", "ba", "bb");
+  }
+
+  @Test
+  void laterSyncDoesNotWriteWhatAFailedSyncDropped() throws IOException {
+    fillFile('a').sync();
+    fileSystem.syncDirectory(DIRECTORY);
+    FileHandle handle = fillFile('b');
+    fileSystem.setFaultInjector(
+        (_, _) -> {
+          throw new IOException("Input/output error");
+        });
+    assertThatThrownBy(handle::sync).isInstanceOf(IOException.class);
+    fileSystem.setFaultInjector(MemoryFileSystem.FaultInjector.NONE);
+    handle.sync();
+
+    assertThat(readContent()).startsWith("b");
+    fileSystem.simulatePowerLoss();
+    assertThat(readContent()).startsWith("a");
+  }
+
+  private String readContent() throws IOException {
+    ByteBuffer content = ByteBuffer.allocate(1_024);
+    fileSystem.open(FILE, OpenMode.READ).readFully(content, 0);
+    return new String(content.array(), UTF_8);
   }
 
   private FileHandle fillFile(char value) throws IOException {

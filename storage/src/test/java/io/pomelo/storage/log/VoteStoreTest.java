@@ -8,6 +8,7 @@ import io.pomelo.storage.ManualExecutors;
 import io.pomelo.storage.file.CrashInjector;
 import io.pomelo.storage.file.MemoryFileSystem;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -60,6 +61,26 @@ class VoteStoreTest {
       fileSystem.flipBit(DIRECTORY.resolve(name), 20);
       assertThat(openStore().getState()).usingRecursiveComparison().isEqualTo(createState(5));
     }
+  }
+
+  @Test
+  void voteThatWasRecoveredAfterAFailedSyncSurvivesPowerLoss() throws IOException {
+    VoteStore store = openStore();
+    saveVotes(store, 1);
+    fileSystem.setFaultInjector(
+        (operation, _) -> {
+          if (operation == MemoryFileSystem.Operation.SYNC) {
+            throw new IOException("Input/output error");
+          }
+        });
+    assertThatThrownBy(() -> saveVotes(store, 1)).isInstanceOf(UncheckedIOException.class);
+    fileSystem.setFaultInjector(MemoryFileSystem.FaultInjector.NONE);
+    fileSystem.simulateProcessKill();
+    long recoveredTerm = openStore().getState().term();
+
+    fileSystem.simulatePowerLoss();
+
+    assertThat(openStore().getState().term()).isEqualTo(recoveredTerm);
   }
 
   @Test
