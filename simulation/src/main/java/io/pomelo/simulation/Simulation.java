@@ -139,8 +139,7 @@ public final class Simulation {
                 && cluster.allBrokersMatch(Simulation::isDrained));
     // The checker does not miss a timer that could still be on time.
     faults.skipToLastTimer();
-    workload.getChecker().reportMissingMessages();
-    workload.checkPromises();
+    workload.checkCompleteHistory();
   }
 
   private void stopProcesses() {

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class Disk {
   public static final Path DATA_DIRECTORY = Path.of("/data");
 
+  private static final long UNLIMITED_CAPACITY_BYTES = 1L << 40;
+
   /** A copy of the data directory, which includes any flipped bits. */
   public record Image(FileTreeCopy files, boolean hasFlippedBits) {}
 
@@ -74,6 +76,7 @@ public final class Disk {
 
   /** See {@link FileTreeCopy#restoreFiles}. No process may be running. */
   public void restoreImage(Image image, boolean isInPlace) {
+    fileSystem.setCapacityBytes(UNLIMITED_CAPACITY_BYTES);
     runWithoutFaults(() -> image.files().restoreFiles(fileSystem, isInPlace));
     hasFlippedBits = image.hasFlippedBits();
   }

@@ -93,10 +93,13 @@ public final class Machine implements SimulatedProcess.Observer {
     disk.getFileSystem().simulateProcessKill();
   }
 
-  /** Ends the process. Peers get no signal, and any subset of the unsynced sectors survives. */
+  /** Ends the process. Peers get no signal, and unsynced blocks are kept, lost, torn or damaged. */
   public void cutPower() {
     endProcess();
     host.cutPower();
+    if (kernel.getRandom().nextBoolean()) {
+      disk.getFileSystem().damageUnsyncedBlocks(kernel.getRandom());
+    }
     disk.getFileSystem().simulatePowerLoss(kernel.getRandom());
   }
 
@@ -135,7 +138,7 @@ public final class Machine implements SimulatedProcess.Observer {
     boolean hasRecovered = findReplicas().isPresent();
     killProcess();
     if (hasCause(failure, Disk.InjectedIoException.class)
-        || hasCause(failure, DiskFullException.class)) {
+        || (!hasRecovered && hasCause(failure, DiskFullException.class))) {
       kernel.getTrace().countEvent(RecoveryPath.STOPPED_BY_IO_ERROR);
     } else if (!disk.hasFlippedBits() || !hasCause(failure, CorruptionException.class)) {
       kernel.failRun(this + " stopped: " + failure, failure);

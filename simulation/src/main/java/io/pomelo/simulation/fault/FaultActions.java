@@ -9,7 +9,6 @@ import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.SeededRandom;
 import io.pomelo.simulation.network.Host;
 import io.pomelo.simulation.workload.SimulatedWorkload;
-import io.pomelo.storage.file.MemoryFileSystem;
 import io.pomelo.storage.file.MemoryFileSystem.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,8 +20,10 @@ import java.util.function.Consumer;
 /** Applies each type of fault to a random target. */
 final class FaultActions {
 
-  private static final long MAX_CLOCK_STEP_MS = Duration.ofDays(2).toMillis();
-  private static final long UNLIMITED_CAPACITY_BYTES = 1L << 40;
+  /**
+   * Exceeds the timeout of producer sessions, and the distance at which timers use coarse buckets.
+   */
+  private static final long MAX_CLOCK_STEP_MS = Duration.ofHours(2).toMillis();
 
   private final Kernel kernel;
   private final SeededRandom random;
@@ -100,7 +101,7 @@ final class FaultActions {
       case SLOW_DISK ->
           chooseDisk().delayTasks(random.nextLogUniform(10 * Kernel.MILLISECOND, Kernel.SECOND));
       case STALLED_DISK -> chooseDisk().stallTasks();
-      case FULL_DISK -> fillDisk(chooseDisk().getFileSystem());
+      case FULL_DISK -> chooseDisk().limitFreeSpace(random.nextLogUniform(1 << 10, 1 << 20));
       case SYNC_ERROR ->
           chooseDisk()
               .armIoError(EnumSet.of(Operation.SYNC, Operation.SYNC_DIRECTORY), random.nextInt(50));
@@ -165,13 +166,6 @@ final class FaultActions {
     kernel.getTrace().recordEvent("fault", "steps the clock by " + stepMs + " ms");
     clock.stepWallTime(stepMs);
     return () -> clock.stepWallTime(-stepMs);
-  }
-
-  /** Another program takes all or nearly all free space. */
-  private Runnable fillDisk(MemoryFileSystem fileSystem) {
-    fileSystem.setCapacityBytes(
-        fileSystem.getUsedBytes() + random.nextLogUniform(1 << 10, 1 << 20));
-    return () -> fileSystem.setCapacityBytes(UNLIMITED_CAPACITY_BYTES);
   }
 
   private Disk chooseDisk() {

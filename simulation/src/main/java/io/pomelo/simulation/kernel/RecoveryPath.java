@@ -20,6 +20,7 @@ public enum RecoveryPath {
   DAMAGED_LOG_REFETCHED("must be fetched from a peer"),
   DAMAGED_CHECKPOINT_DISCARDED("Discarding checkpoint"),
   DAMAGED_STATE_REBUILT("Rebuilding the state"),
+  LOG_COMPACTED("Compaction took"),
   DISK_SPACE_REGAINED("has space again"),
   DELIVERY_STREAM_MOVED("Leaving the delivery stream"),
   CONSUMER_LEASE_EXPIRED("The lease of a member"),

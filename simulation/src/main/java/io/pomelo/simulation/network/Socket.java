@@ -67,9 +67,16 @@ public final class Socket {
     return unreadBytes;
   }
 
-  /** Closes the connection if a packet is undeliverable for this long, like TCP_USER_TIMEOUT. */
+  /** Closes the connection if connecting or a packet takes this long, like TCP_USER_TIMEOUT. */
   public void setTimeoutNanos(long timeoutNanos) {
     this.timeoutNanos = timeoutNanos;
+    kernel.scheduleEvent(
+        timeoutNanos,
+        () -> {
+          if (isOpen && peer == null) {
+            reportClosure("Connection timed out");
+          }
+        });
   }
 
   /** Takes ownership of {@code message}, and drops it if the socket is closed. */

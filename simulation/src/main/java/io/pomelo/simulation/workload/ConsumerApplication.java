@@ -1,38 +1,33 @@
 package io.pomelo.simulation.workload;
 
-import io.pomelo.bench.checker.Delivery;
-import io.pomelo.bench.checker.PromiseChecker;
 import io.pomelo.client.Consumer;
 import io.pomelo.client.ConsumerBuilder;
+import io.pomelo.client.MessageHandler;
 import io.pomelo.client.ReceivedMessage;
 import io.pomelo.simulation.kernel.Kernel;
-import io.pomelo.simulation.kernel.RecoveryPath;
 import io.pomelo.simulation.kernel.SeededRandom;
 import java.io.IOException;
 import java.time.Duration;
 
-/**
- * One ordered member of a consumer group. Only a handler call that returns counts as a delivery.
- */
+/** One member of a consumer group, with a handler that sometimes fails. */
 final class ConsumerApplication {
   private final SimulatedWorkload workload;
   private final SeededRandom random;
   private final ClientProcess process;
-  private final int groupIndex;
-  private final String group;
+  private final ConsumerBuilder builder;
+  private final MessageHandler recorder;
 
+  /**
+   * Only the handler calls that succeed reach {@code recorder}, so a skipped retry counts as a
+   * loss.
+   */
   ConsumerApplication(
-      SimulatedWorkload workload, ClientProcess process, int groupIndex, String group) {
+      SimulatedWorkload workload, ClientProcess process, String group, MessageHandler recorder) {
     this.workload = workload;
     this.process = process;
-    this.groupIndex = groupIndex;
-    this.group = group;
+    this.recorder = recorder;
     random = workload.getKernel().getRandom();
-  }
-
-  /** Starts the consumer, and repeats that while the cluster is unreachable. */
-  void startConsumer() {
-    ConsumerBuilder builder =
+    builder =
         process
             .getClient()
             .newConsumer(group)
@@ -41,9 +36,22 @@ final class ConsumerApplication {
             .prefetchBytes((int) random.nextLogUniform(32 << 10, 4 << 20))
             .commitInterval(Duration.ofMillis(random.nextLogUniform(100, 1_000)))
             .retryBackoff(Duration.ofMillis(10), Duration.ofMillis(300));
+  }
+
+  void startOrdered() {
     if (random.nextBoolean(0.2)) {
       builder.orderedByQueue();
     }
+    startConsumer();
+  }
+
+  void startUnordered() {
+    builder.unordered().deadLetterAfter(Integer.MAX_VALUE);
+    startConsumer();
+  }
+
+  /** Repeats the start while the cluster is unreachable. */
+  private void startConsumer() {
     process.handleResult(
         builder.startAsync(this::handleMessage),
         this::watchTermination,
@@ -60,24 +68,11 @@ final class ConsumerApplication {
         failure -> process.scheduleStep(0, () -> process.reportUnexpected(failure)));
   }
 
-  private void handleMessage(ReceivedMessage message) throws IOException {
+  private void handleMessage(ReceivedMessage message) throws Exception {
     if (workload.isKeyFailing(message.getKey())
         || random.nextBoolean(workload.getSettings().handlerFailureShare())) {
       throw new IOException("injected handler failure");
     }
-    PromiseChecker checker = workload.getChecker();
-    long redeliveryCount = checker.getRedeliveryCount();
-    checker.recordDelivery(
-        groupIndex,
-        new Delivery(
-            message.getTopic(),
-            message.getKey(),
-            message.getQueueIndex(),
-            message.getOffset(),
-            message.getBody()));
-    if (checker.getRedeliveryCount() > redeliveryCount) {
-      workload.getKernel().getTrace().countEvent(RecoveryPath.MESSAGE_REDELIVERED);
-    }
-    workload.checkPromises();
+    recorder.handleMessage(message);
   }
 }

@@ -1,11 +1,14 @@
 package io.pomelo.simulation.workload;
 
+import io.pomelo.bench.checker.Delivery;
 import io.pomelo.bench.checker.KeyHistory;
 import io.pomelo.bench.checker.PromiseChecker;
 import io.pomelo.bench.checker.Sender;
+import io.pomelo.client.ReceivedMessage;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.simulation.cluster.SimulatedCluster;
 import io.pomelo.simulation.kernel.Kernel;
+import io.pomelo.simulation.kernel.RecoveryPath;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -38,6 +41,7 @@ public final class SimulatedWorkload {
   private final PromiseChecker checker;
   private final TransactionLedger ledger;
   private final TopicAdministrator administrator;
+  private final UnorderedGroup unorderedGroup = new UnorderedGroup();
   private final Map<String, KeyHistory> keyHistories = new HashMap<>();
   private final List<ClientMachine> producers = new ArrayList<>();
   private final List<ClientMachine> consumers = new ArrayList<>();
@@ -84,17 +88,35 @@ public final class SimulatedWorkload {
           addClient(
               "consumer-" + index,
               process ->
-                  new ConsumerApplication(this, process, groupIndex, consumerGroups.get(groupIndex))
-                      .startConsumer()));
+                  new ConsumerApplication(
+                          this,
+                          process,
+                          consumerGroups.get(groupIndex),
+                          message -> recordDelivery(groupIndex, message))
+                      .startOrdered()));
     }
+    for (int index = 0; index < settings.unorderedMemberCount(); index++) {
+      consumers.add(
+          addClient(
+              "unordered-" + index,
+              process ->
+                  new ConsumerApplication(
+                          this,
+                          process,
+                          UnorderedGroup.NAME,
+                          unorderedGroup::recordUnorderedDelivery)
+                      .startUnordered()));
+    }
+    // An unordered group also subscribes to its retry topic.
+    int subscriptionCount =
+        consumerGroups.size() * TOPICS.size()
+            + (settings.unorderedMemberCount() > 0 ? TOPICS.size() + 1 : 0);
     kernel.runUntil(
         "the subscriptions exist",
         START_TIMEOUT_NANOS,
         () ->
             cluster.allBrokersMatch(
-                broker ->
-                    broker.getConsumers().getSubscriptionVersion()
-                        == (long) consumerGroups.size() * TOPICS.size()));
+                broker -> broker.getConsumers().getSubscriptionVersion() == subscriptionCount));
     for (int index = 0; index < settings.producerCount(); index++) {
       String name = "producer-" + index;
       producers.add(
@@ -162,8 +184,37 @@ public final class SimulatedWorkload {
     return clients.stream().noneMatch(ClientMachine::isAlive);
   }
 
-  /** Fails the run if the history so far breaks a promise. */
-  public void checkPromises() {
+  /** Fails the run if a consumer group lacks a message. All queues must have been consumed. */
+  public void checkCompleteHistory() {
+    checker.reportMissingMessages();
+    checkPromises();
+    if (settings.unorderedMemberCount() > 0) {
+      unorderedGroup
+          .findMismatch()
+          .ifPresent(
+              id ->
+                  kernel.failRun("P1: ordered and unordered consumers disagree on message " + id));
+    }
+  }
+
+  private void recordDelivery(int groupIndex, ReceivedMessage message) {
+    long redeliveryCount = checker.getRedeliveryCount();
+    checker.recordDelivery(
+        groupIndex,
+        new Delivery(
+            message.getTopic(),
+            message.getKey(),
+            message.getQueueIndex(),
+            message.getOffset(),
+            message.getBody()));
+    if (checker.getRedeliveryCount() > redeliveryCount) {
+      kernel.getTrace().countEvent(RecoveryPath.MESSAGE_REDELIVERED);
+    }
+    unorderedGroup.recordOrderedDelivery(message);
+    checkPromises();
+  }
+
+  private void checkPromises() {
     if (checker.getViolations().getTotalCount() > 0) {
       kernel.failRun(checker.getViolations().getExamples().getFirst());
     }
