@@ -120,6 +120,12 @@ public final class Disk {
     return () -> stallCount--;
   }
 
+  /** Lets another program take all free space but {@code freeBytes}, until the result is run. */
+  public Runnable limitFreeSpace(long freeBytes) {
+    fileSystem.setCapacityBytes(fileSystem.getUsedBytes() + freeBytes);
+    return () -> fileSystem.setCapacityBytes(UNLIMITED_CAPACITY_BYTES);
+  }
+
   /**
    * Fails one call of {@code operations}, after {@code skippedCount} others. The result disarms it.
    */
