@@ -71,7 +71,7 @@ final class FakeCluster {
     runtime = new ManualRuntime(seed);
     List<NodeMetadata> members = new ArrayList<>();
     for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
-      String address = "node" + nodeId + ":7400";
+      String address = "broker-" + nodeId + ":7400";
       members.add(new NodeMetadata(nodeId, nodeId / 3, address, address));
       nodes.add(runtime.addNode(address, new FakeNode(nodeId)));
     }
@@ -79,7 +79,8 @@ final class FakeCluster {
     createTopic("orders", 0, 1);
     createTopic("timeouts", 0, 1);
     brokerMetadata = controllerMetadata;
-    client = PomeloClient.builder().servers("node0:7400, node1:7400").runtime(runtime).build();
+    client =
+        PomeloClient.builder().servers("broker-0:7400, broker-1:7400").runtime(runtime).build();
   }
 
   /** Creates a topic with four queues in each of {@code groupIds}, in the controller only. */

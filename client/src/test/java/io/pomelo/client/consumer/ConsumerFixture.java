@@ -21,7 +21,8 @@ final class ConsumerFixture {
 
   final ManualRuntime runtime = new ManualRuntime(1);
   final ScriptedBrokerGroup brokers = new ScriptedBrokerGroup(runtime);
-  final PomeloClient client = PomeloClient.builder().servers("node0:7400").runtime(runtime).build();
+  final PomeloClient client =
+      PomeloClient.builder().servers("broker-0:7400").runtime(runtime).build();
 
   /** The messages whose handler call has returned, in that order. */
   final List<ReceivedMessage> handledMessages = new ArrayList<>();

@@ -88,7 +88,7 @@ final class ScriptedBrokerGroup {
   ScriptedBrokerGroup(ManualRuntime runtime) {
     List<NodeMetadata> nodeList =
         IntStream.range(0, 3)
-            .mapToObj(id -> new NodeMetadata(id, 0, "node" + id + ":7400", ""))
+            .mapToObj(id -> new NodeMetadata(id, 0, "broker-" + id + ":7400", ""))
             .toList();
     metadata =
         ClusterMetadata.createInitial(new UUID(1, 1), nodeList, List.of(LEADER_ID))
@@ -324,7 +324,7 @@ final class ScriptedBrokerGroup {
           new ReplicaSummary(
               nodeId == LEADER_ID ? NodeRole.LEADER : NodeRole.FOLLOWER, 1, LEADER_ID, 0, 0);
       return new NodeStatus(
-          new NodeDescriptor(nodeId, 0, new UUID(0, nodeId), "node" + nodeId + ":7400", ""),
+          new NodeDescriptor(nodeId, 0, new UUID(0, nodeId), "broker-" + nodeId + ":7400", ""),
           1,
           "",
           metadata.getClusterId(),

@@ -19,9 +19,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ClusterMetadataTest {
   private static final List<NodeMetadata> NODES =
       List.of(
-          new NodeMetadata(0, 0, "node0:7400", "node0:7401"),
-          new NodeMetadata(1, 1, "node1:7400", "node1:7401"),
-          new NodeMetadata(2, -1, "node2:7400", "node2:7401"));
+          new NodeMetadata(0, 0, "broker-0:7400", "broker-0:7401"),
+          new NodeMetadata(1, 1, "broker-1:7400", "broker-1:7401"),
+          new NodeMetadata(2, -1, "broker-2:7400", "broker-2:7401"));
   private static final ClusterMetadata INITIAL =
       ClusterMetadata.createInitial(new UUID(1, 2), NODES, List.of(2));
 
