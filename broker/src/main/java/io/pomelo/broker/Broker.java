@@ -9,6 +9,7 @@ import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.broker.producer.ProducerService;
 import io.pomelo.broker.producer.SessionTable;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.broker.retention.BacklogQuotas;
 import io.pomelo.broker.retention.CompactionService;
 import io.pomelo.broker.retention.DiskUsage;
 import io.pomelo.broker.retention.LiveRecords;
@@ -85,18 +86,20 @@ public final class Broker implements StateMachine, RequestHandler {
     transactions = new TransactionService(context, checkpoint, queues, timers);
     consumers = new ConsumerService(context, checkpoint, queues);
     SessionTable sessions = new SessionTable(context, checkpoint, transactions);
-    liveRecords = new LiveRecords(context, transactions, timers, queues, compacted);
+    liveRecords = new LiveRecords(dispatcher, transactions, timers, queues, compacted);
     diskUsage = new DiskUsage(context, queues, timers, compacted, liveRecords);
     compaction = new CompactionService(context, compacted, liveRecords, diskUsage);
+    BacklogQuotas quotas = new BacklogQuotas(context, checkpoint);
     components =
         List.of(
             queues,
             timers,
             transactions,
             sessions,
-            new ProducerService(context, sessions, queues, timers, transactions, diskUsage),
+            new ProducerService(context, sessions, queues, timers, transactions, diskUsage, quotas),
             consumers,
-            new RetentionService(context, queues, consumers, diskUsage),
+            new RetentionService(context, queues, consumers, diskUsage, quotas),
+            quotas,
             // Last, so that a snapshot sends its large, long-lived files after the others.
             compaction);
   }

@@ -41,7 +41,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * A whole broker that leads a log without peers, with a manual clock, executors and file system.
  */
-public final class BrokerFixture implements AutoCloseable {
+public final class BrokerFixture implements BrokerEndpoint, AutoCloseable {
   public static final int GROUP_ID = 0;
 
   private static final int POLL_INTERVAL_MS = 10;
@@ -87,6 +87,11 @@ public final class BrokerFixture implements AutoCloseable {
     return broker;
   }
 
+  @Override
+  public long getWallTimeMs() {
+    return clock.getWallTimeMs();
+  }
+
   public void setLeader(boolean leader) {
     log.setLeader(broker, leader);
   }
@@ -126,6 +131,7 @@ public final class BrokerFixture implements AutoCloseable {
   }
 
   /** Sends a request, runs until idle and returns the response. */
+  @Override
   public RecordingConnection.Frame executeRequest(
       RecordingConnection connection, FrameType type, Encodable body) {
     Request request = sendRequest(connection, type, body);

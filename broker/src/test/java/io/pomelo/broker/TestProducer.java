@@ -16,15 +16,15 @@ import io.pomelo.protocol.transaction.DecideTransactionsResponse;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** One producer session on its own connection to a {@link BrokerFixture}. */
+/** One producer session on its own connection to a broker. */
 public final class TestProducer {
   public final RecordingConnection connection = new RecordingConnection();
 
-  private final BrokerFixture fixture;
+  private final BrokerEndpoint fixture;
   private final long sessionId;
   private long lastSequence;
 
-  TestProducer(BrokerFixture fixture, String producerGroup) {
+  public TestProducer(BrokerEndpoint fixture, String producerGroup) {
     this.fixture = fixture;
     sessionId =
         fixture
@@ -84,7 +84,7 @@ public final class TestProducer {
       new ProduceBatch(sessionId, epoch, sequence, acknowledgedSequence, 0, messages.length)
           .encode(target);
       for (TestMessage message : messages) {
-        message.writeRecord(target, fixture.clock.getWallTimeMs());
+        message.writeRecord(target, fixture.getWallTimeMs());
       }
       ProduceBatch.validate(target);
     };

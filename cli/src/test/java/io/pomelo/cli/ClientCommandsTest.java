@@ -62,10 +62,17 @@ class ClientCommandsTest {
   void altersDescribesListsAndDeletesTopic() {
     runJson("topic", "alter", topic, "--retention", "90m");
     runJson("topic", "alter", topic, "--transaction-order", "commit");
+    runJson("topic", "alter", topic, "--retention-size", "1GiB", "--backlog-quota", "2mib");
+    runJson("topic", "alter", topic, "--backlog-policy", "drop", "--transaction-timeout", "1m");
+    runJson("topic", "alter", topic, "--retention-size", "0");
 
     JsonNode description = runJson("topic", "describe", topic);
     assertThat(description.get("retention_ms").asLong()).isEqualTo(5_400_000);
     assertThat(description.get("transaction_order").asString()).isEqualTo("commit");
+    assertThat(description.get("retention_bytes").asLong()).isZero();
+    assertThat(description.get("backlog_quota_bytes").asLong()).isEqualTo(2 << 20);
+    assertThat(description.get("backlog_policy").asString()).isEqualTo("drop");
+    assertThat(description.get("transaction_timeout_ms").asLong()).isEqualTo(60_000);
     assertThat(description.get("queues")).hasSize(3);
     assertThat(runCommand("", "topic", "list").output()).contains("NAME", topic);
 

@@ -14,6 +14,7 @@ import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.frame.RecordingConnection.Frame;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.metadata.AlterTopicRequest;
+import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.DeleteTopicRequest;
@@ -123,13 +124,23 @@ class ControllerTest {
     createTopic("stock", 3);
 
     changeTopic(
-        FrameType.ALTER_TOPIC, new AlterTopicRequest(newOperationId(), "stock", 1000L, null));
+        FrameType.ALTER_TOPIC,
+        new AlterTopicRequest(newOperationId(), "stock", 1000L, null, 2000L, 3000L, null, null));
     changeTopic(
         FrameType.ALTER_TOPIC,
-        new AlterTopicRequest(newOperationId(), "stock", null, TransactionOrder.COMMIT));
+        new AlterTopicRequest(
+            newOperationId(),
+            "stock",
+            null,
+            TransactionOrder.COMMIT,
+            null,
+            null,
+            BacklogPolicy.DROP,
+            4000L));
 
     assertThat(controller.getMetadata().getTopic("stock").config())
-        .isEqualTo(new TopicConfig(1000, TransactionOrder.COMMIT));
+        .isEqualTo(
+            new TopicConfig(1000, TransactionOrder.COMMIT, 2000, 3000, BacklogPolicy.DROP, 4000));
   }
 
   @Test

@@ -52,6 +52,8 @@ public enum ErrorCode {
   PREDECESSOR_REJECTED(63),
   /** Too many messages with this topic and key wait behind an open transaction. */
   KEY_BACKLOG_FULL(64),
+  /** The topic's unacknowledged messages exceed its backlog quota. */
+  BACKLOG_QUOTA_EXCEEDED(65),
 
   /** The transaction already has the opposite decision. */
   TRANSACTION_CONFLICT(80),

@@ -92,6 +92,8 @@ final class Checkpointer {
     if (isRequested
         || machine.needsCheckpoint()
         || replayBytes >= node.options.checkpointIntervalBytes()
+        // The log can be deleted or compacted only below the older checkpoint.
+        || (replayBytes >= node.log.getSegmentSize() / 2 && machine.isShortOfSpace())
         || ((elapsedMs >= RELEASE_INTERVAL_MS || machine.isShortOfSpace())
             && getRetainedPosition(applied) - newest.previousRetainedPosition()
                 >= node.log.getSegmentSize())) {

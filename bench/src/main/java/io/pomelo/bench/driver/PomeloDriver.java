@@ -40,7 +40,8 @@ public final class PomeloDriver implements BrokerDriver {
 
   @Override
   public void createTopic(TopicSpec topic) {
-    admin.createTopic(topic.name(), topic.queueCount(), new TopicSettings(topic.retention(), null));
+    admin.createTopic(
+        topic.name(), topic.queueCount(), TopicSettings.NONE.withRetention(topic.retention()));
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.pomelo.broker.consumer.delivery.ReplicaHealth;
 import io.pomelo.broker.consumer.delivery.StreamService;
 import io.pomelo.broker.consumer.group.GroupCoordinator;
 import io.pomelo.broker.consumer.group.GroupState;
+import io.pomelo.broker.consumer.group.SubscriptionSummary;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueListener;
@@ -14,6 +15,7 @@ import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import java.util.Optional;
 
 /** Connects consumer groups, delivery streams and fetches to the broker's events. */
 public final class ConsumerService implements BrokerComponent, QueueListener {
@@ -36,6 +38,11 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   /** Returns the lowest watermark among the queue's subscriptions, or -1 if it has none. */
   public long getLowestUnacknowledgedOffset(int queueId) {
     return groups.getLowestWatermark(queueId);
+  }
+
+  /** Returns the subscription that determines {@link #getLowestUnacknowledgedOffset}. */
+  public Optional<SubscriptionSummary> findSlowestSubscription(int queueId) {
+    return groups.findSlowestSubscription(queueId);
   }
 
   /** Returns a replicated number that increases whenever a subscription is created. */

@@ -5,6 +5,7 @@ import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.broker.retention.BacklogQuotas;
 import io.pomelo.broker.retention.DiskUsage;
 import io.pomelo.broker.timer.TimerService;
 import io.pomelo.broker.transaction.TransactionService;
@@ -54,16 +55,18 @@ public final class ProducerService implements BrokerComponent {
       QueueTable queues,
       TimerService timers,
       TransactionService transactions,
-      DiskUsage diskUsage) {
+      DiskUsage diskUsage,
+      BacklogQuotas quotas) {
     this.context = context;
     this.sessions = sessions;
     this.queues = queues;
     this.transactions = transactions;
     this.diskUsage = diskUsage;
-    router = new RecordRouter(queues, timers, transactions);
+    router = new RecordRouter(queues, timers, transactions, quotas);
     context
         .dispatcher()
         .registerRequestHandler(FrameType.PRODUCE, Function.identity(), this::handleProduce);
+
     context.dispatcher().registerCommandHandler(PRODUCE, this::applyProduce);
   }
 

@@ -3,11 +3,13 @@ package io.pomelo.broker.producer;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.queue.OrderKey;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.broker.retention.BacklogQuotas;
 import io.pomelo.broker.timer.TimerService;
 import io.pomelo.broker.transaction.TransactionService;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.producer.ProduceResponse;
 import io.pomelo.protocol.producer.ProduceResponse.Rejection;
 import io.pomelo.protocol.record.MessageRecord;
@@ -62,11 +64,17 @@ final class RecordRouter {
   private final QueueTable queues;
   private final TimerService timers;
   private final TransactionService transactions;
+  private final BacklogQuotas quotas;
 
-  RecordRouter(QueueTable queues, TimerService timers, TransactionService transactions) {
+  RecordRouter(
+      QueueTable queues,
+      TimerService timers,
+      TransactionService transactions,
+      BacklogQuotas quotas) {
     this.queues = queues;
     this.timers = timers;
     this.transactions = transactions;
+    this.quotas = quotas;
   }
 
   boolean hasCapacity() {
@@ -107,8 +115,13 @@ final class RecordRouter {
 
   private @Nullable Refusal checkRecord(
       ProducerSession session, ByteBuf records, int index, long timestampMs) {
-    if (queues.findTopic(MessageRecord.getQueueId(records, index)) == null) {
+    TopicMetadata topic = queues.findTopic(MessageRecord.getQueueId(records, index));
+    if (topic == null) {
       return TOPIC_DELETED;
+    }
+    String quotaMessage = quotas.findRefusalMessage(topic.topicId());
+    if (quotaMessage != null) {
+      return new Refusal(ErrorCode.BACKLOG_QUOTA_EXCEEDED, quotaMessage);
     }
     if (session.isKeyRejected(OrderKey.ofRecord(records, index))) {
       return PREDECESSOR_REJECTED;

@@ -44,6 +44,7 @@ public final class QueueTable implements BrokerComponent {
   private long[] expiredPositions = new long[0];
   private long[] visibleEndPositions = new long[0];
 
+  private long[] publishedBytes = new long[0];
   private int queueIdLimit;
   private long lowestRecordPosition = Long.MAX_VALUE;
 
@@ -121,6 +122,7 @@ public final class QueueTable implements BrokerComponent {
     long visiblePosition = dispatcher.getCommandPosition();
     indexStore.append(queueId, position, size, tagHash, keyHash, visiblePosition);
     visibleEndPositions[queueId] = visiblePosition + 1;
+    publishedBytes[queueId] += size;
     timeline.addMessage(visiblePosition, position, dispatcher.getCommandTimestampMs());
     lowestRecordPosition = Math.min(lowestRecordPosition, position);
     for (int i = 0; i < listeners.size(); i++) {
@@ -131,6 +133,16 @@ public final class QueueTable implements BrokerComponent {
   /** Returns the visible position below which the messages of {@code queueId} have expired. */
   public long getExpiredPosition(int queueId) {
     return expiredPositions[queueId];
+  }
+
+  /** Returns the visible position of the newest message of a queue that has retained messages. */
+  public long getLastVisiblePosition(int queueId) {
+    return visibleEndPositions[queueId] - 1;
+  }
+
+  /** Returns a local counter of the queue's record bytes. Only its differences have a meaning. */
+  public long getPublishedBytes(int queueId) {
+    return publishedBytes[queueId];
   }
 
   public boolean hasRetainedMessages(int queueId) {
@@ -229,6 +241,7 @@ public final class QueueTable implements BrokerComponent {
         topics = Arrays.copyOf(topics, capacity);
         expiredPositions = Arrays.copyOf(expiredPositions, capacity);
         visibleEndPositions = Arrays.copyOf(visibleEndPositions, capacity);
+        publishedBytes = Arrays.copyOf(publishedBytes, capacity);
       }
       if (topics[queueId] == null) {
         // A new queue must not retain the log below its creation.

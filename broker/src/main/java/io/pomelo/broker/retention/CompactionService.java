@@ -21,11 +21,17 @@ public final class CompactionService implements BrokerComponent {
 
   /**
    * Above {@code retainedShare} of the capacity, copying one byte must free {@code copyCost} bytes.
+   *
+   * @param advancingRetainedShare replaces {@code retainedShare} while the start of the log
+   *     advances without compaction
    */
-  private record Level(double retainedShare, double copyCost) {}
+  private record Level(double retainedShare, double advancingRetainedShare, double copyCost) {}
 
   private static final List<Level> LEVELS =
-      List.of(new Level(0.73, 1), new Level(0.80, 1.0 / 8), new Level(0.87, 1.0 / 64));
+      List.of(
+          new Level(0.73, 0.80, 1),
+          new Level(0.75, 0.87, 1.0 / 8),
+          new Level(0.85, 0.92, 1.0 / 64));
 
   private static final double MIN_FREED_SHARE = 0.02;
   private static final long CHECK_INTERVAL_MS = 20;
@@ -129,10 +135,13 @@ public final class CompactionService implements BrokerComponent {
 
   private @Nullable Level findLevel(long nowMs) {
     double retainedShare = diskUsage.getRetainedShare();
-    int reachedCount =
-        (int) LEVELS.stream().filter(level -> retainedShare > level.retainedShare()).count();
-    int index = reachedCount - (nowMs - releaseTimeMs < RECENT_RELEASE_MS ? 2 : 1);
-    return index < 0 ? null : LEVELS.get(index);
+    boolean isAdvancing = nowMs - releaseTimeMs < RECENT_RELEASE_MS;
+    for (Level level : LEVELS.reversed()) {
+      if (retainedShare > (isAdvancing ? level.advancingRetainedShare() : level.retainedShare())) {
+        return level;
+      }
+    }
+    return null;
   }
 
   private void startPass(long endPosition, double copyCost, long nowMs) {

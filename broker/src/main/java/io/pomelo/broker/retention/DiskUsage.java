@@ -22,14 +22,14 @@ public final class DiskUsage {
   /** The rest is for decisions, firing, offset commits, compaction and recycled segments. */
   private static final double SEND_SHARE = 0.90;
 
-  private static final double COMPACTION_SHARE = 0.95;
+  private static final double COMPACTION_SHARE = 0.94;
 
   /**
-   * Normally expiry releases the log at once, and the excess stays near zero. Behind a live record
-   * it grows, and this factor then gives compaction a long expired range well before sends are
-   * refused.
+   * Normally expiry releases the log at once, and the excess stays below this share. Behind a live
+   * record it grows. The reclaimed range then grows with its cube, which gives compaction a long
+   * expired range well before sends are refused.
    */
-  private static final int RECLAIMED_BYTES_PER_EXCESS_BYTE = 8;
+  private static final double NORMAL_EXCESS_SHARE = 0.01;
 
   private final ReplicatedLog replica;
   private final LogRetention log;
@@ -90,13 +90,16 @@ public final class DiskUsage {
    * there is enough space.
    */
   long getReclaimPosition() {
-    long excessBytes = getRetainedBytes() - (long) (getCapacityBytes() * RECLAIM_SHARE);
+    double excessShare = getRetainedShare() - RECLAIM_SHARE;
+    if (excessShare <= 0) {
+      return 0;
+    }
+    double reclaimedShare =
+        excessShare * Math.max(1, Math.pow(excessShare / NORMAL_EXCESS_SHARE, 2));
     // Space is freed in whole segments, so the position lies one segment further.
-    return excessBytes <= 0
-        ? 0
-        : getRetainedStartPosition()
-            + RECLAIMED_BYTES_PER_EXCESS_BYTE * excessBytes
-            + log.getSegmentSize();
+    return getRetainedStartPosition()
+        + (long) Math.min(reclaimedShare * getCapacityBytes(), (double) getRetainedBytes())
+        + log.getSegmentSize();
   }
 
   double getRetainedShare() {

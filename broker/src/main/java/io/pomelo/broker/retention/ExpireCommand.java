@@ -7,17 +7,19 @@ import java.util.Arrays;
 
 /** Raises each queue's expired position. Most are equal, so they are run-length encoded. */
 final class ExpireCommand implements Encodable {
-  private final long subscriptionVersion;
+  static final int TYPE = 80;
+
+  private final long policyVersion;
   private final long[] positions;
 
   /** Takes ownership of {@code positions}, which is indexed by queue id. */
-  ExpireCommand(long subscriptionVersion, long[] positions) {
-    this.subscriptionVersion = subscriptionVersion;
+  ExpireCommand(long policyVersion, long[] positions) {
+    this.policyVersion = policyVersion;
     this.positions = positions;
   }
 
   static ExpireCommand decode(ByteBuf source) {
-    long subscriptionVersion = source.readLong();
+    long policyVersion = source.readLong();
     long[] positions = new long[Wire.readVarInt(source)];
     int start = 0;
     while (start < positions.length) {
@@ -25,12 +27,12 @@ final class ExpireCommand implements Encodable {
       Arrays.fill(positions, start, end, Wire.readVarLong(source));
       start = end;
     }
-    return new ExpireCommand(subscriptionVersion, positions);
+    return new ExpireCommand(policyVersion, positions);
   }
 
   @Override
   public void encode(ByteBuf target) {
-    Wire.writeVarInt(target.writeLong(subscriptionVersion), positions.length);
+    Wire.writeVarInt(target.writeLong(policyVersion), positions.length);
     int start = 0;
     for (int end = 1; end <= positions.length; end++) {
       if (end == positions.length || positions[end] != positions[start]) {
@@ -41,9 +43,11 @@ final class ExpireCommand implements Encodable {
     }
   }
 
-  /** Returns the version of the subscriptions that the positions were computed for. */
-  long getSubscriptionVersion() {
-    return subscriptionVersion;
+  /**
+   * Returns the {@link RetentionService#computePolicyVersion} that the positions were computed for.
+   */
+  long getPolicyVersion() {
+    return policyVersion;
   }
 
   long[] getPositions() {

@@ -2,6 +2,7 @@ package io.pomelo.broker.retention;
 
 import io.pomelo.broker.consumer.ConsumerService;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.index.QueueIndexStore;
@@ -12,11 +13,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One pass of the leader over all queues, which finds how far each may expire. A queue with
- * subscriptions expires by age or size, up to its first unacknowledged message. One without expires
- * by age only.
+ * One pass of the leader over all queues, which finds how far each may expire. A message expires by
+ * its topic's age or size limit, or at any age if the disk needs space and the topic has a
+ * subscription. Unless the topic's policy is to drop, expiry stops at the first unacknowledged
+ * message.
  *
- * <p>The pass spans many polls. Its result stays valid while the subscription version is unchanged:
+ * <p>The pass spans many polls. Its result stays valid while the policy version is unchanged:
  * progress then only advances, and new messages become visible above every cutoff.
  */
 final class ExpiryScan {
@@ -27,8 +29,8 @@ final class ExpiryScan {
   private final QueueTable queues;
   private final ConsumerService consumers;
   private final long nowMs;
-  private final long sizeCutoff;
-  private final long subscriptionVersion;
+  private final long reclaimCutoff;
+  private final Long2LongHashMap sizeCutoffsByTopicId;
   private final long[] positions;
   private final Long2LongHashMap ageCutoffsByRetention = new Long2LongHashMap(-1);
   private final IndexEntries entries = new IndexEntries(1);
@@ -36,13 +38,21 @@ final class ExpiryScan {
   private int readsInFlight;
   private boolean releasesLog;
 
-  /** Messages below the visible position {@code sizeCutoff} may expire at any age. */
-  ExpiryScan(QueueTable queues, ConsumerService consumers, long nowMs, long sizeCutoff) {
+  /**
+   * The cutoffs are visible positions. Acknowledged messages below {@code reclaimCutoff} expire at
+   * any age.
+   */
+  ExpiryScan(
+      QueueTable queues,
+      ConsumerService consumers,
+      long nowMs,
+      long reclaimCutoff,
+      Long2LongHashMap sizeCutoffsByTopicId) {
     this.queues = queues;
     this.consumers = consumers;
     this.nowMs = nowMs;
-    this.sizeCutoff = sizeCutoff;
-    subscriptionVersion = consumers.getSubscriptionVersion();
+    this.reclaimCutoff = reclaimCutoff;
+    this.sizeCutoffsByTopicId = sizeCutoffsByTopicId;
     positions = new long[queues.getQueueIdLimit()];
   }
 
@@ -58,16 +68,18 @@ final class ExpiryScan {
     return nextQueueId == positions.length && readsInFlight == 0;
   }
 
-  /** Returns the command to propose, unless no queue that holds messages would advance. */
-  Optional<ExpireCommand> getResult() {
-    return releasesLog
-        ? Optional.of(new ExpireCommand(subscriptionVersion, positions))
-        : Optional.empty();
+  /**
+   * Returns the expired positions by queue id, unless no queue that holds messages would advance.
+   */
+  Optional<long[]> getResult() {
+    return releasesLog ? Optional.of(positions) : Optional.empty();
   }
 
   private void scanQueue(int queueId, TopicMetadata topic) {
-    long ageCutoff = getAgeCutoff(topic.config().retentionMs());
-    long cutoff = Math.max(ageCutoff, sizeCutoff);
+    long topicCutoff =
+        Math.max(
+            getAgeCutoff(topic.config().retentionMs()), sizeCutoffsByTopicId.get(topic.topicId()));
+    long cutoff = Math.max(topicCutoff, reclaimCutoff);
     if (!queues.hasRetainedMessages(queueId) || cutoff <= queues.getExpiredPosition(queueId)) {
       // An empty queue advances too, or its next message would retain the log from long ago.
       positions[queueId] = cutoff;
@@ -75,12 +87,16 @@ final class ExpiryScan {
     }
     QueueIndexStore indexStore = queues.getIndexStore();
     long offset = consumers.getLowestUnacknowledgedOffset(queueId);
+    if (offset < 0 || topic.config().backlogPolicy() == BacklogPolicy.DROP) {
+      raisePosition(queueId, topicCutoff);
+    }
     if (offset < 0) {
-      setPosition(queueId, ageCutoff);
-    } else if (offset >= indexStore.getEndOffset(queueId)) {
-      setPosition(queueId, cutoff);
+      return;
+    }
+    if (offset >= indexStore.getEndOffset(queueId)) {
+      raisePosition(queueId, cutoff);
     } else if (indexStore.readCached(queueId, offset, 1, entries)) {
-      setPositionBefore(queueId, cutoff, entries);
+      raisePositionUpTo(queueId, cutoff, entries);
     } else {
       readUnacknowledgedEntry(queueId, offset, cutoff);
     }
@@ -98,7 +114,7 @@ final class ExpiryScan {
               @Override
               public void onEntries(IndexEntries unacknowledged) {
                 readsInFlight--;
-                setPositionBefore(queueId, cutoff, unacknowledged);
+                raisePositionUpTo(queueId, cutoff, unacknowledged);
               }
 
               @Override
@@ -113,14 +129,14 @@ final class ExpiryScan {
             });
   }
 
-  private void setPositionBefore(int queueId, long cutoff, IndexEntries unacknowledged) {
+  private void raisePositionUpTo(int queueId, long cutoff, IndexEntries unacknowledged) {
     if (unacknowledged.getCount() > 0) {
-      setPosition(queueId, Math.min(cutoff, unacknowledged.getVisiblePosition(0)));
+      raisePosition(queueId, Math.min(cutoff, unacknowledged.getVisiblePosition(0)));
     }
   }
 
-  private void setPosition(int queueId, long position) {
-    positions[queueId] = position;
+  private void raisePosition(int queueId, long position) {
+    positions[queueId] = Math.max(positions[queueId], position);
     releasesLog |= position > queues.getExpiredPosition(queueId);
   }
 

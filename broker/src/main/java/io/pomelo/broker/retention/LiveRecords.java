@@ -1,6 +1,5 @@
 package io.pomelo.broker.retention;
 
-import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.timer.TimerService;
@@ -22,12 +21,12 @@ public final class LiveRecords {
   private long releasedPosition;
 
   public LiveRecords(
-      BrokerContext context,
+      Dispatcher dispatcher,
       TransactionService transactions,
       TimerService timers,
       QueueTable queues,
       CompactedStore compacted) {
-    dispatcher = context.dispatcher();
+    this.dispatcher = dispatcher;
     this.transactions = transactions;
     this.timers = timers;
     this.queues = queues;

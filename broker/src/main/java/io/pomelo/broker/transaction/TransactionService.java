@@ -31,6 +31,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Holds half messages until their first durable decision, and keeps later messages of the same key
@@ -39,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 public final class TransactionService implements BrokerComponent {
   /** The number of held messages of one key at which further ones are rejected. */
   public static final int MAX_KEY_BACKLOG = 65_536;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(TransactionService.class);
 
   private static final int DECIDE_TRANSACTIONS = 32;
   private static final int RELEASE_MESSAGES = 33;
@@ -57,6 +61,7 @@ public final class TransactionService implements BrokerComponent {
 
   // Leader state.
   private @Nullable TransactionChecker checker;
+  private @Nullable TimeoutScan timeoutScan;
   private boolean releaseProposed;
 
   public TransactionService(
@@ -156,10 +161,18 @@ public final class TransactionService implements BrokerComponent {
 
   @Override
   public void poll() {
-    if (checker == null) {
+    if (checker == null || timeoutScan == null) {
       return;
     }
     checker.poll();
+    List<DecideTransactionsRequest.Decision> rollbacks = timeoutScan.findRollbacks();
+    if (!rollbacks.isEmpty()) {
+      LOGGER.warn(
+          "Rolling back {} transactions that exceed their transaction-timeout", rollbacks.size());
+      context
+          .proposer()
+          .proposeCommand(DECIDE_TRANSACTIONS, new DecideTransactionsRequest(rollbacks));
+    }
     if (fifos.hasReleasableMessage() && !releaseProposed) {
       releaseProposed = true;
       context.proposer().proposeCommand(RELEASE_MESSAGES, Encodable.EMPTY);
@@ -169,12 +182,14 @@ public final class TransactionService implements BrokerComponent {
   @Override
   public void onLeadershipGained() {
     checker = new TransactionChecker(context.clock(), transactions, describer);
+    timeoutScan = new TimeoutScan(context, queues, transactions, messages);
     releaseProposed = false;
   }
 
   @Override
   public void onLeadershipLost() {
     checker = null;
+    timeoutScan = null;
   }
 
   @Override

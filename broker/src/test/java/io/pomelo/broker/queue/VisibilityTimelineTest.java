@@ -12,6 +12,18 @@ class VisibilityTimelineTest {
   private static final long TOLERANCE_BYTES = STEP_BYTES * MESSAGE_COUNT / 500;
 
   @Test
+  void veryOldMessageDoesNotCoarsenRecentSpans() {
+    VisibilityTimeline pinned = new VisibilityTimeline();
+    pinned.addMessage(0, 0, 0);
+    long basePosition = 1L << 50;
+    for (long timeMs = 1; timeMs <= 10_000; timeMs++) {
+      pinned.addMessage(basePosition + (timeMs << 20), basePosition + (timeMs << 20), timeMs);
+    }
+
+    assertThat((pinned.findPositionByTime(9000) - basePosition) >> 20).isBetween(8900L, 9000L);
+  }
+
+  @Test
   void staysSmallAndErrsTowardRetaining() {
     VisibilityTimeline timeline = new VisibilityTimeline();
     for (int i = 1; i <= MESSAGE_COUNT; i++) {

@@ -9,16 +9,9 @@ import io.pomelo.broker.TestProducer;
 import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
-import io.pomelo.protocol.consumer.AssignmentUpdate;
-import io.pomelo.protocol.consumer.CommitProgressRequest;
-import io.pomelo.protocol.consumer.JoinGroupRequest;
-import io.pomelo.protocol.consumer.QueueCommit;
-import io.pomelo.protocol.consumer.QueueGrant;
-import io.pomelo.protocol.consumer.QueueProgress;
-import io.pomelo.protocol.consumer.StartPosition;
-import io.pomelo.protocol.consumer.TopicSubscription;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
+import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.metadata.TransactionOrder;
@@ -35,7 +28,9 @@ class RetentionServiceTest {
   private final BrokerFixture fixture =
       new BrokerFixture(new BrokerOptions(256L << 20, DISK_BUDGET_BYTES));
 
-  private final TopicMetadata orders = fixture.createTopic("orders", 1);
+  private final TopicMetadata orders =
+      fixture.createTopic(
+          "orders", 1, TopicConfig.DEFAULT.withBacklogQuota(Long.MAX_VALUE, BacklogPolicy.REFUSE));
   private final TestProducer producer = fixture.newProducer("checkout");
 
   @Test
@@ -127,7 +122,10 @@ class RetentionServiceTest {
   void subscriptionCreatedDuringAScanCancelsItsExpiry() {
     producer.send(TestMessage.of(orders, "a", "old"));
     fixture.clock.advanceMs(2 * RETENTION_MS);
-    fixture.sendRequest(new RecordingConnection(), FrameType.JOIN_GROUP, newJoinRequest("stock"));
+    fixture.sendRequest(
+        new RecordingConnection(),
+        FrameType.JOIN_GROUP,
+        new TestSubscription(fixture, orders, "stock").newJoinRequest());
     long endPosition = fixture.log.getEndPosition();
     fixture.getBroker().poll();
     assertThat(fixture.log.getEndPosition())
@@ -151,32 +149,7 @@ class RetentionServiceTest {
     fixture.publishCheckpoint();
   }
 
-  private JoinGroupRequest newJoinRequest(String group) {
-    return new JoinGroupRequest(
-        group,
-        1,
-        0,
-        StartPosition.EARLIEST,
-        List.of(new TopicSubscription(orders.topicId(), List.of())));
-  }
-
   private void acknowledgeUpTo(String group, long offset) {
-    RecordingConnection connection = new RecordingConnection();
-    AssignmentUpdate assignment =
-        fixture
-            .executeRequest(connection, FrameType.JOIN_GROUP, newJoinRequest(group))
-            .decodeBody(AssignmentUpdate::decode);
-    QueueGrant grant = assignment.grants().getFirst();
-    QueueCommit commit =
-        new QueueCommit(
-            grant.queueId(), grant.epoch(), new QueueProgress(offset, List.of()), false);
-    assertThat(
-            fixture
-                .executeRequest(
-                    connection,
-                    FrameType.COMMIT_PROGRESS,
-                    new CommitProgressRequest(assignment.membershipId(), List.of(commit)))
-                .errorCode())
-        .isEqualTo(ErrorCode.NONE);
+    new TestSubscription(fixture, orders, group).acknowledgeUpTo(offset);
   }
 }

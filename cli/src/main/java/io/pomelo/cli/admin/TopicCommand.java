@@ -4,9 +4,11 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.pomelo.cli.ClientOptions;
 import io.pomelo.cli.ForceOption;
 import io.pomelo.cli.OutputOption;
+import io.pomelo.cli.SizeConverter;
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.TopicSettings;
+import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.metadata.TransactionOrder;
@@ -41,18 +43,66 @@ public final class TopicCommand {
         description = "When a transaction takes its position in its key (new topics: prepare).")
     private @Nullable TransactionOrder transactionOrder;
 
+    @Option(
+        names = "--retention-size",
+        paramLabel = "SIZE",
+        converter = SizeConverter.class,
+        description =
+            "The size per broker group above which the oldest messages expire (new topics: 0, no limit).")
+    private @Nullable Long retentionBytes;
+
+    @Option(
+        names = "--backlog-quota",
+        paramLabel = "SIZE",
+        converter = SizeConverter.class,
+        description =
+            "The limit on unacknowledged messages per broker group (new topics: 0, derived from disk-budget).")
+    private @Nullable Long backlogQuotaBytes;
+
+    @Option(
+        names = "--backlog-policy",
+        paramLabel = "refuse|drop",
+        description =
+            "Whether to refuse sends or to delete unacknowledged messages at a limit (new topics: refuse).")
+    private @Nullable BacklogPolicy backlogPolicy;
+
+    @Option(
+        names = "--transaction-timeout",
+        paramLabel = "DURATION",
+        description =
+            "The age at which the broker rolls an open transaction back (new topics: 0, never).")
+    private @Nullable Duration transactionTimeout;
+
     TopicSettings toSettings() {
-      return new TopicSettings(retention, transactionOrder);
+      return new TopicSettings(
+          retention,
+          transactionOrder,
+          retentionBytes,
+          backlogQuotaBytes,
+          backlogPolicy,
+          transactionTimeout);
     }
   }
 
-  record TopicRow(String name, int queueCount, long retentionMs, String transactionOrder) {
+  record TopicRow(
+      String name,
+      int queueCount,
+      long retentionMs,
+      String transactionOrder,
+      long retentionBytes,
+      long backlogQuotaBytes,
+      String backlogPolicy,
+      long transactionTimeoutMs) {
     TopicRow(TopicMetadata topic) {
       this(
           topic.name(),
           topic.getQueueCount(),
           topic.config().retentionMs(),
-          topic.config().transactionOrder().name().toLowerCase(Locale.ROOT));
+          topic.config().transactionOrder().name().toLowerCase(Locale.ROOT),
+          topic.config().retentionBytes(),
+          topic.config().backlogQuotaBytes(),
+          topic.config().backlogPolicy().name().toLowerCase(Locale.ROOT),
+          topic.config().transactionTimeoutMs());
     }
   }
 

@@ -30,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Sends topic changes to the controller, and the other requests to broker groups and nodes. */
 public final class ClusterAdminClient implements AdminClient {
@@ -203,12 +204,19 @@ public final class ClusterAdminClient implements AdminClient {
 
   private static AlterTopicRequest toAlterRequest(
       UUID operationId, String name, TopicSettings settings) {
-    Duration retention = settings.retention();
     return new AlterTopicRequest(
         operationId,
         name,
-        retention == null ? null : TimeUnit.MILLISECONDS.convert(retention),
-        settings.transactionOrder());
+        toMillis(settings.retention()),
+        settings.transactionOrder(),
+        settings.retentionBytes(),
+        settings.backlogQuotaBytes(),
+        settings.backlogPolicy(),
+        toMillis(settings.transactionTimeout()));
+  }
+
+  private static @Nullable Long toMillis(@Nullable Duration duration) {
+    return duration == null ? null : TimeUnit.MILLISECONDS.convert(duration);
   }
 
   private <T> T runBlocking(Supplier<CompletableFuture<T>> operation) {

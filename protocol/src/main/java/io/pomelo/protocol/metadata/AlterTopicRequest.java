@@ -4,48 +4,70 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Wire;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** ALTER_TOPIC. A null setting keeps its value. */
+/** ALTER_TOPIC. A null setting keeps its value; {@link TopicConfig} defines the others. */
 public record AlterTopicRequest(
     UUID operationId,
     String name,
     @Nullable Long retentionMs,
-    @Nullable TransactionOrder transactionOrder)
+    @Nullable TransactionOrder transactionOrder,
+    @Nullable Long retentionBytes,
+    @Nullable Long backlogQuotaBytes,
+    @Nullable BacklogPolicy backlogPolicy,
+    @Nullable Long transactionTimeoutMs)
     implements TopicChangeRequest {
   public AlterTopicRequest {
     TopicNames.checkName(name);
-    if (retentionMs != null) {
-      TopicConfig.checkRetention(retentionMs);
-    }
+    TopicConfig.checkValues(retentionMs, retentionBytes, backlogQuotaBytes, transactionTimeoutMs);
   }
 
   public static AlterTopicRequest decode(ByteBuf source) {
     return new AlterTopicRequest(
         Wire.readUuid(source),
         Wire.readString(source),
-        source.readBoolean() ? Wire.readVarLong(source) : null,
-        source.readBoolean() ? TransactionOrder.decode(source) : null);
+        readOptional(source, Wire::readVarLong),
+        readOptional(source, TransactionOrder::decode),
+        readOptional(source, Wire::readVarLong),
+        readOptional(source, Wire::readVarLong),
+        readOptional(source, BacklogPolicy::decode),
+        readOptional(source, Wire::readVarLong));
   }
 
   @Override
   public void encode(ByteBuf target) {
     Wire.writeUuid(target, operationId);
     Wire.writeString(target, name);
-    target.writeBoolean(retentionMs != null);
-    if (retentionMs != null) {
-      Wire.writeVarLong(target, retentionMs);
-    }
-    target.writeBoolean(transactionOrder != null);
-    if (transactionOrder != null) {
-      transactionOrder.encode(target);
-    }
+    writeOptional(target, retentionMs, Wire::writeVarLong);
+    writeOptional(target, transactionOrder, (buffer, order) -> order.encode(buffer));
+    writeOptional(target, retentionBytes, Wire::writeVarLong);
+    writeOptional(target, backlogQuotaBytes, Wire::writeVarLong);
+    writeOptional(target, backlogPolicy, (buffer, policy) -> policy.encode(buffer));
+    writeOptional(target, transactionTimeoutMs, Wire::writeVarLong);
   }
 
   /** Returns {@code config} with this request's settings replaced. */
   public TopicConfig overrideSettings(TopicConfig config) {
     return new TopicConfig(
         Objects.requireNonNullElse(retentionMs, config.retentionMs()),
-        Objects.requireNonNullElse(transactionOrder, config.transactionOrder()));
+        Objects.requireNonNullElse(transactionOrder, config.transactionOrder()),
+        Objects.requireNonNullElse(retentionBytes, config.retentionBytes()),
+        Objects.requireNonNullElse(backlogQuotaBytes, config.backlogQuotaBytes()),
+        Objects.requireNonNullElse(backlogPolicy, config.backlogPolicy()),
+        Objects.requireNonNullElse(transactionTimeoutMs, config.transactionTimeoutMs()));
+  }
+
+  private static <T> @Nullable T readOptional(ByteBuf source, Function<ByteBuf, T> decoder) {
+    return source.readBoolean() ? decoder.apply(source) : null;
+  }
+
+  private static <T> void writeOptional(
+      ByteBuf target, @Nullable T value, BiConsumer<ByteBuf, T> encoder) {
+    target.writeBoolean(value != null);
+    if (value != null) {
+      encoder.accept(target, value);
+    }
   }
 }

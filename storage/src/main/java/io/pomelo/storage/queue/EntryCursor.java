@@ -26,6 +26,8 @@ public final class EntryCursor {
   public void seekRange(int queueId, long offset, long endOffset) {
     this.queueId = queueId;
     this.endOffset = endOffset;
+    isReading = false;
+    failure = null;
     batch.reset(offset);
     index = 0;
   }

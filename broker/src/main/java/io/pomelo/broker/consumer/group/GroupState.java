@@ -17,8 +17,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +72,22 @@ public final class GroupState {
           Math.min(lowest, subscription.getProgress().getWatermark(directory.getSlot(queueId)));
     }
     return lowest;
+  }
+
+  /** Returns the subscription with the lowest watermark in the queue. */
+  public Optional<SubscriptionSummary> findSlowestSubscription(int queueId) {
+    TopicQueues topic = directory.findTopicOfQueue(queueId);
+    if (topic == null) {
+      return Optional.empty();
+    }
+    int slot = directory.getSlot(queueId);
+    return topic.getSubscriptions().stream()
+        .min(
+            Comparator.comparingLong(subscription -> subscription.getProgress().getWatermark(slot)))
+        .map(
+            subscription ->
+                new SubscriptionSummary(
+                    subscription.getGroup().getName(), !subscription.getMembers().isEmpty()));
   }
 
   /** Returns one group's watermark, or {@link QueueDescription#NO_SUBSCRIPTION}. */

@@ -1,0 +1,77 @@
+package io.pomelo.broker.retention;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.core.BrokerComponent;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.protocol.Wire;
+import io.pomelo.storage.checkpoint.Checkpoint;
+import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The topics whose sends are refused. The leader measures backlogs against its own disk budget and
+ * replicates the result, so apply depends on neither.
+ */
+public final class BacklogQuotas implements BrokerComponent {
+  private static final int SET_QUOTA_VIOLATIONS = 81;
+  private static final String SECTION = "quota-violations";
+
+  private final BrokerContext context;
+  private final Map<Integer, QuotaViolation> violationsByTopicId = new TreeMap<>();
+  private final Int2ObjectHashMap<String> messagesByTopicId = new Int2ObjectHashMap<>();
+
+  public BacklogQuotas(BrokerContext context, Checkpoint checkpoint) {
+    this.context = context;
+    ByteBuf section = checkpoint.getSection(SECTION);
+    if (section != null) {
+      replaceViolations(section);
+    }
+    context
+        .dispatcher()
+        .registerCommandHandler(
+            SET_QUOTA_VIOLATIONS,
+            command -> {
+              replaceViolations(command.body());
+              return true;
+            });
+  }
+
+  /** Returns why sends to the topic are refused, or null if they are accepted. It is replicated. */
+  public @Nullable String findRefusalMessage(int topicId) {
+    return messagesByTopicId.get(topicId);
+  }
+
+  @Override
+  public void captureCheckpoint(CheckpointBuilder builder) {
+    context.addSection(
+        builder, SECTION, target -> Wire.writeList(target, violationsByTopicId.values()));
+  }
+
+  boolean isEquivalentTo(List<QuotaViolation> violations) {
+    return violations.size() == violationsByTopicId.size()
+        && violations.stream()
+            .allMatch(
+                violation ->
+                    violation.isEquivalentTo(violationsByTopicId.get(violation.topicId())));
+  }
+
+  /** Proposes to replace all violations, and returns the command's position. */
+  long proposeViolations(List<QuotaViolation> violations) {
+    return context
+        .proposer()
+        .proposeCommand(SET_QUOTA_VIOLATIONS, target -> Wire.writeList(target, violations));
+  }
+
+  private void replaceViolations(ByteBuf source) {
+    violationsByTopicId.clear();
+    messagesByTopicId.clear();
+    for (QuotaViolation violation : Wire.readList(source, QuotaViolation::decode)) {
+      violationsByTopicId.put(violation.topicId(), violation);
+      messagesByTopicId.put(violation.topicId(), violation.formatMessage());
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package io.pomelo.broker.retention;
+
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.storage.compaction.ScanStatus;
+import io.pomelo.storage.queue.EntryCursor;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Measures the exact size of a queue's unexpired messages from some offset on, one queue at a time.
+ *
+ * <p>The index has no cumulative sizes, so the meter keeps sparse <i>marks</i> that have them, and
+ * reads entries only up to the first mark. A backlog that only grows needs no read. Marks are
+ * local, and the first measurement creates them.
+ */
+final class QueueMeter implements IndexWalk {
+  private static final int MIN_MARK_DISTANCE = 16;
+  private static final int MAX_MARK_DISTANCE = 4096;
+
+  /**
+   * A point between two entries.
+   *
+   * @param precedingBytes the size of the entries below {@code offset}, on the scale of {@link
+   *     QueueTable#getPublishedBytes}
+   * @param visiblePosition between the visible positions of the two entries, inclusive
+   */
+  private record Mark(long offset, long precedingBytes, long visiblePosition) {}
+
+  /** The first mark is at the first unexpired entry from {@code minOffset} on. */
+  private record MeasuredQueue(long minOffset, Deque<Mark> marks) {}
+
+  private final QueueTable queues;
+  private final Int2ObjectHashMap<MeasuredQueue> measuredQueues = new Int2ObjectHashMap<>();
+  private final EntryCursor cursor;
+
+  // The current measurement. The sizes in newMarks count from its first entry.
+  private final List<Mark> newMarks = new ArrayList<>();
+  private Deque<Mark> marks = new ArrayDeque<>();
+  private int queueId;
+  private long minOffset;
+  private long expiredPosition;
+  private long readBytes;
+  private long readCount;
+
+  QueueMeter(QueueTable queues) {
+    this.queues = queues;
+    cursor = queues.getIndexStore().newCursor(MAX_MARK_DISTANCE);
+  }
+
+  /** Starts a measurement, or returns false if its result would be 0. */
+  boolean startMeasurement(int queueId, long minOffset) {
+    MeasuredQueue previous = measuredQueues.remove(queueId);
+    long endOffset = queues.getIndexStore().getEndOffset(queueId);
+    if (minOffset >= endOffset || !queues.hasRetainedMessages(queueId)) {
+      return false;
+    }
+    this.queueId = queueId;
+    this.minOffset = minOffset;
+    expiredPosition = queues.getExpiredPosition(queueId);
+    marks = previous == null ? new ArrayDeque<>() : previous.marks();
+    long startOffset =
+        previous == null || minOffset < previous.minOffset()
+            ? minOffset
+            : Math.max(minOffset, marks.getFirst().offset());
+    while (!marks.isEmpty()
+        && (marks.getFirst().offset() < startOffset
+            || marks.getFirst().visiblePosition() < expiredPosition)) {
+      startOffset = Math.max(startOffset, marks.removeFirst().offset());
+    }
+    if (marks.isEmpty() || endOffset - marks.getLast().offset() >= MAX_MARK_DISTANCE) {
+      marks.addLast(
+          new Mark(
+              endOffset,
+              queues.getPublishedBytes(queueId),
+              queues.getLastVisiblePosition(queueId)));
+    }
+    cursor.seekRange(queueId, startOffset, marks.getFirst().offset());
+    newMarks.clear();
+    readBytes = 0;
+    readCount = 0;
+    return true;
+  }
+
+  @Override
+  public ScanStatus runStep() throws IOException {
+    if (!cursor.tryLoad()) {
+      return ScanStatus.READING;
+    }
+    if (!cursor.hasEntry()) {
+      finishMeasurement();
+      return ScanStatus.COMPLETE;
+    }
+    if (cursor.getAttribute() >= expiredPosition) {
+      // Marks are densest at the start, where the next measurement is likely to begin.
+      if (readCount % MAX_MARK_DISTANCE == 0
+          || (readCount >= MIN_MARK_DISTANCE && Long.bitCount(readCount) == 1)) {
+        newMarks.add(new Mark(cursor.getOffset(), readBytes, cursor.getAttribute()));
+      }
+      readCount++;
+      readBytes += cursor.getSize();
+    }
+    cursor.nextEntry();
+    return ScanStatus.YIELDED;
+  }
+
+  /** Returns the result of the completed measurement. */
+  long getMeasuredBytes() {
+    return queues.getPublishedBytes(queueId) - marks.getFirst().precedingBytes();
+  }
+
+  /** Returns the offset of the first message that the completed measurement includes. */
+  long getFirstOffset() {
+    return marks.getFirst().offset();
+  }
+
+  /** Returns a lower bound of the visible position at {@link #getFirstOffset}. */
+  long getFirstVisiblePosition() {
+    return marks.getFirst().visiblePosition();
+  }
+
+  private void finishMeasurement() {
+    long baseBytes = marks.getFirst().precedingBytes() - readBytes;
+    for (Mark mark : newMarks.reversed()) {
+      marks.addFirst(
+          new Mark(mark.offset(), baseBytes + mark.precedingBytes(), mark.visiblePosition()));
+    }
+    measuredQueues.put(queueId, new MeasuredQueue(minOffset, marks));
+  }
+}

@@ -1,0 +1,45 @@
+package io.pomelo.broker.retention;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Units;
+import io.pomelo.protocol.Wire;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * States that a topic's backlog exceeds its quota.
+ *
+ * @param consumerGroup the subscription that is furthest behind; empty if the topic has none
+ */
+record QuotaViolation(int topicId, String consumerGroup, long quotaBytes) implements Encodable {
+  static QuotaViolation decode(ByteBuf source) {
+    return new QuotaViolation(
+        Wire.readVarInt(source), Wire.readString(source), Wire.readVarLong(source));
+  }
+
+  @Override
+  public void encode(ByteBuf target) {
+    Wire.writeVarInt(target, topicId);
+    Wire.writeString(target, consumerGroup);
+    Wire.writeVarLong(target, quotaBytes);
+  }
+
+  /**
+   * Returns whether {@code other} would tell producers the same. A default quota varies slightly
+   * all the time.
+   */
+  boolean isEquivalentTo(@Nullable QuotaViolation other) {
+    return other != null
+        && consumerGroup.equals(other.consumerGroup)
+        && Math.abs(quotaBytes - other.quotaBytes) <= quotaBytes / 8;
+  }
+
+  String formatMessage() {
+    return "the topic exceeds its backlog-quota of "
+        + Units.formatSize(quotaBytes)
+        + ": "
+        + (consumerGroup.isEmpty()
+            ? "it has no subscription"
+            : "consumer group '" + consumerGroup + "' is behind");
+  }
+}

@@ -1,0 +1,137 @@
+package io.pomelo.broker.retention;
+
+import io.pomelo.broker.consumer.ConsumerService;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Schedules the scans of one term of leadership, and proposes their results. One scan runs at a
+ * time, and a topic size scan starts only after all earlier proposals are applied.
+ */
+final class RetentionProposer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RetentionProposer.class);
+
+  private static final long AGE_SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long RECLAIM_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long SIZE_SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Topics are also measured this often while one disk budget of log is written. */
+  private static final int SIZE_SCANS_PER_BUDGET = 32;
+
+  private final BrokerContext context;
+  private final QueueTable queues;
+  private final ConsumerService consumers;
+  private final DiskUsage diskUsage;
+  private final BacklogQuotas quotas;
+  private final TopicSizeScan.Meters meters;
+
+  private @Nullable TopicSizeScan sizeScan;
+  private @Nullable ExpiryScan expiryScan;
+
+  /** The {@link RetentionService#computePolicyVersion} at the start of the running scan. */
+  private long policyVersion;
+
+  private long proposedPosition;
+  private long sizeScanPosition = -1;
+  private long sizeScanEndNanos;
+  private long expiryScanEndNanos;
+
+  RetentionProposer(
+      BrokerContext context,
+      QueueTable queues,
+      ConsumerService consumers,
+      DiskUsage diskUsage,
+      BacklogQuotas quotas) {
+    this.context = context;
+    this.queues = queues;
+    this.consumers = consumers;
+    this.diskUsage = diskUsage;
+    this.quotas = quotas;
+    meters = new TopicSizeScan.Meters(queues);
+    expiryScanEndNanos = context.clock().getMonotonicNanos();
+    sizeScanEndNanos = expiryScanEndNanos;
+  }
+
+  void poll() {
+    long nowNanos = context.clock().getMonotonicNanos();
+    if (sizeScan == null && expiryScan == null) {
+      startScanIfDue(nowNanos);
+    }
+    if (sizeScan != null && sizeScan.advanceScan()) {
+      finishSizeScan(sizeScan, nowNanos);
+      sizeScan = null;
+      sizeScanEndNanos = nowNanos;
+    }
+    if (expiryScan != null && expiryScan.advance()) {
+      expiryScan
+          .getResult()
+          .ifPresent(
+              positions ->
+                  proposedPosition =
+                      context
+                          .proposer()
+                          .proposeCommand(
+                              ExpireCommand.TYPE, new ExpireCommand(policyVersion, positions)));
+      expiryScan = null;
+      expiryScanEndNanos = nowNanos;
+    }
+  }
+
+  private void startScanIfDue(long nowNanos) {
+    policyVersion = RetentionService.computePolicyVersion(queues, consumers);
+    long appliedPosition = context.dispatcher().getCommandPosition();
+    long minAppliedBytes =
+        nowNanos - sizeScanEndNanos >= SIZE_SCAN_INTERVAL_NANOS
+            ? 1
+            : context.options().diskBudgetBytes() / SIZE_SCANS_PER_BUDGET;
+    if (appliedPosition - sizeScanPosition < minAppliedBytes) {
+      if (isExpiryScanDue(nowNanos)) {
+        startExpiryScan(new Long2LongHashMap(0));
+      }
+    } else if (appliedPosition >= proposedPosition) {
+      sizeScanPosition = appliedPosition;
+      sizeScan = new TopicSizeScan(context, queues, consumers, meters);
+    }
+  }
+
+  private boolean isExpiryScanDue(long nowNanos) {
+    long elapsedNanos = nowNanos - expiryScanEndNanos;
+    return elapsedNanos >= AGE_SCAN_INTERVAL_NANOS
+        || (elapsedNanos >= RECLAIM_SCAN_INTERVAL_NANOS && diskUsage.getReclaimPosition() > 0);
+  }
+
+  private void finishSizeScan(TopicSizeScan scan, long nowNanos) {
+    List<QuotaViolation> violations = scan.getViolations();
+    if (!quotas.isEquivalentTo(violations)) {
+      violations.forEach(this::logIfNew);
+      proposedPosition = quotas.proposeViolations(violations);
+    }
+    if (!scan.getCutoffsByTopicId().isEmpty() || isExpiryScanDue(nowNanos)) {
+      startExpiryScan(scan.getCutoffsByTopicId());
+    }
+  }
+
+  private void logIfNew(QuotaViolation violation) {
+    TopicMetadata topic = queues.findTopicById(violation.topicId());
+    if (topic != null && quotas.findRefusalMessage(topic.topicId()) == null) {
+      LOGGER.warn("Refusing sends to topic {}: {}", topic.name(), violation.formatMessage());
+    }
+  }
+
+  private void startExpiryScan(Long2LongHashMap cutoffsByTopicId) {
+    long nowMs = context.log().getMajorityWallTimeMs();
+    if (nowMs != Long.MIN_VALUE) {
+      long reclaimPosition = diskUsage.getReclaimPosition();
+      long reclaimCutoff =
+          reclaimPosition == 0 ? 0 : queues.getTimeline().findPositionByRecord(reclaimPosition);
+      expiryScan = new ExpiryScan(queues, consumers, nowMs, reclaimCutoff, cutoffsByTopicId);
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package io.pomelo.broker.retention;
+
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.storage.compaction.ScanStatus;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+
+/** Sums the sizes of a topic's unexpired messages in this group, from one offset in each queue. */
+final class TopicMeasurement implements IndexWalk {
+  /** The messages that one queue contributes. */
+  record QueuePart(int queueId, long firstOffset, long firstVisiblePosition, long byteCount) {}
+
+  private final QueueMeter meter;
+  private final IntToLongFunction minOffsets;
+  private final int[] queueIds;
+  private final List<QueuePart> parts = new ArrayList<>();
+  private int queueIndex;
+  private boolean isMeasuring;
+  private long totalBytes;
+
+  TopicMeasurement(
+      TopicMetadata topic, int groupId, QueueMeter meter, IntToLongFunction minOffsets) {
+    this.meter = meter;
+    this.minOffsets = minOffsets;
+    queueIds =
+        topic.queueRanges().stream()
+            .filter(range -> range.groupId() == groupId)
+            .flatMapToInt(
+                range ->
+                    IntStream.range(
+                        range.firstQueueId(), range.firstQueueId() + range.queueCount()))
+            .toArray();
+  }
+
+  @Override
+  public ScanStatus runStep() throws IOException {
+    if (queueIndex == queueIds.length) {
+      return ScanStatus.COMPLETE;
+    }
+    int queueId = queueIds[queueIndex];
+    if (isMeasuring || meter.startMeasurement(queueId, minOffsets.applyAsLong(queueId))) {
+      ScanStatus status = meter.runStep();
+      isMeasuring = status != ScanStatus.COMPLETE;
+      if (isMeasuring) {
+        return status;
+      }
+      parts.add(
+          new QueuePart(
+              queueId,
+              meter.getFirstOffset(),
+              meter.getFirstVisiblePosition(),
+              meter.getMeasuredBytes()));
+      totalBytes += meter.getMeasuredBytes();
+    }
+    queueIndex++;
+    return ScanStatus.YIELDED;
+  }
+
+  /** Returns the sum, which is a lower bound if a step has failed. */
+  long getTotalBytes() {
+    return totalBytes;
+  }
+
+  List<QueuePart> getParts() {
+    return parts;
+  }
+}

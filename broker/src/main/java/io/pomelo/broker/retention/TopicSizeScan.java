@@ -1,0 +1,198 @@
+package io.pomelo.broker.retention;
+
+import io.pomelo.broker.consumer.ConsumerService;
+import io.pomelo.broker.consumer.group.SubscriptionSummary;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.metadata.BacklogPolicy;
+import io.pomelo.protocol.metadata.TopicConfig;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.storage.compaction.ScanStatus;
+import io.pomelo.storage.file.Blocks;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One pass of the leader over all topics, which spans many polls. It measures them, and then finds
+ * those whose sends must be refused and the messages that exceed a size limit. No expiry may be
+ * applied meanwhile, or the same excess would be removed twice.
+ *
+ * <p>A queue's <i>backlog</i> is its unexpired messages from the first one that a subscription has
+ * not acknowledged, or all of them if it has no subscription.
+ */
+final class TopicSizeScan {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TopicSizeScan.class);
+
+  private static final int STEPS_PER_POLL = 2048;
+
+  // The default quota is a part of what the other topics' backlogs leave of a share of the disk
+  // budget.
+  // The largest backlogs therefore stop first, and leave space for the other topics.
+  private static final double TOTAL_BACKLOG_SHARE = 0.70;
+  private static final double AVAILABLE_SHARE_PER_TOPIC = 2.0 / 3;
+  private static final double MIN_QUOTA_SHARE = 0.001;
+
+  /**
+   * The default quota ignores a backlog this young while consumers read it. On a small disk, the
+   * messages between two offset commits can exceed the quota, and should cause only backpressure.
+   */
+  private static final long YOUNG_BACKLOG_MS = 5000;
+
+  /** The meters of one term of leadership. */
+  record Meters(QueueMeter backlog, QueueMeter retained) {
+    Meters(QueueTable queues) {
+      this(new QueueMeter(queues), new QueueMeter(queues));
+    }
+  }
+
+  private record MeasuredTopic(
+      TopicMetadata topic, TopicMeasurement backlog, @Nullable TopicMeasurement retained) {}
+
+  private final BrokerContext context;
+  private final QueueTable queues;
+  private final ConsumerService consumers;
+  private final Deque<IndexWalk> walks = new ArrayDeque<>();
+  private final List<MeasuredTopic> unevaluatedTopics = new ArrayList<>();
+  private final List<QuotaViolation> violations = new ArrayList<>();
+  private final Long2LongHashMap cutoffsByTopicId = new Long2LongHashMap(0);
+
+  TopicSizeScan(
+      BrokerContext context, QueueTable queues, ConsumerService consumers, Meters meters) {
+    this.context = context;
+    this.queues = queues;
+    this.consumers = consumers;
+    for (TopicMetadata topic : queues.getMetadata().listTopics()) {
+      TopicMeasurement backlog =
+          new TopicMeasurement(
+              topic,
+              context.groupId(),
+              meters.backlog(),
+              queueId -> Math.max(0, consumers.getLowestUnacknowledgedOffset(queueId)));
+      walks.add(backlog);
+      TopicMeasurement retained = null;
+      if (topic.config().retentionBytes() > 0) {
+        retained = new TopicMeasurement(topic, context.groupId(), meters.retained(), _ -> 0);
+        walks.add(retained);
+      }
+      unevaluatedTopics.add(new MeasuredTopic(topic, backlog, retained));
+    }
+  }
+
+  /** Does a bounded amount of work, and returns whether the pass is complete. */
+  boolean advanceScan() {
+    for (int step = 0; step < STEPS_PER_POLL; step++) {
+      if (walks.isEmpty()) {
+        evaluateTopics();
+      }
+      if (walks.isEmpty()) {
+        return true;
+      }
+      ScanStatus status = runStep(walks.getFirst());
+      if (status == ScanStatus.READING) {
+        return false;
+      }
+      if (status == ScanStatus.COMPLETE) {
+        walks.removeFirst();
+      }
+    }
+    context.requestPoll();
+    return false;
+  }
+
+  List<QuotaViolation> getViolations() {
+    return violations;
+  }
+
+  /**
+   * Returns the visible position below which each topic's messages exceed a size limit; the missing
+   * value is 0.
+   */
+  Long2LongHashMap getCutoffsByTopicId() {
+    return cutoffsByTopicId;
+  }
+
+  private static ScanStatus runStep(IndexWalk walk) {
+    try {
+      return walk.runStep();
+    } catch (IOException e) {
+      LOGGER.warn(
+          "A topic may exceed its size limits, because its index is unreadable: {}",
+          e.getMessage());
+      return ScanStatus.COMPLETE;
+    }
+  }
+
+  private void evaluateTopics() {
+    long totalBacklogBytes =
+        unevaluatedTopics.stream().mapToLong(measured -> measured.backlog().getTotalBytes()).sum();
+    unevaluatedTopics.forEach(measured -> evaluateTopic(measured, totalBacklogBytes));
+    unevaluatedTopics.clear();
+  }
+
+  private long computeDefaultQuotaBytes(long otherBacklogBytes) {
+    long budgetBytes = context.options().diskBudgetBytes();
+    long availableBytes = (long) (budgetBytes * TOTAL_BACKLOG_SHARE) - otherBacklogBytes;
+    return Blocks.alignUp(
+        (long) Math.max(budgetBytes * MIN_QUOTA_SHARE, availableBytes * AVAILABLE_SHARE_PER_TOPIC));
+  }
+
+  private void evaluateTopic(MeasuredTopic measured, long totalBacklogBytes) {
+    int topicId = measured.topic().topicId();
+    TopicConfig config = measured.topic().config();
+    if (measured.retained() != null) {
+      searchCutoff(topicId, measured.retained(), config.retentionBytes());
+    }
+    TopicMeasurement backlog = measured.backlog();
+    long quotaBytes =
+        config.backlogQuotaBytes() > 0
+            ? config.backlogQuotaBytes()
+            : computeDefaultQuotaBytes(totalBacklogBytes - backlog.getTotalBytes());
+    if (backlog.getTotalBytes() <= quotaBytes) {
+      return;
+    }
+    TopicMeasurement.QueuePart largest =
+        Collections.max(
+            backlog.getParts(), Comparator.comparingLong(TopicMeasurement.QueuePart::byteCount));
+    SubscriptionSummary slowest =
+        consumers
+            .findSlowestSubscription(largest.queueId())
+            .orElse(new SubscriptionSummary("", /* hasMembers= */ false));
+    if (config.backlogQuotaBytes() == 0 && slowest.hasMembers() && isYoung(largest)) {
+      return;
+    }
+    if (config.backlogPolicy() == BacklogPolicy.DROP) {
+      searchCutoff(topicId, backlog, quotaBytes);
+    } else {
+      violations.add(new QuotaViolation(topicId, slowest.consumerGroup(), quotaBytes));
+    }
+  }
+
+  private boolean isYoung(TopicMeasurement.QueuePart part) {
+    long oldTimeMs = context.dispatcher().getCommandTimestampMs() - YOUNG_BACKLOG_MS;
+    return part.firstVisiblePosition() >= queues.getTimeline().findPositionByTime(oldTimeMs);
+  }
+
+  private void searchCutoff(int topicId, TopicMeasurement measurement, long limitBytes) {
+    if (measurement.getTotalBytes() > limitBytes) {
+      walks.add(
+          new CutoffSearch(
+              queues.getIndexStore(),
+              measurement,
+              limitBytes,
+              cutoff -> {
+                if (cutoff > cutoffsByTopicId.get(topicId)) {
+                  cutoffsByTopicId.put(topicId, cutoff);
+                }
+              }));
+    }
+  }
+}

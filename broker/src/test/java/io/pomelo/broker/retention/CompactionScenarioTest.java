@@ -1,0 +1,180 @@
+package io.pomelo.broker.retention;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.broker.Broker;
+import io.pomelo.broker.TestMessage;
+import io.pomelo.broker.TestProducer;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.metadata.TopicConfig;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.transaction.GrantCheckCreditsRequest;
+import io.pomelo.raft.message.SnapshotMessage;
+import io.pomelo.raft.simulation.SimulatedGroup;
+import io.pomelo.raft.simulation.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CompactionScenarioTest {
+  private static final Duration MONTH = Duration.ofDays(30);
+
+  private final BrokerGroup brokers = new BrokerGroup();
+  private final SimulatedGroup<Broker> group = brokers.group;
+  private final TestProducer producer = brokers.producer;
+  private final TopicMetadata orders = brokers.createTopic("orders", TopicConfig.DEFAULT);
+  private final TestSubscription stock = new TestSubscription(brokers, orders, "stock");
+
+  @Test
+  void timerHalfMessageAndStalledSubscriptionSurviveTenBudgetsRestartAndRebuild() {
+    stock.acknowledgeUpTo(0);
+    sendTimer("timer", MONTH);
+    long transaction = producer.prepare(TestMessage.of(orders, "a", "half"));
+    List<String> expected = new ArrayList<>();
+    for (int round = 0; round < 10; round++) {
+      expected.add("stalled " + round);
+      producer.send(TestMessage.of(orders, "b", expected.getLast()));
+      brokers.sendTraffic(1);
+    }
+
+    group.getNodes().forEach(SimulatedNode::cutPower);
+    group.clearFaults();
+    group.getNodes().forEach(brokers::awaitRecovery);
+    SimulatedNode<Broker> follower = brokers.findFollower();
+    follower.eraseDisk();
+    follower.start();
+    brokers.sendTraffic(0.5);
+    brokers.awaitRecovery(follower);
+    brokers.assertBodies(orders, expected);
+
+    assertThat(producer.commit(transaction)).isEqualTo(ErrorCode.NONE);
+    brokers.advanceWallClocks(MONTH);
+    expected.addAll(List.of("half", "timer"));
+    brokers.assertBodies(orders, expected);
+
+    stock.acknowledgeUpTo(expected.size());
+    brokers.advanceWallClocks(MONTH);
+    group.runUntil(
+        "an idle group deletes its compacted files",
+        30_000,
+        () ->
+            group.getNodes().stream()
+                .allMatch(node -> BrokerGroup.listCompactedFiles(node).isEmpty()));
+  }
+
+  @Test
+  void f21HalfMessageStaysHiddenBeyondRetentionAndIsDeliveredOnceConfirmed() {
+    long transaction = producer.prepare(TestMessage.of(orders, "a", "created"));
+    producer.send(TestMessage.of(orders, "a", "paid"));
+    brokers.advanceWallClocks(MONTH);
+    brokers.sendTraffic(2);
+    assertLogDeletedAt(transaction);
+    brokers.assertBodies(orders, List.of());
+
+    TestProducer returned = new TestProducer(brokers, "checkout");
+    brokers.executeRequest(
+        returned.connection,
+        FrameType.GRANT_CHECK_CREDITS,
+        new GrantCheckCreditsRequest("checkout", 1));
+    group.runFor(200);
+
+    assertThat(returned.connection.takePushes(FrameType.CHECK_TRANSACTIONS)).hasSize(1);
+    assertThat(returned.commit(transaction)).isEqualTo(ErrorCode.NONE);
+    brokers.assertBodies(orders, List.of("created", "paid"));
+  }
+
+  @Test
+  void f27TimerBeyondRetentionArrivesIntactAfterItsSegmentIsDeleted() {
+    long position = sendTimer("timer", MONTH);
+    for (int week = 0; week < 4; week++) {
+      brokers.advanceWallClocks(Duration.ofDays(7));
+      brokers.sendTraffic(0.5);
+    }
+    assertLogDeletedAt(position);
+    brokers.assertBodies(orders, List.of());
+
+    brokers.advanceWallClocks(Duration.ofDays(2));
+
+    brokers.assertBodies(orders, List.of("timer"));
+  }
+
+  @Test
+  void shortTimersCauseNoCompaction() {
+    stock.acknowledgeUpTo(0);
+    for (int round = 0; round < 100; round++) {
+      sendTimer("timer", Duration.ofSeconds(7)); // About half a budget of traffic.
+
+      stock.acknowledgeUpTo(
+          brokers.getBroker().getQueues().getIndexStore().getEndOffset(orders.topicId()));
+      brokers.sendTraffic(0.02);
+      assertThat(BrokerGroup.listCompactedFiles(group.awaitLeader())).isEmpty();
+    }
+    assertLogDeletedAt(BrokerGroup.DISK_BUDGET_BYTES);
+  }
+
+  @Test
+  void subscriptionStalledAtItsDefaultQuotaLeavesOtherTopicsWritable() {
+    stock.acknowledgeUpTo(0);
+    List<String> expected = new ArrayList<>();
+    String body = "x".repeat(60 << 10);
+    while (producer
+        .sendBatch(TestMessage.of(orders, "a", body + expected.size()))
+        .rejections()
+        .isEmpty()) {
+      expected.add(body + expected.size());
+      group.runFor(100);
+    }
+
+    // The whole backlog must be copied before any later segment is free.
+    for (int round = 0; round < 300; round++) {
+      brokers.sendTraffic(0.005);
+      group.runFor(300);
+    }
+
+    brokers.assertBodies(orders, expected);
+  }
+
+  @Test
+  void leaderCompactsForAFollowerThatCopiedTheLogOfAFurtherCompactedLeader() {
+    long position = sendTimer("timer", MONTH);
+    SimulatedNode<Broker> oldLeader = group.awaitLeader();
+    SimulatedNode<Broker> follower = brokers.findFollower();
+    brokers.sendTraffic(0.3);
+    oldLeader.getMachine().requestRetainedPosition(BrokerGroup.DISK_BUDGET_BYTES / 8);
+    group.runUntil(
+        "only the leader has compacted",
+        10_000,
+        () -> oldLeader.getStatus().startPosition() > position);
+    group
+        .getNetwork()
+        .setFilter((header, targetId, message) -> !(message instanceof SnapshotMessage));
+    follower.eraseDisk();
+    follower.start();
+    group.runFor(3000);
+    oldLeader
+        .getReplica()
+        .transferLeadership(group.getOtherNodes(oldLeader).getLast().getNodeId(), _ -> {});
+    group.runFor(2000);
+    assertThat(group.awaitLeader().getStatus().startPosition())
+        .isLessThan(follower.getStatus().startPosition());
+
+    group.getNetwork().clearFaults();
+    brokers.awaitRecovery(follower);
+
+    brokers.advanceWallClocks(MONTH);
+    brokers.assertBodies(orders, List.of("timer"));
+  }
+
+  private long sendTimer(String body, Duration delay) {
+    return producer.send(
+        TestMessage.of(orders, "t", body)
+            .withDeliverAtMs(brokers.getWallTimeMs() + delay.toMillis()));
+  }
+
+  private void assertLogDeletedAt(long position) {
+    assertThat(group.getNodes())
+        .allSatisfy(node -> assertThat(node.getStatus().startPosition()).isGreaterThan(position));
+  }
+}

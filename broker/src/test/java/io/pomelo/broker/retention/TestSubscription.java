@@ -1,0 +1,51 @@
+package io.pomelo.broker.retention;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.broker.BrokerEndpoint;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.consumer.AssignmentUpdate;
+import io.pomelo.protocol.consumer.CommitProgressRequest;
+import io.pomelo.protocol.consumer.JoinGroupRequest;
+import io.pomelo.protocol.consumer.QueueCommit;
+import io.pomelo.protocol.consumer.QueueGrant;
+import io.pomelo.protocol.consumer.QueueProgress;
+import io.pomelo.protocol.consumer.StartPosition;
+import io.pomelo.protocol.consumer.TopicSubscription;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.RecordingConnection;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.List;
+
+/** One consumer group's subscription, which exists from its first acknowledgement. */
+record TestSubscription(BrokerEndpoint broker, TopicMetadata topic, String consumerGroup) {
+  JoinGroupRequest newJoinRequest() {
+    return new JoinGroupRequest(
+        consumerGroup,
+        1,
+        0,
+        StartPosition.EARLIEST,
+        List.of(new TopicSubscription(topic.topicId(), List.of())));
+  }
+
+  /** Acknowledges the messages below {@code offset} in the topic's first queue. */
+  void acknowledgeUpTo(long offset) {
+    RecordingConnection connection = new RecordingConnection();
+    AssignmentUpdate assignment =
+        broker
+            .executeRequest(connection, FrameType.JOIN_GROUP, newJoinRequest())
+            .decodeBody(AssignmentUpdate::decode);
+    QueueGrant grant = assignment.grants().getFirst();
+    QueueCommit commit =
+        new QueueCommit(
+            grant.queueId(), grant.epoch(), new QueueProgress(offset, List.of()), false);
+    assertThat(
+            broker
+                .executeRequest(
+                    connection,
+                    FrameType.COMMIT_PROGRESS,
+                    new CommitProgressRequest(assignment.membershipId(), List.of(commit)))
+                .errorCode())
+        .isEqualTo(ErrorCode.NONE);
+  }
+}
