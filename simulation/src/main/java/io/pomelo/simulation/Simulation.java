@@ -43,6 +43,7 @@ public final class Simulation {
     workload = new SimulatedWorkload(kernel, cluster, workloadSettings);
     faults = new FaultScheduler(kernel, cluster, workload);
     invariants = new InvariantChecker(kernel);
+    cluster.addObserver(faults);
     cluster.addObserver(invariants);
     cluster.addObserver(new StaleCommitProbe(kernel));
   }

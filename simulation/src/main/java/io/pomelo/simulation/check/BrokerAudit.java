@@ -46,6 +46,7 @@ final class BrokerAudit {
   }
 
   void checkSample(ReplicaStatus status) {
+    history.checkCommit(machine, status);
     long position = status.appliedPosition();
     // A replica with more to apply may have stopped in the middle of an entry.
     boolean isBetweenEntries = position >= getDurableCommitPosition(status);

@@ -1,5 +1,7 @@
 package io.pomelo.simulation.check;
 
+import io.pomelo.raft.ReplicaStatus;
+import io.pomelo.server.config.NodeConfig;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.storage.index.IndexEntries;
@@ -21,8 +23,33 @@ final class GroupHistory {
   private final Map<Slot, IndexEntry> entriesBySlot = new HashMap<>();
   private final Map<Long, Slot> slotsByPosition = new HashMap<>();
 
+  private final Map<Machine, Long> highestDurablePositions = new HashMap<>();
+  private long highestCommitPosition;
+
   GroupHistory(Kernel kernel) {
     this.kernel = kernel;
+  }
+
+  /** A replica reports its position in a poll, so this sees the position before its leader does. */
+  void checkCommit(Machine machine, ReplicaStatus status) {
+    highestDurablePositions.merge(machine, status.durablePosition(), Math::max);
+    if (status.commitPosition() > highestCommitPosition) {
+      highestCommitPosition = status.commitPosition();
+      long copyCount =
+          highestDurablePositions.values().stream()
+              .filter(position -> position >= highestCommitPosition)
+              .count();
+      if (copyCount <= NodeConfig.NODES_PER_GROUP / 2) {
+        kernel.failRun(
+            "P1: "
+                + machine
+                + " committed position "
+                + highestCommitPosition
+                + ", which is durable on "
+                + copyCount
+                + " replicas");
+      }
+    }
   }
 
   void checkDigest(Machine machine, long position, Map<String, Long> digest) {

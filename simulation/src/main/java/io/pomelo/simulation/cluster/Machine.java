@@ -156,6 +156,7 @@ public final class Machine implements SimulatedProcess.Observer {
    */
   @Override
   public void onPathReached(RecoveryPath path, String message) {
+    cluster.getObservers().forEach(observer -> observer.onPathReached(this, path));
     if (path.isRepair() && !disk.hasFlippedBits()) {
       kernel.failRun("I3: " + this + " found damage on an intact disk: " + message);
     }

@@ -1,13 +1,16 @@
 package io.pomelo.simulation.fault;
 
 import io.pomelo.bench.checker.Outage;
+import io.pomelo.simulation.cluster.ClusterObserver;
+import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.cluster.SimulatedCluster;
 import io.pomelo.simulation.kernel.Kernel;
+import io.pomelo.simulation.kernel.RecoveryPath;
 import io.pomelo.simulation.workload.SimulatedWorkload;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and ends random faults, and tells the checker when they excuse a late timer. */
-public final class FaultScheduler {
+public final class FaultScheduler implements ClusterObserver {
   private static final long HEALTH_CHECK_INTERVAL_NANOS = 100 * Kernel.MILLISECOND;
 
   /** Covers the lease of a crashed consumer, which a new leader honors in full. */
@@ -17,10 +20,18 @@ public final class FaultScheduler {
   private final SimulatedCluster cluster;
   private final SimulatedWorkload workload;
 
+  private final Targets targets;
   private final DataLossFaults dataLossFaults;
   private final FaultActions actions;
+
+  /** Null outside {@link #runRandomFaults}. */
+  private @Nullable FaultSettings currentSettings;
+
   private @Nullable Outage outage;
-  private long lastUnhealthyNanos;
+
+  /** Long.MAX_VALUE until the cluster has recovered from the faults that began the outage. */
+  private long outageEndNanos;
+
   private int activeCount;
   private boolean isHealthy = true;
 
@@ -29,7 +40,7 @@ public final class FaultScheduler {
     this.cluster = cluster;
     this.workload = workload;
 
-    Targets targets = new Targets(kernel, cluster, workload);
+    targets = new Targets(kernel, cluster, workload);
     dataLossFaults = new DataLossFaults(kernel, cluster, targets);
     actions = new FaultActions(kernel, cluster, workload, targets, dataLossFaults);
   }
@@ -43,14 +54,35 @@ public final class FaultScheduler {
    */
   public void runRandomFaults(FaultSettings settings, long durationNanos) {
     long endNanos = kernel.getTimeNanos() + durationNanos;
+    currentSettings = settings;
     while (kernel.getTimeNanos() < endNanos) {
       kernel.runFor(kernel.getRandom().nextLong(2 * settings.meanIntervalNanos()));
-      boolean mustRecover = settings.maxActiveCount() == 1 || dataLossFaults.isRollbackPending();
-      if (mustRecover ? isHealthy : activeCount < settings.maxActiveCount()) {
-        injectFault(
-            kernel.getRandom().chooseElement(settings.types()),
-            settings.drawDurationNanos(kernel.getRandom()));
-      }
+      injectRandomFault(null);
+    }
+    currentSettings = null;
+  }
+
+  @Override
+  public void onPathReached(Machine machine, RecoveryPath path) {
+    if (currentSettings != null
+        && kernel.getRandom().nextBoolean(currentSettings.reactionShare())) {
+      kernel.scheduleEvent(
+          kernel.getRandom().nextLogUniform(100 * Kernel.MICROSECOND, 50 * Kernel.MILLISECOND),
+          () -> injectRandomFault(machine));
+    }
+  }
+
+  private void injectRandomFault(@Nullable Machine target) {
+    FaultSettings settings = currentSettings;
+    if (settings == null) {
+      return;
+    }
+    boolean mustRecover = settings.maxActiveCount() == 1 || dataLossFaults.isRollbackPending();
+    if (mustRecover ? isHealthy : activeCount < settings.maxActiveCount()) {
+      targets.forceMachine(target);
+      injectFault(
+          kernel.getRandom().chooseElement(settings.types()),
+          settings.drawDurationNanos(kernel.getRandom()));
     }
   }
 
@@ -94,7 +126,7 @@ public final class FaultScheduler {
   }
 
   private void beginOutage() {
-    lastUnhealthyNanos = kernel.getTimeNanos();
+    outageEndNanos = Long.MAX_VALUE;
     if (outage == null) {
       outage = workload.getChecker().beginMajorityOutage();
     }
@@ -104,10 +136,9 @@ public final class FaultScheduler {
     isHealthy = activeCount == 0 && cluster.isHealthy() && workload.areClientsRunning();
     if (isHealthy) {
       dataLossFaults.onClusterHealthy();
-    } else {
-      lastUnhealthyNanos = kernel.getTimeNanos();
+      outageEndNanos = Math.min(outageEndNanos, kernel.getTimeNanos() + CONSUMER_RECOVERY_NANOS);
     }
-    if (outage != null && kernel.getTimeNanos() - lastUnhealthyNanos >= CONSUMER_RECOVERY_NANOS) {
+    if (outage != null && kernel.getTimeNanos() >= outageEndNanos) {
       outage.close();
       outage = null;
     }

@@ -8,9 +8,12 @@ import org.jspecify.annotations.Nullable;
  * log statement; a test fails if a statement's text changes so that its path is no longer counted.
  */
 public enum RecoveryPath {
+  ELECTION_STARTED("starts an election"),
   ELECTION_WON("leads term"),
   LEADER_STEPPED_DOWN("steps down in term"),
   MEMBERSHIP_CHANGED("changes the group"),
+  LOG_RESTARTED("needs a snapshot"),
+  SNAPSHOT_REQUESTED("fetches the checkpoint"),
   SNAPSHOT_INSTALLED("installed the checkpoint"),
   SNAPSHOT_RESTARTED("restarts its snapshot transfer"),
   OLD_DISK_REPORTED_BY_PEER("has an old copy of its data"),
