@@ -29,6 +29,7 @@ import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.compaction.CompactedStore;
 import io.pomelo.storage.log.LogRetention;
 import io.pomelo.storage.log.RecordReader;
+import io.pomelo.storage.repair.RepairableStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -46,6 +47,7 @@ public final class Broker implements StateMachine, RequestHandler {
   private final DiskUsage diskUsage;
   private final CompactionService compaction;
   private final List<BrokerComponent> components;
+  private final List<RepairableStore> stores;
 
   /** Restores the broker from {@code checkpoint}, with its files under {@code directory}. */
   public Broker(
@@ -90,6 +92,11 @@ public final class Broker implements StateMachine, RequestHandler {
     diskUsage = new DiskUsage(context, queues, timers, compacted, liveRecords);
     compaction = new CompactionService(context, compacted, liveRecords, diskUsage);
     BacklogQuotas quotas = new BacklogQuotas(context, checkpoint);
+    stores =
+        List.of(
+            queues.getIndexStore().getRepairableStore(),
+            timers.getRepairableStore(),
+            compacted.getRepairableStore());
     components =
         List.of(
             queues,
@@ -111,6 +118,11 @@ public final class Broker implements StateMachine, RequestHandler {
   /** Replicates an update from the controller, if this replica leads. */
   public void proposeMetadataUpdate(MetadataUpdate update) {
     queues.proposeMetadataUpdate(update);
+  }
+
+  /** Returns a reader of all live records, compacted or not. */
+  public RecordReader getRecordReader() {
+    return compacted.getRecordReader();
   }
 
   public QueueTable getQueues() {
@@ -178,7 +190,17 @@ public final class Broker implements StateMachine, RequestHandler {
 
   @Override
   public boolean needsCheckpoint() {
-    return compacted.needsCheckpoint();
+    for (RepairableStore store : stores) {
+      if (store.needsCheckpoint()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public List<RepairableStore> listStores() {
+    return stores;
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.pomelo.cli.cluster.ClusterCommand;
 import io.pomelo.cli.cluster.ServerCommand;
 import io.pomelo.cli.consume.ConsumeCommand;
 import io.pomelo.cli.produce.ProduceCommand;
+import io.pomelo.cli.storage.StorageCommand;
 import io.pomelo.protocol.Units;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -37,6 +38,7 @@ import picocli.CommandLine.TypeConversionException;
       ConsumeCommand.class,
       TransactionCommand.class,
       TimerCommand.class,
+      StorageCommand.class,
       BenchCommand.class,
       DemoCommand.class,
     })

@@ -2,6 +2,7 @@ package io.pomelo.raft;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.raft.machine.StateMachine;
+import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.log.LogEntry;
 import io.pomelo.storage.log.LogPoint;
 import io.pomelo.storage.log.LogRangeException;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Feeds committed, locally durable entries to the state machine, from memory or else from disk. */
 final class Applier implements ReadCallback {
   private static final int BETWEEN_ENTRIES = -1;
+  private static final long READ_RETRY_INTERVAL_MS = 50;
 
   private final RaftNode node;
   private final StateMachine machine;
@@ -28,6 +30,7 @@ final class Applier implements ReadCallback {
   /** The offset in {@code entries} of the command that the machine was not ready for. */
   private int commandOffset = BETWEEN_ENTRIES;
 
+  private long readRetryTimeMs;
   private boolean isReading;
   private boolean isClosed;
 
@@ -69,7 +72,7 @@ final class Applier implements ReadCallback {
     if (entries == null && !isReading && applied.endPosition() < readyPosition) {
       validEndPosition = readyPosition;
       entries = node.log.getCachedEntries(applied.endPosition(), node.options.batchBytes());
-      if (entries == null) {
+      if (entries == null && node.getTimeMs() >= readRetryTimeMs) {
         isReading = true;
         node.log.readEntries(applied.endPosition(), node.options.batchBytes(), this);
       }
@@ -80,25 +83,11 @@ final class Applier implements ReadCallback {
   /** Returns whether the machine has accepted all commands of the first entry in {@code buffer}. */
   private boolean applyCommands(ByteBuf buffer) {
     int entryOffset = buffer.readerIndex();
-    int endOffset = entryOffset + LogEntry.getSize(buffer, entryOffset);
-    long timestampMs = LogEntry.getTimestampMs(buffer, entryOffset);
     if (commandOffset == BETWEEN_ENTRIES) {
       commandOffset = EntryPayload.getFirstCommandOffset(buffer, entryOffset);
     }
-    while (commandOffset < endOffset) {
-      int bodyOffset = commandOffset + EntryPayload.COMMAND_HEADER_SIZE;
-      int bodyLength = EntryPayload.getBodyLength(buffer, commandOffset);
-      long position = applied.endPosition() + bodyOffset - entryOffset;
-      if (!machine.apply(
-          EntryPayload.getCommandType(buffer, commandOffset),
-          buffer.slice(bodyOffset, bodyLength),
-          position,
-          timestampMs)) {
-        return false;
-      }
-      commandOffset = bodyOffset + bodyLength;
-    }
-    return true;
+    commandOffset = EntryPayload.applyCommands(machine, buffer, entryOffset, commandOffset);
+    return commandOffset == entryOffset + LogEntry.getSize(buffer, entryOffset);
   }
 
   private void finishEntry(ByteBuf buffer) {
@@ -120,13 +109,15 @@ final class Applier implements ReadCallback {
   }
 
   /**
-   * A read that overlapped a truncation is repeated at the next poll. Any other failure stops the
-   * node, whose recovery verifies these entries and fetches damaged ones from the leader.
+   * A read that overlapped a truncation is repeated at the next poll, and a damaged entry is read
+   * until it is repaired. Any other failure stops the node.
    */
   @Override
   public void onFailure(IOException failure) {
     isReading = false;
-    if (!isClosed && !(failure instanceof LogRangeException)) {
+    if (failure instanceof CorruptionException) {
+      readRetryTimeMs = node.getTimeMs() + READ_RETRY_INTERVAL_MS;
+    } else if (!isClosed && !(failure instanceof LogRangeException)) {
       throw new UncheckedIOException(
           "cannot read the committed entry at position "
               + applied.endPosition()

@@ -91,6 +91,7 @@ final class Checkpointer {
     }
     if (isRequested
         || machine.needsCheckpoint()
+        || store.needsCheckpoint()
         || replayBytes >= node.options.checkpointIntervalBytes()
         // The log can be deleted or compacted only below the older checkpoint.
         || (replayBytes >= node.log.getSegmentSize() / 2 && machine.isShortOfSpace())

@@ -1,6 +1,7 @@
 package io.pomelo.raft;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.storage.log.LogEntry;
 
 /**
@@ -30,12 +31,28 @@ final class EntryPayload {
     return bodyOffset;
   }
 
-  static int getCommandType(ByteBuf buffer, int commandOffset) {
-    return buffer.getUnsignedByte(commandOffset);
-  }
-
-  static int getBodyLength(ByteBuf buffer, int commandOffset) {
-    return buffer.getInt(commandOffset + 1);
+  /**
+   * Applies the commands of an entry from {@code firstOffset} on. Returns the offset of the command
+   * that {@code machine} is not ready for, or else that of the entry's end.
+   */
+  static int applyCommands(StateMachine machine, ByteBuf buffer, int entryOffset, int firstOffset) {
+    int endOffset = entryOffset + LogEntry.getSize(buffer, entryOffset);
+    long entryPosition = LogEntry.getPosition(buffer, entryOffset);
+    long timestampMs = LogEntry.getTimestampMs(buffer, entryOffset);
+    int commandOffset = firstOffset;
+    while (commandOffset < endOffset) {
+      int bodyOffset = commandOffset + COMMAND_HEADER_SIZE;
+      int bodyLength = buffer.getInt(commandOffset + 1);
+      if (!machine.apply(
+          buffer.getUnsignedByte(commandOffset),
+          buffer.slice(bodyOffset, bodyLength),
+          entryPosition + bodyOffset - entryOffset,
+          timestampMs)) {
+        break;
+      }
+      commandOffset = bodyOffset + bodyLength;
+    }
+    return commandOffset;
   }
 
   static Membership getMembership(ByteBuf buffer, int entryOffset) {

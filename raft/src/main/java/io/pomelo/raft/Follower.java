@@ -153,7 +153,7 @@ final class Follower implements RoleState {
               durablePosition,
               node.environment.clock().getWallTimeMs(),
               node.isRebuilding(),
-              node.isDiskFull(),
+              node.isDiskFull() || node.isBlockedByDamage(),
               log.isDiskFull(),
               conflictHint));
     }

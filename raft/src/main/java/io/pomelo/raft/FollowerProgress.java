@@ -112,8 +112,8 @@ final class FollowerProgress {
     return response.isRebuilding();
   }
 
-  boolean isDiskFull() {
-    return response.isDiskFull();
+  boolean isUnfitToLead() {
+    return response.isUnfitToLead();
   }
 
   boolean isUsingDiskReserve() {

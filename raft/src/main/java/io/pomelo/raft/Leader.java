@@ -120,10 +120,16 @@ final class Leader implements RoleState {
     } else if (node.isDiskStalled() && node.getCommitPosition() > log.getDurable().endPosition()) {
       // The second condition shows that the other disks work, so another leader would be faster.
       transferLeadership(RaftNode.NO_NODE, "its disk is stalled");
+    } else if (quorum.getReplicators().stream().anyMatch(Replicator::hasReadFailure)) {
+      String reason = "it cannot read entries that a follower needs";
+      // If the damaged entry is uncommitted, the followers can elect a leader without it.
+      if (!transferLeadership(RaftNode.NO_NODE, reason) && node.isBlockedByDamage()) {
+        stepDown(reason);
+      }
+    } else if (node.isBlockedByDamage()) {
+      transferLeadership(RaftNode.NO_NODE, "it waits for a repair");
     } else if (node.isDiskFull()) {
       transferLeadership(RaftNode.NO_NODE, "its disk is full");
-    } else if (quorum.getReplicators().stream().anyMatch(Replicator::hasReadFailure)) {
-      transferLeadership(RaftNode.NO_NODE, "it cannot read entries that a follower needs");
     }
   }
 
@@ -141,7 +147,7 @@ final class Leader implements RoleState {
           && replicator.hasSentWholeLog()
           && progress.isVoter()
           && progress.isCaughtUp()
-          && !progress.isDiskFull()
+          && !progress.isUnfitToLead()
           && (successor == null || progress.getCaughtUpTimeMs() > successor.getCaughtUpTimeMs())) {
         successor = progress;
       }

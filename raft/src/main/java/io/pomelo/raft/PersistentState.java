@@ -10,18 +10,23 @@ import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.FileIdentity;
 import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.file.OpenMode;
+import io.pomelo.storage.log.LogMetadata;
 import io.pomelo.storage.log.VoteState;
 import io.pomelo.storage.log.VoteStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The consensus state outside the log: term, vote, whether the directory is a restored copy, and
  * the prefixes that the voters have stored. A change is visible at once and becomes durable later.
  */
 final class PersistentState {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PersistentState.class);
+
   /** An empty file that is never rewritten, so only copying the directory changes its identity. */
   private static final String COPY_DETECTION_FILE = "copy-detection";
 
@@ -51,9 +56,26 @@ final class PersistentState {
     }
   }
 
+  /**
+   * A replica that has lost its vote or its sync markers may have forgotten promises, so it becomes
+   * a restored one.
+   */
   static PersistentState open(Path directory, ReplicaEnvironment environment) throws IOException {
     FileSystem fileSystem = environment.fileSystem();
     Path file = directory.resolve(COPY_DETECTION_FILE);
+    Path logDirectory = StoredLog.resolveDirectory(directory);
+    // The log is created after the vote, so a missing vote is otherwise that of a new replica.
+    if (fileSystem.exists(logDirectory)
+        && VoteStore.replaceLostState(
+            directory,
+            fileSystem,
+            encodeState(
+                0, RaftNode.NO_NODE, /* isRestored= */ true, new FileIdentity(0, 0), List.of()))) {
+      LOGGER.warn(
+          "Neither vote file in {} is intact; the replica catches up before it votes", directory);
+    }
+    LogMetadata.replaceLostMarkers(
+        logDirectory, fileSystem, () -> markRestored(directory, environment));
     if (!fileSystem.exists(file)) {
       try (FileHandle handle = fileSystem.open(file, OpenMode.WRITE)) {
         handle.sync();
@@ -64,6 +86,23 @@ final class PersistentState {
         VoteStore.open(directory, fileSystem, environment.executors()),
         environment.random(),
         fileSystem.getFileIdentity(file));
+  }
+
+  /**
+   * Has no effect on a replica that has never saved a vote, since that has acknowledged nothing.
+   */
+  private static void markRestored(Path directory, ReplicaEnvironment environment)
+      throws IOException {
+    VoteStore store = VoteStore.open(directory, environment.fileSystem(), environment.executors());
+    VoteState state = store.getState();
+    if (state.term() > 0) {
+      LOGGER.warn(
+          "The log in {} has no intact sync marker; the replica catches up before it votes",
+          directory);
+      ByteBuf attachment = Unpooled.copiedBuffer(state.attachment()).setBoolean(0, true);
+      store.saveBlocking(
+          new VoteState(state.term(), state.votedFor(), ByteBufUtil.getBytes(attachment)));
+    }
   }
 
   long getTerm() {
@@ -111,14 +150,27 @@ final class PersistentState {
     saveState(() -> {});
   }
 
+  void rewriteFiles() {
+    saveState(() -> {});
+  }
+
   private long drawRestoreId() {
     return random.nextLong(1, Long.MAX_VALUE);
   }
 
   private void saveState(Runnable onDurable) {
-    ByteBuf attachment = Unpooled.buffer().writeBoolean(isRestored());
+    store.save(encodeState(term, votedFor, isRestored(), fileIdentity, storedPrefixes), onDurable);
+  }
+
+  private static VoteState encodeState(
+      long term,
+      int votedFor,
+      boolean isRestored,
+      FileIdentity fileIdentity,
+      List<StoredPrefix> storedPrefixes) {
+    ByteBuf attachment = Unpooled.buffer().writeBoolean(isRestored);
     attachment.writeLong(fileIdentity.inode()).writeLong(fileIdentity.creationTimeNanos());
     Wire.writeList(attachment, storedPrefixes);
-    store.save(new VoteState(term, votedFor, ByteBufUtil.getBytes(attachment)), onDurable);
+    return new VoteState(term, votedFor, ByteBufUtil.getBytes(attachment));
   }
 }

@@ -45,6 +45,10 @@ final class RaftNode {
   private long leaderStartPosition;
   private long catchUpPosition;
   private long leaderContactDeadlineNanos;
+  private boolean isBlockedByDamage;
+
+  /** The latest time at which the node knew a leader. */
+  private long leaderKnownTimeMs;
 
   /** While the log has no checkpoint, the last point that a leader may have counted. */
   private @Nullable LogPoint pointBeforeRebuild;
@@ -121,6 +125,9 @@ final class RaftNode {
   /** Begins a poll: advances the clock of the timeouts and, on the leader, the commit position. */
   void beginPoll() {
     activeClock.advanceTime();
+    if (role.getLeaderId() != NO_NODE) {
+      leaderKnownTimeMs = getTimeMs();
+    }
     if (role instanceof Leader leader) {
       leader.advanceCommitPosition();
     }
@@ -197,7 +204,23 @@ final class RaftNode {
         && restoreDetector.isStartupCheckDone()
         && !isRebuilding()
         && log.getLostPoint() == null
-        && !isDiskStalled();
+        && !isDiskStalled()
+        && (!isBlockedByDamage
+            || getTimeMs() - leaderKnownTimeMs >= Timeouts.DAMAGED_CANDIDATE_DELAY_MS);
+  }
+
+  /** Returns whether apply waits for a repair. */
+  boolean isBlockedByDamage() {
+    return isBlockedByDamage;
+  }
+
+  void setBlockedByDamage(boolean isBlockedByDamage) {
+    this.isBlockedByDamage = isBlockedByDamage;
+  }
+
+  /** Returns whether the peers may yet report that this directory is an old copy. */
+  boolean isAwaitingRestoreCheck() {
+    return !restoreDetector.isStartupCheckDone();
   }
 
   /**
@@ -252,7 +275,7 @@ final class RaftNode {
     return role instanceof Follower ? Role.FOLLOWER : Role.CANDIDATE;
   }
 
-  private boolean isLearner() {
+  boolean isLearner() {
     return !isVoter() || isRebuilding() || persistentState.isRestored();
   }
 

@@ -6,13 +6,16 @@ import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.raft.message.MessageHeader;
 import io.pomelo.raft.message.PeerMessage;
+import io.pomelo.raft.message.RepairMessage;
 import io.pomelo.raft.message.SnapshotMessage;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.log.CommitLog;
 import io.pomelo.storage.log.LogPoint;
+import io.pomelo.storage.repair.RepairableStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,20 +47,29 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   private final StateLoader<M> stateLoader;
   private final SnapshotReceiver snapshotReceiver;
   private final LeadershipTransfer leadershipTransfer;
+  private final Repairer repairer;
+  private final Scrubber scrubber;
   private Generation<M> generation;
 
   /** The leadership that the state machine was told about. */
   private @Nullable Leader announcedLeader;
 
+  /** The position that apply must reach before a rebuilt or restored replica answers requests. */
+  private long recoveryEndPosition;
+
   private boolean isClosed;
 
-  private Replica(RaftNode node, StateLoader<M> stateLoader, StoredState state) throws IOException {
+  private Replica(Path directory, RaftNode node, StateLoader<M> stateLoader, StoredState state)
+      throws IOException {
     this.node = node;
     this.stateLoader = stateLoader;
     snapshotReceiver =
         new SnapshotReceiver(node, stateLoader.getDirectories(), this::installSnapshot);
     leadershipTransfer = new LeadershipTransfer(node);
+    repairer = new Repairer(node);
+    scrubber = new Scrubber(node, directory);
     generation = startGeneration(state);
+    updateRecoveryEnd();
   }
 
   /**
@@ -83,7 +95,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     LogPoint checkpointPoint = state.getPositions().applied();
     StoredLog storedLog =
         StoredLog.open(
-            directory.resolve("log"),
+            StoredLog.resolveDirectory(directory),
             options.log(),
             checkpointPoint,
             initialMembership,
@@ -97,18 +109,17 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
         persistentState.setRestored(true);
       }
       if (!hasPeers && (log.getLostPoint() != null || isShortened)) {
-        throw new IOException(
-            "the log in "
-                + directory
-                + " is damaged at position "
+        throw log.newCorruptionException(
+            log.getEndPosition(),
+            "the log is damaged at position "
                 + log.getEndPosition()
-                + ", and the group has no other replica to repair it from");
+                + ", and the group has no other replica to repair it from; restore the data directory from a backup");
       }
       String name = "Replica " + directory.getFileName() + " of node " + identity.nodeId();
       RaftNode node =
           new RaftNode(
               name, identity, options, environment, log, persistentState, storedLog.membership());
-      return new Replica<>(node, stateLoader, state);
+      return new Replica<>(directory, node, stateLoader, state);
     } catch (IOException | RuntimeException e) {
       log.close();
       throw e;
@@ -128,6 +139,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
       node.endRebuild();
     }
     node.raiseCommitPosition(Math.min(applier.getAppliedPosition(), node.log.getEndPosition()));
+    watchStores(loaded, checkpointer);
     return new Generation<>(
         directory,
         loaded.machine(),
@@ -136,17 +148,34 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
         new SnapshotSender(node, checkpointer, directory));
   }
 
-  private void installSnapshot(Path directory) {
-    if (isClosed) {
-      return;
-    }
-    Path oldDirectory = generation.directory();
+  private void watchStores(StateLoader.LoadedMachine<M> loaded, Checkpointer checkpointer) {
+    List<RepairableStore> stores = new ArrayList<>(loaded.machine().listStores());
+    stores.add(node.log.getRepairableStore());
+    repairer.setStores(
+        stores,
+        position -> {
+          if (position > checkpointer.getNewestPositions().previousRetainedPosition()) {
+            checkpointer.requestCheckpoint(position);
+          }
+        });
+    scrubber.setTargets(stores, loaded.state().store());
+  }
+
+  private void replaceGeneration(Path directory) {
     generation.close();
     try {
       generation = startGeneration(StoredState.open(directory, node.environment));
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }
+  }
+
+  private void installSnapshot(Path directory) {
+    if (isClosed) {
+      return;
+    }
+    Path oldDirectory = generation.directory();
+    replaceGeneration(directory);
     LOGGER.info("{} installed the checkpoint at position {}", node.name, getAppliedPosition());
     StorageExecutors executors = node.environment.executors();
     executors.executeIo(
@@ -181,8 +210,12 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
       return;
     }
     switch (body) {
-      case SnapshotMessage.ManifestRequest request ->
-          generation.snapshotSender().handleManifestRequest(fromNodeId, request);
+      case RepairMessage repairMessage -> repairer.handleMessage(fromNodeId, repairMessage);
+      case SnapshotMessage.ManifestRequest request -> {
+        // A damaged file would fail each transfer until the next pass.
+        scrubber.startPasses();
+        generation.snapshotSender().handleManifestRequest(fromNodeId, request);
+      }
       case SnapshotMessage.ChunkRequest request ->
           generation.snapshotSender().handleChunkRequest(fromNodeId, request);
       case SnapshotMessage.Manifest manifest ->
@@ -203,15 +236,40 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     node.beginPoll();
     if (node.isRebuilding()) {
       snapshotReceiver.poll();
-    } else {
+    } else if (repairer.isRecovered()) {
       generation.applier().applyEntries();
       generation.checkpointer().deleteLogPrefix();
+    } else if (repairer.canRepeatRecovery()) {
+      LOGGER.info("{} repeats the recovery of its repaired state", node.name);
+      replaceGeneration(generation.directory());
     }
+    updateRecoveryEnd();
     announceLeadership();
-    generation.machine().poll();
+    repairer.poll(getAppliedPosition());
+    if (repairer.isRecovered()) {
+      generation.machine().poll();
+      scrubber.poll();
+    }
     node.endPoll();
     leadershipTransfer.poll();
     announceLeadership();
+  }
+
+  private void updateRecoveryEnd() {
+    // The minimum fixes the position when the replica becomes a voter, and follows a truncation.
+    recoveryEndPosition =
+        node.isLearner() || !repairer.isRecovered()
+            ? Long.MAX_VALUE
+            : Math.min(
+                recoveryEndPosition,
+                Math.max(node.getGroupCommitPosition(), node.log.getEndPosition()));
+  }
+
+  private Role getRole() {
+    if (isLeader()) {
+      return Role.LEADER;
+    }
+    return repairer.isRecovered() ? node.getRoleBeforeLeadership() : Role.LEARNER;
   }
 
   private void announceLeadership() {
@@ -229,7 +287,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
 
   public ReplicaStatus getStatus() {
     return new ReplicaStatus(
-        isLeader() ? Role.LEADER : node.getRoleBeforeLeadership(),
+        getRole(),
         node.getTerm(),
         getLeaderId(),
         node.log.getStartPosition(),
@@ -309,7 +367,15 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   /** Also returns false while the replica is a learner or is repairing its log. */
   @Override
   public boolean hasRecentLeaderContact() {
-    return node.canServeReads();
+    return node.canServeReads() && !isRecovering();
+  }
+
+  @Override
+  public boolean isRecovering() {
+    return !isLeader()
+        && (node.isLearner()
+            || node.isAwaitingRestoreCheck()
+            || getAppliedPosition() < recoveryEndPosition);
   }
 
   @Override

@@ -22,7 +22,8 @@ public record ReplicaOptions(
     long checkpointIntervalBytes,
     long catchUpRetentionBytes,
     long rebuildBytesPerSecond,
-    long minFreeDiskBytes) {
+    long minFreeDiskBytes,
+    ScrubOptions scrub) {
   public ReplicaOptions {
     checkPositive("batchBytes", batchBytes);
     checkPositive("maxInflightBytes", maxInflightBytes);
@@ -47,7 +48,39 @@ public record ReplicaOptions(
         minFreeDiskBytes);
   }
 
-  private static void checkPositive(String name, long value) {
+  /** Creates options with the default scrub. */
+  public ReplicaOptions(
+      LogOptions log,
+      int batchBytes,
+      long maxInflightBytes,
+      long checkpointIntervalBytes,
+      long catchUpRetentionBytes,
+      long rebuildBytesPerSecond,
+      long minFreeDiskBytes) {
+    this(
+        log,
+        batchBytes,
+        maxInflightBytes,
+        checkpointIntervalBytes,
+        catchUpRetentionBytes,
+        rebuildBytesPerSecond,
+        minFreeDiskBytes,
+        ScrubOptions.DEFAULT);
+  }
+
+  public ReplicaOptions withScrub(ScrubOptions newScrub) {
+    return new ReplicaOptions(
+        log,
+        batchBytes,
+        maxInflightBytes,
+        checkpointIntervalBytes,
+        catchUpRetentionBytes,
+        rebuildBytesPerSecond,
+        minFreeDiskBytes,
+        newScrub);
+  }
+
+  static void checkPositive(String name, long value) {
     if (value <= 0) {
       throw new IllegalArgumentException(name + " is " + value + ", but must be positive");
     }

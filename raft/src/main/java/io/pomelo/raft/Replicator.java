@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Replicator {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replicator.class);
-  private static final long READ_RETRY_INTERVAL_MS = 5000;
+  private static final long READ_RETRY_INTERVAL_MS = 500;
 
   private final RaftNode node;
   private final CommitLog log;

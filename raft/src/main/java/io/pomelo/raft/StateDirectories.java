@@ -2,11 +2,14 @@ package io.pomelo.raft;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Wire;
+import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.file.ChecksummedFile;
 import io.pomelo.storage.file.FileFormat;
 import io.pomelo.storage.file.FileSystem;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The directories {@code state-N} that hold a state machine's checkpoints and files. The file
@@ -28,19 +31,54 @@ final class StateDirectories {
     pointerFile = new ChecksummedFile(fileSystem, parent.resolve("current-state"), POINTER_FORMAT);
   }
 
-  /** Returns the directory in use, and deletes all others. Blocks. */
-  Path recoverCurrent() throws IOException {
+  /**
+   * Returns the directory in use, and deletes all others. {@code damageListener} receives damage to
+   * the pointer, which this call repairs. Blocks.
+   */
+  Path recoverCurrent(Consumer<CorruptionException> damageListener) throws IOException {
     // After a process kill, the pointer's latest replacement may not be durable yet.
     fileSystem.syncDirectory(parent);
-    ByteBuf pointer = pointerFile.read();
-    String currentName = pointer == null ? PREFIX + 0 : Wire.readString(pointer);
-    lastGeneration = Long.parseLong(currentName.substring(PREFIX.length()));
-    for (String name : fileSystem.listNames(parent)) {
-      if (name.startsWith(PREFIX) && !name.equals(currentName)) {
+    List<String> names =
+        fileSystem.listNames(parent).stream().filter(name -> name.startsWith(PREFIX)).toList();
+    String currentName;
+    try {
+      currentName = readPointer(names);
+    } catch (CorruptionException e) {
+      damageListener.accept(e);
+      // Of several directories, any may be incomplete, so the state is rebuilt in a new one.
+      currentName =
+          names.size() == 1
+              ? names.getFirst()
+              : PREFIX
+                  + (1
+                      + names.stream()
+                          .mapToLong(StateDirectories::parseGeneration)
+                          .max()
+                          .orElse(0));
+      makeCurrent(parent.resolve(currentName));
+    }
+    lastGeneration = parseGeneration(currentName);
+    for (String name : names) {
+      if (!name.equals(currentName)) {
         fileSystem.deleteRecursively(parent.resolve(name));
       }
     }
     return parent.resolve(currentName);
+  }
+
+  private String readPointer(List<String> names) throws IOException {
+    ByteBuf pointer = pointerFile.read();
+    if (pointer != null) {
+      return Wire.readString(pointer);
+    }
+    if (!names.isEmpty() && !names.contains(PREFIX + 0)) {
+      throw new CorruptionException(pointerFile.path(), 0, "the file is missing");
+    }
+    return PREFIX + 0;
+  }
+
+  private static long parseGeneration(String name) {
+    return Long.parseLong(name.substring(PREFIX.length()));
   }
 
   /** Returns the path of a directory that does not exist yet. Called on the replica thread. */

@@ -40,7 +40,10 @@ final class StateLoader<M extends StateMachine> {
   }
 
   StoredState recoverState() throws IOException {
-    return StoredState.open(directories.recoverCurrent(), environment);
+    return StoredState.open(
+        directories.recoverCurrent(
+            failure -> LOGGER.warn("Rewriting the state pointer: {}", failure.getMessage())),
+        environment);
   }
 
   LoadedMachine<M> createMachine(StoredState state, ReplicatedLog replica, CommitLog log)

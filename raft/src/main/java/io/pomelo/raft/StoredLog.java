@@ -10,6 +10,10 @@ import java.nio.file.Path;
 
 /** An open log, with the membership of its last entry. */
 record StoredLog(CommitLog log, Membership membership) {
+  static Path resolveDirectory(Path replicaDirectory) {
+    return replicaDirectory.resolve("log");
+  }
+
   /**
    * Recovers the log, verifying its last entry and all entries after {@code verifiedPoint}. An
    * empty log has {@code initialMembership}. Blocks.
@@ -21,15 +25,20 @@ record StoredLog(CommitLog log, Membership membership) {
       Membership initialMembership,
       ReplicaEnvironment environment)
       throws IOException {
-    CommitLog log =
-        CommitLog.open(
-            directory,
-            options,
-            verifiedPoint,
-            environment.fileSystem(),
-            environment.executors(),
-            environment.allocator(),
-            environment.clock());
+    CommitLog log;
+    try {
+      log =
+          CommitLog.open(
+              directory,
+              options,
+              verifiedPoint,
+              environment.fileSystem(),
+              environment.executors(),
+              environment.allocator(),
+              environment.clock());
+    } catch (CorruptionException e) {
+      throw e.toStartupFailure();
+    }
     try {
       return new StoredLog(log, readMembership(log, initialMembership));
     } catch (IOException | RuntimeException e) {

@@ -17,6 +17,12 @@ final class Timeouts {
   /** A replica whose log write has been running this long neither leads nor campaigns. */
   static final long DISK_STALL_MS = 1000;
 
+  /**
+   * A replica that waits for a repair campaigns only after this long without a leader. Its log may
+   * be the one that the others need.
+   */
+  static final long DAMAGED_CANDIDATE_DELAY_MS = 6000;
+
   private Timeouts() {}
 
   /** Returns how long to wait for a silent leader, or for votes, which need disk writes. */

@@ -114,13 +114,18 @@ class DiskFaultTest extends ThreeNodeTestBase {
   }
 
   @Test
-  void singleVoterWithDamagedLogRefusesToStart() throws IOException {
+  void singleVoterWithDamagedLogStops() throws IOException {
     GroupFixture single = new GroupFixture(1, 1);
     single.awaitCommands(3);
     SimulatedNode<CheckedMachine> node = single.group.awaitLeader();
     node.kill();
     GroupFixture.flipLogBit(node, single.history.getFirst().position() - 1);
-    assertThatThrownBy(node::start).hasMessageContaining("damaged at position 4096");
+    assertThatThrownBy(
+            () -> {
+              node.start();
+              single.assertNoLeaderFor(20_000);
+            })
+        .hasMessageContainingAll("00000000000000000000.log", "log position 4096", "from a backup");
   }
 
   /** Commits a command on the leader and the first follower only, and then stops all nodes. */

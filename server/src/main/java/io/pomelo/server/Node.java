@@ -51,7 +51,7 @@ public final class Node implements AutoCloseable {
     router =
         new NodeRouter(
             directory,
-            ReplicaLimits.deriveFrom(config.budgets()),
+            ReplicaLimits.deriveFrom(config.budgets(), config.scrub()),
             new NodeEnvironment(
                 Clock.SYSTEM,
                 new SplittableRandom(),

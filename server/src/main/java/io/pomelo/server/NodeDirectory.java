@@ -57,6 +57,16 @@ public final class NodeDirectory implements AutoCloseable {
         config, fileSystem, DataDirectory.open(config.dataDirectory(), fileSystem, random));
   }
 
+  /** Returns the plan in the data directory of a stopped node that has joined a cluster. */
+  public static BootstrapPlan readStoredPlan(Path path, FileSystem fileSystem) throws IOException {
+    Path file = NodeConfig.resolvePlanFile(path);
+    ByteBuf payload = new ChecksummedFile(fileSystem, file, PLAN_FORMAT).read();
+    if (payload == null) {
+      throw new CorruptionException(file, 0, "the file is missing");
+    }
+    return BootstrapPlan.decode(payload);
+  }
+
   Path getPath() {
     return path;
   }

@@ -18,9 +18,9 @@ import java.io.IOException;
 import java.util.function.Predicate;
 
 /** Opens the replicas that a bootstrap plan gives this node. */
-final class ReplicaFactory {
-  private static final String BROKER_NAME = "broker";
-  private static final String CONTROLLER_NAME = "controller";
+public final class ReplicaFactory {
+  public static final String BROKER_NAME = "broker";
+  public static final String CONTROLLER_NAME = "controller";
 
   private final NodeDirectory directory;
   private final NodeDescriptor localNode;
@@ -34,20 +34,20 @@ final class ReplicaFactory {
     this.environment = environment;
   }
 
+  public static ClusterMetadata createInitialMetadata(BootstrapPlan plan) {
+    return ClusterMetadata.createInitial(
+        plan.clusterId(),
+        plan.nodes().stream()
+            .map(
+                node ->
+                    new NodeMetadata(
+                        node.nodeId(), node.groupId(), node.clientAddress(), node.peerAddress()))
+            .toList(),
+        plan.controllerNodeIds());
+  }
+
   NodeReplicas openReplicas(BootstrapPlan plan) throws IOException {
-    ClusterMetadata initialMetadata =
-        ClusterMetadata.createInitial(
-            plan.clusterId(),
-            plan.nodes().stream()
-                .map(
-                    node ->
-                        new NodeMetadata(
-                            node.nodeId(),
-                            node.groupId(),
-                            node.clientAddress(),
-                            node.peerAddress()))
-                .toList(),
-            plan.controllerNodeIds());
+    ClusterMetadata initialMetadata = createInitialMetadata(plan);
     Replica<Broker> broker = openBroker(plan, initialMetadata);
     Replica<Controller> controller =
         plan.controllerNodeIds().contains(localNode.nodeId())

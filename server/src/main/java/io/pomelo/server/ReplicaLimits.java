@@ -2,6 +2,7 @@ package io.pomelo.server;
 
 import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.raft.ReplicaOptions;
+import io.pomelo.raft.ScrubOptions;
 import io.pomelo.server.config.Budgets;
 import io.pomelo.storage.log.LogOptions;
 
@@ -25,11 +26,11 @@ public record ReplicaLimits(
   /** The controller's log, with its spare segments and reserve, and its checkpoints. */
   private static final long CONTROLLER_DISK_BYTES = 20 * MEBIBYTE;
 
-  static ReplicaLimits deriveFrom(Budgets budgets) {
+  static ReplicaLimits deriveFrom(Budgets budgets, ScrubOptions scrub) {
     return new ReplicaLimits(
         new BrokerOptions(budgets.memoryBytes(), budgets.diskBytes() - CONTROLLER_DISK_BYTES),
-        deriveBrokerOptions(budgets),
-        CONTROLLER_OPTIONS);
+        deriveBrokerOptions(budgets).withScrub(scrub),
+        CONTROLLER_OPTIONS.withScrub(scrub));
   }
 
   /**

@@ -3,6 +3,8 @@ package io.pomelo.storage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The executors of one replica. All but {@code coldRead} are serial: they run one task at a time,
@@ -75,6 +77,19 @@ public record StorageExecutors(
         () -> {
           task.run();
           replica.execute(onSuccess);
+        });
+  }
+
+  /**
+   * Runs {@code task} on {@code executor}, then passes its result to {@code callback} on the
+   * replica thread.
+   */
+  public <T> void supplyIo(Executor executor, Supplier<T> task, Consumer<T> callback) {
+    executeIo(
+        executor,
+        () -> {
+          T result = task.get();
+          replica.execute(() -> callback.accept(result));
         });
   }
 }

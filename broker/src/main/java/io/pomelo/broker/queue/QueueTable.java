@@ -4,7 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Dispatcher;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GetMetadataRequest;
 import io.pomelo.protocol.metadata.MetadataUpdate;
@@ -70,9 +73,19 @@ public final class QueueTable implements BrokerComponent {
           return true;
         });
     dispatcher.registerRequestHandler(
-        FrameType.GET_METADATA,
-        GetMetadataRequest::decode,
-        (request, query) -> request.sendResponse(metadata.getUpdateSince(query.knownVersion())));
+        FrameType.GET_METADATA, GetMetadataRequest::decode, this::handleGetMetadata);
+  }
+
+  /**
+   * Needs no leader, so that clients can start during an election or an outage of the controller.
+   */
+  private void handleGetMetadata(Request request, GetMetadataRequest query) {
+    if (context.log().isRecovering()) {
+      throw new PomeloException(
+          ErrorCode.REPLICA_UNAVAILABLE,
+          "the replica is being rebuilt, and has no current metadata yet");
+    }
+    request.sendResponse(metadata.getUpdateSince(query.knownVersion()));
   }
 
   public void addListener(QueueListener listener) {

@@ -125,6 +125,8 @@ public final class CompactionService implements BrokerComponent {
           Math.max(requiredPosition, diskUsage.getReclaimPosition()), level.copyCost(), nowMs);
     } else if (requiredPosition > startPosition) {
       startPass(requiredPosition, LEVELS.getFirst().copyCost(), nowMs);
+    } else if (store.hasDamagedFiles()) {
+      startPass(startPosition, LEVELS.getFirst().copyCost(), nowMs);
     } else if (store.getDiskBytes() > 0
         && appliedPosition != maintainedPosition
         && nowMs - passEndMs >= MAINTENANCE_DELAY_FACTOR * computeDelayMs()) {

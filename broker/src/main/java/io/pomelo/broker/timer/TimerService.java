@@ -9,7 +9,9 @@ import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.compaction.ReferenceScan;
 import io.pomelo.storage.queue.QueueStoreContext;
+import io.pomelo.storage.repair.RepairableStore;
 import io.pomelo.storage.schedule.ScheduleStore;
+import io.pomelo.storage.schedule.TimerSink;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -110,6 +112,15 @@ public final class TimerService implements BrokerComponent {
    */
   public ReferenceScan scanReferences(long endPosition) {
     return store.scanReferences(endPosition);
+  }
+
+  public RepairableStore getRepairableStore() {
+    return store.getRepairableStore();
+  }
+
+  /** See {@link ScheduleStore#visitTimers}. */
+  public void visitTimers(TimerSink visitor) throws IOException {
+    store.visitTimers(visitor);
   }
 
   public long getDiskBytes() {

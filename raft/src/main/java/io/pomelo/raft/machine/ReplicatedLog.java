@@ -37,6 +37,12 @@ public interface ReplicatedLog {
   /** Returns whether this replica leads, or has heard from its leader within the last second. */
   boolean hasRecentLeaderContact();
 
+  /**
+   * Returns whether the state may be older than one that this node has had before, because its disk
+   * was empty, restored or damaged. No request may be answered from it.
+   */
+  boolean isRecovering();
+
   /** Returns the bytes that the leader has committed and this replica has not applied. */
   long getApplyLagBytes();
 

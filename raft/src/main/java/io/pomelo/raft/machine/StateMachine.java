@@ -2,6 +2,8 @@ package io.pomelo.raft.machine;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import io.pomelo.storage.repair.RepairableStore;
+import java.util.List;
 
 /** State that is a pure function of a checkpoint and the commands after it, plus leader duties. */
 public interface StateMachine {
@@ -40,7 +42,10 @@ public interface StateMachine {
    */
   default void requestRetainedPosition(long position) {}
 
-  /** Returns whether disk space will be freed by a checkpoint, even without new commands. */
+  /**
+   * Returns whether a checkpoint will free disk space or complete a repair, even without new
+   * commands.
+   */
   default boolean needsCheckpoint() {
     return false;
   }
@@ -48,6 +53,11 @@ public interface StateMachine {
   /** Returns whether the log should be deleted as early as possible, even if a follower lags. */
   default boolean isShortOfSpace() {
     return false;
+  }
+
+  /** Returns the stores that the replica scrubs and repairs. */
+  default List<RepairableStore> listStores() {
+    return List.of();
   }
 
   /** Releases buffers and files, when the replica stops or a snapshot replaces this state. */

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param sequence that request's sequence
  * @param durablePosition the end of the entries that match the leader's log and are synced
  * @param isRebuilding whether the follower lacks a checkpoint for its log
- * @param isDiskFull whether the follower has too little disk space to lead
+ * @param isUnfitToLead whether the follower has too little disk space, or waits for a repair
  * @param isUsingDiskReserve whether one of its writes has lacked disk space
  * @param conflictHint null if the request was accepted; otherwise the last point of the follower's
  *     log that may match the leader's
@@ -20,7 +20,7 @@ public record AppendResponse(
     long durablePosition,
     long wallTimeMs,
     boolean isRebuilding,
-    boolean isDiskFull,
+    boolean isUnfitToLead,
     boolean isUsingDiskReserve,
     @Nullable LogPoint conflictHint)
     implements PeerMessage {
@@ -32,7 +32,7 @@ public record AppendResponse(
   @Override
   public void encode(ByteBuf target) {
     target.writeLong(sequence).writeLong(durablePosition).writeLong(wallTimeMs);
-    target.writeBoolean(isRebuilding).writeBoolean(isDiskFull).writeBoolean(isUsingDiskReserve);
+    target.writeBoolean(isRebuilding).writeBoolean(isUnfitToLead).writeBoolean(isUsingDiskReserve);
     target.writeBoolean(conflictHint != null);
     if (conflictHint != null) {
       conflictHint.encode(target);

@@ -16,7 +16,9 @@ public enum MessageType {
   MANIFEST_REQUEST(8),
   MANIFEST(9),
   CHUNK_REQUEST(10),
-  CHUNK(11);
+  CHUNK(11),
+  REPAIR_REQUEST(12),
+  REPAIR_RESPONSE(13);
 
   private static final List<MessageType> TYPES = List.of(values());
 
@@ -53,6 +55,8 @@ public enum MessageType {
       case MANIFEST -> SnapshotMessage.Manifest.decode(source);
       case CHUNK_REQUEST -> SnapshotMessage.ChunkRequest.decode(source);
       case CHUNK -> SnapshotMessage.Chunk.decode(source);
+      case REPAIR_REQUEST -> RepairMessage.RepairRequest.decode(source);
+      case REPAIR_RESPONSE -> RepairMessage.RepairResponse.decode(source);
     };
   }
 }

@@ -10,6 +10,7 @@ public sealed interface PeerMessage extends Encodable
         VoteResponse,
         Notification,
         HistoryUpdate,
-        SnapshotMessage {
+        SnapshotMessage,
+        RepairMessage {
   MessageType getType();
 }

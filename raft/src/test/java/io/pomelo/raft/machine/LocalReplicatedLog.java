@@ -155,4 +155,9 @@ public final class LocalReplicatedLog implements ReplicatedLog {
   public void setMajorityClockOffsetMs(long offsetMs) {
     majorityClockOffsetMs = offsetMs;
   }
+
+  @Override
+  public boolean isRecovering() {
+    return false;
+  }
 }

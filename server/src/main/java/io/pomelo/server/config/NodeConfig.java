@@ -1,7 +1,9 @@
 package io.pomelo.server.config;
 
 import io.pomelo.protocol.Units;
+import io.pomelo.raft.ScrubOptions;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -14,13 +16,16 @@ public record NodeConfig(
     String listenHost,
     HostPort clientAddress,
     HostPort peerAddress,
-    Budgets budgets) {
+    Budgets budgets,
+    ScrubOptions scrub) {
   public static final String DEFAULT_HOST = "127.0.0.1";
   public static final int DEFAULT_CLIENT_PORT = 7400;
   public static final int NODES_PER_GROUP = 3;
 
   private static final int MAX_ID = 999_999;
   private static final int MAX_THREAD_COUNT = 256;
+  private static final long MIN_SCRUB_BYTES_PER_SECOND = 1 << 10;
+  private static final int MAX_SCRUB_INTERVAL_DAYS = 366;
 
   /** Applies the defaults and checks every value, or throws {@link ConfigurationException}. */
   public static NodeConfig parse(Settings settings) {
@@ -60,11 +65,16 @@ public record NodeConfig(
         listenHost,
         new HostPort(advertisedHost, clientPort),
         new HostPort(advertisedHost, peerPort),
-        parseBudgets(settings, dataDirectory));
+        parseBudgets(settings, dataDirectory),
+        parseScrub(settings));
   }
 
   /** Returns the file that holds the bootstrap plan once the node has joined a cluster. */
   public Path getPlanFile() {
+    return resolvePlanFile(dataDirectory);
+  }
+
+  public static Path resolvePlanFile(Path dataDirectory) {
     return dataDirectory.resolve("plan");
   }
 
@@ -80,6 +90,8 @@ public record NodeConfig(
     values.put("memory_budget", Units.formatSize(budgets.memoryBytes()));
     values.put("disk_budget", Units.formatSize(budgets.diskBytes()));
     values.put("thread_count", budgets.threadCount());
+    values.put("scrub_rate", Units.formatSize(scrub.bytesPerSecond()));
+    values.put("scrub_interval", Units.formatDuration(Duration.ofMillis(scrub.intervalMs())));
     return values;
   }
 
@@ -108,6 +120,25 @@ public record NodeConfig(
         settings
             .parseValue(Setting.THREAD_COUNT, text -> parseInteger(text, 1, MAX_THREAD_COUNT))
             .orElseGet(() -> DefaultBudgets.computeThreadCount(1)));
+  }
+
+  private static ScrubOptions parseScrub(Settings settings) {
+    return new ScrubOptions(
+        settings
+            .parseValue(Setting.SCRUB_RATE, text -> parseSize(text, MIN_SCRUB_BYTES_PER_SECOND))
+            .orElse(ScrubOptions.DEFAULT.bytesPerSecond()),
+        settings
+            .parseValue(Setting.SCRUB_INTERVAL, NodeConfig::parseIntervalMs)
+            .orElse(ScrubOptions.DEFAULT.intervalMs()));
+  }
+
+  private static long parseIntervalMs(String text) {
+    Duration interval = Units.parseDuration(text);
+    if (interval.toSeconds() < 1 || interval.toDays() > MAX_SCRUB_INTERVAL_DAYS) {
+      throw new IllegalArgumentException(
+          "'" + text + "' must be from 1s to " + MAX_SCRUB_INTERVAL_DAYS + "d");
+    }
+    return interval.toMillis();
   }
 
   static int parseInteger(String text, int minimum, int maximum) {

@@ -16,7 +16,9 @@ public enum Setting {
   INSECURE("true|false", "Allow unauthenticated connections on a non-loopback address."),
   MEMORY_BUDGET("SIZE", "Memory for heap and buffers (default: half the machine's, up to 4GiB)."),
   DISK_BUDGET("SIZE", "Disk space for the data directory (default: 4/5 of its file system)."),
-  THREAD_COUNT("COUNT", "The number of cores to size thread pools for (default: all, up to 8).");
+  THREAD_COUNT("COUNT", "The number of cores to size thread pools for (default: all, up to 8)."),
+  SCRUB_RATE("SIZE", "The bytes per second that the background scrub verifies (default: 8MiB)."),
+  SCRUB_INTERVAL("DURATION", "The pause between two passes of the scrub (default: 1h).");
 
   private final String valueLabel;
   private final String description;

@@ -9,6 +9,7 @@ import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.storage.file.Blocks;
 import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.index.QueueIndexStore;
+import io.pomelo.storage.repair.RepairableStore;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -51,6 +52,7 @@ final class BrokerAudit {
     // A replica with more to apply may have stopped in the middle of an entry.
     boolean isBetweenEntries = position >= getDurableCommitPosition(status);
     if (isBetweenEntries
+        && broker.listStores().stream().allMatch(RepairableStore::isRecovered)
         && position != sampledPosition
         && (sampledPosition < 0 || position % SAMPLE_INTERVAL_BYTES == 0)) {
       sampledPosition = position;

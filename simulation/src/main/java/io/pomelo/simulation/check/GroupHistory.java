@@ -70,6 +70,10 @@ final class GroupHistory {
 
   void checkIndexEntries(Machine machine, int queueId, IndexEntries entries) {
     for (int index = 0; index < entries.getCount(); index++) {
+      if (entries.getVisiblePosition(index) == 0) {
+        // A repair has written this in place of an entry that a peer had expired and deleted.
+        continue;
+      }
       Slot slot = new Slot(queueId, entries.getFirstOffset() + index);
       IndexEntry entry =
           new IndexEntry(

@@ -2,6 +2,7 @@ package io.pomelo.simulation.cluster;
 
 import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.raft.ReplicaOptions;
+import io.pomelo.raft.ScrubOptions;
 import io.pomelo.server.ReplicaLimits;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.SeededRandom;
@@ -50,6 +51,9 @@ public record ClusterSettings(
         /* checkpointIntervalBytes= */ random.nextLogUniform(diskBytes / 128, diskBytes / 32),
         /* catchUpRetentionBytes= */ random.nextLogUniform(diskBytes / 16, diskBytes / 10),
         /* rebuildBytesPerSecond= */ random.nextLogUniform(2 * MEBIBYTE, 64 * MEBIBYTE),
-        /* minFreeDiskBytes= */ diskBytes / 9);
+        /* minFreeDiskBytes= */ diskBytes / 9,
+        new ScrubOptions(
+            random.nextLogUniform(256 * KIBIBYTE, 16 * MEBIBYTE),
+            random.nextLogUniform(1000, 30_000)));
   }
 }

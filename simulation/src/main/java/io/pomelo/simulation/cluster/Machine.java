@@ -45,7 +45,8 @@ public final class Machine implements SimulatedProcess.Observer {
             name,
             new HostPort(name, CLIENT_PORT),
             new HostPort(name, PEER_PORT),
-            new Budgets(options.memoryBudgetBytes(), options.diskBudgetBytes(), 1));
+            new Budgets(options.memoryBudgetBytes(), options.diskBudgetBytes(), 1),
+            settings.limits().brokerReplica().scrub());
     host = new Host(kernel, name, settings.maxNetworkLatencyNanos());
     clock = new HostClock(kernel);
     disk = new Disk(kernel, settings.maxDiskLatencyNanos());

@@ -22,8 +22,11 @@ public enum RecoveryPath {
   MIRRORED_COPY_IGNORED("Ignoring one of two copies"),
   DAMAGED_LOG_REFETCHED("must be fetched from a peer"),
   DAMAGED_CHECKPOINT_DISCARDED("Discarding checkpoint"),
-  DAMAGED_STATE_REBUILT("Rebuilding the state"),
   LOG_COMPACTED("Compaction took"),
+  DAMAGED_STATE_REBUILT("because its leader has deleted the data"),
+  DAMAGE_FOUND_BY_SCRUB("has found damage"),
+  DAMAGE_REPAIRED("has completed repair"),
+  DAMAGED_JOURNAL_RECOVERED("repeats the recovery"),
   DISK_SPACE_REGAINED("has space again"),
   DELIVERY_STREAM_MOVED("Leaving the delivery stream"),
   CONSUMER_LEASE_EXPIRED("The lease of a member"),
@@ -65,7 +68,10 @@ public enum RecoveryPath {
   public boolean isRepair() {
     return this == DAMAGED_LOG_REFETCHED
         || this == DAMAGED_CHECKPOINT_DISCARDED
-        || this == DAMAGED_STATE_REBUILT;
+        || this == DAMAGED_STATE_REBUILT
+        || this == DAMAGE_FOUND_BY_SCRUB
+        || this == DAMAGE_REPAIRED
+        || this == DAMAGED_JOURNAL_RECOVERED;
   }
 
   static @Nullable RecoveryPath findByLogTemplate(String template) {

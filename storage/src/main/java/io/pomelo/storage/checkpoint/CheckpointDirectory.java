@@ -7,6 +7,7 @@ import io.pomelo.storage.file.FileFormat;
 import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.file.OpenMode;
+import io.pomelo.storage.repair.ScrubResult;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -19,13 +20,13 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The checkpoint files in a state directory, named by ascending sequence number. Methods block. */
-record CheckpointDirectory(FileSystem fileSystem, Path path) {
+public record CheckpointDirectory(FileSystem fileSystem, Path path) {
   private static final Pattern NAME_PATTERN = Pattern.compile("checkpoint-(\\d{20})");
 
   /** A verified checkpoint; {@code files} are those that it references, followed by its own. */
-  record Loaded(Checkpoint checkpoint, List<CheckpointFile> files) {}
+  public record Loaded(Checkpoint checkpoint, List<CheckpointFile> files) {}
 
-  Path getFile(long sequence) {
+  public Path getFile(long sequence) {
     return path.resolve(String.format(Locale.ROOT, "checkpoint-%020d", sequence));
   }
 
@@ -50,6 +51,28 @@ record CheckpointDirectory(FileSystem fileSystem, Path path) {
         .toList();
   }
 
+  /**
+   * Returns the sequence numbers of the newest checkpoint's predecessor and of itself, as far as
+   * they exist.
+   */
+  public List<Long> listRetainedSequences() throws IOException {
+    List<Long> sequences = listSequences();
+    return sequences.stream().filter(sequence -> sequence >= sequences.getLast() - 1).toList();
+  }
+
+  /**
+   * Verifies one checkpoint, as a scrub step after which the pass continues at {@code nextCursor}.
+   */
+  ScrubResult verifyCheckpoint(long sequence, long nextCursor) {
+    try {
+      return new ScrubResult(
+          nextCursor, loadCheckpoint(sequence).files().getLast().length(), List.of());
+    } catch (IOException e) {
+      return new ScrubResult(
+          nextCursor, 0, List.of(CorruptionException.fromReadFailure(getFile(sequence), 0, e)));
+    }
+  }
+
   void sync() throws IOException {
     fileSystem.syncDirectory(path);
   }
@@ -64,7 +87,7 @@ record CheckpointDirectory(FileSystem fileSystem, Path path) {
   }
 
   /** Reads a checkpoint, and throws {@link CorruptionException} if any part of it is damaged. */
-  Loaded loadCheckpoint(long sequence) throws IOException {
+  public Loaded loadCheckpoint(long sequence) throws IOException {
     Path file = getFile(sequence);
     try (FileHandle handle = fileSystem.open(file, OpenMode.READ)) {
       ByteBuf payload = CheckpointHeader.FORMAT.readPayload(handle, file, 0);

@@ -4,6 +4,8 @@ import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.WriteQueue;
 import io.pomelo.storage.file.FileSystem;
+import io.pomelo.storage.repair.ScrubResult;
+import io.pomelo.storage.repair.ScrubTarget;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -17,13 +19,23 @@ import org.slf4j.LoggerFactory;
  * Publishes checkpoints atomically and keeps the newest two. All methods are called on the replica
  * thread, and only {@link #open} blocks. A failed write is rethrown on the replica executor.
  */
-public final class CheckpointStore implements AutoCloseable {
+public final class CheckpointStore implements ScrubTarget, AutoCloseable {
+  public static final int RETAINED_COUNT = 2;
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStore.class);
 
   private final CheckpointDirectory directory;
   private final StorageExecutors executors;
   private final WriteQueue writes;
   private long newestSequence;
+
+  /**
+   * The first checkpoint that this process has loaded or will publish, or its predecessor on disk.
+   */
+  private long firstSequence = 1;
+
+  /** The checkpoint whose publication deletes the last damaged one. */
+  private long requiredSequence;
+
   private List<CheckpointFile> newestFiles = List.of();
   private @Nullable Checkpoint recovered = Checkpoint.EMPTY;
   private @Nullable CheckpointCapture pendingCapture;
@@ -68,6 +80,33 @@ public final class CheckpointStore implements AutoCloseable {
     return newestFiles;
   }
 
+  /** Returns whether a retained checkpoint is damaged. */
+  public boolean needsCheckpoint() {
+    return newestSequence < requiredSequence;
+  }
+
+  /** Verifies one checkpoint; a cursor is a sequence number. */
+  @Override
+  public void scrubFrom(long cursor, Consumer<ScrubResult> callback) {
+    if (newestSequence < firstSequence) {
+      callback.accept(ScrubResult.PASS_COMPLETE);
+      return;
+    }
+    long sequence = cursor == 0 ? Math.max(firstSequence, newestSequence - 1) : newestSequence;
+    long nextCursor = sequence < newestSequence ? newestSequence : 0;
+    executors.supplyIo(
+        executors.background(),
+        () -> directory.verifyCheckpoint(sequence, nextCursor),
+        result -> {
+          boolean isRetained = !isClosed && sequence + RETAINED_COUNT > newestSequence;
+          if (isRetained && !result.failures().isEmpty()) {
+            requiredSequence = Math.max(requiredSequence, sequence + RETAINED_COUNT);
+          }
+          callback.accept(
+              isRetained ? result : new ScrubResult(nextCursor, result.byteCount(), List.of()));
+        });
+  }
+
   public boolean isPublishing() {
     return pendingCapture != null;
   }
@@ -105,6 +144,7 @@ public final class CheckpointStore implements AutoCloseable {
     for (long sequence : directory.listSequences().reversed()) {
       try {
         loadCheckpoint(sequence);
+        firstSequence = directory.listSequences().getFirst();
         return;
       } catch (CorruptionException e) {
         LOGGER.warn("Discarding checkpoint {}: {}", sequence, e.getMessage());

@@ -9,6 +9,7 @@ import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.file.OpenMode;
 import io.pomelo.storage.log.LogRangeException;
+import io.pomelo.storage.repair.ScrubResult;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,11 +17,14 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Finds, reads and verifies records in one {@link CompactedFile}. Methods block. */
 final class CompactedFileReader {
   /** Asks for the record at {@code position} to be copied to {@code targetOffset}. */
   record RecordRequest(long position, int size, int targetOffset) {}
+
+  private static final int VERIFIED_BYTES = 1 << 20;
 
   private final FileHandle handle;
   private final Path path;
@@ -49,6 +53,42 @@ final class CompactedFileReader {
       throw new CorruptionException(
           path, 0, "the file is missing, or shorter than " + file.length() + " bytes");
     }
+  }
+
+  /**
+   * Verifies about a mebibyte of pages, from the one at {@code position}. The result's cursor is
+   * the next page's position.
+   */
+  static ScrubResult verifyPages(
+      FileSystem fileSystem, Path path, CompactedFile file, long position) {
+    long offset = file.directoryOffset();
+    try (FileHandle handle = fileSystem.open(path, OpenMode.READ)) {
+      PositionMap directory =
+          PositionMap.decode(CompactedFile.DIRECTORY_FORMAT.readPayload(handle, path, offset));
+      int pageIndex = Math.max(0, directory.findFloorIndex(position));
+      long byteCount = 0;
+      for (; pageIndex < directory.getCount() && byteCount < VERIFIED_BYTES; pageIndex++) {
+        offset = directory.getOffset(pageIndex);
+        new CompactedFileReader(handle, path).verifyPage(offset, directory.getSize(pageIndex));
+        byteCount += directory.getSize(pageIndex);
+      }
+      return new ScrubResult(
+          pageIndex < directory.getCount() ? directory.getPosition(pageIndex) : 0,
+          byteCount,
+          List.of());
+    } catch (IOException e) {
+      return new ScrubResult(0, 0, List.of(CorruptionException.fromReadFailure(path, offset, e)));
+    }
+  }
+
+  private void verifyPage(long pageOffset, int pageSize) throws IOException {
+    PositionMap page =
+        PositionMap.decode(CompactedFile.PAGE_FORMAT.readPayload(handle, path, pageOffset));
+    List<RecordRequest> requests =
+        IntStream.range(0, page.getCount())
+            .mapToObj(i -> new RecordRequest(page.getPosition(i), page.getSize(i), 0))
+            .toList();
+    copyFromPage(pageOffset, requests, Unpooled.buffer(pageSize));
   }
 
   static LogRangeException newMissingRecordException(long position) {

@@ -3,19 +3,23 @@ package io.pomelo.storage.compaction;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.WriteQueue;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import io.pomelo.storage.checkpoint.CheckpointStore;
 import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.file.OpenMode;
 import io.pomelo.storage.log.RecordReader;
+import io.pomelo.storage.repair.RepairableStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,12 +38,13 @@ import org.jspecify.annotations.Nullable;
  * that was live at that checkpoint. Belongs to the replica thread, and only the constructor blocks.
  */
 public final class CompactedStore {
-  private static final int RETAINED_CHECKPOINT_COUNT = 2;
 
   private final FileSystem fileSystem;
   private final Path directory;
   private final WriteQueue writes;
   private final RecordReader recordReader;
+  private final CompactedRepair repair;
+  private final Set<CompactedFile> damagedFiles = new HashSet<>();
   private final NavigableMap<Long, CompactedFile> filesByPosition = new TreeMap<>();
   private final Map<CompactedFile, Integer> readCounts = new HashMap<>();
 
@@ -83,6 +88,7 @@ public final class CompactedStore {
     retiredDiskBytes = sumLengths(protectedFiles);
     requiredCount = protectedFiles.isEmpty() ? 0 : 1;
     recordReader = new ReadThroughReader(this, logReader, fileSystem, executors, allocator);
+    repair = new CompactedRepair(this, fileSystem, executors);
     addFiles(section.files());
     fileSystem.createDirectories(directory);
     submitWrite(() -> deleteOrphans(section), () -> {});
@@ -91,6 +97,15 @@ public final class CompactedStore {
   /** Returns a reader of all live records, compacted or not. */
   public RecordReader getRecordReader() {
     return recordReader;
+  }
+
+  public RepairableStore getRepairableStore() {
+    return repair;
+  }
+
+  /** Returns whether a file waits for a compaction pass that replaces it. */
+  public boolean hasDamagedFiles() {
+    return !damagedFiles.isEmpty();
   }
 
   public long getBoundary() {
@@ -165,6 +180,22 @@ public final class CompactedStore {
     return floor == null ? null : floor.getValue();
   }
 
+  /** Returns the first file that starts above {@code position}. */
+  @Nullable CompactedFile findNextFile(long position) {
+    Map.Entry<Long, CompactedFile> next = filesByPosition.higherEntry(position);
+    return next == null ? null : next.getValue();
+  }
+
+  void reportDamage(CorruptionException failure) {
+    filesByPosition.values().stream()
+        .filter(file -> resolveFile(file.fileId()).equals(failure.getFile()))
+        .forEach(damagedFiles::add);
+  }
+
+  boolean isDamaged(CompactedFile file) {
+    return damagedFiles.contains(file);
+  }
+
   /** May be called on any thread. */
   Path resolveFile(long fileId) {
     return directory.resolve(CompactedFile.formatName(fileId));
@@ -214,10 +245,11 @@ public final class CompactedStore {
     diskBytes -= sumLengths(oldFiles);
     retiredDiskBytes += sumLengths(oldFiles);
     retiredFiles.addAll(oldFiles);
+    oldFiles.forEach(damagedFiles::remove);
     oldFiles.clear();
     addFiles(newFiles);
     boundary = Math.max(boundary, range.end());
-    requiredCount = capturedCount + RETAINED_CHECKPOINT_COUNT;
+    requiredCount = capturedCount + CheckpointStore.RETAINED_COUNT;
   }
 
   private void addFiles(List<CompactedFile> files) {

@@ -48,7 +48,7 @@ public final class CompactionPass {
     this.goal = goal;
     this.scanFactory = scanFactory;
     this.executors = executors;
-    planner = new CompactionPlanner(goal, store.getBoundary(), store.listFiles());
+    planner = new CompactionPlanner(goal, store.getBoundary(), store.listFiles(), store::isDamaged);
     scan = scanFactory.apply(goal.endPosition());
   }
 

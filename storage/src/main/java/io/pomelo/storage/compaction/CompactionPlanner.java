@@ -2,6 +2,7 @@ package io.pomelo.storage.compaction;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Counts the live records of each <i>region</i>, and selects the ranges that are worth copying. The
@@ -17,6 +18,7 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
   private final CompactionGoal goal;
   private final long boundary;
   private final List<CompactedFile> files;
+  private final Predicate<CompactedFile> isDamaged;
   private final long[] filePositions;
   private final long logRegionBytes;
 
@@ -28,10 +30,15 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
   private long copiedBytes;
   private long copiedRecords;
 
-  CompactionPlanner(CompactionGoal goal, long boundary, List<CompactedFile> files) {
+  CompactionPlanner(
+      CompactionGoal goal,
+      long boundary,
+      List<CompactedFile> files,
+      Predicate<CompactedFile> isDamaged) {
     this.goal = goal;
     this.boundary = boundary;
     this.files = files;
+    this.isDamaged = isDamaged;
     filePositions = files.stream().mapToLong(CompactedFile::firstPosition).toArray();
     logRegionBytes = goal.fileBytes() / LOG_REGIONS_PER_FILE;
     liveBytes =
@@ -74,11 +81,13 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
     return ranges;
   }
 
+  /** A damaged file counts as sparse, because copying repairs it. */
   private boolean isSparse(int region) {
     // Unlike the log, a file can be copied repeatedly, so each copy must shrink it by a fixed
     // share.
     double copyCost = Math.max(goal.copyCost(), 1.0 / 8);
-    return files.get(region).recordBytes() - liveBytes[region] >= liveBytes[region] * copyCost;
+    return files.get(region).recordBytes() - liveBytes[region] >= liveBytes[region] * copyCost
+        || isDamaged.test(files.get(region));
   }
 
   private boolean isSmall(int region) {

@@ -3,6 +3,8 @@ package io.pomelo.storage.compaction;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
+import io.pomelo.storage.log.ReadCallback;
+import io.pomelo.storage.log.RecordReader;
 import java.util.Arrays;
 
 /** Maps ascending log positions to byte ranges that follow each other from offset 0. */
@@ -41,6 +43,17 @@ final class PositionMap implements Encodable {
     positions[count] = position;
     offsets[count + 1] = offsets[count] + size;
     count++;
+  }
+
+  /** Reads {@code recordCount} of the ranges, each of which is a record. */
+  void readRecords(RecordReader reader, int firstIndex, int recordCount, ReadCallback callback) {
+    int[] sizes = new int[recordCount];
+    Arrays.setAll(sizes, i -> getSize(firstIndex + i));
+    reader.readRecords(
+        Arrays.copyOfRange(positions, firstIndex, firstIndex + recordCount),
+        sizes,
+        recordCount,
+        callback);
   }
 
   int getCount() {

@@ -2,12 +2,12 @@ package io.pomelo.storage.compaction;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.file.Blocks;
 import io.pomelo.storage.log.ReadCallback;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -59,11 +59,7 @@ final class RangeCopy implements ReadCallback {
       return;
     }
     batch = references.takeBatch(Math.min(BATCH_BYTES, fileBytes));
-    long[] positions = new long[batch.getCount()];
-    int[] sizes = new int[batch.getCount()];
-    Arrays.setAll(positions, batch::getPosition);
-    Arrays.setAll(sizes, batch::getSize);
-    store.getRecordReader().readRecords(positions, sizes, batch.getCount(), this);
+    batch.readRecords(store.getRecordReader(), 0, batch.getCount(), this);
   }
 
   @Override
@@ -85,6 +81,13 @@ final class RangeCopy implements ReadCallback {
 
   @Override
   public void onFailure(IOException failure) {
+    if (failure instanceof CorruptionException corruption) {
+      store
+          .getRepairableStore()
+          .getDamageQueue()
+          .addDamage(range, new RecordDamage(batch, corruption, this));
+      return;
+    }
     files.forEach(file -> store.deleteFile(file.fileId()));
     if (openFile != null) {
       store.deleteFile(openFile.getFileId());

@@ -3,6 +3,7 @@ package io.pomelo.storage.compaction;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.compaction.CompactedFileReader.RecordRequest;
 import io.pomelo.storage.file.FileSystem;
@@ -148,7 +149,15 @@ final class ReadThroughReader implements RecordReader {
                                 callback.onRead(content);
                               });
                     } catch (IOException e) {
-                      executors.replica().execute(() -> onFailure(e));
+                      executors
+                          .replica()
+                          .execute(
+                              () -> {
+                                if (e instanceof CorruptionException corruption) {
+                                  store.reportDamage(corruption);
+                                }
+                                onFailure(e);
+                              });
                     }
                   });
             }

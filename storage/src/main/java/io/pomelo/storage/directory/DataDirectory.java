@@ -1,14 +1,18 @@
 package io.pomelo.storage.directory;
 
 import io.netty.buffer.ByteBuf;
-import io.pomelo.storage.file.ChecksummedFile;
+import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.file.FileFormat;
 import io.pomelo.storage.file.FileSystem;
+import io.pomelo.storage.file.MirroredFile;
+import io.pomelo.storage.file.ReadOnlyFileSystem;
+import io.pomelo.storage.repair.Findings;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -19,20 +23,23 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DataDirectory implements Closeable {
   private static final FileFormat FORMAT = new FileFormat("PDIR", 1);
+  private static final String IDENTITY_NAME = "identity";
+  private static final String LOCK_NAME = "lock";
 
-  private final ChecksummedFile identityFile;
+  private final Path path;
+  private final MirroredFile identityFile;
   private final Closeable lock;
   private volatile DirectoryIdentity identity;
 
   private DataDirectory(Path path, FileSystem fileSystem, RandomGenerator random, Closeable lock)
       throws IOException {
     this.lock = lock;
-    this.identityFile = new ChecksummedFile(fileSystem, path.resolve("identity"), FORMAT);
-    ByteBuf payload = identityFile.read();
+    this.path = path;
+    this.identityFile = newIdentityFile(path, fileSystem);
+    ByteBuf payload = identityFile.recover();
     if (payload != null) {
       this.identity = DirectoryIdentity.decode(payload);
-      // After a process kill, the file's directory entry may not be durable.
-      fileSystem.syncDirectory(path);
+
     } else {
       checkHasNoData(path, fileSystem);
       this.identity = new DirectoryIdentity(new UUID(random.nextLong(), random.nextLong()), null);
@@ -48,10 +55,46 @@ public final class DataDirectory implements Closeable {
     Closeable lock = acquireLock(path, fileSystem);
     try {
       return new DataDirectory(path, fileSystem, random, lock);
+    } catch (CorruptionException e) {
+      lock.close();
+      throw e.toStartupFailure();
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
     }
+  }
+
+  /** Keeps nodes out of the data directory at {@code path} until the result is closed. */
+  public static Closeable lockExisting(Path path, ReadOnlyFileSystem fileSystem)
+      throws IOException {
+    if (!fileSystem.isDirectory(path)
+        || fileSystem.listNames(path).stream()
+            .noneMatch(name -> name.equals(LOCK_NAME) || name.startsWith(IDENTITY_NAME))) {
+      throw new IOException(
+          path + " is not the data directory of a node: it has no lock or identity file");
+    }
+    return acquireLock(path, fileSystem);
+  }
+
+  /**
+   * Returns the assignment of a locked directory, or null after adding to {@code findings} why
+   * there is none.
+   */
+  public static @Nullable NodeAssignment verifyIdentity(
+      Path path, ReadOnlyFileSystem fileSystem, Findings findings) throws IOException {
+    MirroredFile file = newIdentityFile(path, fileSystem);
+    NodeAssignment assignment = null;
+    // Without replica data, a crash may have interrupted the creation of the identity.
+    if (findSubdirectory(path, fileSystem) != null) {
+      if (!findings.addDamagedCopies(file.findDamagedCopies())) {
+        return null;
+      }
+      assignment = DirectoryIdentity.decode(Objects.requireNonNull(file.recover())).assignment();
+    }
+    if (assignment == null) {
+      findings.addWarning("the node of " + path + " has not joined a cluster, and has no data");
+    }
+    return assignment;
   }
 
   public UUID getDirectoryId() {
@@ -77,12 +120,7 @@ public final class DataDirectory implements Closeable {
       identity = assigned;
     } else if (!current.equals(requested)) {
       throw new IOException(
-          "data directory "
-              + identityFile.path().getParent()
-              + " belongs to "
-              + current
-              + ", not to "
-              + requested);
+          "data directory " + path + " belongs to " + current + ", not to " + requested);
     }
   }
 
@@ -95,7 +133,7 @@ public final class DataDirectory implements Closeable {
   private static Closeable acquireLock(Path path, FileSystem fileSystem) throws IOException {
     try {
       fileSystem.createDirectories(path);
-      Closeable lock = fileSystem.tryLock(path.resolve("lock"));
+      Closeable lock = fileSystem.tryLock(path.resolve(LOCK_NAME));
       if (lock == null) {
         throw new IOException("data directory " + path + " is locked by another running node");
       }
@@ -116,15 +154,28 @@ public final class DataDirectory implements Closeable {
 
   /** A new identity over existing replica data would hide the loss of the old one. */
   private static void checkHasNoData(Path path, FileSystem fileSystem) throws IOException {
+    String name = findSubdirectory(path, fileSystem);
+    if (name != null) {
+      throw new IOException(
+          "data directory "
+              + path
+              + " has no identity file but contains the subdirectory '"
+              + name
+              + "'; a new node needs an empty directory");
+    }
+  }
+
+  private static @Nullable String findSubdirectory(Path path, FileSystem fileSystem)
+      throws IOException {
     for (String name : fileSystem.listNames(path)) {
       if (fileSystem.isDirectory(path.resolve(name)) && !name.equals("lost+found")) {
-        throw new IOException(
-            "data directory "
-                + path
-                + " has no identity file but contains the subdirectory '"
-                + name
-                + "'; a new node needs an empty directory");
+        return name;
       }
     }
+    return null;
+  }
+
+  private static MirroredFile newIdentityFile(Path path, FileSystem fileSystem) {
+    return new MirroredFile(fileSystem, path, IDENTITY_NAME, FORMAT);
   }
 }

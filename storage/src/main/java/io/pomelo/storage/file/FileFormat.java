@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /**
  * The versioned, checksummed envelope of storage metadata.
@@ -84,6 +85,20 @@ public record FileFormat(String magic, int version) {
               + version);
     }
     return buffer.slice(HEADER_SIZE, length);
+  }
+
+  /** Returns why {@code file} has no intact envelope at {@code offset}, if it has none. */
+  public Optional<CorruptionException> findDamage(FileSystem fileSystem, Path file, long offset)
+      throws IOException {
+    if (!fileSystem.exists(file)) {
+      return Optional.of(new CorruptionException(file, offset, "the file is missing"));
+    }
+    try (FileHandle handle = fileSystem.open(file, OpenMode.READ)) {
+      readPayload(handle, file, offset);
+      return Optional.empty();
+    } catch (CorruptionException e) {
+      return Optional.of(e);
+    }
   }
 
   private static int computeChecksum(ByteBuf buffer) {

@@ -45,6 +45,11 @@ public interface FileSystem {
    */
   @Nullable Closeable tryLock(Path file) throws IOException;
 
+  /** As {@link #tryLock}, for an existing file, without needing permission to write it. */
+  default @Nullable Closeable tryLockShared(Path file) throws IOException {
+    return tryLock(file);
+  }
+
   /** Deletes {@code path} and everything below it, if it exists. */
   default void deleteRecursively(Path path) throws IOException {
     if (isDirectory(path)) {

@@ -143,6 +143,15 @@ public final class LocalFileSystem implements FileSystem {
 
   @Override
   public @Nullable Closeable tryLock(Path file) throws IOException {
+    return acquireLock(file, /* isShared= */ false);
+  }
+
+  @Override
+  public @Nullable Closeable tryLockShared(Path file) throws IOException {
+    return acquireLock(file, /* isShared= */ true);
+  }
+
+  private static @Nullable Closeable acquireLock(Path file, boolean isShared) throws IOException {
     Path realPath =
         file.toAbsolutePath().resolveSibling(".").toRealPath().resolve(file.getFileName());
     if (!LOCKED_FILES.add(realPath)) {
@@ -151,8 +160,9 @@ public final class LocalFileSystem implements FileSystem {
     FileChannel channel = null;
     boolean isLocked = false;
     try {
-      channel = FileChannel.open(realPath, WRITE, CREATE);
-      isLocked = channel.tryLock() != null;
+      channel =
+          isShared ? FileChannel.open(realPath, READ) : FileChannel.open(realPath, WRITE, CREATE);
+      isLocked = channel.tryLock(0, Long.MAX_VALUE, isShared) != null;
       FileChannel lockedChannel = channel;
       return isLocked ? () -> releaseLock(realPath, lockedChannel) : null;
     } finally {

@@ -6,6 +6,8 @@ import io.pomelo.storage.CorruptionException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,6 +66,15 @@ public final class MirroredFile {
           secondary, 0, "neither it nor its mirror " + primary + " is intact");
     }
     return null;
+  }
+
+  /** Returns one failure for each copy that is damaged or missing. */
+  public List<CorruptionException> findDamagedCopies() throws IOException {
+    List<CorruptionException> failures = new ArrayList<>();
+    for (Path file : List.of(primary, secondary)) {
+      format.findDamage(fileSystem, file, 0).ifPresent(failures::add);
+    }
+    return failures;
   }
 
   /** Replaces the value atomically and durably. */

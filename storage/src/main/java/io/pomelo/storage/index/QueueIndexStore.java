@@ -2,12 +2,17 @@ package io.pomelo.storage.index;
 
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import io.pomelo.storage.queue.EntryBatch;
 import io.pomelo.storage.queue.EntryCursor;
+import io.pomelo.storage.queue.QueueKind;
 import io.pomelo.storage.queue.QueueStore;
 import io.pomelo.storage.queue.QueueStoreContext;
+import io.pomelo.storage.repair.RepairableStore;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.Consumer;
 
 /**
  * The indexes of all queues of a replica. Queues exist implicitly, and start at offset 0.
@@ -39,7 +44,22 @@ public final class QueueIndexStore {
   /** Restores every index to its state at {@code checkpoint}. This call blocks. */
   public static QueueIndexStore open(
       QueueStoreContext context, long memoryBudgetBytes, Checkpoint checkpoint) throws IOException {
-    return new QueueIndexStore(QueueStore.open(context, "index", memoryBudgetBytes, checkpoint));
+    return new QueueIndexStore(
+        QueueStore.open(context, QueueKind.INDEX, memoryBudgetBytes, checkpoint));
+  }
+
+  public RepairableStore getRepairableStore() {
+    return queues.getRepairableStore();
+  }
+
+  /** Passes all entries to {@code visitor}, as {@link QueueStore#visitEntries} specifies. */
+  public void visitEntries(int queueId, Consumer<EntryBatch> visitor) throws IOException {
+    queues.visitEntries(queueId, getStartOffset(queueId), visitor);
+  }
+
+  /** See {@link QueueStore#locateEntry}. */
+  public Path locateEntry(int queueId, long offset) {
+    return queues.locateEntry(queueId, offset);
   }
 
   /**

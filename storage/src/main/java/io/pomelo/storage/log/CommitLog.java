@@ -6,6 +6,7 @@ import io.pomelo.protocol.Clock;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.file.FileSystem;
+import io.pomelo.storage.repair.RepairableStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -32,6 +33,8 @@ public final class CommitLog implements LogRetention, AutoCloseable {
   private final SegmentPool pool;
   private final Preallocator preallocator;
   private final WritePipeline pipeline;
+  private final SegmentFiles files;
+  private final LogRepair repair;
 
   /** Callbacks that wait for the manifest of the current write epoch. */
   private final List<Runnable> resetCallbacks = new ArrayList<>();
@@ -53,7 +56,7 @@ public final class CommitLog implements LogRetention, AutoCloseable {
       ByteBufAllocator allocator,
       Clock clock)
       throws IOException {
-    SegmentFiles files = recovered.files();
+    this.files = recovered.files();
     this.clock = clock;
     this.durableManifest = recovered.manifest();
     this.writeEpoch = durableManifest.marker().writeEpoch();
@@ -68,8 +71,9 @@ public final class CommitLog implements LogRetention, AutoCloseable {
             cache,
             executors,
             allocator,
-            this::getStartPosition,
-            () -> durable.endPosition());
+            index,
+            () -> durable.endPosition(),
+            this::inspectFailure);
     this.pool = new SegmentPool(files);
     this.preallocator =
         new Preallocator(files, pool, options.maxRecycledSegments(), executors, clock);
@@ -80,13 +84,18 @@ public final class CommitLog implements LogRetention, AutoCloseable {
             recovered.markerFile(),
             recovered.manifestFile(),
             this::advanceDurable);
+    this.repair =
+        new LogRepair(this, index, new EntryVerifier(files, allocator), pipeline, executors);
+    if (recovered.firstDamage() != null) {
+      repair.repairRecoveredLog(recovered.firstDamage());
+    }
   }
 
   /**
    * Opens or creates the log in {@code directory}, verifying the entries after {@code
-   * checkpointPoint}. Damaged entries shorten the log and set {@link #getLostPoint}. The log need
-   * not contain {@code checkpointPoint}, as after an interrupted snapshot installation: check with
-   * {@link #getTerm}.
+   * checkpointPoint}. Damaged entries at the end shorten the log and set {@link #getLostPoint};
+   * others wait for repair. The log need not contain {@code checkpointPoint}, as after an
+   * interrupted snapshot installation: check with {@link #getTerm}.
    *
    * @throws CorruptionException if both copies of the manifest or of the sync marker are damaged
    */
@@ -204,6 +213,21 @@ public final class CommitLog implements LogRetention, AutoCloseable {
     return reader;
   }
 
+  public RepairableStore getRepairableStore() {
+    return repair;
+  }
+
+  /** Writes the manifest and the sync markers again, which repairs any damage to them. */
+  public void rewriteMetadata() {
+    isManifestOutdated = true;
+    pipeline.submitMarkerRewrite();
+  }
+
+  /** Returns a report of damage that names the file and offset of {@code position}. */
+  public CorruptionException newCorruptionException(long position, String reason) {
+    return files.newCorruptionException(position, reason);
+  }
+
   /**
    * Removes the entries after {@code point}. Appends may follow at once: they are written only
    * after the truncation is durable.
@@ -257,7 +281,8 @@ public final class CommitLog implements LogRetention, AutoCloseable {
     // Recovery may still need every segment that the durable manifest includes.
     long retainedPosition = Math.min(getStartPosition(), durableManifest.getStartPosition());
     if (isEpochDurable()) {
-      preallocator.poll(Math.min(retainedPosition, reader.getPinnedPosition()), getEndPosition());
+      long pinnedPosition = Math.min(reader.getPinnedPosition(), repair.getPinnedPosition());
+      preallocator.poll(Math.min(retainedPosition, pinnedPosition), getEndPosition());
     } else {
       preallocator.pollWaiters(getEndPosition());
     }
@@ -328,6 +353,14 @@ public final class CommitLog implements LogRetention, AutoCloseable {
     }
   }
 
+  int getWriteEpoch() {
+    return writeEpoch;
+  }
+
+  private void inspectFailure(CorruptionException failure) {
+    repair.inspectFailure(failure);
+  }
+
   private boolean hasPendingEntries() {
     return durable.index() < getLast().index();
   }
@@ -343,6 +376,8 @@ public final class CommitLog implements LogRetention, AutoCloseable {
   }
 
   private void submitEntries() {
+    // Recovery keeps the entries after damage only if the manifest reaches their term.
+    isManifestOutdated |= getLast().term() != submitted.term();
     pipeline.submitEntries(
         cache.getAllEntries(submitted.endPosition()), new SyncMarker(writeEpoch, getLast()));
     submitted = getLast();

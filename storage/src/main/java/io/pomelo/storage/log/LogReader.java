@@ -3,6 +3,7 @@ package io.pomelo.storage.log;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.file.Blocks;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,8 +34,9 @@ final class LogReader implements RecordReader {
   private final TailCache cache;
   private final StorageExecutors executors;
   private final ByteBufAllocator allocator;
-  private final LongSupplier startPosition;
+  private final PointIndex index;
   private final LongSupplier durablePosition;
+  private final Consumer<CorruptionException> damageListener;
 
   /** Ordered by start position, so that the first one determines which segments are pinned. */
   private final NavigableSet<PendingRead> pendingReads =
@@ -48,14 +51,16 @@ final class LogReader implements RecordReader {
       TailCache cache,
       StorageExecutors executors,
       ByteBufAllocator allocator,
-      LongSupplier startPosition,
-      LongSupplier durablePosition) {
+      PointIndex index,
+      LongSupplier durablePosition,
+      Consumer<CorruptionException> damageListener) {
     this.files = files;
     this.cache = cache;
     this.executors = executors;
     this.allocator = allocator;
-    this.startPosition = startPosition;
+    this.index = index;
     this.durablePosition = durablePosition;
+    this.damageListener = damageListener;
   }
 
   /** Returns the lowest position that a pending read needs, or {@link Long#MAX_VALUE}. */
@@ -128,7 +133,8 @@ final class LogReader implements RecordReader {
     // The first entry's size is unknown, so the read may extend up to the durable position.
     long endPosition = Math.max(position + 1, durablePosition.getAsLong());
     int readSize = (int) Math.min(maxBytes, endPosition - position);
-    new PendingRead(position, endPosition, allocator.directBuffer(readSize), callback)
+    new PendingRead(
+            position, endPosition, allocator.directBuffer(readSize), new TermCheck(callback))
         .start(
             target -> {
               try (EntryScanner scanner = new EntryScanner(files, allocator, position, readSize)) {
@@ -141,7 +147,8 @@ final class LogReader implements RecordReader {
 
   /** Reads the durable entry of {@code point}, searching backward for its header. Blocks. */
   ByteBuf readEntryEndingAt(LogPoint point) throws IOException {
-    long minPosition = Math.max(startPosition.getAsLong(), point.endPosition() - LogEntry.MAX_SIZE);
+    long minPosition =
+        Math.max(index.getStart().endPosition(), point.endPosition() - LogEntry.MAX_SIZE);
     ByteBuf header = Unpooled.buffer(LogEntry.HEADER_SIZE);
     try (SegmentCursor cursor = new SegmentCursor(files)) {
       for (long position = point.endPosition() - Blocks.SIZE;
@@ -160,7 +167,48 @@ final class LogReader implements RecordReader {
   }
 
   private boolean isOnDisk(long position, long endPosition) {
-    return position >= startPosition.getAsLong() && endPosition <= durablePosition.getAsLong();
+    return position >= index.getStart().endPosition() && endPosition <= durablePosition.getAsLong();
+  }
+
+  /** Rejects a truncated entry, which is intact on disk if the write that replaced it was lost. */
+  private final class TermCheck implements ReadCallback {
+    private final ReadCallback callback;
+
+    TermCheck(ReadCallback callback) {
+      this.callback = callback;
+    }
+
+    @Override
+    public void onRead(ByteBuf entries) {
+      for (int offset = 0;
+          offset < entries.writerIndex();
+          offset += LogEntry.getSize(entries, offset)) {
+        long position = LogEntry.getPosition(entries, offset);
+        long term = LogEntry.getTerm(entries, offset);
+        long expectedTerm = index.findNextPoint(position).term();
+        if (term != expectedTerm) {
+          entries.release();
+          reportMismatch(position, files.newWrongTermException(position, term, expectedTerm));
+          return;
+        }
+      }
+      callback.onRead(entries);
+    }
+
+    private void reportMismatch(long position, CorruptionException failure) {
+      if (position < index.getStart().endPosition()) {
+        callback.onFailure(
+            new LogRangeException("position " + position + " was deleted during a read"));
+      } else {
+        damageListener.accept(failure);
+        callback.onFailure(failure);
+      }
+    }
+
+    @Override
+    public void onFailure(IOException failure) {
+      callback.onFailure(failure);
+    }
   }
 
   /** One disk read. It owns {@code content} until it completes. */
@@ -184,7 +232,7 @@ final class LogReader implements RecordReader {
         IOException failure =
             newRangeException(
                 "are outside the durable log, which spans "
-                    + startPosition.getAsLong()
+                    + index.getStart().endPosition()
                     + " to "
                     + durablePosition.getAsLong());
         executors.replica().execute(() -> complete(failure));
@@ -211,6 +259,9 @@ final class LogReader implements RecordReader {
         callback.onRead(content);
       } else {
         content.release();
+        if (failure instanceof CorruptionException corruption) {
+          damageListener.accept(corruption);
+        }
         callback.onFailure(failure);
       }
     }

@@ -20,8 +20,9 @@ import org.slf4j.LoggerFactory;
  * the entries after the checkpoint; older bytes are verified when they are read.
  *
  * <ul>
- *   <li>Damage below the sync marker is corruption. The log ends before it, and the marker becomes
- *       the {@linkplain CommitLog#getLostPoint lost point}.
+ *   <li>Damage below the sync marker is corruption. The log keeps everything up to its last intact
+ *       entry, for {@link LogRepair}. If that is not the marker's entry, the marker becomes the
+ *       {@linkplain CommitLog#getLostPoint lost point}.
  *   <li>Entries above the marker were never acknowledged, and are dropped. They cannot be trusted
  *       even if they validate: after a failed sync, they may exist only in the page cache.
  *   <li>If one marker slot is unreadable, it may have covered more entries. Those of the current
@@ -37,17 +38,21 @@ final class LogRecovery {
       SegmentFiles files,
       SyncMarkerFile markerFile,
       MirroredFile manifestFile,
-      LogManifest manifest) {}
+      LogManifest manifest,
+      EntryVerifier.@Nullable DamagedEntry firstDamage) {}
 
   private final SegmentFiles files;
-  private final PointIndex index;
+  private final LogManifest oldManifest;
   private final SyncMarker marker;
   private final boolean isMarkerExact;
+  private PointIndex index;
   private @Nullable LogPoint lostPoint;
+  private EntryVerifier.@Nullable DamagedEntry firstDamage;
 
   private LogRecovery(
       SegmentFiles files, LogManifest manifest, SyncMarkerFile.Recovered recovered) {
     this.files = files;
+    this.oldManifest = manifest;
     this.index = new PointIndex(manifest);
     this.marker = recovered.marker();
     this.isMarkerExact = recovered.isExact();
@@ -71,10 +76,7 @@ final class LogRecovery {
         payload != null
             ? LogManifest.decode(payload)
             : new LogManifest(
-                options.segmentSize(),
-                new SyncMarker(0, LogPoint.ORIGIN),
-                List.of(LogPoint.ORIGIN),
-                null);
+                options.segmentSize(), SyncMarker.VOID, List.of(LogPoint.ORIGIN), null);
     SegmentFiles files =
         new SegmentFiles(
             fileSystem,
@@ -90,7 +92,7 @@ final class LogRecovery {
           new LogRecovery(files, oldManifest, markerFile.recover(oldManifest.marker()));
       LogManifest manifest = recovery.findEnd(checkpointPoint, allocator);
       manifestFile.write(manifest);
-      return new RecoveredLog(files, markerFile, manifestFile, manifest);
+      return new RecoveredLog(files, markerFile, manifestFile, manifest, recovery.firstDamage);
     } catch (IOException | RuntimeException e) {
       markerFile.close();
       throw e;
@@ -112,11 +114,12 @@ final class LogRecovery {
         syncAboveMarker();
       }
     } catch (CorruptionException e) {
+      skipDamage(e, new EntryVerifier(files, allocator));
       LOGGER.warn(
-          "{}; entries {} to {} must be fetched from a peer",
+          "{}; the log is kept up to position {} of {}, and what is damaged must be fetched from a peer",
           e.getMessage(),
-          index.getLast().index() + 1,
-          marker.point().index());
+          index.getLast().endPosition(),
+          marker.point().endPosition());
       if (lostPoint == null || marker.point().isNewerThan(lostPoint)) {
         lostPoint = marker.point();
       }
@@ -162,6 +165,25 @@ final class LogRecovery {
       index.truncateAfter(scanStart);
       throw files.newCorruptionException(
           position, "the checksum chain does not reach the sync marker");
+    }
+  }
+
+  /**
+   * Extends the index to the last intact entry whose term is known, so that no intact copy is
+   * discarded.
+   */
+  private void skipDamage(CorruptionException cause, EntryVerifier verifier) throws IOException {
+    LogPoint beforeDamage = index.getLast();
+    if (oldManifest.marker().point().index() > beforeDamage.index()) {
+      index = new PointIndex(oldManifest);
+    }
+    if (marker.point().term() == index.getLast().term()
+        && marker.point().index() > index.getLast().index()) {
+      index.append(marker.point());
+    }
+    index.truncateAfter(verifier.findLastIntactEntry(beforeDamage, index));
+    if (index.getLast().index() > beforeDamage.index()) {
+      firstDamage = new EntryVerifier.DamagedEntry(beforeDamage.endPosition(), cause);
     }
   }
 

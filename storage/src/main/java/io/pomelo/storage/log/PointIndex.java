@@ -55,6 +55,15 @@ final class PointIndex {
     return floor < 0 ? null : points.get(floor);
   }
 
+  /**
+   * Returns the first point above {@code position}, or else the last. The entry at that position
+   * has its term.
+   */
+  LogPoint findNextPoint(long position) {
+    int next = BinarySearch.findFloorIndex(points, LogPoint::endPosition, position) + 1;
+    return next < points.size() ? points.get(next) : last;
+  }
+
   /** Extends the log to {@code next}, and returns whether the stored points changed. */
   boolean append(LogPoint next) {
     int oldCount = points.size();

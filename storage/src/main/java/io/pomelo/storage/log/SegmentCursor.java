@@ -5,7 +5,6 @@ import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.OpenMode;
 import java.io.Closeable;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -25,7 +24,8 @@ final class SegmentCursor implements Closeable {
    * Appends between {@code minLength} and {@code maxLength} bytes from {@code position} to {@code
    * target}.
    *
-   * @throws CorruptionException if a missing or short file leaves fewer than {@code minLength}
+   * @throws CorruptionException if a missing, short or unreadable file leaves fewer than {@code
+   *     minLength}
    */
   void readBytes(long position, int minLength, int maxLength, ByteBuf target) throws IOException {
     ByteBuffer view =
@@ -38,11 +38,13 @@ final class SegmentCursor implements Closeable {
         openSegment(files.getSegment(nextPosition))
             .readFully(view, files.getFileOffset(nextPosition));
       }
-    } catch (NoSuchFileException | EOFException e) {
+    } catch (IOException e) {
+      // A bad sector is damage, but a lack of descriptors or permissions is not.
+      if (handle == null && !(e instanceof NoSuchFileException)) {
+        throw e;
+      }
       if (view.position() < minLength) {
-        throw files.newCorruptionException(
-            position + view.position(),
-            e instanceof EOFException ? "the file is too short" : "the file is missing");
+        throw files.describeReadFailure(position + view.position(), e);
       }
     }
     target.writerIndex(target.writerIndex() + view.position());

@@ -49,4 +49,24 @@ record SegmentFiles(FileSystem fileSystem, Path directory, long segmentSize, Ope
         getFileOffset(position),
         reason + " (log position " + position + ")");
   }
+
+  CorruptionException newWrongTermException(long position, long term, long expectedTerm) {
+    return newCorruptionException(
+        position, "the entry has term " + term + ", expected " + expectedTerm);
+  }
+
+  CorruptionException describeReadFailure(long position, IOException failure) {
+    return failure instanceof CorruptionException corruption
+        ? corruption
+        : newCorruptionException(position, CorruptionException.describeReadFailure(failure));
+  }
+
+  /** Returns the log position of a result of {@link #newCorruptionException}. */
+  static long getPosition(CorruptionException failure) {
+    return Long.parseLong(
+            NAME_PATTERN
+                .matcher(String.valueOf(failure.getFile().getFileName()))
+                .replaceFirst("$1"))
+        + failure.getFileOffset();
+  }
 }

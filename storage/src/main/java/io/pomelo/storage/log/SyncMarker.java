@@ -5,6 +5,9 @@ import io.pomelo.protocol.Encodable;
 
 /** States that the log was synced up to {@code point} during the write epoch {@code writeEpoch}. */
 record SyncMarker(int writeEpoch, LogPoint point) implements Encodable {
+  /** Covers no entry, and precedes the first write epoch. */
+  static final SyncMarker VOID = new SyncMarker(0, LogPoint.ORIGIN);
+
   static SyncMarker decode(ByteBuf source) {
     return new SyncMarker(source.readInt(), LogPoint.decode(source));
   }

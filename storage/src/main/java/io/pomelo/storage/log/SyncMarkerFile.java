@@ -2,6 +2,7 @@ package io.pomelo.storage.log;
 
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.file.Blocks;
+import io.pomelo.storage.file.ChecksummedFile;
 import io.pomelo.storage.file.FileFormat;
 import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.FileSystem;
@@ -10,6 +11,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -21,12 +24,14 @@ final class SyncMarkerFile implements Closeable {
   static final String FILE_NAME = "marker";
 
   private static final FileFormat FORMAT = new FileFormat("PMRK", 1);
-  private static final int SLOT_COUNT = 2;
+  static final int SLOT_COUNT = 2;
 
   private final Path file;
-  private final FileHandle handle;
+  private final OpenMode writeMode;
   private final ByteBuffer block = Blocks.allocateAligned(Blocks.SIZE);
   private final FileSystem fileSystem;
+  private FileHandle handle;
+  private SyncMarker lastMarker = SyncMarker.VOID;
   private int nextSlot;
 
   /**
@@ -35,7 +40,26 @@ final class SyncMarkerFile implements Closeable {
   SyncMarkerFile(SegmentFiles files) throws IOException {
     this.fileSystem = files.fileSystem();
     this.file = files.directory().resolve(FILE_NAME);
-    this.handle = fileSystem.open(file, files.writeMode());
+    this.writeMode = files.writeMode();
+    this.handle = fileSystem.open(file, writeMode);
+  }
+
+  static List<CorruptionException> findDamagedSlots(Path directory, FileSystem fileSystem)
+      throws IOException {
+    List<CorruptionException> failures = new ArrayList<>();
+    for (int slot = 0; slot < SLOT_COUNT; slot++) {
+      FORMAT
+          .findDamage(fileSystem, directory.resolve(FILE_NAME), (long) slot * Blocks.SIZE)
+          .ifPresent(failures::add);
+    }
+    return failures;
+  }
+
+  /**
+   * Makes one slot intact. The other stays unreadable, so recovery keeps all entries that validate.
+   */
+  static void writeVoidMarker(Path directory, FileSystem fileSystem) throws IOException {
+    new ChecksummedFile(fileSystem, directory.resolve(FILE_NAME), FORMAT).write(SyncMarker.VOID);
   }
 
   /** Durably creates the file with {@code marker} in both slots. */
@@ -77,7 +101,16 @@ final class SyncMarkerFile implements Closeable {
         }
       }
     }
+    lastMarker = latest;
     return new Recovered(latest, isExact);
+  }
+
+  /** Repairs any damage. It opens the file again, in case that was deleted. */
+  void rewriteSlots() throws IOException {
+    FileHandle reopened = fileSystem.open(file, writeMode);
+    handle.close();
+    handle = reopened;
+    initialize(lastMarker);
   }
 
   void writeMarker(SyncMarker marker) throws IOException {
@@ -85,6 +118,7 @@ final class SyncMarkerFile implements Closeable {
     handle.writeFully(block, (long) nextSlot * Blocks.SIZE);
     handle.sync();
     nextSlot = (nextSlot + 1) % SLOT_COUNT;
+    lastMarker = marker;
   }
 
   @Override

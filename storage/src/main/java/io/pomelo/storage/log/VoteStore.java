@@ -1,6 +1,7 @@
 package io.pomelo.storage.log;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.WriteQueue;
 import io.pomelo.storage.file.FileFormat;
@@ -8,6 +9,7 @@ import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.file.MirroredFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 
 /** Keeps the {@link VoteState} durable. Used on the replica thread. */
 public final class VoteStore {
@@ -27,7 +29,7 @@ public final class VoteStore {
   public static VoteStore open(Path directory, FileSystem fileSystem, StorageExecutors executors)
       throws IOException {
     fileSystem.createDirectories(directory);
-    MirroredFile file = new MirroredFile(fileSystem, directory, "vote", FORMAT);
+    MirroredFile file = newFile(directory, fileSystem);
     ByteBuf payload = file.recover();
     if (payload == null) {
       // Allocates the files now, so that a later vote needs no free disk space.
@@ -35,6 +37,26 @@ public final class VoteStore {
     }
     return new VoteStore(
         file, executors, payload == null ? VoteState.INITIAL : VoteState.decode(payload));
+  }
+
+  /** Returns one failure for each of the two copies that is damaged or missing. Blocks. */
+  public static List<CorruptionException> findDamagedCopies(Path directory, FileSystem fileSystem)
+      throws IOException {
+    return newFile(directory, fileSystem).findDamagedCopies();
+  }
+
+  /** Writes {@code replacement} if no copy is intact, and returns whether it did. Blocks. */
+  public static boolean replaceLostState(
+      Path directory, FileSystem fileSystem, VoteState replacement) throws IOException {
+    boolean isLost = findDamagedCopies(directory, fileSystem).size() == 2;
+    if (isLost) {
+      newFile(directory, fileSystem).write(replacement);
+    }
+    return isLost;
+  }
+
+  private static MirroredFile newFile(Path directory, FileSystem fileSystem) {
+    return new MirroredFile(fileSystem, directory, "vote", FORMAT);
   }
 
   /**
@@ -48,5 +70,11 @@ public final class VoteStore {
   public void save(VoteState newState, Runnable onDurable) {
     state = newState;
     writes.submitTask(() -> file.write(newState), onDurable);
+  }
+
+  /** As {@link #save}, for recovery, while no other write is running. */
+  public void saveBlocking(VoteState newState) throws IOException {
+    state = newState;
+    file.write(newState);
   }
 }

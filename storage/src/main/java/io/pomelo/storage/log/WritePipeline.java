@@ -69,6 +69,36 @@ final class WritePipeline implements Closeable {
     executeStage(entryWrites, segmentWriter, this::writeGroup);
   }
 
+  /**
+   * Durably replaces damaged entries, and returns false if space is lacking. Called on the log
+   * writer.
+   */
+  boolean tryOverwriteEntries(ByteBuf entries, int writeEpoch) throws IOException {
+    synchronized (segmentWriter) {
+      if (isStopped) {
+        return false;
+      }
+      try {
+        segmentWriter.rewind();
+        segmentWriter.writeEntries(entries, writeEpoch);
+        segmentWriter.sync();
+        return true;
+      } catch (DiskFullException e) {
+        return false;
+      } catch (IOException | RuntimeException | Error e) {
+        isStopped = true;
+        throw e;
+      } finally {
+        segmentWriter.rewind();
+      }
+    }
+  }
+
+  /** Writes the latest marker to both slots. */
+  void submitMarkerRewrite() {
+    executeStage(markerWrites, markerFile, markerFile::rewriteSlots);
+  }
+
   boolean hasUnsyncedEntries() {
     return unsyncedBatchCount > 0;
   }

@@ -1,5 +1,6 @@
 package io.pomelo.storage.queue;
 
+import io.netty.buffer.ByteBuf;
 import java.nio.LongBuffer;
 
 /**
@@ -105,6 +106,12 @@ public class EntryBatch {
 
   final void copyEntries(int index, int entryCount, LongBuffer target, int wordIndex) {
     target.put(wordIndex, words, index * ENTRY_WORDS, entryCount * ENTRY_WORDS);
+  }
+
+  final void writeEntries(ByteBuf target) {
+    for (int i = 0; i < count * ENTRY_WORDS; i++) {
+      target.writeLong(words[i]);
+    }
   }
 
   private static long packInts(int high, int low) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class EntryBlock {
   private static final int HEADER_BYTES = 32;
   private static final int HEADER_WORDS = HEADER_BYTES / Long.BYTES;
-  private static final int MAX_ENTRIES = (Blocks.SIZE - HEADER_BYTES) / EntryBatch.ENTRY_BYTES;
+  static final int MAX_ENTRIES = (Blocks.SIZE - HEADER_BYTES) / EntryBatch.ENTRY_BYTES;
   private static final short FORMAT_VERSION = 1;
 
   private static final int CHECKSUM_INDEX = 0;

@@ -92,6 +92,9 @@ final class QueueCatalog implements Encodable {
   }
 
   long getUnwrittenOffset(int queueId) {
+    if (queueId == QueueFile.JOURNAL_QUEUE_ID) {
+      return journalFiles.isEmpty() ? 0 : journalFiles.getLast().endOffset();
+    }
     return queueId < unwrittenOffsets.length ? unwrittenOffsets[queueId] : 0;
   }
 
@@ -165,6 +168,10 @@ final class QueueCatalog implements Encodable {
   void addRetiredFile(QueueFile file) {
     retiredFiles.add(file);
     totalRetiredBytes += file.getLength();
+  }
+
+  List<QueueFile> getRetiredFiles() {
+    return retiredFiles;
   }
 
   List<QueueFile> takeRetiredFiles() {

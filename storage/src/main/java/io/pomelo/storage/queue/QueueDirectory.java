@@ -4,14 +4,18 @@ import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.WriteQueue;
 import io.pomelo.storage.file.Blocks;
+import io.pomelo.storage.file.DiskFullException;
 import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.file.OpenMode;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -19,6 +23,12 @@ import java.util.stream.Collectors;
  * open only during one task, so the number of descriptors does not depend on the number of queues.
  */
 final class QueueDirectory {
+  /** Blocking I/O with a result. */
+  @FunctionalInterface
+  interface IoSupplier<T> {
+    T get() throws IOException;
+  }
+
   private final FileSystem fileSystem;
   private final StorageExecutors executors;
   private final WriteQueue writes;
@@ -87,6 +97,53 @@ final class QueueDirectory {
           fileSystem.syncDirectory(path);
           executors.replica().execute(onDurable);
         });
+  }
+
+  /** Durably replaces damaged blocks. {@code callback} receives false if disk space is lacking. */
+  void submitOverwrite(
+      QueueFile file, int firstBlockIndex, ByteBuffer blocks, Consumer<Boolean> callback) {
+    submitTask(
+        () -> {
+          try (FileHandle handle = fileSystem.open(resolveFile(file), OpenMode.WRITE)) {
+            handle.writeFully(blocks, (long) firstBlockIndex * Blocks.SIZE);
+            handle.sync();
+            fileSystem.syncDirectory(path);
+            return true;
+          } catch (DiskFullException e) {
+            return false;
+          }
+        },
+        callback);
+  }
+
+  /**
+   * Runs {@code task} after all earlier changes, and passes its result to {@code callback} on the
+   * replica thread.
+   */
+  <T> void submitTask(IoSupplier<T> task, Consumer<T> callback) {
+    submitChange(
+        () -> {
+          T result = task.get();
+          executors
+              .replica()
+              .execute(
+                  () -> {
+                    if (!isStopped) {
+                      callback.accept(result);
+                    }
+                  });
+        });
+  }
+
+  /** Reads the whole file. It blocks the calling thread. */
+  List<QueueFileVerifier.DamagedRange> findDamage(QueueFile file) {
+    return QueueFileVerifier.findDamage(fileSystem, resolveFile(file), file);
+  }
+
+  /** Lists the directory. It blocks the calling thread. */
+  List<QueueFile> findMissingFiles(List<QueueFile> files) throws IOException {
+    Set<String> names = new HashSet<>(fileSystem.listNames(path));
+    return files.stream().filter(file -> !names.contains(file.getName())).toList();
   }
 
   void close() {

@@ -22,6 +22,7 @@ record QueueFile(
     boolean isSealed)
     implements Encodable {
   static final int JOURNAL_QUEUE_ID = -1;
+  static final String JOURNAL_SUFFIX = ".journal";
 
   static QueueFile decode(ByteBuf source) {
     return new QueueFile(
@@ -45,10 +46,16 @@ record QueueFile(
     target.writeBoolean(isSealed);
   }
 
+  boolean isJournal() {
+    return queueId == JOURNAL_QUEUE_ID;
+  }
+
+  BlockRange getBlocks() {
+    return new BlockRange(0, blockCount, firstOffset, endOffset);
+  }
+
   String getName() {
-    return queueId == JOURNAL_QUEUE_ID
-        ? firstOffset + ".journal"
-        : queueId + "-" + firstOffset + ".queue";
+    return isJournal() ? firstOffset + JOURNAL_SUFFIX : queueId + "-" + firstOffset + ".queue";
   }
 
   long getLength() {

@@ -54,13 +54,27 @@ final class QueueFileReader {
     int highIndex = file.blockCount();
     long lowOffset = file.firstOffset();
     long highOffset = file.endOffset();
+    CorruptionException failure = null;
+    // Counts the damaged blocks from the interpolated one on. They fail only a read that needs
+    // them.
+    int damagedCount = 0;
     while (lowIndex < highIndex) {
-      int blockIndex =
+      int probeIndex =
           lowIndex
               + (int) ((offset - lowOffset) * (highIndex - lowIndex) / (highOffset - lowOffset));
-      EntryBlock block = readBlocks(blockIndex, 1).getFirst();
-      if (offset < block.getFirstOffset()) {
-        highIndex = blockIndex;
+      int blockIndex = probeIndex + damagedCount;
+      EntryBlock block;
+      try {
+        block = blockIndex < highIndex ? readBlocks(blockIndex, 1).getFirst() : null;
+      } catch (CorruptionException e) {
+        failure = damagedCount++ == 0 ? e : failure;
+        continue;
+      }
+      damagedCount = 0;
+      if (block == null) {
+        highIndex = probeIndex;
+      } else if (offset < block.getFirstOffset()) {
+        highIndex = probeIndex;
         highOffset = block.getFirstOffset();
       } else if (offset >= block.getEndOffset()) {
         lowIndex = blockIndex + 1;
@@ -70,7 +84,7 @@ final class QueueFileReader {
         return blockIndex;
       }
     }
-    throw newMissingEntryException(lowIndex, offset);
+    throw failure != null ? failure : newMissingEntryException(lowIndex, offset);
   }
 
   private List<EntryBlock> readBlocks(int firstIndex, int blockCount) throws IOException {

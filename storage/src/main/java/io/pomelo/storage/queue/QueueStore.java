@@ -5,7 +5,10 @@ import io.netty.buffer.Unpooled;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import io.pomelo.storage.checkpoint.CheckpointFile;
+import io.pomelo.storage.repair.RepairableStore;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -16,56 +19,87 @@ import java.util.function.Consumer;
  * <p>All methods and callbacks run on the replica thread, and only {@link #open} blocks.
  */
 public final class QueueStore {
+  private static final int VISITED_BATCH_ENTRIES = 8192;
   private final String name;
   private final StorageExecutors executors;
   private final QueueDirectory directory;
   private final QueueCatalog catalog;
   private final WriteBackCache cache;
   private final RetiredFileDeleter deleter;
+  private final QueueRepair repair;
   private boolean isClosed;
 
   private QueueStore(
-      String name,
-      StorageExecutors executors,
-      QueueDirectory directory,
-      QueueCatalog catalog,
-      WriteBackCache cache,
-      RetiredFileDeleter deleter) {
-    this.name = name;
-    this.executors = executors;
-    this.directory = directory;
+      QueueStoreContext context, QueueKind kind, QueueLimits limits, QueueCatalog catalog)
+      throws IOException {
+    name = kind.getStoreName();
+    executors = context.executors();
+    directory = new QueueDirectory(context, name);
     this.catalog = catalog;
-    this.cache = cache;
-    this.deleter = deleter;
+    cache = new WriteBackCache(directory, catalog, limits);
+    deleter = new RetiredFileDeleter(directory, catalog.takeRetiredFiles());
+    repair = new QueueRepair(kind, directory, catalog, cache, deleter);
   }
 
   /**
    * Restores the store from {@code checkpoint} and the journal, without opening any queue's files.
-   *
-   * @param name names the store's subdirectory and its checkpoint section
-   * @throws io.pomelo.storage.CorruptionException if the journal is damaged
+   * A damaged journal leaves it unusable: see {@link RepairableStore#isRecovered}.
    */
   public static QueueStore open(
-      QueueStoreContext context, String name, long memoryBudgetBytes, Checkpoint checkpoint)
+      QueueStoreContext context, QueueKind kind, long memoryBudgetBytes, Checkpoint checkpoint)
       throws IOException {
-    QueueLimits limits = new QueueLimits(memoryBudgetBytes);
-    ByteBuf section = checkpoint.getSection(name);
+    ByteBuf section = checkpoint.getSection(kind.getStoreName());
     QueueCatalog catalog = section == null ? new QueueCatalog() : QueueCatalog.decode(section);
-    QueueDirectory directory = new QueueDirectory(context, name);
-    WriteBackCache cache = new WriteBackCache(directory, catalog, limits);
-    cache.recoverTails();
-
-    List<QueueFile> retiredFiles = catalog.takeRetiredFiles();
+    QueueStore store = new QueueStore(context, kind, new QueueLimits(memoryBudgetBytes), catalog);
+    store.repair.recoverTails();
     List<QueueFile> retainedFiles = catalog.listLiveFiles();
-    retainedFiles.addAll(retiredFiles);
-    directory.submitOrphanDeletion(retainedFiles);
-    return new QueueStore(
-        name,
-        context.executors(),
-        directory,
-        catalog,
-        cache,
-        new RetiredFileDeleter(directory, retiredFiles));
+    retainedFiles.addAll(store.deleter.getProtectedFiles());
+    store.directory.submitOrphanDeletion(retainedFiles);
+    return store;
+  }
+
+  /** Returns whether recovery or apply may read {@code file}, which a checkpoint references. */
+  public static boolean isNeededForReplay(CheckpointFile file) {
+    return file.length() > 0
+        && (file.relativePath().endsWith(QueueFile.JOURNAL_SUFFIX)
+            || file.relativePath().startsWith(QueueKind.SCHEDULE.getStoreName()));
+  }
+
+  public RepairableStore getRepairableStore() {
+    return repair;
+  }
+
+  /** Runs {@code retry} when a read that has just failed may succeed. */
+  public void runAfterRepair(Runnable retry) {
+    repair.addWaitingReader(retry);
+  }
+
+  /**
+   * Passes the entries from {@code offset} on to {@code visitor}. This call blocks, so it is for a
+   * stopped node only.
+   */
+  public void visitEntries(int queueId, long offset, Consumer<EntryBatch> visitor)
+      throws IOException {
+    EntryBatch entries =
+        new EntryBatch(Math.clamp(getEndOffset(queueId) - offset, 0, VISITED_BATCH_ENTRIES));
+    for (long next = offset; next < getEndOffset(queueId); next = entries.getEndOffset()) {
+      if (!readCached(queueId, next, VISITED_BATCH_ENTRIES, entries)) {
+        QueueFile file = catalog.getFile(queueId, next);
+        directory.readEntries(
+            file,
+            next,
+            countReadableEntries(next, file.endOffset(), VISITED_BATCH_ENTRIES, entries),
+            entries);
+      }
+      visitor.accept(entries);
+    }
+  }
+
+  /** Returns the file of an entry, or the store's directory if only the journal holds it. */
+  public Path locateEntry(int queueId, long offset) {
+    return offset >= getStartOffset(queueId) && offset < catalog.getUnwrittenOffset(queueId)
+        ? directory.resolveFile(catalog.getFile(queueId, offset))
+        : directory.getPath();
   }
 
   /** Returns whether memory is within the budget. An append succeeds even when it is not. */
@@ -214,6 +248,7 @@ public final class QueueStore {
     if (wasFileRetired) {
       startRead(read);
     } else {
+      repair.inspectFile(file);
       read.onFailure().accept(failure);
     }
   }

@@ -32,6 +32,10 @@ final class RetiredFileDeleter {
     return totalDeletedBytes;
   }
 
+  List<QueueFile> getProtectedFiles() {
+    return protectedFiles;
+  }
+
   void startDeletion() {
     if (isDeleting || deletableFiles.isEmpty()) {
       return;

@@ -22,8 +22,7 @@ final class TailJournal {
     this.directory = directory;
     this.catalog = catalog;
     this.limits = limits;
-    List<QueueFile> files = catalog.getFiles(JOURNAL_QUEUE_ID);
-    durableOffset = files.isEmpty() ? 0 : files.getLast().endOffset();
+    durableOffset = catalog.getUnwrittenOffset(JOURNAL_QUEUE_ID);
     buffer = new EntryBatch(limits.getMaxWriteEntries());
     buffer.reset(durableOffset);
   }
@@ -67,9 +66,21 @@ final class TailJournal {
 
   /** Retires the files below {@code offset}, except the last, which records the end offset. */
   void retireFilesBefore(long offset) {
+    List<QueueFile> files = catalog.getFiles(JOURNAL_QUEUE_ID);
     catalog.retireOldestFiles(
-        JOURNAL_QUEUE_ID,
-        file -> file.endOffset() <= offset && file.endOffset() < buffer.getFirstOffset());
+        JOURNAL_QUEUE_ID, file -> file.endOffset() <= offset && !file.equals(files.getLast()));
+  }
+
+  /**
+   * Gives the file at {@code firstOffset} a successor, so that it can be retired, and returns its
+   * end offset.
+   */
+  long finishFile(long firstOffset) {
+    long endOffset = catalog.getFile(JOURNAL_QUEUE_ID, firstOffset).endOffset();
+    if (endOffset == catalog.getUnwrittenOffset(JOURNAL_QUEUE_ID)) {
+      catalog.putLastFile(new QueueFile(JOURNAL_QUEUE_ID, endOffset, endOffset, 0, 0, 0, false));
+    }
+    return endOffset;
   }
 
   /** Reads from the newest entry to older ones until {@code recovery} has filled every tail. */

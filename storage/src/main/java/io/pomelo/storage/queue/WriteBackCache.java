@@ -112,6 +112,21 @@ final class WriteBackCache {
     tails.releaseBefore(queueId, offset);
   }
 
+  void flushJournal() {
+    journal.flushBuffer();
+  }
+
+  /**
+   * Writes every tail that needs the journal's {@code file}, so that a checkpoint can retire it.
+   */
+  void replaceJournalFile(QueueFile file) {
+    scheduler.forceWritesBefore(journal.finishFile(file.firstOffset()));
+  }
+
+  boolean isReplacingJournal() {
+    return scheduler.hasForcedWrites();
+  }
+
   /** Submits everything that the next catalog snapshot needs, and shortens the journal. */
   void prepareCheckpoint() {
     journal.flushBuffer();

@@ -40,6 +40,9 @@ final class WriteScheduler {
 
   private int peakDirtyQueueCount;
 
+  /** Entries below this journal offset are written whatever their age. */
+  private long forcedJournalOffset;
+
   WriteScheduler(QueueLimits limits) {
     this.limits = limits;
   }
@@ -72,6 +75,14 @@ final class WriteScheduler {
     return queuesByAge.isEmpty() ? Long.MAX_VALUE : queuesByAge.first().journalOffset();
   }
 
+  void forceWritesBefore(long journalOffset) {
+    forcedJournalOffset = Math.max(forcedJournalOffset, journalOffset);
+  }
+
+  boolean hasForcedWrites() {
+    return getOldestJournalOffset() < forcedJournalOffset;
+  }
+
   boolean isWriting(int queueId) {
     return writingQueueIds.contains(queueId);
   }
@@ -79,7 +90,7 @@ final class WriteScheduler {
   /** Returns a queue that the caller must write now, or {@link #NO_QUEUE}. */
   int startWrite(long journalEndOffset, boolean needsMemory) {
 
-    DirtyQueue queue = takeAgedQueue(journalEndOffset);
+    DirtyQueue queue = hasForcedWrites() ? findForcedQueue() : takeAgedQueue(journalEndOffset);
     if (queue == null) {
       queue = findLargestQueue(needsMemory ? 0 : getSizeClass(limits.getMaxWriteEntries()));
     }
@@ -92,6 +103,11 @@ final class WriteScheduler {
 
   void finishWrite(int queueId) {
     writingQueueIds.remove(queueId);
+  }
+
+  private @Nullable DirtyQueue findForcedQueue() {
+    DirtyQueue oldest = findIdleQueue(queuesByAge);
+    return oldest != null && oldest.journalOffset() < forcedJournalOffset ? oldest : null;
   }
 
   private @Nullable DirtyQueue takeAgedQueue(long journalEndOffset) {

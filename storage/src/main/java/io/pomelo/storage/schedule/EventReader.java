@@ -2,8 +2,6 @@ package io.pomelo.storage.schedule;
 
 import io.pomelo.storage.queue.EntryBatch;
 import io.pomelo.storage.queue.QueueStore;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.function.Consumer;
 
 /** Passes the events of one schedule queue to a consumer, in order, without blocking. */
@@ -53,7 +51,12 @@ final class EventReader {
       } else {
         isReading = true;
         queues.readEntries(
-            queueId, offset, count, events, () -> finishRead(events), EventReader::failReplica);
+            queueId,
+            offset,
+            count,
+            events,
+            () -> finishRead(events),
+            _ -> queues.runAfterRepair(this::repeatRead));
       }
     }
     return false;
@@ -76,9 +79,8 @@ final class EventReader {
     consumer.accept(events);
   }
 
-  /** Apply depends on these events, so a replica that cannot read them must not continue. */
-  private static void failReplica(IOException failure) {
-    throw new UncheckedIOException(
-        "cannot read a schedule queue: " + failure.getMessage(), failure);
+  private void repeatRead() {
+    isReading = false;
+    readUntil(limitOffset);
   }
 }

@@ -6,8 +6,10 @@ import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.compaction.ReferenceScan;
 import io.pomelo.storage.log.RecordReader;
+import io.pomelo.storage.queue.QueueKind;
 import io.pomelo.storage.queue.QueueStore;
 import io.pomelo.storage.queue.QueueStoreContext;
+import io.pomelo.storage.repair.RepairableStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +30,6 @@ public final class ScheduleStore {
   /** The most timers that one call of {@link #tryFireTimers} may consume. */
   public static final int MAX_FIRE_COUNT = 32_768;
 
-  private static final String QUEUE_STORE_NAME = "schedule";
   private static final String BUCKET_SECTION = "schedule-buckets";
   private static final long MAX_TAIL_BYTES = 64 << 20;
 
@@ -61,7 +62,7 @@ public final class ScheduleStore {
       RecordReader recordReader)
       throws IOException {
     long tailBytes = Math.min(memoryBudgetBytes / 4, MAX_TAIL_BYTES);
-    QueueStore queues = QueueStore.open(context, QUEUE_STORE_NAME, tailBytes, checkpoint);
+    QueueStore queues = QueueStore.open(context, QueueKind.SCHEDULE, tailBytes, checkpoint);
     ByteBuf section = checkpoint.getSection(BUCKET_SECTION);
     BucketTable table =
         section == null ? new BucketTable(queues) : BucketTable.decode(section, queues);
@@ -96,6 +97,34 @@ public final class ScheduleStore {
         List.of(
             () -> new BucketScan(queues, table, /* isCoarse= */ true, endPosition),
             () -> new BucketScan(queues, table, /* isCoarse= */ false, endPosition)));
+  }
+
+  public RepairableStore getRepairableStore() {
+    return queues.getRepairableStore();
+  }
+
+  /**
+   * Passes the timers of all pending buckets to {@code visitor}. This call blocks, so it is for a
+   * stopped node only.
+   */
+  public void visitTimers(TimerSink visitor) throws IOException {
+    for (Bucket bucket : table.listPendingBuckets()) {
+      queues.visitEntries(
+          bucket.getQueueId(),
+          bucket.getReplayOffset(),
+          events -> {
+            for (int i = 0; i < events.getCount(); i++) {
+              if (ScheduleEvents.getKind(events.getAttribute(i)) == ScheduleEvents.SCHEDULE) {
+                visitor.publishMessage(
+                    ScheduleEvents.getTargetQueueId(events.getAttribute(i)),
+                    events.getPosition(i),
+                    events.getSize(i),
+                    events.getTagHash(i),
+                    events.getKeyHash(i));
+              }
+            }
+          });
+    }
   }
 
   public long getDiskBytes() {

@@ -83,10 +83,12 @@ class DataDirectoryTest {
   @Test
   void refusesADamagedIdentity() throws IOException {
     openDirectory().close();
-    Files.writeString(path.resolve("identity"), "damaged");
+    Files.writeString(path.resolve("identity.0"), "damaged");
+    Files.writeString(path.resolve("identity.1"), "damaged");
 
     assertThatThrownBy(this::openDirectory)
-        .isInstanceOf(CorruptionException.class)
+        .hasCauseInstanceOf(CorruptionException.class)
+        .hasMessageContaining("move its data directory away")
         .hasMessageContaining("identity");
   }
 

@@ -12,6 +12,7 @@ import io.pomelo.storage.file.MemoryFileSystem.Operation;
 import io.pomelo.storage.file.OpenMode;
 import io.pomelo.storage.queue.EntryBatch;
 import io.pomelo.storage.queue.QueueStoreEnvironment;
+import io.pomelo.storage.repair.RepairableStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -255,8 +256,11 @@ final class QueueIndexStoreTest {
     Checkpoint checkpoint = publishCheckpoint();
     environment.fileSystem.flipBit(environment.listFiles(".journal").getFirst(), 100);
 
-    assertThatThrownBy(() -> restart(checkpoint))
-        .isInstanceOf(CorruptionException.class)
+    restart(checkpoint);
+
+    RepairableStore repair = store.getRepairableStore();
+    assertThat(repair.isRecovered()).isFalse();
+    assertThat(repair.getDamageQueue().findDueItem(0).getDamage().getCause())
         .hasMessageContaining("0.journal");
   }
 

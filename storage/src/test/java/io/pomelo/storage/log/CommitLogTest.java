@@ -188,6 +188,8 @@ class CommitLogTest {
 
   @Test
   void measuresHowLongAWriteHasStalled() {
+    // A manifest also makes the first entry of a term durable, without the marker writer.
+    fixture.writeEntries(1, 1);
     fixture.clock.advanceMs(5_000);
     executors.markerWriter.setPaused(true);
     fixture.writeEntries(1, 1);

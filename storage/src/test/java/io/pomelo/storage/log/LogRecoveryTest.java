@@ -35,13 +35,17 @@ class LogRecoveryTest {
 
   @ParameterizedTest
   @ValueSource(ints = {4, 8, 9, 11, 12, 13, 20, 31, 39, 47, 55, 56, 3_055})
-  void reportsDamageBelowTheMarker(int entryOffset) throws IOException {
+  void reportsDamageBelowTheMarkerAndKeepsTheLaterEntries(int entryOffset) throws IOException {
     fixture.flipBit(points.get(9).endPosition() + entryOffset);
 
     CommitLog log = fixture.restartLog(ORIGIN);
 
-    assertThat(log.getLostPoint()).isEqualTo(points.getLast());
-    assertThat(fixture.readAllPoints()).isEqualTo(points.subList(0, 10));
+    assertThat(log.getLast()).isEqualTo(points.getLast());
+    assertThat(findDamage())
+        .hasMessageContaining("00000000000000032768.log is corrupt at offset 8192");
+    assertThat(fixture.readEntries(points.get(9).endPosition(), 100).failure)
+        .isInstanceOf(CorruptionException.class);
+    assertThat(fixture.readEntries(points.get(10).endPosition(), 100).failure).isNull();
   }
 
   @Test
@@ -54,6 +58,7 @@ class LogRecoveryTest {
   @Test
   void keepsTheLostPointUntilTheEntriesAreDurableAgain() throws IOException {
     fileSystem.delete(fixture.files.getFile(1));
+    fileSystem.delete(fixture.files.getFile(2));
     fileSystem.syncDirectory(DIRECTORY);
     assertThat(fixture.restartLog(ORIGIN).getLast()).isEqualTo(points.get(7));
 
@@ -82,8 +87,33 @@ class LogRecoveryTest {
       CommitLog log = fixture.restartLog(points.get(16));
 
       assertThat(log.getLostPoint()).isEqualTo(replacement);
-      assertThat(log.getLast()).isEqualTo(points.get(16));
+      assertThat(log.getLast()).isEqualTo(points.get(18));
     }
+  }
+
+  @Test
+  void neverServesATruncatedEntryThatALostWriteExposesInTheMiddle() throws IOException {
+    ByteBuffer oldEntry = ByteBuffer.allocate(Blocks.SIZE);
+    try (FileHandle handle = fileSystem.open(fixture.files.getFile(2), OpenMode.WRITE)) {
+      handle.readFully(oldEntry, 0);
+      fixture.log.truncateAfter(points.get(15));
+      fixture.writeEntries(2, 3);
+      handle.writeFully(oldEntry.flip(), 0);
+      handle.sync();
+    }
+
+    assertThat(fixture.restartLog(points.get(9)).getLast().index()).isEqualTo(19);
+    assertThat(fixture.readEntries(points.get(15).endPosition(), 100).failure)
+        .hasMessageContaining("the entry has term 1, expected 2");
+  }
+
+  @Test
+  void dropsOnlyTheDamagedEntriesAtTheEnd() throws IOException {
+    fixture.flipBit(points.get(4).endPosition() + 100);
+    fixture.flipBit(points.get(18).endPosition() + 100);
+
+    assertThat(fixture.restartLog(ORIGIN).getLast()).isEqualTo(points.get(18));
+    assertThat(findDamage()).hasMessageContaining("log position " + points.get(4).endPosition());
   }
 
   @ParameterizedTest
@@ -160,5 +190,9 @@ class LogRecoveryTest {
 
   private void damageMarker(int slot) throws IOException {
     fileSystem.flipBit(MARKER_FILE, (long) slot * Blocks.SIZE + 30);
+  }
+
+  private CorruptionException findDamage() {
+    return fixture.log.getRepairableStore().getDamageQueue().findDueItem(0).getDamage().getCause();
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pomelo.storage.ManualExecutors;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.file.MemoryFileSystem;
+import io.pomelo.storage.queue.QueueKind;
 import io.pomelo.storage.queue.QueueStore;
 import io.pomelo.storage.queue.QueueStoreContext;
 import java.io.IOException;
@@ -22,7 +23,7 @@ class LoadedBucketTest {
     QueueStoreContext context =
         new QueueStoreContext(
             new MemoryFileSystem(), new ManualExecutors().getExecutors(), Path.of("/state"));
-    QueueStore queues = QueueStore.open(context, "schedule", 64 << 20, Checkpoint.EMPTY);
+    QueueStore queues = QueueStore.open(context, QueueKind.SCHEDULE, 64 << 20, Checkpoint.EMPTY);
     BucketTable table = new BucketTable(queues);
     for (long position = 0; position < 100; position++) {
       table.appendSchedule(DUE_MS + position % 3, 0, 0, position, 1, 0, 0);

@@ -1,9 +1,7 @@
 package io.pomelo.storage.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.file.MemoryFileSystem.Operation;
 import io.pomelo.storage.queue.QueueStoreEnvironment;
@@ -206,13 +204,17 @@ final class ScheduleStoreTest {
   }
 
   @Test
-  void damagedBucketStopsTheReplicaInsteadOfFiring() throws IOException {
+  void damagedBucketWaitsForRepairInsteadOfFiring() throws IOException {
     scheduleTimers(NOW_MS, UNCACHED_COUNT);
     Path file = environment.listFiles(".queue").getFirst();
     environment.fileSystem.flipBit(file, 100);
 
-    assertThatThrownBy(() -> fireTimers(NOW_MS, 1))
-        .hasCauseInstanceOf(CorruptionException.class)
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThat(store.tryFireTimers(NOW_MS, 1, (_, _, _, _, _) -> {})).isFalse();
+      environment.runUntilIdle(store::poll);
+    }
+
+    assertThat(store.getRepairableStore().getDamageQueue().findDueItem(0).getDamage().getCause())
         .hasMessageContaining(file.toString());
     assertThat(store.getPendingCount()).isEqualTo(UNCACHED_COUNT);
   }

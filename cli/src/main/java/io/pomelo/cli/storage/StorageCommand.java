@@ -1,0 +1,10 @@
+package io.pomelo.cli.storage;
+
+import picocli.CommandLine.Command;
+
+/** Groups the commands for a data directory. */
+@Command(
+    name = "storage",
+    description = "Inspect a stopped node's data directory.",
+    subcommands = StorageVerifyCommand.class)
+public final class StorageCommand {}

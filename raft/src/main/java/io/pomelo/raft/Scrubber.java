@@ -1,0 +1,163 @@
+package io.pomelo.raft;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Wire;
+import io.pomelo.storage.CorruptionException;
+import io.pomelo.storage.StorageExecutors;
+import io.pomelo.storage.checkpoint.CheckpointStore;
+import io.pomelo.storage.file.ChecksummedFile;
+import io.pomelo.storage.file.DiskFullException;
+import io.pomelo.storage.file.FileFormat;
+import io.pomelo.storage.repair.RepairableStore;
+import io.pomelo.storage.repair.ScrubResult;
+import io.pomelo.storage.repair.ScrubTarget;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Verifies everything that a replica retains, one paced step at a time. The targets take turns, so
+ * a log that grows faster than it is scrubbed does not starve the others.
+ */
+final class Scrubber {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Scrubber.class);
+  private static final FileFormat FORMAT = new FileFormat("PSCR", 1);
+  private static final long SAVE_INTERVAL_MS = 10_000;
+
+  /** What any step costs, which bounds the rate at which small files are opened. */
+  private static final long MIN_STEP_BYTES = 128 << 10;
+
+  private static final class Pass {
+    final String name;
+    final ScrubTarget target;
+    long startTimeMs;
+
+    Pass(String name, ScrubTarget target) {
+      this.name = name;
+      this.target = target;
+    }
+  }
+
+  private final RaftNode node;
+  private final ChecksummedFile cursorFile;
+  private final TokenBucket rate;
+
+  /** The cursor of each unfinished pass, by target name. */
+  private final Map<String, Long> cursors = new TreeMap<>();
+
+  private Map<String, Long> savedCursors;
+  private List<Pass> passes = List.of();
+  private int passIndex;
+  private long nextSaveTimeMs = SAVE_INTERVAL_MS;
+  private @Nullable Pass runningPass;
+
+  /** Resumes the passes of the previous process. Blocks. */
+  Scrubber(RaftNode node, Path directory) throws IOException {
+    this.node = node;
+    cursorFile =
+        new ChecksummedFile(node.environment.fileSystem(), directory.resolve("scrub"), FORMAT);
+    rate = new TokenBucket(node.options.scrub().bytesPerSecond());
+    try {
+      ByteBuf payload = cursorFile.read();
+      while (payload != null && payload.isReadable()) {
+        cursors.put(Wire.readString(payload), payload.readLong());
+      }
+    } catch (CorruptionException e) {
+      LOGGER.warn("{} restarts its scrub: {}", node.name, e.getMessage());
+    }
+    savedCursors = new TreeMap<>(cursors);
+  }
+
+  /** Replaces the targets, and starts or resumes a pass over each. */
+  void setTargets(List<RepairableStore> stores, CheckpointStore checkpoints) {
+    // A closed store never finishes its step.
+    runningPass = null;
+    passes =
+        new ArrayList<>(
+            List.of(
+                new Pass("metadata", this::rewriteMetadata), new Pass("checkpoints", checkpoints)));
+    stores.forEach(store -> passes.add(new Pass(store.getName(), store)));
+    // Recovery has just verified the metadata.
+    passes.getFirst().startTimeMs = node.options.scrub().intervalMs();
+  }
+
+  /**
+   * The vote, manifest and markers are in memory and small, so they are written without being read.
+   */
+  private void rewriteMetadata(long cursor, Consumer<ScrubResult> callback) {
+    node.persistentState.rewriteFiles();
+    node.log.rewriteMetadata();
+    callback.accept(ScrubResult.PASS_COMPLETE);
+  }
+
+  /** Ends the interval of every target that is between two passes. */
+  void startPasses() {
+    passes.forEach(pass -> pass.startTimeMs = 0);
+  }
+
+  void poll() {
+    long nowMs = node.getTimeMs();
+    if (nowMs >= nextSaveTimeMs) {
+      nextSaveTimeMs = nowMs + SAVE_INTERVAL_MS;
+      saveCursors();
+    }
+    for (int i = 0; i < passes.size() && runningPass == null && rate.hasTokens(nowMs); i++) {
+      passIndex = (passIndex + 1) % passes.size();
+      Pass pass = passes.get(passIndex);
+      if (nowMs >= pass.startTimeMs) {
+        runningPass = pass;
+        pass.target.scrubFrom(
+            cursors.getOrDefault(pass.name, 0L), result -> finishStep(pass, result));
+      }
+    }
+  }
+
+  private void finishStep(Pass pass, ScrubResult result) {
+    if (!pass.equals(runningPass)) {
+      return;
+    }
+    runningPass = null;
+    rate.removeTokens(Math.max(MIN_STEP_BYTES, result.byteCount()));
+    result
+        .failures()
+        .forEach(
+            failure -> LOGGER.warn("{} has found damage: {}", node.name, failure.getMessage()));
+    if (result.isPassComplete()) {
+      cursors.remove(pass.name);
+      pass.startTimeMs = node.getTimeMs() + node.options.scrub().intervalMs();
+    } else {
+      cursors.put(pass.name, result.nextCursor());
+    }
+  }
+
+  private void saveCursors() {
+    if (cursors.equals(savedCursors)) {
+      return;
+    }
+    Map<String, Long> snapshot = new TreeMap<>(cursors);
+    savedCursors = snapshot;
+    StorageExecutors executors = node.environment.executors();
+    executors.executeIo(
+        executors.background(),
+        () -> {
+          try {
+            cursorFile.write(
+                target ->
+                    snapshot.forEach(
+                        (name, cursor) -> {
+                          Wire.writeString(target, name);
+                          target.writeLong(cursor);
+                        }));
+          } catch (DiskFullException e) {
+            LOGGER.debug("{} cannot save the progress of its scrub", node.name, e);
+          }
+        });
+  }
+}

@@ -1,0 +1,61 @@
+package io.pomelo.server.verify;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.record.MessageRecord;
+import java.nio.ByteBuffer;
+
+/**
+ * What the broker's state says about one record.
+ *
+ * @param offset the queue offset of an index entry, {@link #TIMER} or {@link #HELD_MESSAGE}
+ */
+record Reference(long position, int size, int queueId, int tagHash, int keyHash, long offset) {
+  static final long TIMER = -1;
+
+  /** A half message, or a message behind one. Only its position and size are known. */
+  static final long HELD_MESSAGE = -2;
+
+  static final int ENCODED_BYTES = 32;
+
+  static Reference decode(ByteBuffer source) {
+    return new Reference(
+        source.getLong(),
+        source.getInt(),
+        source.getInt(),
+        source.getInt(),
+        source.getInt(),
+        source.getLong());
+  }
+
+  void encode(ByteBuf target) {
+    target
+        .writeLong(position)
+        .writeInt(size)
+        .writeInt(queueId)
+        .writeInt(tagHash)
+        .writeInt(keyHash)
+        .writeLong(offset);
+  }
+
+  boolean isIndexEntry() {
+    return offset >= 0;
+  }
+
+  /** Returns whether the intact record at {@code index} has this queue, tag and key. */
+  boolean matchesRecord(ByteBuf records, int index) {
+    return offset == HELD_MESSAGE
+        || (MessageRecord.getQueueId(records, index) == queueId
+            && MessageRecord.getTagHash(records, index) == tagHash
+            && (int) MessageRecord.getKeyHash(records, index) == keyHash);
+  }
+
+  @Override
+  public String toString() {
+    String target = " (log position " + position + ", " + size + " bytes)";
+    if (isIndexEntry()) {
+      return "offset " + offset + " of queue " + queueId + target;
+    }
+    return (offset == TIMER ? "a timer for queue " + queueId : "a message that a transaction holds")
+        + target;
+  }
+}

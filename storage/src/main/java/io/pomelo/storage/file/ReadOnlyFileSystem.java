@@ -1,0 +1,98 @@
+package io.pomelo.storage.file;
+
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads another file system, and ignores every change. Recovery can therefore run on a data
+ * directory that must stay as it is.
+ */
+public record ReadOnlyFileSystem(FileSystem source) implements FileSystem {
+  @Override
+  public FileHandle open(Path file, OpenMode mode) throws IOException {
+    return new ReadOnlyHandle(
+        mode == OpenMode.READ || source.exists(file) ? source.open(file, OpenMode.READ) : null);
+  }
+
+  @Override
+  public boolean exists(Path path) throws IOException {
+    return source.exists(path);
+  }
+
+  @Override
+  public boolean isDirectory(Path path) throws IOException {
+    return source.isDirectory(path);
+  }
+
+  /** A missing directory is empty, because its creation may have been ignored. */
+  @Override
+  public List<String> listNames(Path directory) throws IOException {
+    return source.exists(directory) ? source.listNames(directory) : List.of();
+  }
+
+  @Override
+  public void createDirectories(Path directory) {}
+
+  @Override
+  public void rename(Path oldPath, Path newPath) {}
+
+  @Override
+  public void delete(Path path) {}
+
+  @Override
+  public void syncDirectory(Path directory) {}
+
+  @Override
+  public long getUsableBytes(Path path) {
+    return 0;
+  }
+
+  @Override
+  public FileIdentity getFileIdentity(Path file) throws IOException {
+    return source.getFileIdentity(file);
+  }
+
+  @Override
+  public @Nullable Closeable tryLock(Path file) throws IOException {
+    return source.exists(file) ? source.tryLockShared(file) : () -> {};
+  }
+
+  /** {@code handle} is null for a file whose creation was ignored. */
+  private record ReadOnlyHandle(@Nullable FileHandle handle) implements FileHandle {
+    @Override
+    public void readFully(ByteBuffer target, long offset) throws IOException {
+      if (handle == null) {
+        throw new EOFException("the file does not exist");
+      }
+      handle.readFully(target, offset);
+    }
+
+    @Override
+    public void writeFully(ByteBuffer content, long offset) {
+      content.position(content.limit());
+    }
+
+    @Override
+    public void sync() {}
+
+    @Override
+    public long getSize() throws IOException {
+      return handle == null ? 0 : handle.getSize();
+    }
+
+    @Override
+    public void truncate(long size) {}
+
+    @Override
+    public void close() throws IOException {
+      if (handle != null) {
+        handle.close();
+      }
+    }
+  }
+}

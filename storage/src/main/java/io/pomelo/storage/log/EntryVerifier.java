@@ -1,0 +1,86 @@
+package io.pomelo.storage.log;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.pomelo.storage.CorruptionException;
+import io.pomelo.storage.file.Blocks;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Finds damaged entries in the segments, and the intact entries around them. Methods block. */
+record EntryVerifier(SegmentFiles files, ByteBufAllocator allocator) {
+  private static final int STEP_BYTES = 1 << 20;
+
+  /** The entry that starts at {@code position} is damaged. */
+  record DamagedEntry(long position, CorruptionException cause) {}
+
+  /**
+   * The entries below {@code endPosition} have been examined, and {@code damage} is the first that
+   * is not intact.
+   */
+  record Step(long endPosition, @Nullable DamagedEntry damage) {}
+
+  /**
+   * Verifies about a mebibyte from the entry boundary {@code startPosition}, or up to the first
+   * intact entry after damage. All entries up to {@code limit} have its term.
+   */
+  Step verifyEntries(long startPosition, LogPoint limit) {
+    Step step =
+        scanEntries(
+            startPosition, Math.min(startPosition + STEP_BYTES, limit.endPosition()), limit.term());
+    if (step.damage() == null) {
+      return step;
+    }
+    long position = step.endPosition();
+    do {
+      position += Blocks.SIZE;
+    } while (position < limit.endPosition() && findDamage(position, limit.term()) != null);
+    return new Step(position, step.damage());
+  }
+
+  /** Returns null if an intact entry of {@code term} starts at {@code position}. */
+  @Nullable DamagedEntry findDamage(long position, long term) {
+    return scanEntries(position, position + Blocks.SIZE, term).damage();
+  }
+
+  /**
+   * Returns the last intact entry that {@code index} describes, or {@code floor} if none follows
+   * that.
+   */
+  LogPoint findLastIntactEntry(LogPoint floor, PointIndex index) throws IOException {
+    for (long position = index.getLast().endPosition() - Blocks.SIZE;
+        position >= floor.endPosition();
+        position -= Blocks.SIZE) {
+      LogPoint point = readPoint(position);
+      if (point != null && index.getTerm(point.index()) == point.term()) {
+        return point;
+      }
+    }
+    return floor;
+  }
+
+  private @Nullable LogPoint readPoint(long position) throws IOException {
+    try (EntryScanner scanner = new EntryScanner(files, allocator, position, Blocks.SIZE)) {
+      return LogEntry.getPoint(scanner.readEntry(), 0);
+    } catch (CorruptionException e) {
+      return null;
+    }
+  }
+
+  /** The term exposes a truncated entry, which is intact if the write that replaced it was lost. */
+  private Step scanEntries(long startPosition, long endPosition, long term) {
+    long position = startPosition;
+    try (EntryScanner scanner =
+        new EntryScanner(files, allocator, position, (int) (endPosition - startPosition))) {
+      while (position < endPosition) {
+        LogPoint point = LogEntry.getPoint(scanner.readEntry(), 0);
+        if (point.term() != term) {
+          throw files.newWrongTermException(position, point.term(), term);
+        }
+        position = point.endPosition();
+      }
+      return new Step(position, null);
+    } catch (IOException e) {
+      return new Step(position, new DamagedEntry(position, files.describeReadFailure(position, e)));
+    }
+  }
+}

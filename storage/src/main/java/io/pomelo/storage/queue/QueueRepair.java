@@ -1,0 +1,273 @@
+package io.pomelo.storage.queue;
+
+import static io.pomelo.storage.queue.QueueFile.JOURNAL_QUEUE_ID;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.pomelo.storage.CorruptionException;
+import io.pomelo.storage.checkpoint.CheckpointStore;
+import io.pomelo.storage.queue.QueueFileVerifier.DamagedRange;
+import io.pomelo.storage.repair.DamageQueue;
+import io.pomelo.storage.repair.DataCopy;
+import io.pomelo.storage.repair.DataCopy.Status;
+import io.pomelo.storage.repair.RepairableStore;
+import io.pomelo.storage.repair.ScrubResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Finds and repairs damage in the files of one store. Replicas divide a queue into different files
+ * and blocks, but agree on the entry at each offset of a queue and of the journal.
+ *
+ * <p>A request is a queue id, an offset and a count. A copy is those entries, with zeros for the
+ * ones that the replica has discarded.
+ */
+final class QueueRepair implements RepairableStore {
+  /** Stands for the retired files in a scrub cursor. It precedes the journal and the queues. */
+  private static final int RETIRED_QUEUE_ID = JOURNAL_QUEUE_ID - 1;
+
+  private record DamageKey(String fileName, int endBlock) {}
+
+  private final QueueKind kind;
+  private final QueueDirectory directory;
+  private final QueueCatalog catalog;
+  private final WriteBackCache cache;
+  private final RetiredFileDeleter deleter;
+  private final DamageQueue damageQueue = new DamageQueue();
+  private final Set<String> inspectedFileNames = new HashSet<>();
+  private List<Runnable> waitingReaders = new ArrayList<>();
+  private boolean isRecovered = true;
+  private boolean hasListedFiles;
+  private int requiredCheckpointCount;
+
+  QueueRepair(
+      QueueKind kind,
+      QueueDirectory directory,
+      QueueCatalog catalog,
+      WriteBackCache cache,
+      RetiredFileDeleter deleter) {
+    this.kind = kind;
+    this.directory = directory;
+    this.catalog = catalog;
+    this.cache = cache;
+    this.deleter = deleter;
+  }
+
+  @Override
+  public String getName() {
+    return kind.getStoreName();
+  }
+
+  @Override
+  public DamageQueue getDamageQueue() {
+    return damageQueue;
+  }
+
+  @Override
+  public boolean isRecovered() {
+    return isRecovered;
+  }
+
+  @Override
+  public boolean needsCheckpoint() {
+    return requiredCheckpointCount > 0 && !cache.isReplacingJournal();
+  }
+
+  /** Called before the store is captured. */
+  void countCheckpoint() {
+    if (needsCheckpoint()) {
+      requiredCheckpointCount--;
+    }
+  }
+
+  /** Rebuilds the tails, or else finds the journal blocks that prevent it. This call blocks. */
+  void recoverTails() throws IOException {
+    try {
+      cache.recoverTails();
+    } catch (CorruptionException e) {
+      isRecovered = false;
+      catalog
+          .getFiles(JOURNAL_QUEUE_ID)
+          .forEach(file -> startRepair(file, directory.findDamage(file)));
+      if (damageQueue.isEmpty()) {
+        throw e;
+      }
+    }
+  }
+
+  boolean isLive(QueueFile file) {
+    return file.endOffset() > catalog.getStartOffset(file.queueId());
+  }
+
+  /** Finds the damage that has failed a read of {@code file}, unless it is known. */
+  void inspectFile(QueueFile file) {
+    Path path = directory.resolveFile(file);
+    if (!damageQueue.hasDamage(damage -> damage.getCause().getFile().equals(path))
+        && inspectedFileNames.add(file.getName())) {
+      directory.submitTask(
+          () -> directory.findDamage(file),
+          ranges -> {
+            inspectedFileNames.remove(file.getName());
+            startRepair(file, ranges);
+            if (ranges.isEmpty()) {
+              resumeReaders();
+            }
+          });
+    }
+  }
+
+  void addWaitingReader(Runnable retry) {
+    waitingReaders.add(retry);
+  }
+
+  void onBlocksRepaired() {
+    // A checkpoint that lists a prefix of the file may disagree with the new block boundaries.
+    requiredCheckpointCount = CheckpointStore.RETAINED_COUNT;
+    resumeReaders();
+  }
+
+  private void resumeReaders() {
+    List<Runnable> readers = waitingReaders;
+    waitingReaders = new ArrayList<>();
+    readers.forEach(Runnable::run);
+  }
+
+  private void startRepair(QueueFile file, List<DamagedRange> ranges) {
+    if (ranges.isEmpty()) {
+      return;
+    }
+    if (!isLive(file)) {
+      requiredCheckpointCount = CheckpointStore.RETAINED_COUNT;
+    } else if (file.isJournal() && isRecovered) {
+      // The tails are in memory, so no peer is needed.
+      cache.replaceJournalFile(file);
+      requiredCheckpointCount = CheckpointStore.RETAINED_COUNT;
+    } else {
+      for (DamagedRange range : ranges) {
+        damageQueue.addDamage(
+            new DamageKey(file.getName(), range.blocks().endBlock()),
+            new BlockDamage(this, directory, kind, file, range));
+      }
+    }
+  }
+
+  /**
+   * Verifies one file. A cursor is a queue id and a count of its newest files that are verified, so
+   * the deletion of old files makes the pass skip none.
+   */
+  @Override
+  public void scrubFrom(long cursor, Consumer<ScrubResult> callback) {
+    if (!hasListedFiles) {
+      hasListedFiles = true;
+      List<QueueFile> files = catalog.listLiveFiles();
+      directory.submitTask(
+          () -> directory.findMissingFiles(files),
+          missingFiles -> missingFiles.forEach(this::inspectFile));
+    }
+    int fileIndex = (int) cursor;
+    for (int queueId = RETIRED_QUEUE_ID + (int) (cursor >>> Integer.SIZE);
+        queueId < catalog.getQueueCount();
+        queueId++) {
+      List<QueueFile> files =
+          queueId == RETIRED_QUEUE_ID ? listRetiredFiles() : catalog.getFiles(queueId);
+      if (fileIndex < files.size()) {
+        scrubFile(
+            files.reversed().get(fileIndex),
+            (((long) queueId - RETIRED_QUEUE_ID) << Integer.SIZE) + fileIndex + 1,
+            callback);
+        return;
+      }
+      fileIndex = 0;
+    }
+    callback.accept(ScrubResult.PASS_COMPLETE);
+  }
+
+  private List<QueueFile> listRetiredFiles() {
+    List<QueueFile> files = new ArrayList<>(deleter.getProtectedFiles());
+    files.addAll(catalog.getRetiredFiles());
+    return files;
+  }
+
+  private void scrubFile(QueueFile file, long nextCursor, Consumer<ScrubResult> callback) {
+    directory.submitTask(
+        () -> directory.findDamage(file),
+        ranges -> {
+          startRepair(file, ranges);
+          // A snapshot omits the retired files, so their absence is no failure.
+          callback.accept(
+              new ScrubResult(
+                  nextCursor,
+                  file.getLength(),
+                  isLive(file) ? ranges.stream().map(DamagedRange::cause).toList() : List.of()));
+        });
+  }
+
+  @Override
+  public void readCopy(ByteBuf request, long appliedPosition, Consumer<DataCopy> callback) {
+    int queueId = request.readInt();
+    long offset = request.readLong();
+    int count = Objects.checkIndex(request.readInt(), COPY_BYTES / EntryBatch.ENTRY_BYTES);
+    if (queueId == JOURNAL_QUEUE_ID) {
+      cache.flushJournal();
+    }
+    if (queueId < JOURNAL_QUEUE_ID
+        || offset < 0
+        || offset > getReadableEndOffset(queueId) - count) {
+      callback.accept(new DataCopy(Status.ABSENT));
+      return;
+    }
+    long tailOffset = Math.clamp(catalog.getUnwrittenOffset(queueId), offset, offset + count);
+    EntryBatch tail = new EntryBatch((int) (offset + count - tailOffset));
+    if (tail.getCapacity() > 0) {
+      cache.copyEntries(queueId, tailOffset, tail.getCapacity(), tail);
+    }
+    long firstOffset = Math.clamp(catalog.getStartOffset(queueId), offset, tailOffset);
+    List<QueueFile> files =
+        catalog.getFiles(queueId).stream()
+            .filter(file -> file.endOffset() > firstOffset && file.firstOffset() < tailOffset)
+            .toList();
+    directory.submitTask(
+        () -> assembleCopy(offset, firstOffset, files, tailOffset, tail),
+        copy -> {
+          if (copy.status() == Status.DAMAGED) {
+            files.forEach(this::inspectFile);
+          }
+          callback.accept(copy);
+        });
+  }
+
+  private long getReadableEndOffset(int queueId) {
+    return isRecovered && queueId != JOURNAL_QUEUE_ID
+        ? catalog.getEndOffset(queueId)
+        : catalog.getUnwrittenOffset(queueId);
+  }
+
+  /**
+   * Concatenates zeros up to {@code firstOffset}, {@code files} up to {@code tailOffset}, and
+   * {@code tail}. Blocks.
+   */
+  private DataCopy assembleCopy(
+      long offset, long firstOffset, List<QueueFile> files, long tailOffset, EntryBatch tail) {
+    ByteBuf content =
+        Unpooled.buffer().writeZero((int) (firstOffset - offset) * EntryBatch.ENTRY_BYTES);
+    for (QueueFile file : files) {
+      long fileOffset = Math.max(firstOffset, file.firstOffset());
+      EntryBatch entries =
+          new EntryBatch((int) (Math.min(tailOffset, file.endOffset()) - fileOffset));
+      try {
+        directory.readEntries(file, fileOffset, entries.getCapacity(), entries);
+      } catch (IOException e) {
+        return new DataCopy(Status.DAMAGED);
+      }
+      entries.writeEntries(content);
+    }
+    tail.writeEntries(content);
+    return new DataCopy(firstOffset > offset ? Status.DISCARDED : Status.INTACT, content);
+  }
+}
