@@ -17,6 +17,7 @@ final class Leader implements RoleState {
   private final RaftNode node;
   private final CommitLog log;
   private final Quorum quorum;
+  private final ClockSkewMonitor clockSkewMonitor;
 
   /** The end of this term's first entry. Earlier entries commit only together with it. */
   private final long firstEntryEndPosition;
@@ -33,6 +34,7 @@ final class Leader implements RoleState {
     this.node = node;
     this.log = node.log;
     quorum = new Quorum(node, verifiedRestoreIds);
+    clockSkewMonitor = new ClockSkewMonitor(node);
     openEntry = node.environment.allocator().buffer();
     appendMembershipEntry();
     firstEntryEndPosition = log.getEndPosition();
@@ -84,6 +86,7 @@ final class Leader implements RoleState {
 
   void handleResponse(MessageHeader sender, AppendResponse response) {
     quorum.handleResponse(sender, response);
+    clockSkewMonitor.recordReading(sender.nodeId(), response.wallTimeMs());
   }
 
   void advanceCommitPosition() {

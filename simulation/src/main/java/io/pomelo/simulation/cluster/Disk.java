@@ -140,7 +140,7 @@ public final class Disk {
   }
 
   /** Runs {@code injector} before every I/O call until the result is run. */
-  Runnable addInjector(MemoryFileSystem.FaultInjector injector) {
+  public Runnable addInjector(MemoryFileSystem.FaultInjector injector) {
     injectors.add(injector);
     return () -> injectors.remove(injector);
   }

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The actions that end a fault with several parts. */
-final class UndoList implements Runnable {
+public final class UndoList implements Runnable {
   private final List<Runnable> actions = new ArrayList<>();
 
   UndoList addAction(Runnable action) {
@@ -19,7 +19,7 @@ final class UndoList implements Runnable {
     return this;
   }
 
-  UndoList blockBothDirections(List<Host> firstSide, List<Host> secondSide) {
+  public UndoList blockBothDirections(List<Host> firstSide, List<Host> secondSide) {
     return blockDirection(firstSide, secondSide).blockDirection(secondSide, firstSide);
   }
 

@@ -19,7 +19,7 @@ public final class ClientMachine {
   private int stopCount;
 
   /** Starts the first process; {@code application} is the main method of each. */
-  ClientMachine(
+  public ClientMachine(
       Kernel kernel, SimulatedCluster cluster, String name, Consumer<ClientProcess> application) {
     this.kernel = kernel;
     this.cluster = cluster;

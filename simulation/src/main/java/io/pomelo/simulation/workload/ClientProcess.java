@@ -13,7 +13,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 
 /** One process of an application, with its own client. */
-final class ClientProcess {
+public final class ClientProcess {
   private final Kernel kernel;
   private final String name;
   private final SimulatedProcess process;
@@ -36,11 +36,11 @@ final class ClientProcess {
             .build();
   }
 
-  PomeloClient getClient() {
+  public PomeloClient getClient() {
     return client;
   }
 
-  SimulatedProcess getProcess() {
+  public SimulatedProcess getProcess() {
     return process;
   }
 
