@@ -1,5 +1,6 @@
 package io.pomelo.simulation.fault;
 
+
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.SeededRandom;
 import java.util.ArrayList;
@@ -38,7 +39,7 @@ public record FaultSettings(
         List.copyOf(types),
         keepsTimerBound ? 1 : random.nextInt(2, 7),
         random.nextLogUniform(200 * Kernel.MILLISECOND, 2 * Kernel.SECOND),
-        random.nextLogUniform(Kernel.SECOND, 12 * Kernel.SECOND),
+        random.nextLogUniform((keepsTimerBound ? 8 : 1) * Kernel.SECOND, 14 * Kernel.SECOND),
         random.nextBoolean() ? 0 : random.nextDouble(0.5));
   }
 
