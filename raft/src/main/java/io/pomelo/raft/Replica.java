@@ -176,6 +176,8 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     }
     Path oldDirectory = generation.directory();
     replaceGeneration(directory);
+    // The files were copied unverified.
+    scrubber.resetCursors();
     LOGGER.info("{} installed the checkpoint at position {}", node.name, getAppliedPosition());
     StorageExecutors executors = node.environment.executors();
     executors.executeIo(

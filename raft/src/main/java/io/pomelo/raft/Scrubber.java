@@ -97,6 +97,11 @@ final class Scrubber {
     callback.accept(ScrubResult.PASS_COMPLETE);
   }
 
+  /** Makes every pass start from its beginning. */
+  void resetCursors() {
+    cursors.clear();
+  }
+
   /** Ends the interval of every target that is between two passes. */
   void startPasses() {
     passes.forEach(pass -> pass.startTimeMs = 0);

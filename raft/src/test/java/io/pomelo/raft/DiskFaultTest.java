@@ -114,6 +114,27 @@ class DiskFaultTest extends ThreeNodeTestBase {
   }
 
   @Test
+  void followersContinueWithoutAnUncommittedEntryWhoseOnlyCopyIsDamaged() throws IOException {
+    fixture.setLoadEnabled(false);
+    group.runFor(500);
+    group.isolateNode(leader);
+    long position = proposeText("damaged");
+    group.runFor(20);
+    proposeText("intact");
+    group.runFor(20);
+    group.getNodes().forEach(SimulatedNode::kill);
+    GroupFixture.flipLogBit(leader, position);
+    leader.start();
+    group.runFor(10_000);
+    assertThat(leader.getStatus().endPosition()).isGreaterThan(position);
+
+    group.clearFaults();
+
+    fixture.awaitOtherLeader(leader, 3000);
+    fixture.assertConvergence();
+  }
+
+  @Test
   void singleVoterWithDamagedLogStops() throws IOException {
     GroupFixture single = new GroupFixture(1, 1);
     single.awaitCommands(3);

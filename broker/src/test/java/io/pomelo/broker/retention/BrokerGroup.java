@@ -24,6 +24,7 @@ import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.raft.ReplicaEnvironment;
 import io.pomelo.raft.ReplicaOptions;
+import io.pomelo.raft.ScrubOptions;
 import io.pomelo.raft.StateMachineFactory;
 import io.pomelo.raft.simulation.SimulatedGroup;
 import io.pomelo.raft.simulation.SimulatedNode;
@@ -38,8 +39,8 @@ import java.util.Objects;
  * Three brokers on production replicas with small disks. Topics have one queue. After every
  * simulation step, it checks that each node's files fit the disk budget.
  */
-final class BrokerGroup implements BrokerEndpoint {
-  static final long DISK_BUDGET_BYTES = 8 << 20;
+public final class BrokerGroup implements BrokerEndpoint {
+  public static final long DISK_BUDGET_BYTES = 8 << 20;
 
   /** The proportions that a server derives from its disk budget. */
   private static final ReplicaOptions OPTIONS =
@@ -59,12 +60,18 @@ final class BrokerGroup implements BrokerEndpoint {
           List.of(0));
   private static final String TRAFFIC_BODY = "x".repeat(48 << 10);
 
-  final SimulatedGroup<Broker> group =
-      new SimulatedGroup<>(1, 3, OPTIONS, BrokerGroup::createFactory);
-  final TestProducer producer = new TestProducer(this, "checkout");
-  final TopicMetadata traffic = createTopic("traffic", TopicConfig.DEFAULT);
+  public final SimulatedGroup<Broker> group;
+  public final TestProducer producer;
+  public final TopicMetadata traffic;
 
-  BrokerGroup() {
+  public BrokerGroup() {
+    this(ScrubOptions.DEFAULT);
+  }
+
+  public BrokerGroup(ScrubOptions scrub) {
+    group = new SimulatedGroup<>(1, 3, OPTIONS.withScrub(scrub), BrokerGroup::createFactory);
+    producer = new TestProducer(this, "checkout");
+    traffic = createTopic("traffic", TopicConfig.DEFAULT);
     group.setStepListener(
         () ->
             group
@@ -88,15 +95,15 @@ final class BrokerGroup implements BrokerEndpoint {
     return group.getNodes().getFirst().getWallTimeMs();
   }
 
-  Broker getBroker() {
+  public Broker getBroker() {
     return group.awaitLeader().getMachine();
   }
 
-  SimulatedNode<Broker> findFollower() {
+  public SimulatedNode<Broker> findFollower() {
     return group.getOtherNodes(group.awaitLeader()).getFirst();
   }
 
-  TopicMetadata createTopic(String name, TopicConfig config) {
+  public TopicMetadata createTopic(String name, TopicConfig config) {
     ClusterMetadata metadata = getBroker().getMetadata();
     int topicId = metadata.listTopics().size();
     getBroker()
@@ -114,7 +121,7 @@ final class BrokerGroup implements BrokerEndpoint {
    * Sends and acknowledges messages at about a twentieth of the budget per second, and fails if one
    * is refused.
    */
-  void sendTraffic(double budgetCount) {
+  public void sendTraffic(double budgetCount) {
     TestSubscription subscription = new TestSubscription(this, traffic, "analytics");
     for (long sentBytes = 0;
         sentBytes < budgetCount * DISK_BUDGET_BYTES;
@@ -126,13 +133,13 @@ final class BrokerGroup implements BrokerEndpoint {
     }
   }
 
-  void advanceWallClocks(Duration duration) {
+  public void advanceWallClocks(Duration duration) {
     long offsetMs = getWallTimeMs() - group.getClock().getWallTimeMs() + duration.toMillis();
     group.getNodes().forEach(node -> node.setClockOffsetMs(offsetMs));
   }
 
   /** Fetches a topic from every running node, and checks the bodies of its messages. */
-  void assertBodies(TopicMetadata topic, List<String> expected) {
+  public void assertBodies(TopicMetadata topic, List<String> expected) {
     group.runFor(500);
     group.getNodes().stream()
         .filter(SimulatedNode::isRunning)
@@ -144,7 +151,7 @@ final class BrokerGroup implements BrokerEndpoint {
   }
 
   /** Waits until {@code node} votes and serves reads. */
-  void awaitRecovery(SimulatedNode<Broker> node) {
+  public void awaitRecovery(SimulatedNode<Broker> node) {
     group.runUntil(
         "node " + node.getNodeId() + " has caught up",
         60_000,
@@ -154,13 +161,13 @@ final class BrokerGroup implements BrokerEndpoint {
                 && node.getStatus().membership().voters().contains(node.getVoter()));
   }
 
-  static List<Path> listCompactedFiles(SimulatedNode<Broker> node) {
+  public static List<Path> listCompactedFiles(SimulatedNode<Broker> node) {
     return node.getFileSystem().listFilesRecursively(SimulatedNode.DIRECTORY).stream()
         .filter(file -> file.toString().endsWith(".records"))
         .toList();
   }
 
-  private RecordingConnection.Frame executeOnNode(
+  public RecordingConnection.Frame executeOnNode(
       SimulatedNode<Broker> node, RecordingConnection connection, FrameType type, Encodable body) {
     Request request = connection.newRequest(type);
     ByteBuf content = Unpooled.buffer();
@@ -174,7 +181,7 @@ final class BrokerGroup implements BrokerEndpoint {
     return responses.getFirst();
   }
 
-  private List<String> fetchBodies(SimulatedNode<Broker> node, TopicMetadata topic) {
+  public List<String> fetchBodies(SimulatedNode<Broker> node, TopicMetadata topic) {
     List<String> bodies = new ArrayList<>();
     long offset = 0;
     while (offset < node.getMachine().getQueues().getIndexStore().getEndOffset(topic.topicId())) {
@@ -191,7 +198,7 @@ final class BrokerGroup implements BrokerEndpoint {
     return bodies;
   }
 
-  private static StateMachineFactory<Broker> createFactory(ReplicaEnvironment replica) {
+  public static StateMachineFactory<Broker> createFactory(ReplicaEnvironment replica) {
     BrokerEnvironment environment =
         new BrokerEnvironment(
             0,

@@ -18,7 +18,7 @@ import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.List;
 
 /** One consumer group's subscription, which exists from its first acknowledgement. */
-record TestSubscription(BrokerEndpoint broker, TopicMetadata topic, String consumerGroup) {
+public record TestSubscription(BrokerEndpoint broker, TopicMetadata topic, String consumerGroup) {
   JoinGroupRequest newJoinRequest() {
     return new JoinGroupRequest(
         consumerGroup,
@@ -29,7 +29,7 @@ record TestSubscription(BrokerEndpoint broker, TopicMetadata topic, String consu
   }
 
   /** Acknowledges the messages below {@code offset} in the topic's first queue. */
-  void acknowledgeUpTo(long offset) {
+  public void acknowledgeUpTo(long offset) {
     RecordingConnection connection = new RecordingConnection();
     AssignmentUpdate assignment =
         broker
