@@ -38,8 +38,8 @@ class ScrubTest {
       node.getReplica().propose(1, Unpooled.buffer().writeZero(1000));
       group.runFor(10);
     }
-// The first pass ends, and that is saved.
-group.runFor(60_000);
+    // The first pass ends, and that is saved.
+    group.runFor(60_000);
   }
 
   @Test

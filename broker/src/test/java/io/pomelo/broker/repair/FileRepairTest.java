@@ -1,6 +1,5 @@
 package io.pomelo.broker.repair;
 
-import org.junit.jupiter.api.Test;
 import static io.pomelo.broker.repair.RepairFixture.DAMAGED_OFFSET;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,6 +19,7 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -102,16 +102,18 @@ class FileRepairTest {
   }
 
   @Test
-void entryThatIsDamagedInDifferentBytesOfEveryReplicaIsMerged() throws IOException {
-  for (SimulatedNode<Broker> node : group.getNodes()) {
-    node.getFileSystem().flipBit(fixture.listFiles(node, StoredFile.OLD_SEGMENT).getFirst(), 100 + node.getNodeId());
-    assertThat(RepairFixture.listProblems(node)).isNotEmpty();
+  void entryThatIsDamagedInDifferentBytesOfEveryReplicaIsMerged() throws IOException {
+    for (SimulatedNode<Broker> node : group.getNodes()) {
+      node.getFileSystem()
+          .flipBit(
+              fixture.listFiles(node, StoredFile.OLD_SEGMENT).getFirst(), 100 + node.getNodeId());
+      assertThat(RepairFixture.listProblems(node)).isNotEmpty();
+    }
+
+    fixture.assertNothingLost();
   }
 
-  fixture.assertNothingLost();
-}
-
-/** Each kind of file stays intact on one replica, but no replica stays intact. */
+  /** Each kind of file stays intact on one replica, but no replica stays intact. */
   @ParameterizedTest
   @MethodSource("listSeeds")
   void randomDamageIsRepairedDespitePowerLossesDuringTheRepair(long seed) throws IOException {

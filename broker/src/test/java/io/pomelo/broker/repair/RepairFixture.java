@@ -54,8 +54,8 @@ final class RepairFixture {
     new TestSubscription(brokers, orders, "stock").acknowledgeUpTo(0);
     transaction = brokers.producer.prepare(TestMessage.of(orders, "open", "half"));
     // This entry stays unwritten, so recovery needs the whole index journal.
-brokers.producer.send(TestMessage.of(brokers.traffic, "a", "first"));
-long deliverAtMs = brokers.getWallTimeMs() + TIMER_DELAY.toMillis();
+    brokers.producer.send(TestMessage.of(brokers.traffic, "a", "first"));
+    long deliverAtMs = brokers.getWallTimeMs() + TIMER_DELAY.toMillis();
     sendBatches(
         3,
         timerBodies,

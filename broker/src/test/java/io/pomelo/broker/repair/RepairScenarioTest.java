@@ -141,7 +141,9 @@ class RepairScenarioTest {
   @Test
   void messageThatIsDamagedEverywhereFailsItsReadsButNotTheGroup() throws IOException {
     for (SimulatedNode<Broker> node : group.getNodes()) {
-      damageFile(node, StoredFile.OLD_SEGMENT, FileDamage.ZEROED_BLOCK); } for (SimulatedNode<Broker> node : group.getNodes()) {
+      damageFile(node, StoredFile.OLD_SEGMENT, FileDamage.ZEROED_BLOCK);
+    }
+    for (SimulatedNode<Broker> node : group.getNodes()) {
       assertThatThrownBy(() -> brokers.fetchBodies(node, fixture.orders))
           .hasMessageContaining("is corrupt");
     }

@@ -208,18 +208,18 @@ public final class SimulatedNode<M extends StateMachine> implements Clock {
       return;
     }
     receivePackets();
-    if (replica != null) {
-      runTasks(replica);
-    }
+    try {
+  if (replica != null) { runTasks(replica); }
+} catch (RuntimeException e) {
+  // A poll does I/O too, when it recovers a state machine.
+  if (!hasCrashed()) { throw e; }
+}
+if (hasCrashed()) { cutPower(); }
   }
 
   private void runTasks(Replica<M> process) {
     process.poll();
-    while (group.getTimeMs() >= diskResumeTimeMs && random.nextInt(16) != 0 && runRandomTask()) {
-      if (hasCrashed()) {
-        cutPower();
-        return;
-      }
+    while (group.getTimeMs() >= diskResumeTimeMs && random.nextInt(16) != 0 && executors.runRandomTask(random) && !hasCrashed()) {
       diskResumeTimeMs = group.getTimeMs() + random.nextInt(maxDiskDelayMs + 1);
       if (random.nextBoolean()) {
         process.poll();
@@ -227,16 +227,7 @@ public final class SimulatedNode<M extends StateMachine> implements Clock {
     }
   }
 
-  private boolean runRandomTask() {
-    try {
-      return executors.runRandomTask(random);
-    } catch (RuntimeException e) {
-      if (hasCrashed()) {
-        return true;
-      }
-      throw e;
-    }
-  }
+  
 
   private boolean hasCrashed() {
     return crashInjector != null && crashInjector.hasCrashed();

@@ -45,8 +45,11 @@ final class EntryScanner implements Closeable {
     ByteBuf entry = buffer.slice(buffer.readerIndex(), size);
     if (!LogEntry.isIntact(entry, 0)) {
       long lastSegment = files.getSegment(position + size - 1);
-String extent = lastSegment == files.getSegment(position) ? "" : "; the entry ends in " + files.getFile(lastSegment);
-throw files.newCorruptionException(position, "the entry checksum does not match" + extent);
+      String extent =
+          lastSegment == files.getSegment(position)
+              ? ""
+              : "; the entry ends in " + files.getFile(lastSegment);
+      throw files.newCorruptionException(position, "the entry checksum does not match" + extent);
     }
     writeEpoch = entry.getInt(LogEntry.WRITE_EPOCH_OFFSET);
     buffer.skipBytes(paddedSize);
