@@ -209,25 +209,32 @@ public final class SimulatedNode<M extends StateMachine> implements Clock {
     }
     receivePackets();
     try {
-  if (replica != null) { runTasks(replica); }
-} catch (RuntimeException e) {
-  // A poll does I/O too, when it recovers a state machine.
-  if (!hasCrashed()) { throw e; }
-}
-if (hasCrashed()) { cutPower(); }
+      if (replica != null) {
+        runTasks(replica);
+      }
+    } catch (RuntimeException e) {
+      // A poll does I/O too, when it recovers a state machine.
+      if (!hasCrashed()) {
+        throw e;
+      }
+    }
+    if (hasCrashed()) {
+      cutPower();
+    }
   }
 
   private void runTasks(Replica<M> process) {
     process.poll();
-    while (group.getTimeMs() >= diskResumeTimeMs && random.nextInt(16) != 0 && executors.runRandomTask(random) && !hasCrashed()) {
+    while (group.getTimeMs() >= diskResumeTimeMs
+        && random.nextInt(16) != 0
+        && executors.runRandomTask(random)
+        && !hasCrashed()) {
       diskResumeTimeMs = group.getTimeMs() + random.nextInt(maxDiskDelayMs + 1);
       if (random.nextBoolean()) {
         process.poll();
       }
     }
   }
-
-  
 
   private boolean hasCrashed() {
     return crashInjector != null && crashInjector.hasCrashed();

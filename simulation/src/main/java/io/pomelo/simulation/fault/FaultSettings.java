@@ -1,6 +1,5 @@
 package io.pomelo.simulation.fault;
 
-
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.SeededRandom;
 import java.util.ArrayList;
