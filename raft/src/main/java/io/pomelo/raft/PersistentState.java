@@ -11,12 +11,15 @@ import io.pomelo.storage.file.FileIdentity;
 import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.file.OpenMode;
 import io.pomelo.storage.log.LogMetadata;
+import io.pomelo.storage.log.LogPoint;
 import io.pomelo.storage.log.VoteState;
 import io.pomelo.storage.log.VoteStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +40,7 @@ final class PersistentState {
   private int votedFor;
   private long restoreId = MessageHeader.NOT_RESTORED;
   private List<StoredPrefix> storedPrefixes = List.of();
+  private @Nullable LogPoint pointBeforeRebuild;
   private int unsyncedVoteCount;
 
   private PersistentState(VoteStore store, RandomGenerator random, FileIdentity fileIdentity) {
@@ -50,6 +54,7 @@ final class PersistentState {
       boolean wasRestored = attachment.readBoolean();
       FileIdentity savedIdentity = new FileIdentity(attachment.readLong(), attachment.readLong());
       storedPrefixes = Wire.readList(attachment, StoredPrefix::decode);
+      pointBeforeRebuild = attachment.readBoolean() ? LogPoint.decode(attachment) : null;
       if (wasRestored || !savedIdentity.equals(fileIdentity)) {
         restoreId = drawRestoreId();
       }
@@ -70,7 +75,12 @@ final class PersistentState {
             directory,
             fileSystem,
             encodeState(
-                0, RaftNode.NO_NODE, /* isRestored= */ true, new FileIdentity(0, 0), List.of()))) {
+                0,
+                RaftNode.NO_NODE,
+                /* isRestored= */ true,
+                new FileIdentity(0, 0),
+                List.of(),
+                /* pointBeforeRebuild= */ null))) {
       LOGGER.warn(
           "Neither vote file in {} is intact; the replica catches up before it votes", directory);
     }
@@ -116,6 +126,26 @@ final class PersistentState {
   void setVote(long term, int votedFor) {
     this.term = term;
     this.votedFor = votedFor;
+    saveVote();
+  }
+
+  /** While the log has no checkpoint, returns the last point that a leader may have counted. */
+  @Nullable LogPoint getPointBeforeRebuild() {
+    return pointBeforeRebuild;
+  }
+
+  /**
+   * Responses wait for this change as for a vote, so no entry counts while an older point is on
+   * disk.
+   */
+  void setPointBeforeRebuild(@Nullable LogPoint point) {
+    if (!Objects.equals(point, pointBeforeRebuild)) {
+      pointBeforeRebuild = point;
+      saveVote();
+    }
+  }
+
+  private void saveVote() {
     unsyncedVoteCount++;
     saveState(() -> unsyncedVoteCount--);
   }
@@ -159,7 +189,9 @@ final class PersistentState {
   }
 
   private void saveState(Runnable onDurable) {
-    store.save(encodeState(term, votedFor, isRestored(), fileIdentity, storedPrefixes), onDurable);
+    store.save(
+        encodeState(term, votedFor, isRestored(), fileIdentity, storedPrefixes, pointBeforeRebuild),
+        onDurable);
   }
 
   private static VoteState encodeState(
@@ -167,10 +199,15 @@ final class PersistentState {
       int votedFor,
       boolean isRestored,
       FileIdentity fileIdentity,
-      List<StoredPrefix> storedPrefixes) {
+      List<StoredPrefix> storedPrefixes,
+      @Nullable LogPoint pointBeforeRebuild) {
     ByteBuf attachment = Unpooled.buffer().writeBoolean(isRestored);
     attachment.writeLong(fileIdentity.inode()).writeLong(fileIdentity.creationTimeNanos());
     Wire.writeList(attachment, storedPrefixes);
+    attachment.writeBoolean(pointBeforeRebuild != null);
+    if (pointBeforeRebuild != null) {
+      pointBeforeRebuild.encode(attachment);
+    }
     return new VoteState(term, votedFor, ByteBufUtil.getBytes(attachment));
   }
 }

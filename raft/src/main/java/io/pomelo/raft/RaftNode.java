@@ -12,10 +12,10 @@ import io.pomelo.raft.message.VoteResponse;
 import io.pomelo.storage.log.CommitLog;
 import io.pomelo.storage.log.LogPoint;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,9 +50,6 @@ final class RaftNode {
   /** The latest time at which the node knew a leader. */
   private long leaderKnownTimeMs;
 
-  /** While the log has no checkpoint, the last point that a leader may have counted. */
-  private @Nullable LogPoint pointBeforeRebuild;
-
   RaftNode(
       String name,
       ReplicaIdentity identity,
@@ -75,8 +72,9 @@ final class RaftNode {
     restoreDetector = new RestoreDetector(this);
     role = new Follower(this, NO_NODE, Timeouts.drawRetryMs(environment.random()));
     // Entries and the term are written in parallel, so the log can be ahead after a crash.
-    if (getVotingPoint().term() > getTerm()) {
-      persistentState.setVote(getVotingPoint().term(), NO_NODE);
+    long logTerm = Math.max(log.getLast().term(), getVotingPoint().term());
+    if (logTerm > getTerm()) {
+      persistentState.setVote(logTerm, NO_NODE);
     }
   }
 
@@ -228,7 +226,8 @@ final class RaftNode {
    * entry that the node has acknowledged, including entries that it has since lost to corruption.
    */
   LogPoint getVotingPoint() {
-    LogPoint last = pointBeforeRebuild == null ? log.getLast() : pointBeforeRebuild;
+    LogPoint last =
+        Objects.requireNonNullElse(persistentState.getPointBeforeRebuild(), log.getLast());
     LogPoint lost = log.getLostPoint();
     return lost != null && lost.isNewerThan(last) ? lost : last;
   }
@@ -238,15 +237,15 @@ final class RaftNode {
    * entries that it receives count neither toward commits nor against candidates.
    */
   void beginRebuild() {
-    pointBeforeRebuild = getVotingPoint();
+    persistentState.setPointBeforeRebuild(getVotingPoint());
   }
 
   void endRebuild() {
-    pointBeforeRebuild = null;
+    persistentState.setPointBeforeRebuild(null);
   }
 
   boolean isRebuilding() {
-    return pointBeforeRebuild != null;
+    return persistentState.getPointBeforeRebuild() != null;
   }
 
   void recordLeaderContact(AppendRequest request) {

@@ -8,6 +8,8 @@ import io.pomelo.raft.simulation.SimulatedNode;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapshotTest extends ThreeNodeTestBase {
   @Test
@@ -123,8 +125,9 @@ class SnapshotTest extends ThreeNodeTestBase {
     fixture.assertConvergence(List.of(leader, follower));
   }
 
-  @Test
-  void uncountedEntriesOfRebuildingFollowerDoNotBlockElection() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void uncountedEntriesOfRebuildingFollowerDoNotBlockElection(boolean isRestarted) {
     group
         .getNetwork()
         .setFilter((header, targetId, message) -> !(message instanceof SnapshotMessage));
@@ -132,6 +135,10 @@ class SnapshotTest extends ThreeNodeTestBase {
     otherFollower.cutPower();
     group.runFor(500);
     leader.kill();
+    if (isRestarted) {
+      follower.cutPower();
+      follower.start();
+    }
     otherFollower.start();
     assertThat(follower.getStatus().endPosition())
         .isGreaterThan(otherFollower.getStatus().endPosition());
