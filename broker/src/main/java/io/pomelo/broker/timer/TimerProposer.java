@@ -40,8 +40,10 @@ final class TimerProposer {
 
   void proposeDueCommands(long monotonicMs) {
     long majorityTimeMs = context.log().getMajorityWallTimeMs();
-    proposeFire(monotonicMs, majorityTimeMs);
-    proposeSplit(monotonicMs, majorityTimeMs);
+    if (majorityTimeMs != Long.MIN_VALUE) {
+      proposeFire(monotonicMs, majorityTimeMs);
+      proposeSplit(monotonicMs, majorityTimeMs);
+    }
   }
 
   void onFireApplied() {
@@ -58,10 +60,13 @@ final class TimerProposer {
       return;
     }
     OptionalLong earliestDueMs = store.findEarliestDueMs(majorityTimeMs);
-    if (earliestDueMs.isEmpty()) {
+    // Firing also deletes expired history, which must not keep its disk space until the next timer.
+    if (earliestDueMs.isEmpty()
+        && (unappliedFireCount > 0 || !store.hasExpiredHistory(majorityTimeMs))) {
       return;
     }
-    long latenessMs = Math.min(majorityTimeMs - earliestDueMs.getAsLong(), MAX_RATE_LATENESS_MS);
+    long latenessMs =
+        Math.min(majorityTimeMs - earliestDueMs.orElse(majorityTimeMs), MAX_RATE_LATENESS_MS);
     long timersPerMs =
         MIN_TIMERS_PER_MS
             + (MAX_TIMERS_PER_MS - MIN_TIMERS_PER_MS) * latenessMs / MAX_RATE_LATENESS_MS;

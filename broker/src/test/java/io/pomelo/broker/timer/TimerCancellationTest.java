@@ -42,6 +42,18 @@ final class TimerCancellationTest {
     assertThat(timers.readBodies()).containsExactly("unpaid");
   }
 
+  /** Otherwise the history could fill the disk budget, and no send could start a later timer. */
+  @Test
+  void historyExpiresWithoutALaterTimer() {
+    Timer fired = timers.sendDelayed("fired", 1000);
+    node.advanceMs(1000);
+    assertThat(cancelTimers(fired)).containsExactly(TIMER_ALREADY_FIRED);
+
+    node.advanceMs(Duration.ofMinutes(61).toMillis());
+
+    assertThat(cancelTimers(fired)).containsExactly(TIMER_NOT_FOUND);
+  }
+
   @Test
   void logOrderDecidesARaceWithFiring() {
     Timer cancelledFirst = timers.sendDelayed("cancelled first", 1000);

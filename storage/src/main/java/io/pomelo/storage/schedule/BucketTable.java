@@ -162,7 +162,6 @@ final class BucketTable implements Encodable {
       bucket.markDrained(queues.getEndOffset(bucket.getQueueId()), nowMs);
       pendingFineBuckets.remove(bucket.getStartMs());
       addDrainedBucket(bucket);
-      deleteExpiredHistory(nowMs);
     }
   }
 
@@ -279,15 +278,19 @@ final class BucketTable implements Encodable {
     return bucket.getReplayOffset() - queues.getStartOffset(bucket.getQueueId());
   }
 
-  private void deleteExpiredHistory(long nowMs) {
-    while (!drainedBuckets.isEmpty()) {
+  boolean hasExpiredHistory(long nowMs) {
+    if (drainedBuckets.isEmpty()) {
+      return false;
+    }
+    // The difference is negative after a forward clock step has been corrected.
+    long ageMs = Math.abs(nowMs - drainedBuckets.getFirst().getDrainedAtMs());
+    long maxAgeMs = drainedEventCount > MAX_HISTORY_EVENTS ? MIN_HISTORY_MS : MAX_HISTORY_MS;
+    return ageMs > maxAgeMs || drainedBuckets.size() > MAX_DRAINED_BUCKETS;
+  }
+
+  void deleteExpiredHistory(long nowMs) {
+    while (hasExpiredHistory(nowMs)) {
       Bucket oldest = drainedBuckets.getFirst();
-      // The difference is negative after a forward clock step has been corrected.
-      long ageMs = Math.abs(nowMs - oldest.getDrainedAtMs());
-      long maxAgeMs = drainedEventCount > MAX_HISTORY_EVENTS ? MIN_HISTORY_MS : MAX_HISTORY_MS;
-      if (ageMs <= maxAgeMs && drainedBuckets.size() <= MAX_DRAINED_BUCKETS) {
-        return;
-      }
       removeDrainedBucket(oldest);
       fineBuckets.remove(oldest.getStartMs());
       releaseQueue(oldest);

@@ -220,7 +220,13 @@ public final class ScheduleStore {
         cache.evictBucket(bucket);
       }
     }
+    table.deleteExpiredHistory(throughMs);
     return true;
+  }
+
+  /** Returns whether firing at {@code nowMs} would delete the history of a drained bucket. */
+  public boolean hasExpiredHistory(long nowMs) {
+    return table.hasExpiredHistory(nowMs);
   }
 
   /** Returns the start of the earliest coarse bucket, or Long.MAX_VALUE. Firing stops there. */
