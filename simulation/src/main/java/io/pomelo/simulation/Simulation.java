@@ -3,6 +3,7 @@ package io.pomelo.simulation;
 import io.pomelo.broker.Broker;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.consumer.QueueDescription;
+import io.pomelo.simulation.check.DiskChecker;
 import io.pomelo.simulation.check.InvariantChecker;
 import io.pomelo.simulation.check.StaleCommitProbe;
 import io.pomelo.simulation.cluster.ClusterSettings;
@@ -33,6 +34,7 @@ public final class Simulation {
   private final SimulatedWorkload workload;
   private final FaultScheduler faults;
   private final InvariantChecker invariants;
+  private final DiskChecker disks;
 
   /** Creates a run that starts with {@link #startCluster} and ends with {@link #finishRun}. */
   public Simulation(
@@ -43,6 +45,8 @@ public final class Simulation {
     workload = new SimulatedWorkload(kernel, cluster, workloadSettings);
     faults = new FaultScheduler(kernel, cluster, workload);
     invariants = new InvariantChecker(kernel);
+    disks = new DiskChecker(kernel, cluster);
+    cluster.addObserver(disks);
     cluster.addObserver(faults);
     cluster.addObserver(invariants);
     cluster.addObserver(new StaleCommitProbe(kernel));
@@ -117,7 +121,7 @@ public final class Simulation {
 
   /** The load continues, since recovery must not depend on an idle cluster. */
   private void awaitRecovery() {
-    runUntil("all nodes and clients have recovered", faults::isHealthy);
+    faults.awaitRecovery();
     // Pending timers may fill the disk budget.
     faults.skipToLastTimer();
     runUntil("every producer has a new acknowledgement", workload.expectAcknowledgements());
@@ -146,6 +150,7 @@ public final class Simulation {
   private void stopProcesses() {
     workload.getClients().forEach(ClientMachine::stopGracefully);
     runUntil("all clients have closed", workload::haveClientsExited);
+    disks.awaitRepairs();
     runUntil("the cluster is idle", cluster::isIdle);
     invariants.checkFinalState();
     for (Machine machine : cluster.getMachines()) {
@@ -155,6 +160,8 @@ public final class Simulation {
     runUntil(
         "all nodes have stopped",
         () -> cluster.getMachines().stream().allMatch(machine -> machine.findInstance().isEmpty()));
+    cluster.getMachines().forEach(disks::checkDisk);
+    kernel.runFor(0);
   }
 
   private void runUntil(String description, BooleanSupplier condition) {

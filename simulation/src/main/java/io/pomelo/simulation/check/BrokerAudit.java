@@ -95,8 +95,7 @@ final class BrokerAudit {
     history.checkIndexEntries(machine, queueId, entries);
     long limit = getDurableCommitPosition(replica.getStatus());
     // A flipped bit can shorten the log below the checkpoint. The replica then serves no reads.
-    boolean isRepairingLog =
-        machine.getDisk().hasFlippedBits() && !replica.hasRecentLeaderContact();
+    boolean isRepairingLog = machine.getDisk().mayHoldDamage() && !replica.hasRecentLeaderContact();
     for (int index = 0; index < entries.getCount() && !isRepairingLog; index++) {
       if (entries.getPosition(index) + entries.getSize(index) > limit
           || entries.getVisiblePosition(index) >= limit) {

@@ -5,8 +5,11 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.server.NodeReplicas;
 import io.pomelo.simulation.kernel.RecoveryPath;
 
-/** Inspects nodes, on their replica threads. */
+/** Inspects nodes. */
 public interface ClusterObserver {
+  /** Called before a process starts, while the disk is as the previous one left it. */
+  default void onStarting(Machine machine) {}
+
   default void onPolled(Machine machine, NodeReplicas replicas) {}
 
   default void onPathReached(Machine machine, RecoveryPath path) {}

@@ -27,7 +27,7 @@ public final class Disk {
   private static final long UNLIMITED_CAPACITY_BYTES = 1L << 40;
 
   /** A copy of the data directory, which includes any flipped bits. */
-  public record Image(FileTreeCopy files, boolean hasFlippedBits) {}
+  public record Image(FileTreeCopy files, boolean mayHoldDamage) {}
 
   /** An I/O error that the simulator caused. */
   static final class InjectedIoException extends IOException {
@@ -44,7 +44,7 @@ public final class Disk {
   private MemoryFileSystem fileSystem;
   private long maxExtraDelayNanos;
   private int stallCount;
-  private boolean hasFlippedBits;
+  private boolean mayHoldDamage;
 
   Disk(Kernel kernel, long maxLatencyNanos) {
     this.kernel = kernel;
@@ -56,29 +56,34 @@ public final class Disk {
     return fileSystem;
   }
 
-  /** Returns whether a bit was flipped since the disk was last erased, even if it is repaired. */
-  public boolean hasFlippedBits() {
-    return hasFlippedBits;
+  /** Returns whether the disk has had a flipped bit, or a copy of one, since it was last erased. */
+  public boolean mayHoldDamage() {
+    return mayHoldDamage;
+  }
+
+  /** Records that the node fetches a snapshot, which copies any damaged bytes of its sender. */
+  void markDamaged() {
+    mayHoldDamage = true;
   }
 
   /** Replaces the disk with an empty one. No process may be running. */
   public void eraseFiles() {
     fileSystem = new MemoryFileSystem();
     fileSystem.setFaultInjector(this::observeOperation);
-    hasFlippedBits = false;
+    mayHoldDamage = false;
   }
 
   public Image createImage() {
     List<FileTreeCopy> copies = new ArrayList<>();
     runWithoutFaults(() -> copies.add(new FileTreeCopy(fileSystem, DATA_DIRECTORY)));
-    return new Image(copies.getFirst(), hasFlippedBits);
+    return new Image(copies.getFirst(), mayHoldDamage);
   }
 
   /** See {@link FileTreeCopy#restoreFiles}. No process may be running. */
   public void restoreImage(Image image, boolean isInPlace) {
     fileSystem.setCapacityBytes(UNLIMITED_CAPACITY_BYTES);
     runWithoutFaults(() -> image.files().restoreFiles(fileSystem, isInPlace));
-    hasFlippedBits = image.hasFlippedBits();
+    mayHoldDamage = image.mayHoldDamage();
   }
 
   /**
@@ -99,7 +104,7 @@ public final class Disk {
                           .nextLogUniform(1, Math.min(Blocks.SIZE, size - blockOffset))
                       - 1;
               fileSystem.flipBit(file, offset);
-              hasFlippedBits = true;
+              mayHoldDamage = true;
               kernel
                   .getTrace()
                   .recordEvent("fault", "flipped a bit of " + file + " at offset " + offset);

@@ -116,6 +116,7 @@ public final class Machine implements SimulatedProcess.Observer {
   void startProcess() {
     if (instance == null && restartBlockCount == 0) {
       kernel.getTrace().recordEvent(host.getName(), "starts");
+      cluster.getObservers().forEach(observer -> observer.onStarting(this));
       host.restorePower();
       instance =
           new NodeInstance(new SimulatedProcess(kernel, host.getName(), this), this, cluster);
@@ -141,7 +142,7 @@ public final class Machine implements SimulatedProcess.Observer {
     if (hasCause(failure, Disk.InjectedIoException.class)
         || (!hasRecovered && hasCause(failure, DiskFullException.class))) {
       kernel.getTrace().countEvent(RecoveryPath.STOPPED_BY_IO_ERROR);
-    } else if (!disk.hasFlippedBits() || !hasCause(failure, CorruptionException.class)) {
+    } else if (!disk.mayHoldDamage() || !hasCause(failure, CorruptionException.class)) {
       kernel.failRun(this + " stopped: " + failure, failure);
     } else if (hasRecovered) {
       kernel.getTrace().countEvent(RecoveryPath.STOPPED_BY_CORRUPTION);
@@ -158,7 +159,11 @@ public final class Machine implements SimulatedProcess.Observer {
   @Override
   public void onPathReached(RecoveryPath path, String message) {
     cluster.getObservers().forEach(observer -> observer.onPathReached(this, path));
-    if (path.isRepair() && !disk.hasFlippedBits()) {
+    if ((path == RecoveryPath.SNAPSHOT_REQUESTED || path == RecoveryPath.SNAPSHOT_INSTALLED)
+        && cluster.mayHoldDamage()) {
+      disk.markDamaged();
+    }
+    if (path.isRepair() && !disk.mayHoldDamage()) {
       kernel.failRun("I3: " + this + " found damage on an intact disk: " + message);
     }
   }
@@ -168,7 +173,7 @@ public final class Machine implements SimulatedProcess.Observer {
    */
   public boolean isInjectedFailure(Throwable failure) {
     return hasCause(failure, Disk.InjectedIoException.class)
-        || (disk.hasFlippedBits() && hasCause(failure, CorruptionException.class));
+        || (disk.mayHoldDamage() && hasCause(failure, CorruptionException.class));
   }
 
   private static boolean hasCause(@Nullable Throwable failure, Class<? extends Throwable> type) {

@@ -100,6 +100,10 @@ public final class SimulatedCluster {
                     .isPresent());
   }
 
+  public boolean mayHoldDamage() {
+    return machines.stream().anyMatch(machine -> machine.getDisk().mayHoldDamage());
+  }
+
   public void raiseRecoveryPositions() {
     groups.forEach(ReplicaGroup::raiseRecoveryPosition);
   }

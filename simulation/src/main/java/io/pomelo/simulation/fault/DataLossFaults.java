@@ -44,7 +44,7 @@ final class DataLossFaults {
   /** Takes backups, and lets another machine lose data. The first call precedes all faults. */
   void onClusterHealthy() {
     isRollbackPending = false;
-    if (!hasLatentDamage()) {
+    if (!cluster.mayHoldDamage()) {
       damagedMachine = null;
     }
     if (kernel.getTimeNanos() >= nextBackupNanos) {
@@ -58,11 +58,6 @@ final class DataLossFaults {
             new Backup(machine.getDisk().createImage(), machine.getDisk().getFileSystem()));
       }
     }
-  }
-
-  /** Returns whether a disk may hold a flipped bit that its node has not noticed. */
-  boolean hasLatentDamage() {
-    return damagedMachine != null && damagedMachine.getDisk().hasFlippedBits();
   }
 
   /** Only reachable peers reveal a rollback, so no other fault may begin while this is true. */
@@ -91,6 +86,21 @@ final class DataLossFaults {
     return () -> {};
   }
 
+  /** Flips a bit on every replica of a healthy group, each in a different kind of file. */
+  void flipBitsOnAllReplicas() {
+    List<String> kinds =
+        new ArrayList<>(List.of(".log", "/index/", "/schedule/", "/compacted/", "/checkpoint-"));
+    Collections.shuffle(kinds, random);
+    for (Machine machine : random.chooseElement(cluster.getBrokerGroups()).getMachines()) {
+      String kind = kinds.removeLast();
+      List<Path> files =
+          listFiles(machine).stream().filter(file -> file.toString().contains(kind)).toList();
+      if (!files.isEmpty()) {
+        machine.getDisk().flipBit(random.chooseElement(files));
+      }
+    }
+  }
+
   Runnable rollBackVolume() {
     Machine machine = targets.chooseFrom(listRollbackTargets());
     damagedMachine = machine;
@@ -111,6 +121,10 @@ final class DataLossFaults {
 
   private void restoreBackup(Machine machine, boolean isInPlace) {
     machine.getDisk().restoreImage(Objects.requireNonNull(backups.get(machine)).image(), isInPlace);
+  }
+
+  private static List<Path> listFiles(Machine machine) {
+    return machine.getDisk().getFileSystem().listFilesRecursively(Disk.DATA_DIRECTORY);
   }
 
   private Machine chooseMachine() {
@@ -166,7 +180,7 @@ final class DataLossFaults {
 
   /** Chooses a directory first, so that the many segments do not hide the other files. */
   private void flipRandomBits(Machine machine) {
-    List<Path> files = machine.getDisk().getFileSystem().listFilesRecursively(Disk.DATA_DIRECTORY);
+    List<Path> files = listFiles(machine);
     List<Path> directories = files.stream().map(Path::getParent).distinct().toList();
     for (long count = files.isEmpty() ? 0 : random.nextLogUniform(1, 6); count > 0; count--) {
       Path directory = random.chooseElement(directories);

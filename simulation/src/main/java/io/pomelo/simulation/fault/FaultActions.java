@@ -111,6 +111,10 @@ final class FaultActions {
                   EnumSet.of(Operation.WRITE, Operation.RENAME, Operation.DELETE),
                   random.nextInt(50));
       case BIT_FLIP -> dataLossFaults.flipBits(durationNanos);
+      case BIT_FLIPS_ON_ALL_REPLICAS -> {
+        dataLossFaults.flipBitsOnAllReplicas();
+        yield () -> {};
+      }
       case WIPED_DISK -> dataLossFaults.wipeDisk(durationNanos);
       case RESTORED_DISK -> dataLossFaults.restoreDisk(durationNanos);
       case ROLLED_BACK_VOLUME -> dataLossFaults.rollBackVolume();

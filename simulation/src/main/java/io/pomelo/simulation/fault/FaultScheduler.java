@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 public final class FaultScheduler implements ClusterObserver {
   private static final long HEALTH_CHECK_INTERVAL_NANOS = 100 * Kernel.MILLISECOND;
 
+  private static final long RECOVERY_TIMEOUT_NANOS = 90 * Kernel.SECOND;
+
   /** Covers the lease of a crashed consumer, which a new leader honors in full. */
   private static final long CONSUMER_RECOVERY_NANOS = 5 * Kernel.SECOND;
 
@@ -60,6 +62,11 @@ public final class FaultScheduler implements ClusterObserver {
       injectRandomFault(null);
     }
     currentSettings = null;
+    if (settings.types().contains(FaultType.BIT_FLIPS_ON_ALL_REPLICAS)) {
+      awaitRecovery();
+      injectFault(
+          FaultType.BIT_FLIPS_ON_ALL_REPLICAS, settings.drawDurationNanos(kernel.getRandom()));
+    }
   }
 
   @Override
@@ -86,11 +93,10 @@ public final class FaultScheduler implements ClusterObserver {
     }
   }
 
-  /**
-   * Returns whether no fault is active, and all nodes and clients have recovered from the last one.
-   */
-  public boolean isHealthy() {
-    return isHealthy;
+  /** Runs until no fault is active, and all nodes and clients have recovered from the last one. */
+  public void awaitRecovery() {
+    kernel.runUntil(
+        "all nodes and clients have recovered", RECOVERY_TIMEOUT_NANOS, () -> isHealthy);
   }
 
   /** Advances all wall clocks until every timer is due. */
@@ -100,10 +106,10 @@ public final class FaultScheduler implements ClusterObserver {
   }
 
   private void injectFault(FaultType type, long durationNanos) {
-    if (type == FaultType.ROLLED_BACK_VOLUME && !(isHealthy && dataLossFaults.canRollBack())) {
+    if (!isWithinFaultModel(type)) {
       return;
     }
-    if (!isHealthy || !type.keepsTimerBound() || dataLossFaults.hasLatentDamage()) {
+    if (!isHealthy || !type.keepsTimerBound() || cluster.mayHoldDamage()) {
       beginOutage();
     }
 
@@ -123,6 +129,14 @@ public final class FaultScheduler implements ClusterObserver {
           activeCount--;
           cluster.raiseRecoveryPositions();
         });
+  }
+
+  private boolean isWithinFaultModel(FaultType type) {
+    return switch (type) {
+      case ROLLED_BACK_VOLUME -> isHealthy && dataLossFaults.canRollBack();
+      case BIT_FLIPS_ON_ALL_REPLICAS -> currentSettings == null && !cluster.mayHoldDamage();
+      default -> true;
+    };
   }
 
   private void beginOutage() {

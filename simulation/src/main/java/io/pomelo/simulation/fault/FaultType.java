@@ -23,6 +23,8 @@ public enum FaultType {
   SYNC_ERROR(true),
   WRITE_ERROR(true),
   BIT_FLIP(false),
+  /** Only the last fault of a run, since no further node may lose data. */
+  BIT_FLIPS_ON_ALL_REPLICAS(false),
   WIPED_DISK(false),
   RESTORED_DISK(false),
   ROLLED_BACK_VOLUME(true),
