@@ -189,6 +189,11 @@ public final class Broker implements StateMachine, RequestHandler {
   }
 
   @Override
+  public void onSnapshotRead() {
+    compaction.postponeDeletions();
+  }
+
+  @Override
   public boolean needsCheckpoint() {
     for (RepairableStore store : stores) {
       if (store.needsCheckpoint()) {

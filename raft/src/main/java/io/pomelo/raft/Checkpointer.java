@@ -68,6 +68,7 @@ final class Checkpointer {
 
   /** Keeps the files of checkpoint {@code number} for a while, by delaying its second successor. */
   void pinCheckpoint(long number) {
+    machine.onSnapshotRead();
     if (node.getTimeMs() >= pinDeadlineMs || number <= pinnedNumber) {
       pinnedNumber = number;
       pinDeadlineMs = node.getTimeMs() + PIN_DURATION_MS;

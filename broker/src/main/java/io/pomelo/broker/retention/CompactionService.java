@@ -35,6 +35,7 @@ public final class CompactionService implements BrokerComponent {
 
   private static final double MIN_FREED_SHARE = 0.02;
   private static final long CHECK_INTERVAL_MS = 20;
+  private static final long DELETION_DELAY_MS = 3000;
 
   /**
    * A log whose start has advanced this recently is expected to advance again without compaction.
@@ -69,6 +70,7 @@ public final class CompactionService implements BrokerComponent {
   private long releasedPosition;
   private long releaseTimeMs;
   private long requiredPosition;
+  private long deletionResumeMs = Long.MIN_VALUE;
 
   public CompactionService(
       BrokerContext context, CompactedStore store, LiveRecords liveRecords, DiskUsage diskUsage) {
@@ -86,10 +88,17 @@ public final class CompactionService implements BrokerComponent {
     requiredPosition = Math.max(requiredPosition, position);
   }
 
+  /** Keeps replaced files for a few more seconds. */
+  public void postponeDeletions() {
+    deletionResumeMs = readMonotonicMs() + DELETION_DELAY_MS;
+    store.setDeletionPaused(true);
+  }
+
   @Override
   public void poll() {
     long nowMs = readMonotonicMs();
     if (pass == null && nowMs >= nextCheckMs) {
+      store.setDeletionPaused(nowMs < deletionResumeMs);
       nextCheckMs = nowMs + CHECK_INTERVAL_MS;
       startPassIfDue(nowMs);
     }

@@ -96,10 +96,13 @@ public final class DiskUsage {
     }
     double reclaimedShare =
         excessShare * Math.max(1, Math.pow(excessShare / NORMAL_EXCESS_SHARE, 2));
-    // Space is freed in whole segments, so the position lies one segment further.
-    return getRetainedStartPosition()
-        + (long) Math.min(reclaimedShare * getCapacityBytes(), (double) getRetainedBytes())
-        + log.getSegmentSize();
+    long reclaimedBytes =
+        (long) Math.min(reclaimedShare * getCapacityBytes(), (double) getRetainedBytes());
+    // Space is freed in whole segments, and never in the last one.
+    return Math.clamp(
+        log.getEndPosition() - log.getSegmentSize(),
+        0,
+        getRetainedStartPosition() + reclaimedBytes + log.getSegmentSize());
   }
 
   double getRetainedShare() {

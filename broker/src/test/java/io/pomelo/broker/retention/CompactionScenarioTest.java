@@ -15,7 +15,10 @@ import io.pomelo.raft.simulation.SimulatedGroup;
 import io.pomelo.raft.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class CompactionScenarioTest {
@@ -165,6 +168,40 @@ class CompactionScenarioTest {
 
     brokers.advanceWallClocks(MONTH);
     brokers.assertBodies(orders, List.of("timer"));
+  }
+
+  @Test
+  void slowSnapshotKeepsCompactedFilesWhoseRecordsExpire() {
+    stock.acknowledgeUpTo(0);
+    for (int i = 0; i < 20; i++) {
+      producer.send(TestMessage.of(orders, "a", "x".repeat(60_000)));
+    }
+    brokers.sendTraffic(1.5);
+    assertThat(BrokerGroup.listCompactedFiles(group.awaitLeader())).isNotEmpty();
+    Set<Long> snapshotIds = new HashSet<>();
+    AtomicInteger chunkCount = new AtomicInteger();
+    // Each lost chunk delays the transfer by a retry interval.
+    group
+        .getNetwork()
+        .setFilter(
+            (header, targetId, message) -> {
+              if (message instanceof SnapshotMessage.Chunk chunk) {
+                snapshotIds.add(chunk.snapshotId());
+                return chunkCount.incrementAndGet() % 2 == 0;
+              }
+              return true;
+            });
+    SimulatedNode<Broker> follower = brokers.findFollower();
+    follower.eraseDisk();
+    follower.start();
+    group.runUntil("the transfer has begun", 10_000, () -> chunkCount.get() > 6);
+
+    stock.acknowledgeUpTo(20);
+    brokers.advanceWallClocks(MONTH);
+    brokers.sendTraffic(0.25);
+    brokers.awaitRecovery(follower);
+
+    assertThat(snapshotIds).hasSize(1);
   }
 
   private long sendTimer(String body, Duration delay) {

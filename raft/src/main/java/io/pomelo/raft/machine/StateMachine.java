@@ -43,6 +43,12 @@ public interface StateMachine {
   default void requestRetainedPosition(long position) {}
 
   /**
+   * Reports progress of a snapshot transfer to a peer. Checkpoints wait for it only briefly, so a
+   * machine should keep the files that take long to send.
+   */
+  default void onSnapshotRead() {}
+
+  /**
    * Returns whether a checkpoint will free disk space or complete a repair, even without new
    * commands.
    */

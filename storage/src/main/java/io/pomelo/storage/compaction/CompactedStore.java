@@ -65,6 +65,7 @@ public final class CompactedStore {
   /** The value of {@link #publishedCount} at which both checkpoints include the latest change. */
   private long requiredCount;
 
+  private boolean isDeletionPaused;
   private volatile boolean isClosed;
 
   /** Restores the store from {@code checkpoint}, without opening its files. */
@@ -130,6 +131,12 @@ public final class CompactedStore {
   /** Returns whether a change frees its space only after a further checkpoint. */
   public boolean needsCheckpoint() {
     return publishedCount < requiredCount;
+  }
+
+  /** Keeps all replaced files while {@code isPaused}, because a snapshot may still include them. */
+  public void setDeletionPaused(boolean isPaused) {
+    isDeletionPaused = isPaused;
+    deleteUnpinnedFiles();
   }
 
   /** Captures the file list. Every command below {@code appliedPosition} has been applied. */
@@ -260,7 +267,7 @@ public final class CompactedStore {
   private void deleteUnpinnedFiles() {
     for (Iterator<CompactedFile> files = deletableFiles.iterator(); files.hasNext(); ) {
       CompactedFile file = files.next();
-      if (!readCounts.containsKey(file)) {
+      if (!isDeletionPaused && !readCounts.containsKey(file)) {
         files.remove();
         retiredDiskBytes -= file.length();
         deleteFile(file.fileId());

@@ -178,7 +178,7 @@ final class ReadThroughReader implements RecordReader {
             try {
               copyFromFiles(scratch);
             } catch (IOException e) {
-              LOGGER.debug("Prefetch from compacted files failed", e);
+              LOGGER.debug("Prefetch from compacted files failed: {}", e.getMessage());
             }
           },
           () -> log.prefetchRecords(logPositions, logSizes, logCount, onComplete));
