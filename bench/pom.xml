@@ -7,12 +7,17 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>pomelo-bench</artifactId>
-  <description>Load generator, ledger and promise checker</description>
+  <description>Load generator, ledger, promise checker and fault injector</description>
 
   <dependencies>
     <dependency>
       <groupId>io.pomelo</groupId>
       <artifactId>pomelo-client</artifactId>
+    </dependency>
+    <dependency>
+      <!-- Only for the fault injector, which starts and inspects a local cluster. -->
+      <groupId>io.pomelo</groupId>
+      <artifactId>pomelo-server</artifactId>
     </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>

@@ -38,7 +38,7 @@ class ArchitectureTest {
     "controller, protocol storage raft.machine",
     "client, protocol",
     "server, protocol storage raft broker controller client",
-    "bench, protocol client"
+    "bench, protocol client server"
   })
   void moduleDependsOnlyOnLowerModules(String module, String allowedModules) {
     noClasses()
@@ -52,13 +52,16 @@ class ArchitectureTest {
   }
 
   @Test
-  void benchmarkUsesOnlyThePublicClient() {
-    noClasses()
-        .that()
-        .resideInAPackage("io.pomelo.bench..")
-        .should()
-        .dependOnClassesThat()
-        .resideInAPackage("io.pomelo.client.*..")
+  void generatorUsesOnlyThePublicClient() {
+    noClasses().that().resideInAPackage("io.pomelo.bench..").and().resideOutsideOfPackage("io.pomelo.bench.chaos")
+        .should().dependOnClassesThat().resideInAnyPackage("io.pomelo.client.*..", "io.pomelo.server..", "io.pomelo.bench.chaos")
+        .check(CLASSES);
+  }
+
+  @Test
+  void faultInjectorReplacesOnlyTheRuntimeOfAClient() {
+    noClasses().that().resideInAPackage("io.pomelo.bench.chaos")
+        .should().dependOnClassesThat(Predicates.resideInAPackage("io.pomelo.client.*..").and(Predicates.resideOutsideOfPackage("io.pomelo.client.runtime")))
         .check(CLASSES);
   }
 

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Drives a Pomelo cluster through the public client. */
@@ -25,12 +26,26 @@ public final class PomeloDriver implements BrokerDriver {
   private final String servers;
   private final PomeloClient adminConnection;
   private final AdminClient admin;
+  private final UnaryOperator<PomeloClient.Builder> clientOptions;
 
   /** {@code servers} is {@code HOST:PORT[,HOST:PORT...]}. */
   public PomeloDriver(String servers) {
+    this(servers, PomeloClient.builder().servers(servers).build(), UnaryOperator.identity());
+  }
+
+  private PomeloDriver(
+      String servers,
+      PomeloClient adminConnection,
+      UnaryOperator<PomeloClient.Builder> clientOptions) {
     this.servers = servers;
-    this.adminConnection = createClient(servers);
+    this.adminConnection = adminConnection;
     this.admin = adminConnection.newAdminClient();
+    this.clientOptions = clientOptions;
+  }
+
+  /** Returns a view of this driver that applies {@code options} to each client that it opens. */
+  public PomeloDriver withClientOptions(UnaryOperator<PomeloClient.Builder> options) {
+    return new PomeloDriver(servers, adminConnection, options);
   }
 
   @Override
@@ -114,17 +129,13 @@ public final class PomeloDriver implements BrokerDriver {
 
   /** Passes a new client to {@code factory}, whose result then owns it. */
   private <T> T openWithClient(Function<PomeloClient, T> factory) {
-    PomeloClient client = createClient(servers);
+    PomeloClient client = clientOptions.apply(PomeloClient.builder().servers(servers)).build();
     try {
       return factory.apply(client);
     } catch (RuntimeException e) {
       client.close();
       throw e;
     }
-  }
-
-  private static PomeloClient createClient(String servers) {
-    return PomeloClient.builder().servers(servers).build();
   }
 
   private static Delivery toDelivery(ReceivedMessage message) {

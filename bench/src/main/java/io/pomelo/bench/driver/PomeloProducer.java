@@ -23,6 +23,11 @@ final class PomeloProducer implements DriverProducer {
   private final PomeloClient client;
   private final Producer producer;
 
+  /**
+   * Steps that are in progress may outlive the client. Its calls then throw IllegalStateException.
+   */
+  private volatile boolean closed;
+
   PomeloProducer(PomeloClient client, Producer producer) {
     this.client = client;
     this.producer = producer;
@@ -61,10 +66,17 @@ final class PomeloProducer implements DriverProducer {
 
   @Override
   public void close() {
+    closed = true;
     client.close();
   }
 
-  private record PomeloTransaction(Transaction transaction) implements PreparedTransaction {
+  private final class PomeloTransaction implements PreparedTransaction {
+    private final Transaction transaction;
+
+    PomeloTransaction(Transaction transaction) {
+      this.transaction = transaction;
+    }
+
     @Override
     public String getId() {
       return transaction.getId();
@@ -83,6 +95,9 @@ final class PomeloProducer implements DriverProducer {
         return DecisionOutcome.CONFLICT;
       } catch (PomeloException e) {
         // The ledger's decision stands, and the broker must obtain it with a check.
+        return DecisionOutcome.UNKNOWN;
+      } catch (IllegalStateException e) {
+        rethrowUnlessClosed(e);
         return DecisionOutcome.UNKNOWN;
       }
     }
@@ -104,6 +119,15 @@ final class PomeloProducer implements DriverProducer {
       return e.getErrorCode() == ErrorCode.TIMER_NOT_FOUND
           ? CancelOutcome.NOT_CANCELLED
           : CancelOutcome.UNKNOWN;
+    } catch (IllegalStateException e) {
+      rethrowUnlessClosed(e);
+      return CancelOutcome.UNKNOWN;
+    }
+  }
+
+  private void rethrowUnlessClosed(IllegalStateException failure) {
+    if (!closed) {
+      throw failure;
     }
   }
 

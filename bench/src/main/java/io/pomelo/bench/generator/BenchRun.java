@@ -1,4 +1,5 @@
 package io.pomelo.bench.generator;
+import io.pomelo.bench.driver.DriverProducer;
 
 import io.pomelo.bench.checker.Outage;
 import io.pomelo.bench.checker.PromiseChecker;
@@ -48,6 +49,8 @@ public final class BenchRun implements AutoCloseable {
 
   private final Deque<AutoCloseable> resources;
   private final RunContext context;
+  private final ProducerFleet producers;
+  private final List<ConsumerGroupRunner> consumerGroups = new ArrayList<>();
   private final RunMonitor monitor;
   private final CompletableFuture<BenchReport> report = new CompletableFuture<>();
 
@@ -68,15 +71,14 @@ public final class BenchRun implements AutoCloseable {
     RunTopics topics = new RunTopics(driver, options, namePrefix, groupCount);
     resources.push(topics);
     topics.createTopics();
-    List<ConsumerGroupRunner> consumerGroups = new ArrayList<>();
     for (int index = 0; index < workload.consumerGroups().size(); index++) {
       consumerGroups.add(new ConsumerGroupRunner(context, driver, topics, namePrefix, index));
       resources.push(consumerGroups.getLast());
     }
     ParallelTasks.runForEach(consumerGroups, ConsumerGroupRunner::startMembers);
-    ProducerFleet producers = new ProducerFleet(context, topics, decider);
+    producers = new ProducerFleet(context, driver, namePrefix + "producers", topics, decider);
     resources.push(producers);
-    producers.openClients(driver, namePrefix + "producers");
+    producers.openClients();
     for (ConsumerGroupRunner consumerGroup : consumerGroups) {
       consumerGroup.awaitAssignment();
     }
@@ -157,6 +159,24 @@ public final class BenchRun implements AutoCloseable {
     return context.checker().beginMajorityOutage();
   }
 
+  /** Returns the refused, unknown and unsent messages so far. */
+  public long getFailedSendCount() {
+    return CountMetric.FAILED_SENDS.stream().mapToLong(context.measurements()::getTotalCount).sum();
+  }
+
+  public List<DriverProducer> listProducers() {
+    return producers.listClients();
+  }
+
+  /** Moves the load to new producer clients, and closes the old ones. */
+  public void replaceProducers() {
+    producers.replaceClients();
+  }
+
+  public List<ConsumerGroupRunner> listConsumerGroups() {
+    return List.copyOf(consumerGroups);
+  }
+
   /** Ends the measured period now, and starts the drain. */
   public void stopSending() {
     context.timeline().endMeasurement();
@@ -173,7 +193,7 @@ public final class BenchRun implements AutoCloseable {
    * @throws IllegalStateException if the report has errors
    */
   public BenchReport awaitReport() throws InterruptedException {
-    BenchReport result = getReport();
+    BenchReport result = awaitReportWithErrors();
     if (!result.errors().isEmpty()) {
       throw new IllegalStateException("the run failed: " + String.join("; ", result.errors()));
     }
@@ -185,10 +205,19 @@ public final class BenchRun implements AutoCloseable {
    */
   public BenchReport awaitReportOrAbort() throws InterruptedException {
     try {
-      return getReport();
+      return awaitReportWithErrors();
     } catch (InterruptedException e) {
       abortRun("interrupted before the end of the drain, so missing messages are not reported");
-      return getReport();
+      return awaitReportWithErrors();
+    }
+  }
+
+  /** Waits for the report, even one with errors. */
+  public BenchReport awaitReportWithErrors() throws InterruptedException {
+    try {
+      return report.get();
+    } catch (ExecutionException e) {
+      throw new IllegalStateException("the run's monitor failed: " + e.getCause(), e);
     }
   }
 
@@ -197,14 +226,6 @@ public final class BenchRun implements AutoCloseable {
   public synchronized void close() {
     abortRun("the run was closed before the end of its drain");
     closeResources(resources);
-  }
-
-  private BenchReport getReport() throws InterruptedException {
-    try {
-      return report.get();
-    } catch (ExecutionException e) {
-      throw new IllegalStateException("the run's monitor failed: " + e.getCause(), e);
-    }
   }
 
   private void handleThreadFailure(Thread thread, Throwable failure) {

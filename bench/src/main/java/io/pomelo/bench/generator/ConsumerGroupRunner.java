@@ -18,9 +18,12 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The members of one consumer group, their handler and their offline periods. */
-final class ConsumerGroupRunner implements AutoCloseable {
+public final class ConsumerGroupRunner implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ConsumerGroupRunner.class);
   private static final Duration ASSIGNMENT_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -56,8 +59,49 @@ final class ConsumerGroupRunner implements AutoCloseable {
     ParallelTasks.runCopies(spec.memberCount(), this::startMember);
   }
 
+  /** Returns the group's name in the workload. */
+  public String getName() {
+    return spec.name();
+  }
+
+  public List<GroupMember> listMembers() {
+    return List.copyOf(members);
+  }
+
+  /** Starts one more member. Retries while the cluster is unavailable, until interrupted. */
+  public void addMember() {
+    while (!Thread.currentThread().isInterrupted()) {
+      try {
+        startMember();
+        return;
+      } catch (PomeloException e) {
+        LOG.warn("Retrying the start of a member of {}: {}", groupName, e.getMessage());
+        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      }
+    }
+  }
+
+  public void stopMember(GroupMember member) {
+    members.remove(member);
+    member.close();
+  }
+
+  /** Returns whether the members other than {@code excluded} own all queues. */
+  public boolean ownsAllQueuesWithout(GroupMember excluded) {
+    return members.stream()
+            .filter(member -> !member.equals(excluded))
+            .mapToLong(GroupMember::getAssignedQueueCount)
+            .sum()
+        >= topics.getQueueCount();
+  }
+
+  /** Declares that some queues have no working member, until the result is closed. */
+  public Outage beginOutage() {
+    return context.checker().beginConsumerOutage(groupIndex);
+  }
+
   /** Waits until the members own all queues, and each owns one if there are enough. */
-  void awaitAssignment() throws InterruptedException {
+  public void awaitAssignment() throws InterruptedException {
     long deadlineNanos = System.nanoTime() + ASSIGNMENT_TIMEOUT.toNanos();
     long queueCount = topics.getQueueCount();
     while (true) {
@@ -96,17 +140,19 @@ final class ConsumerGroupRunner implements AutoCloseable {
       try {
         member.throwIfFailed();
       } catch (RuntimeException e) {
-        context
-            .measurements()
-            .recordRunError(
-                "a member of consumer group "
-                    + spec.name()
-                    + " stopped at "
-                    + Instant.now()
-                    + ": "
-                    + e.getMessage());
-        members.remove(member);
-        memberStarter.execute(() -> replaceMember(member));
+        // A member that is no longer in the list was stopped on purpose.
+        if (members.remove(member)) {
+          context
+              .measurements()
+              .recordRunError(
+                  "a member of consumer group "
+                      + spec.name()
+                      + " stopped at "
+                      + Instant.now()
+                      + ": "
+                      + e.getMessage());
+          memberStarter.execute(() -> replaceMember(member));
+        }
       }
     }
   }
@@ -131,15 +177,7 @@ final class ConsumerGroupRunner implements AutoCloseable {
 
   private void replaceMember(GroupMember failed) {
     failed.close();
-    while (!Thread.currentThread().isInterrupted()) {
-      try {
-        startMember();
-        return;
-      } catch (PomeloException e) {
-        // The cluster is unavailable, which the report shows as failed sends.
-        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
-      }
-    }
+    addMember();
   }
 
   private void handleDelivery(Delivery delivery) throws InterruptedException {
@@ -163,7 +201,7 @@ final class ConsumerGroupRunner implements AutoCloseable {
     try {
       for (OfflinePeriod period : spec.offlinePeriods()) {
         timeline.sleepUntil(period.start().toNanos());
-        try (Outage _ = context.checker().beginConsumerOutage(groupIndex)) {
+        try (Outage _ = beginOutage()) {
           stopMembers();
           timeline.sleepUntil(
               Math.min(period.start().plus(period.duration()).toNanos(), timeline.getEndNanos()));

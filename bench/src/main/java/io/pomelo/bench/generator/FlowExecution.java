@@ -30,7 +30,7 @@ final class FlowExecution {
   int nextStepIndex;
   long nextStepNanos;
   CompletableFuture<Boolean> previousStep = NO_PREVIOUS_STEP;
-  @Nullable StepExecutor pipelinedExecutor;
+  int pipelinedExecutorIndex = -1;
 
   // Owned by the running step; each step starts after the previous one has ended.
   final SplittableRandom random;

@@ -24,6 +24,7 @@ final class MeasuredSend implements DeliveryListener {
   private final RunContext context;
   private final KeyHistory key;
   private final long scheduledNanos;
+  private final long callStartNanos = System.nanoTime();
   private final long dueAtMs;
   private final LatencyMetric deliveryMetric;
   private final boolean countsForLag;
@@ -78,6 +79,10 @@ final class MeasuredSend implements DeliveryListener {
   /** Records the result and returns whether it is an acknowledgement. */
   boolean recordReceipt(SendReceipt receipt) {
     context.checker().recordSendOutcome(message, receipt.outcome());
+    context
+        .options()
+        .callListener
+        .onSendCompleted(callStartNanos, receipt.outcome() == SendOutcome.ACKNOWLEDGED);
     if (receipt.outcome() == SendOutcome.ACKNOWLEDGED) {
       context.measurements().recordAcknowledgement(scheduledNanos, countsForLag);
       return true;
@@ -101,6 +106,9 @@ final class MeasuredSend implements DeliveryListener {
     context
         .measurements()
         .recordDelivery(groupIndex, deliveryMetric, deliverableNanos, countsForLag);
+    if (countsForLag) {
+      context.options().callListener.onEventDelivered(callStartNanos);
+    }
   }
 
   private static int drawBodySize(BodySize size, RandomGenerator random) {

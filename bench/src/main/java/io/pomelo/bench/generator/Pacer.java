@@ -33,6 +33,7 @@ final class Pacer implements Runnable {
 
   /**
    * No other pacer may have any of {@code pipelinedExecutors}, so that their call order is known.
+   * The elements of both lists change when the producers are replaced.
    */
   Pacer(
       RunContext context,
@@ -92,12 +93,12 @@ final class Pacer implements Runnable {
   private void startPipelinedSend(ScheduledStep scheduled) throws InterruptedException {
     pipelinePermits.acquire();
     FlowExecution execution = scheduled.execution();
-    if (execution.pipelinedExecutor == null) {
-      execution.pipelinedExecutor = drawExecutor(pipelinedExecutors);
+    if (execution.pipelinedExecutorIndex < 0) {
+      execution.pipelinedExecutorIndex = random.nextInt(pipelinedExecutors.size());
     }
     var _ =
-        execution
-            .pipelinedExecutor
+        pipelinedExecutors
+            .get(execution.pipelinedExecutorIndex)
             .executePipelined(execution, scheduled.step(), scheduled.timeNanos())
             .whenComplete(
                 (acknowledged, failure) -> {
@@ -113,7 +114,7 @@ final class Pacer implements Runnable {
   private void startCaller(ScheduledStep scheduled) throws InterruptedException {
     idleCallers.acquire();
     FlowExecution execution = scheduled.execution();
-    StepExecutor executor = drawExecutor(executors);
+    StepExecutor executor = executors.get(random.nextInt(executors.size()));
     // Not the previous thread itself, which would keep all earlier threads of the order reachable.
     CompletableFuture<Boolean> previousStep = execution.previousStep;
     CompletableFuture<Boolean> thisStep = new CompletableFuture<>();
@@ -148,9 +149,5 @@ final class Pacer implements Runnable {
     } else if (scheduled.last() && !execution.anySendFailed && execution.flow.skuKeys() == null) {
       context.countEvent(CountMetric.ORDER_COMPLETED);
     }
-  }
-
-  private StepExecutor drawExecutor(List<StepExecutor> candidates) {
-    return candidates.get(random.nextInt(candidates.size()));
   }
 }

@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /** The sending side of a run: its clients and the pacer threads that drive them. */
 final class ProducerFleet implements AutoCloseable {
@@ -23,12 +22,26 @@ final class ProducerFleet implements AutoCloseable {
 
   private final RunContext context;
   private final Workload workload;
+  private final BrokerDriver driver;
+  private final String producerGroup;
   private final TransactionDecider decider;
   private final List<DriverProducer> producers = Collections.synchronizedList(new ArrayList<>());
   private final List<KeySpace> keySpaces = new ArrayList<>();
   private final List<Thread> pacers = new ArrayList<>();
 
-  ProducerFleet(RunContext context, RunTopics topics, TransactionDecider decider) {
+  /** The pacers read this list and fixed ranges of it, so its elements are replaced in place. */
+  private final List<StepExecutor> executors = Collections.synchronizedList(new ArrayList<>());
+
+  private int nextProducerIndex;
+
+  ProducerFleet(
+      RunContext context,
+      BrokerDriver driver,
+      String producerGroup,
+      RunTopics topics,
+      TransactionDecider decider) {
+    this.driver = driver;
+    this.producerGroup = producerGroup;
     this.context = context;
     this.workload = context.options().workload;
     this.decider = decider;
@@ -37,7 +50,24 @@ final class ProducerFleet implements AutoCloseable {
     }
   }
 
-  void openClients(BrokerDriver driver, String producerGroup) {
+  List<DriverProducer> listClients() {
+    return List.copyOf(producers);
+  }
+
+  /**
+   * Opens new clients and closes the old ones. The checker assumes no call order between the two.
+   */
+  void replaceClients() {
+    List<DriverProducer> oldProducers = listClients();
+    openClients();
+    producers.removeAll(oldProducers);
+    for (int index = 0; index < executors.size(); index++) {
+      executors.set(index, createExecutor(producers.get(index)));
+    }
+    ParallelTasks.runForEach(oldProducers, DriverProducer::close);
+  }
+
+  void openClients() {
     boolean transactional =
         workload.flows().stream()
             .flatMap(flow -> flow.steps().stream())
@@ -53,10 +83,7 @@ final class ProducerFleet implements AutoCloseable {
   void startSending(int groupCount) {
     long rate = context.options().getRate(groupCount);
     int pacerCount = computePacerCount(rate);
-    List<StepExecutor> executors =
-        IntStream.range(0, producers.size())
-            .mapToObj(index -> new StepExecutor(context, producers.get(index), index, decider))
-            .toList();
+    producers.forEach(producer -> executors.add(createExecutor(producer)));
     SplittableRandom random = new SplittableRandom(context.options().seed);
     for (int index = 0; index < pacerCount; index++) {
       long firstExecutionId =
@@ -98,6 +125,10 @@ final class ProducerFleet implements AutoCloseable {
   public void close() {
     pacers.forEach(Thread::interrupt);
     ParallelTasks.runForEach(producers, DriverProducer::close);
+  }
+
+  private StepExecutor createExecutor(DriverProducer producer) {
+    return new StepExecutor(context, producer, nextProducerIndex++, decider);
   }
 
   private int computePacerCount(long rate) {

@@ -24,6 +24,7 @@ public final class RunOptions {
   Path ledgerDirectory = Path.of(System.getProperty("java.io.tmpdir"));
   @Nullable Path outageFile;
   Consumer<Progress> progressListener = _ -> {};
+  CallListener callListener = new CallListener() {};
   private OptionalLong totalRate = OptionalLong.empty();
   private OptionalInt queueCount = OptionalInt.empty();
 
@@ -99,6 +100,31 @@ public final class RunOptions {
   public RunOptions progressListener(Consumer<Progress> progressListener) {
     this.progressListener = progressListener;
     return this;
+  }
+
+  public RunOptions callListener(CallListener callListener) {
+    this.callListener = callListener;
+    return this;
+  }
+
+  public Workload getWorkload() {
+    return workload;
+  }
+
+  public Duration getWarmUp() {
+    return warmUp;
+  }
+
+  public Duration getDuration() {
+    return duration;
+  }
+
+  public long getSeed() {
+    return seed;
+  }
+
+  public int getMeanBodyBytes() {
+    return bodySize.meanBytes();
   }
 
   /** Returns the messages per second on a cluster of {@code groupCount} broker groups. */

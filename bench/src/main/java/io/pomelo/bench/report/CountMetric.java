@@ -1,5 +1,7 @@
 package io.pomelo.bench.report;
 
+import java.util.List;
+
 /** The counted events. */
 public enum CountMetric {
   ACKNOWLEDGED,
@@ -17,5 +19,7 @@ public enum CountMetric {
   CHECK_ANSWERED,
   TIMER_CANCELLED,
   /** Counted when the checker detects it. */
-  VIOLATION
+  VIOLATION;
+
+  public static final List<CountMetric> FAILED_SENDS = List.of(REFUSED, UNKNOWN, UNSENT);
 }

@@ -35,9 +35,7 @@ public final class Samples {
   }
 
   public long getFailedSendCount() {
-    return getCount(CountMetric.REFUSED)
-        + getCount(CountMetric.UNKNOWN)
-        + getCount(CountMetric.UNSENT);
+    return CountMetric.FAILED_SENDS.stream().mapToLong(this::getCount).sum();
   }
 
   public Percentiles getPercentiles(LatencyMetric metric) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param rate application messages per second
  * @param duration the measured period, which follows {@code warmUp}
  * @param callerCount the number of synchronous calls that may be in progress at once
+ * @param faults used only by a chaos run
  */
 public record Workload(
     String name,
@@ -29,6 +30,7 @@ public record Workload(
     TransactionMix transactionMix,
     List<Flow> flows,
     List<ConsumerGroupSpec> consumerGroups,
+    FaultSchedule faults,
     Thresholds thresholds) {
   public static final long MAX_RATE = 100_000_000;
   public static final int MAX_QUEUE_COUNT = 1_000_000;

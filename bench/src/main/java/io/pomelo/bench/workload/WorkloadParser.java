@@ -48,6 +48,7 @@ final class WorkloadParser {
             "transactions",
             "flows",
             "consumer-groups",
+            "faults",
             "thresholds");
     root.requireKeys("rate");
     YamlMapping body = root.getMapping("body", "size", "sigma");
@@ -70,6 +71,7 @@ final class WorkloadParser {
         parseTransactionMix(root),
         parseFlows(root, topicSets),
         parseConsumerGroups(root),
+        FaultScheduleParser.parseSchedule(root),
         parseThresholds(root));
   }
 
@@ -147,7 +149,7 @@ final class WorkloadParser {
   private static Flow parseFlow(YamlMapping flow, double share, List<TopicSet> topicSets) {
     List<String> topicSetNames = topicSets.stream().map(TopicSet::name).toList();
     int topicSetIndex = flow.getChoiceIndex("topics", 0, topicSetNames);
-    Mode mode = flow.getEnum("mode", Mode.values());
+    Mode mode = flow.getEnum("mode", List.of(Mode.values()));
     List<Step> steps = new ArrayList<>();
     for (YamlMapping mapping :
         flow.getMappings("steps", 1, "type", "gap", "count", "delay", "delay-topics")) {
@@ -166,7 +168,7 @@ final class WorkloadParser {
 
   private static Step parseStep(YamlMapping step, int topicSetIndex, List<String> topicSetNames) {
     step.requireKeys("type");
-    StepType type = step.getEnum("type", StepType.values());
+    StepType type = step.getEnum("type", List.of(StepType.values()));
     Duration delay = Duration.ZERO;
     if (type == StepType.DELAYED || step.hasKey("delay") || step.hasKey("delay-topics")) {
       if (type != StepType.DELAYED && type != StepType.TRANSACTION) {

@@ -8,7 +8,6 @@ import io.pomelo.protocol.Units;
 import java.io.ByteArrayInputStream;
 import java.math.BigDecimal;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -153,14 +152,13 @@ final class YamlMapping {
   }
 
   /** Returns the named constant, or the first one if the key is absent. */
-  <E extends Enum<E>> E getEnum(String key, E[] constants) {
-    return constants[
-        getChoiceIndex(
-            key,
-            0,
-            Arrays.stream(constants)
-                .map(constant -> constant.name().toLowerCase(Locale.ROOT))
-                .toList())];
+  <E extends Enum<E>> E getEnum(String key, List<E> constants) {
+    return constants.get(
+        getChoiceIndex(key, 0, constants.stream().map(YamlMapping::formatEnum).toList()));
+  }
+
+  static String formatEnum(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
   /** Returns an error at the key's line, or at the mapping's first line if the key is absent. */

@@ -6,5 +6,5 @@ import picocli.CommandLine.Command;
 @Command(
     name = "bench",
     description = "Measure a cluster and check its promises.",
-    subcommands = BenchRunCommand.class)
+    subcommands = {BenchRunCommand.class, BenchChaosCommand.class})
 public final class BenchCommand {}

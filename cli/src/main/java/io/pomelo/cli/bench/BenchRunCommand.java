@@ -69,30 +69,7 @@ final class BenchRunCommand implements Callable<Integer> {
       description = "Length of the checked but unmeasured period before it.")
   private Optional<Duration> warmUp = Optional.empty();
 
-  @Option(
-      names = "--seed",
-      paramLabel = "N",
-      description = "Seed of the arrival times, keys, sizes and outcomes.")
-  private Optional<Long> seed = Optional.empty();
-
-  @Option(
-      names = "--body-size",
-      paramLabel = "SIZE",
-      converter = SizeConverter.class,
-      description = "Mean body size.")
-  private Optional<Long> bodySize = Optional.empty();
-
-  @Option(
-      names = "--queues",
-      paramLabel = "N",
-      description = "Queues of each topic in each broker group.")
-  private Optional<Integer> queueCount = Optional.empty();
-
-  @Option(
-      names = "--drain-timeout",
-      paramLabel = "D",
-      description = "Time without a delivery after which missing messages are lost (default: 60s).")
-  private Optional<Duration> drainTimeout = Optional.empty();
+  @Mixin private final WorkloadOptions workloadOptions = new WorkloadOptions();
 
   @Option(
       names = "--ledger-directory",
@@ -107,11 +84,7 @@ final class BenchRunCommand implements Callable<Integer> {
           "File of 'START_MS END_MS' lines: intervals without a majority, which excuse late timers. It is reread until the run ends.")
   private Optional<Path> outageFile = Optional.empty();
 
-  @Option(
-      names = "--report",
-      paramLabel = "FILE",
-      description = "Also write the JSON report to FILE.")
-  private @Nullable Path reportFile;
+  @Mixin private final ReportOption reportOption = new ReportOption();
 
   @Option(
       names = "--find-max-rate",
@@ -126,10 +99,7 @@ final class BenchRunCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     RunOptions options = createOptions();
-    if (reportFile != null) {
-      // An unwritable path must fail now, not after the run.
-      Files.writeString(reportFile, "", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
-    }
+reportOption.checkWritable();
     BenchReport report;
     try (ShutdownGuard _ = new ShutdownGuard();
         BrokerDriver driver = new PomeloDriver(server.getServers())) {
@@ -148,17 +118,13 @@ final class BenchRunCommand implements Callable<Integer> {
 
   private RunOptions createOptions() {
     try {
-      RunOptions options = new RunOptions(WorkloadFiles.loadWorkload(workload));
+      RunOptions options = workloadOptions.createOptions(workload, output);
       rate.ifPresent(options::rate);
       duration.ifPresent(options::duration);
       warmUp.ifPresent(options::warmUp);
-      seed.ifPresent(options::seed);
-      bodySize.ifPresent(options::bodySize);
-      queueCount.ifPresent(options::queueCount);
-      drainTimeout.ifPresent(options::drainTimeout);
       ledgerDirectory.ifPresent(options::ledgerDirectory);
       outageFile.ifPresent(options::outageFile);
-      return options.progressListener(new ProgressPrinter(output.getErr())::printProgress);
+      return options;
     } catch (IllegalArgumentException e) {
       throw new ParameterException(
           Objects.requireNonNull(command).commandLine(), e.getMessage(), e);
@@ -171,7 +137,7 @@ final class BenchRunCommand implements Callable<Integer> {
     try (BenchRun run = BenchRun.start(driver, options)) {
       BenchReport report = run.awaitReportOrAbort();
       // Before the clean-up, which is slow on an unavailable cluster.
-      publishResult(report, ReportText.formatReport(report));
+reportOption.publishResult(output, report, ReportText.formatReport(report));
       return report;
     }
   }
@@ -182,7 +148,7 @@ final class BenchRunCommand implements Callable<Integer> {
         MaxRateSearch.findMaxRate(
             options.getRate(driver.getGroupCount()),
             trialRate -> runTrial(driver, options.rate(trialRate)));
-    publishResult(
+reportOption.publishResult(output,
         new SearchReport(result.maxRatePerS(), result.trials(), result.report()),
         ReportText.formatSearch(result));
     return result.report();
@@ -206,15 +172,4 @@ final class BenchRunCommand implements Callable<Integer> {
             options.getRate(driver.getGroupCount()));
   }
 
-  private void publishResult(Object result, String text) throws IOException {
-    if (output.isJson()) {
-      output.printObject(result);
-    } else {
-      output.getOut().print(text);
-      output.getOut().flush();
-    }
-    if (reportFile != null) {
-      Files.writeString(reportFile, OutputFormat.JSON.formatObject(result) + "\n");
-    }
-  }
 }

@@ -33,25 +33,12 @@ public final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (ShutdownGuard _ = new ShutdownGuard()) {
-      Path directory = Files.createTempDirectory("pomelo-demo-");
-      boolean needsDiagnosis = true;
-      try {
-        BenchReport report = runDemo(directory);
-        printReport(report);
-        needsDiagnosis = report.violationCount() > 0;
-      } catch (InterruptedException e) {
-        needsDiagnosis = false;
-        throw e;
-      } finally {
-        if (needsDiagnosis) {
-          output.getErr().println("The nodes' logs and data remain in " + directory);
-        } else {
-          deleteRecursively(directory);
-        }
-      }
-      return needsDiagnosis ? ExitCode.SOFTWARE : ExitCode.OK;
-    }
+    return WorkDirectory.runInDirectory(Files.createTempDirectory("pomelo-demo-"), output.getErr(),
+        directory -> {
+          BenchReport report = runDemo(directory);
+          printReport(report);
+          return report.violationCount() == 0;
+        }, () -> {});
   }
 
   private BenchReport runDemo(Path directory) throws IOException, InterruptedException {
@@ -118,11 +105,4 @@ public final class DemoCommand implements Callable<Integer> {
     output.getOut().flush();
   }
 
-  private static void deleteRecursively(Path directory) throws IOException {
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.toList().reversed()) {
-        Files.delete(path);
-      }
-    }
-  }
 }

@@ -1,4 +1,5 @@
 package io.pomelo.cli.bench;
+import io.pomelo.bench.chaos.ChaosReport;
 
 import io.pomelo.bench.generator.MaxRateSearch;
 import io.pomelo.bench.report.BenchReport;
@@ -24,6 +25,12 @@ final class ReportText {
 
   static String formatErrors(List<String> errors) {
     return errors.stream().map(error -> "Error: " + error + "\n").collect(Collectors.joining());
+  }
+
+  static String formatChaos(ChaosReport report) {
+    return String.join("\n", formatThroughput(report.load()), formatFaultKinds(report), formatPromises(report.load()),
+        formatErrors(report.failures()) + formatErrors(report.load().errors())
+            + (report.hasPassed() ? "Passed" : "FAILED") + ": " + report.faults().size() + " faults, storage valid on " + report.verifiedNodeCount() + " nodes.\n");
   }
 
   static String formatSearch(MaxRateSearch.Result result) {
@@ -130,6 +137,15 @@ final class ReportText {
     return percentiles.count() == 0
         ? "-"
         : String.format(Locale.ROOT, "%.1f ms", statistic.applyAsDouble(percentiles));
+  }
+
+  private static String formatFaultKinds(ChaosReport report) {
+    String rowFormat = "%-34s %5s %13s %13s %18s %10s%n";
+    StringBuilder text = new StringBuilder(String.format(rowFormat, "Faults (worst times)", "count", "failed sends", "sends resume", "deliveries resume", "recovery"));
+    for (ChaosReport.KindReport kind : report.summarizeKinds()) {
+      text.append(String.format(rowFormat, "  " + kind.kind(), kind.count(), kind.failedSendCount(), kind.sendResumeMs().max() + " ms", kind.deliveryResumeMs().max() + " ms", kind.recoveryMs().max() + " ms"));
+    }
+    return text.toString();
   }
 
   private static String formatLatencyRow(String label, Percentiles percentiles) {

@@ -90,6 +90,16 @@ public final class LocalCluster implements AutoCloseable {
         .collect(Collectors.joining(","));
   }
 
+  /** Returns the nodes' configurations, indexed by node id. */
+  public List<NodeConfig> getConfigs() {
+    return configs;
+  }
+
+  /** Returns the pid of a node's process, if it has one. */
+  public Optional<Long> findPid(int nodeId) {
+    return nodes.get(checkNodeId(nodeId)).findProcess().map(ProcessHandle::pid);
+  }
+
   public Path getDataDirectory(int nodeId) {
     return configs.get(checkNodeId(nodeId)).dataDirectory();
   }
@@ -157,6 +167,19 @@ public final class LocalCluster implements AutoCloseable {
   /** Sends SIGKILL to a node, and returns when it has exited. */
   public void killNode(int nodeId) throws IOException {
     nodes.get(checkNodeId(nodeId)).killProcess();
+  }
+
+  /** Kills nodes at the same time, and returns when they have exited. */
+  public void killNodes(List<Integer> nodeIds) throws IOException {
+    ConcurrentTasks.runForEach(nodeIds, this::killNode);
+  }
+
+  /**
+   * Starts stopped nodes of a bootstrapped cluster at the same time, and returns when they answer.
+   */
+  public void restartNodes(List<Integer> nodeIds) throws IOException, InterruptedException {
+    nodeIds.forEach(this::checkNodeId);
+    startProcesses(nodeIds);
   }
 
   /** Waits until a group has a leader, and returns its node id. */
@@ -314,10 +337,6 @@ public final class LocalCluster implements AutoCloseable {
             + description
             + "; see the node.log files in "
             + directory.path());
-  }
-
-  private Optional<Long> findPid(int nodeId) {
-    return nodes.get(nodeId).findProcess().map(ProcessHandle::pid);
   }
 
   private List<Integer> listNodeIds() {

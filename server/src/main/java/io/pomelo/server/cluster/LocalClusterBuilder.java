@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalClusterBuilder {
   private final ClusterDirectory directory;
-  private final Settings budgetSettings = new Settings();
+  private final Settings changedSettings = new Settings();
   private @Nullable Integer groupCount;
   private @Nullable Integer basePort;
   private @Nullable Integer pinnedCpuCount;
@@ -58,7 +58,16 @@ public final class LocalClusterBuilder {
 
   /** Sets any of the three budgets from their textual values. */
   public LocalClusterBuilder budgets(Settings settings) {
-    budgetSettings.setAll(settings);
+    changedSettings.setAll(settings);
+    return this;
+  }
+
+  /**
+   * Makes the nodes listen on another host than they advertise, so that a proxy can run between the
+   * two.
+   */
+  public LocalClusterBuilder listenHost(String host) {
+    changedSettings.set(Setting.LISTEN_HOST, host);
     return this;
   }
 
@@ -93,8 +102,8 @@ public final class LocalClusterBuilder {
     List<Settings> nodes =
         exists ? readExistingSettings() : createSettings(Objects.requireNonNullElse(groupCount, 1));
     checkPinnedCpuCount(nodes.size());
-    if (!exists || !budgetSettings.isEmpty()) {
-      nodes.forEach(settings -> settings.setAll(budgetSettings));
+    if (!exists || !changedSettings.isEmpty()) {
+      nodes.forEach(settings -> settings.setAll(changedSettings));
       directory.writeSettings(nodes);
     }
     if (pinnedCpuCount != null || jvmOptions != null) {

@@ -1,0 +1,91 @@
+package io.pomelo.bench.chaos;
+
+import io.pomelo.bench.chaos.RelayNetwork.Relay;
+import io.pomelo.server.cluster.LocalCluster;
+import io.pomelo.server.cluster.LocalClusterBuilder;
+import io.pomelo.server.config.HostPort;
+import io.pomelo.server.config.NodeConfig;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A local cluster whose traffic passes through a {@link RelayNetwork}. Used by one thread. */
+final class ChaosCluster implements AutoCloseable {
+  /** The relays take the same ports on the advertised loopback address. */
+  private static final String LISTEN_HOST = "127.0.0.2";
+
+  final LocalCluster nodes;
+  final RelayNetwork network;
+  final ClusterProbe probe;
+
+  private @Nullable ProcessPause pause;
+
+  /** Writes the configuration, and starts nothing. */
+  ChaosCluster(LocalClusterBuilder builder) throws IOException {
+    nodes = builder.listenHost(LISTEN_HOST).build();
+    probe = new ClusterProbe(nodes);
+    List<Relay> relays = new ArrayList<>();
+    for (NodeConfig config : nodes.getConfigs()) {
+      relays.add(createRelay(config.nodeId(), false, config.clientAddress()));
+      relays.add(createRelay(config.nodeId(), true, config.peerAddress()));
+    }
+    network = new RelayNetwork(relays);
+  }
+
+  /** Returns when the cluster accepts sends. */
+  void startCluster() throws IOException, InterruptedException {
+    network.startListening(probe.listNodeIds());
+    nodes.startNodes();
+  }
+
+  /** Starts nodes that have exited, and returns when they answer. */
+  void startNodes(List<Integer> nodeIds) throws IOException, InterruptedException {
+    network.startListening(nodeIds);
+    nodes.restartNodes(nodeIds);
+  }
+
+  void killNodes(List<Integer> nodeIds) throws IOException {
+    network.stopListening(nodeIds);
+    nodes.killNodes(nodeIds);
+  }
+
+  void stopNodes(List<Integer> nodeIds) throws IOException {
+    for (int nodeId : nodeIds) {
+      nodes.stopNode(nodeId);
+    }
+    network.stopListening(nodeIds);
+  }
+
+  void pauseNodes(List<Integer> nodeIds) throws IOException {
+    pause =
+        new ProcessPause(
+            nodeIds.stream().flatMap(nodeId -> nodes.findPid(nodeId).stream()).toList());
+  }
+
+  void resumeNodes() throws IOException {
+    if (pause != null) {
+      pause.close();
+      pause = null;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (network;
+        nodes) {
+      network.unblockLinks();
+      resumeNodes();
+    }
+  }
+
+  private static Relay createRelay(int nodeId, boolean peerPort, HostPort advertised)
+      throws IOException {
+    return new Relay(
+        nodeId,
+        peerPort,
+        advertised.resolveAddress(),
+        new InetSocketAddress(LISTEN_HOST, advertised.port()));
+  }
+}

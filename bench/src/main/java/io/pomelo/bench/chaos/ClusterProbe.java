@@ -1,0 +1,136 @@
+package io.pomelo.bench.chaos;
+
+import io.pomelo.protocol.node.NodeRole;
+import io.pomelo.protocol.node.NodeStatus;
+import io.pomelo.protocol.node.ReplicaSummary;
+import io.pomelo.server.cluster.LocalCluster;
+import io.pomelo.server.cluster.NodeClient;
+import io.pomelo.server.config.HostPort;
+import io.pomelo.server.config.NodeConfig;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+
+/** Queries the nodes on their listening addresses, which no partition affects. Thread-safe. */
+final class ClusterProbe {
+  private static final int MAJORITY = NodeConfig.NODES_PER_GROUP / 2 + 1;
+
+  private final LocalCluster cluster;
+  private final List<NodeConfig> configs;
+
+  ClusterProbe(LocalCluster cluster) {
+    this.cluster = cluster;
+    this.configs = cluster.getConfigs();
+  }
+
+  int getGroupCount() {
+    return configs.size() / NodeConfig.NODES_PER_GROUP;
+  }
+
+  List<Integer> listNodeIds() {
+    return configs.stream().map(NodeConfig::nodeId).toList();
+  }
+
+  List<Integer> listNodeIds(int groupId) {
+    return configs.stream()
+        .filter(config -> config.groupId() == groupId)
+        .map(NodeConfig::nodeId)
+        .toList();
+  }
+
+  /** Returns whether a majority of the nodes of every group answers. */
+  boolean hasMajorities() {
+    return groupBrokerReplicas(fetchStatuses()).stream()
+        .allMatch(replicas -> replicas.size() >= MAJORITY);
+  }
+
+  /** Returns the sum of the broker groups' terms, which each election increases. */
+  long sumTerms() {
+    return groupBrokerReplicas(fetchStatuses()).stream()
+        .mapToLong(replicas -> findMax(replicas, ReplicaSummary::term))
+        .sum();
+  }
+
+  /**
+   * Waits until each group and the controller have a leader and two voting followers, which have
+   * applied what was committed when that was first true.
+   *
+   * @throws IllegalStateException if a node has exited, or after {@link Waiting#TIMEOUT}
+   */
+  void awaitRecovery() throws InterruptedException {
+    Map<Integer, Long> requiredPositions = new HashMap<>();
+    Waiting.waitUntil(
+        () -> hasRecovered(requiredPositions),
+        () -> "the replicas to recover; those that answer are " + fetchRaftGroups());
+  }
+
+  private boolean hasRecovered(Map<Integer, Long> requiredPositions) {
+    checkNodesRunning();
+    List<List<ReplicaSummary>> groups = fetchRaftGroups();
+    for (int index = 0; index < groups.size(); index++) {
+      List<ReplicaSummary> replicas = groups.get(index);
+      if (countRole(replicas, NodeRole.LEADER) != 1
+          || countRole(replicas, NodeRole.FOLLOWER) != NodeConfig.NODES_PER_GROUP - 1) {
+        return false;
+      }
+      long position =
+          requiredPositions.computeIfAbsent(
+              index, _ -> findMax(replicas, ReplicaSummary::commitPosition));
+      if (replicas.stream().anyMatch(replica -> replica.appliedPosition() < position)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void checkNodesRunning() {
+    for (int nodeId : listNodeIds()) {
+      if (cluster.findPid(nodeId).isEmpty()) {
+        throw new IllegalStateException(
+            "node " + nodeId + " exited unexpectedly; see " + cluster.getLogFile(nodeId));
+      }
+    }
+  }
+
+  /** Returns the answering replicas of each broker group, and then of the controller. */
+  private List<List<ReplicaSummary>> fetchRaftGroups() {
+    Collection<NodeStatus> statuses = fetchStatuses();
+    List<List<ReplicaSummary>> groups = new ArrayList<>(groupBrokerReplicas(statuses));
+    groups.add(statuses.stream().map(NodeStatus::controller).filter(Objects::nonNull).toList());
+    return groups;
+  }
+
+  private List<List<ReplicaSummary>> groupBrokerReplicas(Collection<NodeStatus> statuses) {
+    return IntStream.range(0, getGroupCount())
+        .mapToObj(
+            groupId ->
+                statuses.stream()
+                    .filter(status -> status.node().groupId() == groupId)
+                    .map(NodeStatus::broker)
+                    .filter(Objects::nonNull)
+                    .toList())
+        .toList();
+  }
+
+  private Collection<NodeStatus> fetchStatuses() {
+    return NodeClient.fetchStatuses(
+            configs.stream()
+                .map(config -> new HostPort(config.listenHost(), config.clientAddress().port()))
+                .toList())
+        .values();
+  }
+
+  private static long countRole(List<ReplicaSummary> replicas, NodeRole role) {
+    return replicas.stream().filter(replica -> replica.role() == role).count();
+  }
+
+  private static long findMax(
+      List<ReplicaSummary> replicas, ToLongFunction<ReplicaSummary> attribute) {
+    return replicas.stream().mapToLong(attribute).max().orElse(0);
+  }
+}

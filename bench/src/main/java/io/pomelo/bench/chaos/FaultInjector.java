@@ -1,0 +1,165 @@
+package io.pomelo.bench.chaos;
+
+import io.pomelo.bench.chaos.BackgroundTasks.Task;
+import io.pomelo.bench.chaos.FaultSequence.PlannedFault;
+import io.pomelo.bench.generator.BenchRun;
+import io.pomelo.bench.generator.ConsumerGroupRunner;
+import io.pomelo.bench.workload.FaultSchedule;
+import io.pomelo.bench.workload.FaultSchedule.FaultStep;
+import io.pomelo.protocol.Units;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+
+/**
+ * Injects one fault after another into a running workload, and requires a full recovery after each.
+ */
+final class FaultInjector implements AutoCloseable {
+  /** No send that starts in this period after the last recovery may fail. */
+  private static final Duration FINAL_PERIOD = Duration.ofSeconds(2);
+
+  private final ClusterProbe probe;
+  private final BenchRun run;
+  private final DisruptionMeter meter;
+  private final Consumer<String> eventListener;
+  private final BackgroundTasks tasks = new BackgroundTasks();
+  private final NodeFaults nodeFaults;
+  private final ClientFaults clientFaults;
+  private final List<InjectedFault> faults = new ArrayList<>();
+
+  private OptionalLong finalPeriodStartNanos = OptionalLong.empty();
+
+  FaultInjector(
+      ChaosCluster cluster,
+      ChaosDriver driver,
+      BenchRun run,
+      DisruptionMeter meter,
+      Consumer<String> eventListener) {
+    this.probe = cluster.probe;
+    this.run = run;
+    this.meter = meter;
+    this.eventListener = eventListener;
+    this.nodeFaults = new NodeFaults(cluster, run, tasks);
+    this.clientFaults = new ClientFaults(driver, run, tasks);
+  }
+
+  /**
+   * Starts faults until {@code duration} has passed, and returns after the final period.
+   *
+   * @throws IllegalStateException if the system does not recover
+   */
+  void injectFaults(FaultSchedule schedule, long seed, Duration duration)
+      throws IOException, InterruptedException {
+    FaultSequence sequence = new FaultSequence(schedule, seed);
+    awaitRecovery();
+    long startNanos = System.nanoTime();
+    do {
+      faults.add(injectFault(sequence.drawFault(), schedule.gap()));
+    } while (System.nanoTime() - startNanos < duration.toNanos() && !sequence.isExhausted());
+    finalPeriodStartNanos = OptionalLong.of(System.nanoTime());
+    Thread.sleep(FINAL_PERIOD);
+    awaitRecovery();
+  }
+
+  /** Call it after the drain. */
+  List<ChaosReport.FaultReport> measureFaults() {
+    return faults.stream().map(meter::measureFault).toList();
+  }
+
+  /**
+   * Returns whether a send that started after the last recovery has failed. Call it after the
+   * drain.
+   */
+  boolean hasFailedSendAfterFaults() {
+    return finalPeriodStartNanos.isPresent()
+        && meter.failedSends.findCompletionAfter(finalPeriodStartNanos.getAsLong()).isPresent();
+  }
+
+  @Override
+  public void close() {
+    tasks.close();
+  }
+
+  private InjectedFault injectFault(PlannedFault planned, Duration gap)
+      throws IOException, InterruptedException {
+    String name = planned.step().formatName();
+    List<PreparedFault> parts = prepareParts(planned.step(), new SplittableRandom(planned.seed()));
+    String targets =
+        parts.stream().map(PreparedFault::targets).collect(Collectors.joining(" and "));
+    long initialTerms = probe.sumTerms();
+    long initialFailedSends = run.getFailedSendCount();
+    eventListener.accept(
+        "fault "
+            + (faults.size() + 1)
+            + ": "
+            + name
+            + " ("
+            + targets
+            + ") for "
+            + Units.formatDuration(planned.duration()));
+
+    long startedAtMs = System.currentTimeMillis();
+    long startNanos = System.nanoTime();
+    List<Task> endTasks = new ArrayList<>();
+    for (PreparedFault part : parts) {
+      endTasks.add(part.starter().startFault());
+    }
+    long effectiveNanos = System.nanoTime();
+    Thread.sleep(planned.duration());
+
+    long endNanos = System.nanoTime();
+    // The client fault ends concurrently, because either part may wait for the other.
+    endTasks.stream().skip(1).forEach(tasks::startTask);
+    endTasks.getFirst().run();
+    awaitRecovery();
+    long recoveredNanos = System.nanoTime();
+    eventListener.accept(
+        "recovered from "
+            + name
+            + ", "
+            + TimeUnit.NANOSECONDS.toMillis(recoveredNanos - endNanos)
+            + " ms after its end");
+    Thread.sleep(gap);
+    return new InjectedFault(
+        name,
+        targets,
+        startedAtMs,
+        startNanos,
+        effectiveNanos,
+        endNanos,
+        recoveredNanos,
+        System.nanoTime(),
+        probe.sumTerms() - initialTerms,
+        run.getFailedSendCount() - initialFailedSends);
+  }
+
+  private List<PreparedFault> prepareParts(FaultStep step, RandomGenerator random)
+      throws IOException, InterruptedException {
+    if (step.kind().isClientFault()) {
+      return List.of(clientFaults.prepareFault(step.kind(), random));
+    }
+    PreparedFault nodeFault = nodeFaults.prepareFault(step, random);
+    return step.concurrentKind() == null
+        ? List.of(nodeFault)
+        : List.of(nodeFault, clientFaults.prepareFault(step.concurrentKind(), random));
+  }
+
+  private void awaitRecovery() throws InterruptedException {
+    tasks.awaitTasks();
+    probe.awaitRecovery();
+    for (ConsumerGroupRunner group : run.listConsumerGroups()) {
+      group.awaitAssignment();
+    }
+    long startNanos = System.nanoTime();
+    Waiting.waitUntil(
+        () -> meter.acknowledgedSends.findCompletionAfter(startNanos).isPresent(),
+        () -> "the acknowledgement of a new send");
+  }
+}
