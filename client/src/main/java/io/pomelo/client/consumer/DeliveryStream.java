@@ -9,7 +9,9 @@ import io.pomelo.protocol.consumer.StreamQueue;
 import io.pomelo.protocol.consumer.UpdateStreamRequest;
 import io.pomelo.protocol.frame.FrameType;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +35,10 @@ final class DeliveryStream {
   private static final int SILENT_STREAMS_PER_EXTENSION = 3;
 
   private static final Duration OPEN_TIMEOUT = Duration.ofMillis(700);
+
+  /** Without a stream, the wait for one replica's response before another is asked too. */
+  private static final Duration HEDGE_DELAY = Duration.ofMillis(100);
+
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
   private static final Duration SELECTION_INTERVAL = Duration.ofSeconds(1);
 
@@ -43,6 +49,10 @@ final class DeliveryStream {
   private final PrefetchBudget budget;
   private final long membershipId;
   private final Deadline nextSelection;
+
+  /** The streams that are being opened, by node id. The first that is accepted is used. */
+  private final Map<Integer, Integer> openingStreamIds = new HashMap<>();
+
   private int nodeId = ReplicaSelector.NO_NODE;
   private int streamId;
 
@@ -51,7 +61,6 @@ final class DeliveryStream {
 
   private int silentPollCount;
   private int silentStreamCount;
-  private boolean opening;
   private boolean closed;
 
   DeliveryStream(
@@ -74,9 +83,9 @@ final class DeliveryStream {
       silentStreamCount++;
       abandonReplica(nodeId, "no frame arrived in time");
     }
-    if (!opening && !closed && nextSelection.hasPassed()) {
-      nextSelection.setAfter(SELECTION_INTERVAL);
-      int selectedNodeId = replicas.selectNode();
+    if (!closed && nextSelection.hasPassed() && (!isOpen() || openingStreamIds.isEmpty())) {
+      nextSelection.setAfter(isOpen() ? SELECTION_INTERVAL : HEDGE_DELAY);
+      int selectedNodeId = replicas.selectNode(openingStreamIds.keySet());
       if (selectedNodeId != nodeId) {
         openStream(selectedNodeId);
       }
@@ -150,7 +159,7 @@ final class DeliveryStream {
 
   private void openStream(int newNodeId) {
     int newStreamId = context.streamIds().getAsInt();
-    opening = true;
+    openingStreamIds.put(newNodeId, newStreamId);
     connections.sendRequest(
         newNodeId,
         Call.withEmptyResponse(
@@ -159,7 +168,7 @@ final class DeliveryStream {
         Callback.of(
             response -> switchStream(newNodeId, newStreamId),
             failure -> {
-              opening = false;
+              openingStreamIds.remove(newNodeId, newStreamId);
               // After a timeout, the replica may still open the stream.
               sendClose(newNodeId, newStreamId);
               replicas.reportFailure(newNodeId);
@@ -168,11 +177,12 @@ final class DeliveryStream {
   }
 
   private void switchStream(int newNodeId, int newStreamId) {
-    opening = false;
-    if (closed) {
+    if (!openingStreamIds.remove(newNodeId, newStreamId) || closed) {
       sendClose(newNodeId, newStreamId);
       return;
     }
+    openingStreamIds.clear();
+    nextSelection.setAfter(SELECTION_INTERVAL);
     closeCurrentStream();
     nodeId = newNodeId;
     streamId = newStreamId;

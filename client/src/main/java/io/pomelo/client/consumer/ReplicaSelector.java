@@ -13,6 +13,7 @@ import io.pomelo.protocol.metadata.NodeMetadata;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -46,21 +47,31 @@ final class ReplicaSelector {
     this.followerNumber = followerNumber;
   }
 
-  /** Returns a usable follower, else the leader, else the node whose failure is the oldest. */
-  int selectNode() {
+  /**
+   * Returns a usable follower, else the leader, else the node whose failure is the oldest; or
+   * {@link #NO_NODE} if all are in {@code excludedIds}.
+   */
+  int selectNode(Set<Integer> excludedIds) {
     long nowNanos = clock.getMonotonicNanos();
     failureTimesNanos.values().removeIf(timeNanos -> nowNanos - timeNanos >= AVOIDANCE_NANOS);
     int leaderId = cluster.getGroupLeader(groupId).getLeaderId();
     List<Integer> usableIds =
         cluster.getMetadataCache().getMetadata().listGroupNodes(groupId).stream()
             .map(NodeMetadata::nodeId)
-            .filter(nodeId -> !failureTimesNanos.containsKey(nodeId))
+            .filter(
+                nodeId -> !failureTimesNanos.containsKey(nodeId) && !excludedIds.contains(nodeId))
             .toList();
     List<Integer> followerIds = usableIds.stream().filter(nodeId -> nodeId != leaderId).toList();
     if (!followerIds.isEmpty()) {
       return followerIds.get(Math.floorMod(followerNumber, followerIds.size()));
     }
-    return usableIds.isEmpty() ? failureTimesNanos.keySet().iterator().next() : leaderId;
+    if (!usableIds.isEmpty()) {
+      return leaderId;
+    }
+    return failureTimesNanos.keySet().stream()
+        .filter(nodeId -> !excludedIds.contains(nodeId))
+        .findFirst()
+        .orElse(NO_NODE);
   }
 
   void reportFailure(int nodeId) {
@@ -74,7 +85,7 @@ final class ReplicaSelector {
   /** Sends {@code call} to the replica that served the last one, until that replica fails. */
   <T> void sendRequest(Call<T> call, Callback<T> callback) {
     if (requestNodeId == NO_NODE) {
-      requestNodeId = selectNode();
+      requestNodeId = selectNode(Set.of());
     }
     int nodeId = requestNodeId;
     cluster

@@ -114,6 +114,20 @@ class GroupMemberTest {
   }
 
   @Test
+  void silentLeaderDoesNotDelayTheReturnToAFollower() {
+    fixture.startConsumer(message -> {});
+    brokers.pauseNode(LEADER_ID);
+    List.of(1, 2).forEach(brokers::killNode);
+    fixture.advanceMs(150);
+
+    List.of(1, 2).forEach(brokers::resumeNode);
+    fixture.appendMessages("a1");
+    fixture.advanceMs(200);
+
+    assertThat(fixture.listHandledBodies()).containsExactly("a1");
+  }
+
+  @Test
   void retryingAPausedFollowerDoesNotInterruptDelivery() {
     fixture.startConsumer(message -> {});
     brokers.pauseNode(2);
