@@ -114,6 +114,8 @@ final class Leader implements RoleState {
 
   private void stepDownIfUnfit() {
     if (!quorum.checkContact()) {
+      // In a one-way partition, the followers have received every heartbeat until now.
+      node.getPeerIds().forEach(nodeId -> node.sendMessage(nodeId, Notification.STEPPED_DOWN));
       stepDown("a majority is unreachable");
     } else if (!node.isVoter() && isMembershipCommitted()) {
       String reason = "it was removed from the group";

@@ -105,6 +105,8 @@ final class RaftNode {
       candidate.handleResponse(sender, response);
     } else if (message == Notification.TIMEOUT_NOW && canCampaign()) {
       startElection();
+    } else if (message == Notification.STEPPED_DOWN && role.getLeaderId() == sender.nodeId()) {
+      becomeFollower(NO_NODE);
     }
   }
 

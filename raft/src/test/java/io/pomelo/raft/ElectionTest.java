@@ -43,6 +43,17 @@ class ElectionTest extends ThreeNodeTestBase {
     assertThat(leader.getReplica().hasRecentLeaderContact()).isFalse();
   }
 
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void leaderThatReceivesNothingIsReplacedWithinTwoSeconds(long seed) {
+    startGroup(seed);
+
+    group.getNetwork().blockDirection(follower.getNodeId(), leader.getNodeId());
+    group.getNetwork().blockDirection(otherFollower.getNodeId(), leader.getNodeId());
+
+    fixture.awaitOtherLeader(leader, 1800);
+  }
+
   @Test
   void f04BlockedLinkToOneFollowerLeavesLeadershipStable() {
     group.getNetwork().blockLink(leader.getNodeId(), follower.getNodeId());

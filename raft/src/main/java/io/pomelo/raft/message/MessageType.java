@@ -18,7 +18,8 @@ public enum MessageType {
   CHUNK_REQUEST(10),
   CHUNK(11),
   REPAIR_REQUEST(12),
-  REPAIR_RESPONSE(13);
+  REPAIR_RESPONSE(13),
+  STEPPED_DOWN(14);
 
   private static final List<MessageType> TYPES = List.of(values());
 
@@ -50,6 +51,7 @@ public enum MessageType {
       case VOTE_RESPONSE -> VoteResponse.decode(source);
       case STALE_TERM -> Notification.STALE_TERM;
       case TIMEOUT_NOW -> Notification.TIMEOUT_NOW;
+      case STEPPED_DOWN -> Notification.STEPPED_DOWN;
       case HISTORY_UPDATE -> HistoryUpdate.decode(source);
       case MANIFEST_REQUEST -> SnapshotMessage.ManifestRequest.decode(source);
       case MANIFEST -> SnapshotMessage.Manifest.decode(source);

@@ -8,7 +8,12 @@ public enum Notification implements PeerMessage {
   STALE_TERM(MessageType.STALE_TERM),
 
   /** The leader has stepped down, and asks the receiver to start an election without a pre-vote. */
-  TIMEOUT_NOW(MessageType.TIMEOUT_NOW);
+  TIMEOUT_NOW(MessageType.TIMEOUT_NOW),
+
+  /**
+   * The leader has stepped down without a successor, so its followers need not wait for a timeout.
+   */
+  STEPPED_DOWN(MessageType.STEPPED_DOWN);
 
   private final MessageType type;
 
