@@ -53,15 +53,26 @@ class ArchitectureTest {
 
   @Test
   void generatorUsesOnlyThePublicClient() {
-    noClasses().that().resideInAPackage("io.pomelo.bench..").and().resideOutsideOfPackage("io.pomelo.bench.chaos")
-        .should().dependOnClassesThat().resideInAnyPackage("io.pomelo.client.*..", "io.pomelo.server..", "io.pomelo.bench.chaos")
+    noClasses()
+        .that()
+        .resideInAPackage("io.pomelo.bench..")
+        .and()
+        .resideOutsideOfPackage("io.pomelo.bench.chaos")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("io.pomelo.client.*..", "io.pomelo.server..", "io.pomelo.bench.chaos")
         .check(CLASSES);
   }
 
   @Test
   void faultInjectorReplacesOnlyTheRuntimeOfAClient() {
-    noClasses().that().resideInAPackage("io.pomelo.bench.chaos")
-        .should().dependOnClassesThat(Predicates.resideInAPackage("io.pomelo.client.*..").and(Predicates.resideOutsideOfPackage("io.pomelo.client.runtime")))
+    noClasses()
+        .that()
+        .resideInAPackage("io.pomelo.bench.chaos")
+        .should()
+        .dependOnClassesThat(
+            Predicates.resideInAPackage("io.pomelo.client.*..")
+                .and(Predicates.resideOutsideOfPackage("io.pomelo.client.runtime")))
         .check(CLASSES);
   }
 

@@ -8,6 +8,8 @@ import io.pomelo.protocol.PomeloException;
 import io.pomelo.server.Failures;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.cluster.LocalClusterBuilder;
+import io.pomelo.server.verify.StorageVerifier;
+import io.pomelo.server.verify.VerificationReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -119,7 +121,32 @@ public final class ChaosRun {
     return load;
   }
 
-  private int verifyStorage(LocalCluster nodes) throws IOException {
-    return 0;
+  private int verifyStorage(LocalCluster nodes) throws InterruptedException {
+    int validCount = 0;
+    for (int nodeId = 0; nodeId < nodes.getNodeCount(); nodeId++) {
+      eventListener.accept("verifying the storage of node " + nodeId);
+      try {
+        VerificationReport report = StorageVerifier.verifyDirectory(nodes.getDataDirectory(nodeId));
+        if (report.isValid()) {
+          validCount++;
+        } else {
+          List<?> findings = report.findings();
+          failures.add(
+              "storage verify has "
+                  + findings.size()
+                  + " findings on node "
+                  + nodeId
+                  + "; the first is "
+                  + findings.getFirst());
+        }
+      } catch (IOException e) {
+        failures.add(
+            "cannot verify the storage of node " + nodeId + ": " + Failures.describeFailure(e));
+      }
+      if (Thread.interrupted()) {
+        throw new InterruptedException("interrupted during the storage verification");
+      }
+    }
+    return validCount;
   }
 }

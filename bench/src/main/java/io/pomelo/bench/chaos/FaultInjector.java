@@ -4,6 +4,7 @@ import io.pomelo.bench.chaos.BackgroundTasks.Task;
 import io.pomelo.bench.chaos.FaultSequence.PlannedFault;
 import io.pomelo.bench.generator.BenchRun;
 import io.pomelo.bench.generator.ConsumerGroupRunner;
+import io.pomelo.bench.report.LatencyMetric;
 import io.pomelo.bench.workload.FaultSchedule;
 import io.pomelo.bench.workload.FaultSchedule.FaultStep;
 import io.pomelo.protocol.Units;
@@ -17,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Injects one fault after another into a running workload, and requires a full recovery after each.
@@ -24,6 +26,9 @@ import java.util.stream.Collectors;
 final class FaultInjector implements AutoCloseable {
   /** No send that starts in this period after the last recovery may fail. */
   private static final Duration FINAL_PERIOD = Duration.ofSeconds(2);
+
+  /** A higher median latency means that the generator or the consumers still have a backlog. */
+  private static final long CAUGHT_UP_LATENCY_MS = 1_000;
 
   private final ClusterProbe probe;
   private final BenchRun run;
@@ -127,6 +132,14 @@ final class FaultInjector implements AutoCloseable {
             + TimeUnit.NANOSECONDS.toMillis(recoveredNanos - endNanos)
             + " ms after its end");
     Thread.sleep(gap);
+    Waiting.waitUntil(
+        this::hasCaughtUp,
+        () ->
+            "the median send and delivery latencies to fall below "
+                + CAUGHT_UP_LATENCY_MS
+                + " ms; the rate may be too high for this machine");
+    // Calls at the very end of the gap may be interrupted by the next fault.
+    long observedUntilNanos = System.nanoTime() - gap.toNanos() / 4;
     return new InjectedFault(
         name,
         targets,
@@ -135,7 +148,7 @@ final class FaultInjector implements AutoCloseable {
         effectiveNanos,
         endNanos,
         recoveredNanos,
-        System.nanoTime(),
+        observedUntilNanos,
         probe.sumTerms() - initialTerms,
         run.getFailedSendCount() - initialFailedSends);
   }
@@ -149,6 +162,15 @@ final class FaultInjector implements AutoCloseable {
     return step.concurrentKind() == null
         ? List.of(nodeFault)
         : List.of(nodeFault, clientFaults.prepareFault(step.concurrentKind(), random));
+  }
+
+  private boolean hasCaughtUp() {
+    return run.getLatestProgress().stream()
+        .flatMap(
+            progress ->
+                Stream.of(LatencyMetric.SEND_ACK, LatencyMetric.DELIVERY)
+                    .map(progress.samples()::getPercentiles))
+        .allMatch(latency -> latency.p50() < CAUGHT_UP_LATENCY_MS);
   }
 
   private void awaitRecovery() throws InterruptedException {

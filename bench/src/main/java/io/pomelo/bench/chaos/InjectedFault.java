@@ -6,7 +6,7 @@ package io.pomelo.bench.chaos;
  * @param effectiveNanos when the fault had certainly taken effect
  * @param endNanos when its removal began
  * @param recoveredNanos when the replicas and the consumer groups had recovered
- * @param observedUntilNanos the end of the gap after that
+ * @param observedUntilNanos shortly before the end of the gap after that
  */
 record InjectedFault(
     String name,

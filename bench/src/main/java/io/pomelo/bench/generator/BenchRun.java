@@ -1,14 +1,15 @@
 package io.pomelo.bench.generator;
-import io.pomelo.bench.driver.DriverProducer;
 
 import io.pomelo.bench.checker.Outage;
 import io.pomelo.bench.checker.PromiseChecker;
 import io.pomelo.bench.driver.BrokerDriver;
+import io.pomelo.bench.driver.DriverProducer;
 import io.pomelo.bench.ledger.Ledger;
 import io.pomelo.bench.report.BenchReport;
 import io.pomelo.bench.report.BenchReport.RunDescription;
 import io.pomelo.bench.report.CountMetric;
 import io.pomelo.bench.report.Measurements;
+import io.pomelo.bench.report.Progress;
 import io.pomelo.bench.report.ReportBuilder;
 import io.pomelo.bench.report.Timeline;
 import io.pomelo.bench.workload.Workload;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -162,6 +164,11 @@ public final class BenchRun implements AutoCloseable {
   /** Returns the refused, unknown and unsent messages so far. */
   public long getFailedSendCount() {
     return CountMetric.FAILED_SENDS.stream().mapToLong(context.measurements()::getTotalCount).sum();
+  }
+
+  /** Returns the measurements of the last completed second. */
+  public Optional<Progress> getLatestProgress() {
+    return monitor.getLatestProgress();
   }
 
   public List<DriverProducer> listProducers() {

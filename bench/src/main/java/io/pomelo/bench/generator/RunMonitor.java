@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
@@ -23,6 +24,8 @@ final class RunMonitor {
   private final TransactionDecider decider;
   private final List<ConsumerGroupRunner> consumerGroups;
   private final Set<OutageInterval> declaredOutages = new HashSet<>();
+
+  private volatile Optional<Progress> latestProgress = Optional.empty();
 
   RunMonitor(
       RunContext context,
@@ -58,6 +61,11 @@ final class RunMonitor {
     }
   }
 
+  /** Any thread may call this. */
+  Optional<Progress> getLatestProgress() {
+    return latestProgress;
+  }
+
   /** Declares the outage file's new intervals, and returns its errors. */
   List<String> loadOutages() {
     Path file = context.options().outageFile;
@@ -87,6 +95,7 @@ final class RunMonitor {
     var _ = loadOutages();
     Progress progress = context.measurements().collectSamples(context.checker().getViolations());
     context.options().progressListener.accept(progress);
+    latestProgress = Optional.of(progress);
     decider.releaseConfirmedCommits();
     consumerGroups.forEach(ConsumerGroupRunner::replaceFailedMembers);
     limitMemory();

@@ -7,15 +7,10 @@ import io.pomelo.bench.generator.BenchRun;
 import io.pomelo.bench.generator.MaxRateSearch;
 import io.pomelo.bench.generator.RunOptions;
 import io.pomelo.bench.report.BenchReport;
-import io.pomelo.bench.workload.WorkloadFiles;
-import io.pomelo.cli.OutputFormat;
 import io.pomelo.cli.OutputOption;
 import io.pomelo.cli.ServerOption;
-import io.pomelo.cli.SizeConverter;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -99,7 +94,7 @@ final class BenchRunCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     RunOptions options = createOptions();
-reportOption.checkWritable();
+    reportOption.checkWritable();
     BenchReport report;
     try (ShutdownGuard _ = new ShutdownGuard();
         BrokerDriver driver = new PomeloDriver(server.getServers())) {
@@ -137,7 +132,7 @@ reportOption.checkWritable();
     try (BenchRun run = BenchRun.start(driver, options)) {
       BenchReport report = run.awaitReportOrAbort();
       // Before the clean-up, which is slow on an unavailable cluster.
-reportOption.publishResult(output, report, ReportText.formatReport(report));
+      reportOption.publishResult(output, report, ReportText.formatReport(report));
       return report;
     }
   }
@@ -148,7 +143,8 @@ reportOption.publishResult(output, report, ReportText.formatReport(report));
         MaxRateSearch.findMaxRate(
             options.getRate(driver.getGroupCount()),
             trialRate -> runTrial(driver, options.rate(trialRate)));
-reportOption.publishResult(output,
+    reportOption.publishResult(
+        output,
         new SearchReport(result.maxRatePerS(), result.trials(), result.report()),
         ReportText.formatSearch(result));
     return result.report();
@@ -171,5 +167,4 @@ reportOption.publishResult(output,
             workload,
             options.getRate(driver.getGroupCount()));
   }
-
 }

@@ -15,9 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 
 /** Runs the order pipeline on a temporary cluster, through a leader failure. */
@@ -33,12 +31,15 @@ public final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    return WorkDirectory.runInDirectory(Files.createTempDirectory("pomelo-demo-"), output.getErr(),
+    return WorkDirectory.runInDirectory(
+        Files.createTempDirectory("pomelo-demo-"),
+        output.getErr(),
         directory -> {
           BenchReport report = runDemo(directory);
           printReport(report);
           return report.violationCount() == 0;
-        }, () -> {});
+        },
+        () -> {});
   }
 
   private BenchReport runDemo(Path directory) throws IOException, InterruptedException {
@@ -104,5 +105,4 @@ public final class DemoCommand implements Callable<Integer> {
                     : "The demo failed: a promise was violated."));
     output.getOut().flush();
   }
-
 }

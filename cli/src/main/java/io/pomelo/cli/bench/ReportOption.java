@@ -1,17 +1,20 @@
 package io.pomelo.cli.bench;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 import io.pomelo.cli.OutputFormat;
 import io.pomelo.cli.OutputOption;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The {@code --report} option. */
 final class ReportOption {
-  @Option(names = "--report", paramLabel = "FILE", description = "Also write the JSON report to FILE.")
+  @Option(
+      names = "--report",
+      paramLabel = "FILE",
+      description = "Also write the JSON report to FILE.")
   private @Nullable Path file;
 
   /** An unwritable path must fail before the run, not after it. */

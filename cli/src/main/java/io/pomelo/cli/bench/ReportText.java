@@ -1,6 +1,7 @@
 package io.pomelo.cli.bench;
-import io.pomelo.bench.chaos.ChaosReport;
 
+import io.pomelo.bench.chaos.ChaosReport;
+import io.pomelo.bench.checker.LateTimers;
 import io.pomelo.bench.generator.MaxRateSearch;
 import io.pomelo.bench.report.BenchReport;
 import io.pomelo.bench.report.Percentiles;
@@ -28,9 +29,19 @@ final class ReportText {
   }
 
   static String formatChaos(ChaosReport report) {
-    return String.join("\n", formatThroughput(report.load()), formatFaultKinds(report), formatPromises(report.load()),
-        formatErrors(report.failures()) + formatErrors(report.load().errors())
-            + (report.hasPassed() ? "Passed" : "FAILED") + ": " + report.faults().size() + " faults, storage valid on " + report.verifiedNodeCount() + " nodes.\n");
+    return String.join(
+        "\n",
+        formatThroughput(report.load()),
+        formatFaultKinds(report),
+        formatPromises(report.load()),
+        formatErrors(report.failures())
+            + formatErrors(report.load().errors())
+            + (report.hasPassed() ? "Passed" : "FAILED")
+            + ": "
+            + report.faults().size()
+            + " faults, storage valid on "
+            + report.verifiedNodeCount()
+            + " nodes.\n");
   }
 
   static String formatSearch(MaxRateSearch.Result result) {
@@ -114,13 +125,7 @@ final class ReportText {
         + report.violationExamples().stream()
             .map(example -> "  " + example + "\n")
             .collect(Collectors.joining())
-        + report.lateTimers().stream()
-            .map(
-                timers ->
-                    (timers.excused() ? "  excused: " : "  not excused: ")
-                        + timers.formatDescription()
-                        + "\n")
-            .collect(Collectors.joining());
+        + formatLateTimers(report.lateTimers());
   }
 
   static String formatVerdict(BenchReport report) {
@@ -139,11 +144,41 @@ final class ReportText {
         : String.format(Locale.ROOT, "%.1f ms", statistic.applyAsDouble(percentiles));
   }
 
+  private static String formatLateTimers(List<LateTimers> ranges) {
+    long excusedCount =
+        ranges.stream().filter(LateTimers::excused).mapToLong(LateTimers::count).sum();
+    return ranges.stream()
+            .filter(timers -> !timers.excused())
+            .map(timers -> "  not excused: " + timers.formatDescription() + "\n")
+            .collect(Collectors.joining())
+        + (excusedCount == 0
+            ? ""
+            : String.format(
+                Locale.ROOT, "  %,d late timer deliveries are excused by outages%n", excusedCount));
+  }
+
   private static String formatFaultKinds(ChaosReport report) {
     String rowFormat = "%-34s %5s %13s %13s %18s %10s%n";
-    StringBuilder text = new StringBuilder(String.format(rowFormat, "Faults (worst times)", "count", "failed sends", "sends resume", "deliveries resume", "recovery"));
+    StringBuilder text =
+        new StringBuilder(
+            String.format(
+                rowFormat,
+                "Faults (worst times)",
+                "count",
+                "failed sends",
+                "sends resume",
+                "deliveries resume",
+                "recovery"));
     for (ChaosReport.KindReport kind : report.summarizeKinds()) {
-      text.append(String.format(rowFormat, "  " + kind.kind(), kind.count(), kind.failedSendCount(), kind.sendResumeMs().max() + " ms", kind.deliveryResumeMs().max() + " ms", kind.recoveryMs().max() + " ms"));
+      text.append(
+          String.format(
+              rowFormat,
+              "  " + kind.kind(),
+              kind.count(),
+              kind.failedSendCount(),
+              kind.sendResumeMs().max() + " ms",
+              kind.deliveryResumeMs().max() + " ms",
+              kind.recoveryMs().max() + " ms"));
     }
     return text.toString();
   }

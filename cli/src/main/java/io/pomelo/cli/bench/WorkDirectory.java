@@ -2,8 +2,8 @@ package io.pomelo.cli.bench;
 
 import io.pomelo.bench.chaos.FileTrees;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import picocli.CommandLine.ExitCode;
 
 /** Runs a check in a temporary directory, which is kept only if the check fails. */
@@ -16,8 +16,13 @@ final class WorkDirectory {
 
   private WorkDirectory() {}
 
-  /** Returns the exit code. After a failure, it prints the directory's path and then calls {@code failureListener}. */
-  static int runInDirectory(Path directory, PrintWriter errorOutput, Check check, Runnable failureListener) throws IOException, InterruptedException {
+  /**
+   * Returns the exit code. After a failure, it prints the directory's path and then calls {@code
+   * failureListener}.
+   */
+  static int runInDirectory(
+      Path directory, PrintWriter errorOutput, Check check, Runnable failureListener)
+      throws IOException, InterruptedException {
     try (ShutdownGuard _ = new ShutdownGuard()) {
       boolean needsDiagnosis = true;
       try {

@@ -1,26 +1,39 @@
 package io.pomelo.cli.bench;
 
-import java.time.Duration;
-import java.util.Optional;
-import io.pomelo.cli.OutputOption;
 import io.pomelo.bench.generator.RunOptions;
+import io.pomelo.bench.workload.WorkloadFiles;
+import io.pomelo.cli.OutputOption;
 import io.pomelo.cli.SizeConverter;
 import io.pomelo.protocol.Units;
-import io.pomelo.bench.workload.WorkloadFiles;
+import java.time.Duration;
+import java.util.Optional;
 import picocli.CommandLine.Option;
 
 /** The overrides of a workload that have the same defaults in all benchmark commands. */
 final class WorkloadOptions {
-  @Option(names = "--seed", paramLabel = "N", description = "Seed of all random choices (default: the workload's).")
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Seed of all random choices (default: the workload's).")
   private Optional<Long> seed = Optional.empty();
 
-  @Option(names = "--body-size", paramLabel = "SIZE", converter = SizeConverter.class, description = "Mean body size.")
+  @Option(
+      names = "--body-size",
+      paramLabel = "SIZE",
+      converter = SizeConverter.class,
+      description = "Mean body size.")
   private Optional<Long> bodySize = Optional.empty();
 
-  @Option(names = "--queues", paramLabel = "N", description = "Queues of each topic in each broker group.")
+  @Option(
+      names = "--queues",
+      paramLabel = "N",
+      description = "Queues of each topic in each broker group.")
   private Optional<Integer> queueCount = Optional.empty();
 
-  @Option(names = "--drain-timeout", paramLabel = "D", description = "Time without a delivery after which missing messages are lost (default: 60s).")
+  @Option(
+      names = "--drain-timeout",
+      paramLabel = "D",
+      description = "Time without a delivery after which missing messages are lost (default: 60s).")
   private Optional<Duration> drainTimeout = Optional.empty();
 
   /** Throws {@link IllegalArgumentException} for an invalid workload or option. */
@@ -37,6 +50,8 @@ final class WorkloadOptions {
   String formatArguments() {
     return bodySize.map(size -> " --body-size " + Units.formatSize(size)).orElse("")
         + queueCount.map(count -> " --queues " + count).orElse("")
-        + drainTimeout.map(timeout -> " --drain-timeout " + Units.formatDuration(timeout)).orElse("");
+        + drainTimeout
+            .map(timeout -> " --drain-timeout " + Units.formatDuration(timeout))
+            .orElse("");
   }
 }
