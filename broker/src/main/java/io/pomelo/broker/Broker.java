@@ -200,7 +200,7 @@ public final class Broker implements StateMachine, RequestHandler {
         return true;
       }
     }
-    return false;
+    return queues.needsCheckpoint();
   }
 
   @Override

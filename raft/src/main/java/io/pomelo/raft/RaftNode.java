@@ -218,11 +218,6 @@ final class RaftNode {
     this.isBlockedByDamage = isBlockedByDamage;
   }
 
-  /** Returns whether the peers may yet report that this directory is an old copy. */
-  boolean isAwaitingRestoreCheck() {
-    return !restoreDetector.isStartupCheckDone();
-  }
-
   /**
    * Returns the point that a candidate's log must reach to get this node's vote. It covers every
    * entry that the node has acknowledged, including entries that it has since lost to corruption.

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 final class Repairer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Repairer.class);
   private static final long RETRY_INTERVAL_MS = 500;
-  private static final int FAILURES_PER_LOG_MESSAGE = 60;
+  private static final long FAILURE_LOG_INTERVAL_MS = 10_000;
 
   /** Gives the peers time to repair their own copies. */
   private static final int MAX_CONCLUSIVE_FAILURES = 20;
@@ -40,6 +40,7 @@ final class Repairer {
   private long appliedPosition;
   private long applyProgressTimeMs;
   private long nextLogTimeMs;
+  private long nextFailureLogTimeMs;
   private long repairCount;
 
   Repairer(RaftNode node) {
@@ -159,7 +160,8 @@ final class Repairer {
 
   private void handleFailure(RepairAttempt failed) {
     Damage damage = failed.item.getDamage();
-    if (failed.item.getFailureCount() % FAILURES_PER_LOG_MESSAGE == 0) {
+    if (node.getTimeMs() >= nextFailureLogTimeMs) {
+      nextFailureLogTimeMs = node.getTimeMs() + FAILURE_LOG_INTERVAL_MS;
       LOGGER.error(
           "{} has no intact copy yet ({}), and keeps asking: {}",
           node.name,

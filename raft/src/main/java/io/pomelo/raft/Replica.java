@@ -54,8 +54,14 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   /** The leadership that the state machine was told about. */
   private @Nullable Leader announcedLeader;
 
-  /** The position that apply must reach before a rebuilt or restored replica answers requests. */
-  private long recoveryEndPosition;
+  /**
+   * The position that apply must reach, after a start or a rebuild, before the replica answers
+   * requests.
+   */
+  private long recoveryEndPosition = Long.MAX_VALUE;
+
+  /** Whether this process has run on an empty, restored or damaged state. */
+  private boolean hasLostState;
 
   private boolean isClosed;
 
@@ -258,13 +264,20 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   }
 
   private void updateRecoveryEnd() {
-    // The minimum fixes the position when the replica becomes a voter, and follows a truncation.
-    recoveryEndPosition =
-        node.isLearner() || !repairer.isRecovered()
-            ? Long.MAX_VALUE
-            : Math.min(
-                recoveryEndPosition,
-                Math.max(node.getGroupCommitPosition(), node.log.getEndPosition()));
+    if (node.isLearner() || !repairer.isRecovered()) {
+      hasLostState = true;
+      recoveryEndPosition = Long.MAX_VALUE;
+    } else if (isLeaderKnown()) {
+      // The minimum fixes the position at the first contact, and follows a truncation.
+      recoveryEndPosition =
+          Math.min(
+              recoveryEndPosition,
+              Math.max(node.getGroupCommitPosition(), node.log.getEndPosition()));
+    }
+  }
+
+  private boolean isLeaderKnown() {
+    return node.getRoleState().getLeaderId() != RaftNode.NO_NODE;
   }
 
   private Role getRole() {
@@ -374,10 +387,11 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
 
   @Override
   public boolean isRecovering() {
+    // Without a leader nothing can be replayed, and the checkpoint is the best state there is.
+    boolean mustCatchUp =
+        hasLostState || isLeaderKnown() || node.getTimeMs() < Timeouts.FIRST_LEADER_MS;
     return !isLeader()
-        && (node.isLearner()
-            || node.isAwaitingRestoreCheck()
-            || getAppliedPosition() < recoveryEndPosition);
+        && (node.isLearner() || (getAppliedPosition() < recoveryEndPosition && mustCatchUp));
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.pomelo.raft;
 import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.storage.CorruptionException;
+import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.log.CommitLog;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -77,7 +78,10 @@ final class StateLoader<M extends StateMachine> {
     LOGGER.warn("Rebuilding the state in {}: {}", directory, cause.getMessage());
     Path emptyDirectory = directories.allocatePath();
     directories.makeCurrent(emptyDirectory);
-    environment.fileSystem().deleteRecursively(directory);
+    // This follows any background task of the machine whose construction has failed.
+    StorageExecutors executors = environment.executors();
+    executors.executeIo(
+        executors.background(), () -> environment.fileSystem().deleteRecursively(directory));
     return StoredState.open(emptyDirectory, environment);
   }
 }

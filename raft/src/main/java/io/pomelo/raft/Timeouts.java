@@ -23,6 +23,9 @@ final class Timeouts {
    */
   static final long DAMAGED_CANDIDATE_DELAY_MS = 6000;
 
+  /** How long a restarted replica waits for a leader before it answers from its checkpoint. */
+  static final long FIRST_LEADER_MS = 2000;
+
   private Timeouts() {}
 
   /** Returns how long to wait for a silent leader, or for votes, which need disk writes. */

@@ -199,8 +199,7 @@ class StorageVerifierTest {
 
   @Test
   void findsAMessageThatIsIndexedTwiceAndTheOneThatItDisplaces() throws IOException {
-    forgeBlock(
-        INDEX_FILE, block -> block.put(SECOND_ENTRY, block, FIRST_ENTRY, REFERENCE_BYTES));
+    forgeBlock(INDEX_FILE, block -> block.put(SECOND_ENTRY, block, FIRST_ENTRY, REFERENCE_BYTES));
 
     assertFinding(Invariant.I2, INDEX_FILE, "indexes the same message as offset 0 of queue 0");
     assertFinding(Invariant.I2, INDEX_FILE, "that the log publishes");

@@ -49,6 +49,7 @@ public final class QueueTable implements BrokerComponent {
 
   private long[] publishedBytes = new long[0];
   private int queueIdLimit;
+  private long capturedMetadataVersion;
   private long lowestRecordPosition = Long.MAX_VALUE;
 
   public QueueTable(BrokerContext context, Checkpoint checkpoint, ClusterMetadata initialMetadata)
@@ -66,6 +67,7 @@ public final class QueueTable implements BrokerComponent {
     } else {
       restoreState(section);
     }
+    capturedMetadataVersion = metadata.getVersion();
     dispatcher.registerCommandHandler(
         UPDATE_METADATA,
         command -> {
@@ -83,7 +85,7 @@ public final class QueueTable implements BrokerComponent {
     if (context.log().isRecovering()) {
       throw new PomeloException(
           ErrorCode.REPLICA_UNAVAILABLE,
-          "the replica is being rebuilt, and has no current metadata yet");
+          "the replica is catching up, and has no current metadata yet");
     }
     request.sendResponse(metadata.getUpdateSince(query.knownVersion()));
   }
@@ -94,6 +96,14 @@ public final class QueueTable implements BrokerComponent {
 
   public ClusterMetadata getMetadata() {
     return metadata;
+  }
+
+  /**
+   * Returns whether the metadata has changed since the last checkpoint, which is all that a restart
+   * without a leader can serve.
+   */
+  public boolean needsCheckpoint() {
+    return capturedMetadataVersion != metadata.getVersion();
   }
 
   /** Replicates an update from the controller, if this replica leads. */
@@ -197,6 +207,7 @@ public final class QueueTable implements BrokerComponent {
 
   @Override
   public void captureCheckpoint(CheckpointBuilder builder) {
+    capturedMetadataVersion = metadata.getVersion();
     indexStore.captureCheckpoint(builder);
     context.addSection(builder, SECTION, this::encodeState);
   }

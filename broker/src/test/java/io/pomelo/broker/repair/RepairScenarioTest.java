@@ -229,13 +229,17 @@ class RepairScenarioTest {
   }
 
   @Test
-  void restartedReplicaAnswersMetadataWithoutALeader() {
+  void restartedReplicaAnswersRecentMetadataWithoutALeader() {
+    brokers.createTopic("payments", TopicConfig.DEFAULT);
+    group.runFor(1000);
     group.getNodes().forEach(SimulatedNode::kill);
     follower.start();
+    assertThat(requestMetadata(follower)).isEqualTo(ErrorCode.REPLICA_UNAVAILABLE);
 
-    group.runFor(1100);
+    group.runFor(2100);
 
     assertThat(requestMetadata(follower)).isEqualTo(ErrorCode.NONE);
+    assertThat(follower.getMachine().getMetadata().findTopic("payments")).isNotNull();
   }
 
   private static ErrorCode requestMetadata(SimulatedNode<Broker> node) {

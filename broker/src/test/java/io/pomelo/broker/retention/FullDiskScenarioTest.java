@@ -88,6 +88,8 @@ class FullDiskScenarioTest {
 
   @Test
   void leaderWithSpaceRefusesSendsWhenBothFollowersAreFull() {
+    // The checkpoint of the topic's creation would find the disks full before the first send does.
+    group.runFor(1000);
     fillDisks(group.getOtherNodes(group.awaitLeader()));
     sendBody("x".repeat(64 << 10));
     group.runFor(200);

@@ -38,8 +38,9 @@ public interface ReplicatedLog {
   boolean hasRecentLeaderContact();
 
   /**
-   * Returns whether the state may be older than one that this node has had before, because its disk
-   * was empty, restored or damaged. No request may be answered from it.
+   * Returns whether the replica has yet to catch up after a start or a rebuild, so that no request
+   * may be answered from its state. A replica with an intact disk stops waiting if its group has no
+   * leader.
    */
   boolean isRecovering();
 

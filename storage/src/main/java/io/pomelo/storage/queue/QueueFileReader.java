@@ -95,6 +95,8 @@ final class QueueFileReader {
       throw newCorruptionException(
           firstIndex,
           "its size is " + handle.getSize() + " bytes, expected at least " + file.getLength());
+    } catch (IOException e) {
+      throw CorruptionException.fromReadFailure(path, (long) firstIndex * Blocks.SIZE, e);
     }
     List<EntryBlock> blocks = new ArrayList<>(blockCount);
     for (int i = 0; i < blockCount; i++) {

@@ -14,7 +14,7 @@ public final class DamageQueue {
     private final Object key;
     private final Damage damage;
     private long retryTimeMs = Long.MIN_VALUE;
-    private int failureCount;
+
     private int conclusiveFailureCount;
 
     private Item(Object key, Damage damage) {
@@ -24,10 +24,6 @@ public final class DamageQueue {
 
     public Damage getDamage() {
       return damage;
-    }
-
-    public int getFailureCount() {
-      return failureCount;
     }
 
     /**
@@ -69,7 +65,7 @@ public final class DamageQueue {
   /** Records a failed attempt. {@code retryTimeMs} is not below that of any earlier call. */
   public void postponeItem(Item item, long retryTimeMs, boolean isConclusive) {
     item.retryTimeMs = retryTimeMs;
-    item.failureCount++;
+
     item.conclusiveFailureCount = isConclusive ? item.conclusiveFailureCount + 1 : 0;
     if (itemsByKey.remove(item.key, item)) {
       itemsByKey.putLast(item.key, item);
