@@ -27,7 +27,7 @@ public record TopicConfig(
   /**
    * Dropping and automatic rollback keep a topic writable and its keys unblocked through an outage,
    * but discard acknowledged sends. Enable them only for data that may be lost: see
-   * journal/retention.md.
+   * journal/backlog-quotas.md.
    */
   public static final TopicConfig DEFAULT =
       new TopicConfig(Duration.ofDays(3).toMillis(), TransactionOrder.PREPARE);

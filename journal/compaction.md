@@ -1,0 +1,53 @@
+# Compaction
+
+## Problem
+
+The log was deleted only up to its oldest live record. One 30-day timer, open half message or dead letter therefore retained
+everything after it, until all sends were refused.
+
+## Options
+
+Costs are computed, not measured.
+
+| Question | Option | Result |
+|---|---|---|
+| Finding live records | Read the old segments and test each record | Rejected: it reads every dead byte, and a record does not say whether its timer has fired or its transaction was decided |
+| | A reference count per segment | Rejected: expiry moves one position per queue and never visits entries |
+| | Scan the references: 32 bytes per message | Chosen |
+| Bounding memory | Collect all references of the prefix | Rejected: 480 MB for 60 million timers, before sorting |
+| | Count by region in one scan, and collect what fits in a second | Chosen. The counts also say whether copying is worthwhile |
+| Who decides | A replicated command | Rejected: apply would wait for the slowest disk, or diverge when one replica cannot read a record |
+| | Each replica | Chosen, at the price of the snapshot cases below |
+
+Scanning transactions, coarse buckets, fine buckets and indexes in that order needs no snapshot of the references, because they move
+only in that direction.
+
+## Measurements
+
+One run each of `flash-sale` at 35,000 messages/s for 60 s, on three processes with `disk-budget` 2 GiB and `memory-budget` 1 GiB. The
+machine was busy (load average 65 to 70 on 32 cores), so the latencies show only that nothing is badly wrong. No send failed and no
+promise was broken.
+
+| 30-day timers sent first | Passes on node 0 | Its peak disk use | Send p99, worst 10 s | Latest timer |
+|---|---|---|---|---|
+| None | None | 1,536 MiB | 21 ms | 67 ms |
+| 3 million | 4, of 1.3 to 3.5 s | 1,842 MiB | 339 ms; 29 ms in the other windows | 66 ms |
+
+The timers were contiguous, and the memory limit was a million references, so the first two passes freed nothing. Disk use reached
+the 90% at which clients must retry, which probably explains the slow window. A pass reads one index batch at a time; reading several
+would shorten it.
+
+## Mistakes
+
+- Snapshots assumed that the retained position is replicated. With local compaction, a follower can copy the log of one leader and
+  ask the next for a checkpoint that needs an earlier position. It would have waited forever, or with an unlucky order installed a
+  checkpoint whose records it lacks. The sender now compacts on request, and installation compares the retained position.
+- The checkpoint file was the last of a snapshot, behind compacted files that may take minutes. It is now the first. The simulator
+  (1 seed in 600) then showed a transfer that restarted forever, because a leader that was short of space replaced a compacted file
+  every second. Their deletion now waits for the transfer.
+- Compaction stops at the older checkpoint, which can be 6% of the budget behind. With sends refused at 90%, offset commits took a
+  simulated node past its budget before that range became eligible. Checkpoints are now frequent while space is short.
+- I first expired eight times the excess above 70%. Behind a backlog of 47% of the budget, that range held only live records until
+  76%, too late to copy them. A larger factor would discard acknowledged messages on every fluctuation, so the range is cubic.
+- The timeline's spans had equal widths from the oldest retained message on. One message that is retained for months would have
+  made a span wider than the disk. Spans now narrow toward the end of the log.
