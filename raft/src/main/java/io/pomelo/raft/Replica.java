@@ -74,6 +74,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     leadershipTransfer = new LeadershipTransfer(node);
     repairer = new Repairer(node);
     scrubber = new Scrubber(node, directory);
+    scrubber.addMetadataTask(stateLoader.getDirectories()::repairPointer);
     generation = startGeneration(state);
     updateRecoveryEnd();
   }
@@ -232,6 +233,14 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
       default -> node.handleMessage(sender, body);
     }
     announceLeadership();
+  }
+
+  /**
+   * Runs {@code task} on the background executor once in each scrub interval, to repair files of
+   * the owner.
+   */
+  public void addScrubTask(StorageExecutors.IoTask task) {
+    scrubber.addMetadataTask(task);
   }
 
   /** Reports that an established connection to {@code nodeId} has closed. */

@@ -48,6 +48,7 @@ final class Scrubber {
   private final RaftNode node;
   private final ChecksummedFile cursorFile;
   private final TokenBucket rate;
+  private final List<StorageExecutors.IoTask> metadataTasks = new ArrayList<>();
 
   /** The cursor of each unfinished pass, by target name. */
   private final Map<String, Long> cursors = new TreeMap<>();
@@ -94,7 +95,12 @@ final class Scrubber {
   private void rewriteMetadata(long cursor, Consumer<ScrubResult> callback) {
     node.persistentState.rewriteFiles();
     node.log.rewriteMetadata();
+    metadataTasks.forEach(this::submitWrite);
     callback.accept(ScrubResult.PASS_COMPLETE);
+  }
+
+  void addMetadataTask(StorageExecutors.IoTask task) {
+    metadataTasks.add(task);
   }
 
   /** Makes every pass start from its beginning. */
@@ -148,20 +154,27 @@ final class Scrubber {
     }
     Map<String, Long> snapshot = new TreeMap<>(cursors);
     savedCursors = snapshot;
-    StorageExecutors executors = node.environment.executors();
-    executors.executeIo(
-        executors.background(),
-        () -> {
-          try {
+    submitWrite(
+        () ->
             cursorFile.write(
                 target ->
                     snapshot.forEach(
                         (name, cursor) -> {
                           Wire.writeString(target, name);
                           target.writeLong(cursor);
-                        }));
+                        })));
+  }
+
+  /** A write that lacks disk space is dropped, since a later one replaces it. */
+  private void submitWrite(StorageExecutors.IoTask write) {
+    StorageExecutors executors = node.environment.executors();
+    executors.executeIo(
+        executors.background(),
+        () -> {
+          try {
+            write.run();
           } catch (DiskFullException e) {
-            LOGGER.debug("{} cannot save the progress of its scrub", node.name, e);
+            LOGGER.debug("{} skips a write of its scrub", node.name, e);
           }
         });
   }

@@ -25,6 +25,9 @@ final class StateDirectories {
   private final ChecksummedFile pointerFile;
   private long lastGeneration;
 
+  /** What the pointer should hold. After recovery, it belongs to the background executor. */
+  private String currentName = PREFIX + 0;
+
   StateDirectories(FileSystem fileSystem, Path parent) {
     this.fileSystem = fileSystem;
     this.parent = parent;
@@ -40,7 +43,6 @@ final class StateDirectories {
     fileSystem.syncDirectory(parent);
     List<String> names =
         fileSystem.listNames(parent).stream().filter(name -> name.startsWith(PREFIX)).toList();
-    String currentName;
     try {
       currentName = readPointer(names);
     } catch (CorruptionException e) {
@@ -88,6 +90,15 @@ final class StateDirectories {
 
   /** Durably makes {@code directory} the one in use. Blocks. */
   void makeCurrent(Path directory) throws IOException {
-    pointerFile.write(target -> Wire.writeString(target, parent.relativize(directory).toString()));
+    String name = parent.relativize(directory).toString();
+    pointerFile.write(target -> Wire.writeString(target, name));
+    currentName = name;
+  }
+
+  /** Writes the pointer again if it is damaged or missing. Blocks. */
+  void repairPointer() throws IOException {
+    if (parseGeneration(currentName) > 0 || fileSystem.exists(pointerFile.path())) {
+      pointerFile.writeIfDamaged(target -> Wire.writeString(target, currentName));
+    }
   }
 }

@@ -118,6 +118,12 @@ public final class NodeDirectory implements AutoCloseable {
     return directory;
   }
 
+  /** Writes the identity and the plan again if they are damaged. Any thread may call it. */
+  void repairFiles(BootstrapPlan plan) throws IOException {
+    dataDirectory.repairIdentity();
+    planFile.writeIfDamaged(plan);
+  }
+
   void recordAssignment(BootstrapPlan plan) throws IOException {
     dataDirectory.assignNode(plan.clusterId(), descriptor.nodeId());
   }

@@ -54,6 +54,7 @@ public final class ReplicaFactory {
             ? openController(plan, initialMetadata)
             : null;
     directory.recordAssignment(plan);
+    broker.addScrubTask(() -> directory.repairFiles(plan));
     return new NodeReplicas(
         broker, controller, environment.clock(), environment.controllerClientFactory().apply(plan));
   }

@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.protocol.Checksums;
 import io.pomelo.raft.ReplicaOptions;
+import io.pomelo.raft.ScrubOptions;
 import io.pomelo.server.ReplicaLimits;
 import io.pomelo.server.verify.StorageVerifier;
 import io.pomelo.server.verify.VerificationReport;
@@ -47,6 +48,7 @@ class StorageVerifierTest {
   private static final int POSITION_FIELD = 8;
   private static final int REFERENCE_BYTES = 24;
 
+  private static Simulation simulation;
   private static FileTreeCopy files;
   private static FileTreeCopy earlyLog;
 
@@ -59,10 +61,11 @@ class StorageVerifierTest {
     ReplicaLimits limits =
         new ReplicaLimits(
             new BrokerOptions(1 << 20, 1 << 30),
-            new ReplicaOptions(log, 512 << 10, 1 << 20, 0),
+            new ReplicaOptions(log, 512 << 10, 1 << 20, 0)
+                .withScrub(new ScrubOptions(8 << 20, 1000)),
             new ReplicaOptions(log, Blocks.SIZE, 1 << 20, 0));
     Kernel kernel = new Kernel(1, null);
-    Simulation simulation =
+    simulation =
         new Simulation(
             kernel,
             new ClusterSettings(1, Kernel.MILLISECOND, Kernel.MILLISECOND, 1 << 20, limits),
@@ -151,6 +154,20 @@ class StorageVerifierTest {
             finding ->
                 finding.invariant() == Invariant.I4
                     && damagedFiles.contains(Path.of(finding.file())));
+  }
+
+  @Test
+  void runningNodeRepairsItsIdentityAndPlan() throws IOException {
+    MemoryFileSystem disk =
+        simulation.getCluster().getMachines().getFirst().getDisk().getFileSystem();
+    for (Path file : listFiles("plan|identity\\..")) {
+      disk.flipBit(file, 12);
+    }
+
+    simulation.getKernel().runFor(2 * Kernel.SECOND);
+
+    new FileTreeCopy(disk, Disk.DATA_DIRECTORY).restoreFiles(fileSystem, /* isInPlace= */ false);
+    assertThat(verifyDirectory().findings()).isEmpty();
   }
 
   @Test

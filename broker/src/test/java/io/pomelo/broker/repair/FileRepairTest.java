@@ -113,6 +113,19 @@ class FileRepairTest {
     fixture.assertNothingLost();
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void scrubRepairsTheStatePointer(FileDamage damage) throws IOException {
+    SimulatedNode<Broker> follower = fixture.brokers.findFollower();
+    follower.eraseDisk();
+    fixture.awaitRepair();
+    damage.damageFile(
+        follower.getFileSystem(), SimulatedNode.DIRECTORY.resolve("current-state"), DAMAGED_OFFSET);
+    assertThat(RepairFixture.listProblems(follower)).isNotEmpty();
+
+    fixture.assertNothingLost();
+  }
+
   /** Each kind of file stays intact on one replica, but no replica stays intact. */
   @ParameterizedTest
   @MethodSource("listSeeds")

@@ -69,6 +69,8 @@ class NodeConfigTest {
       peer-port: 7400       | client-port and peer-port must differ
       thread-count: 0       | thread-count: '0' must be an integer from 1
       insecure: maybe       | 'maybe' must be true or false
+      scrub-rate: 1B        | is below the minimum of 1KiB
+      scrub-interval: 0s    | must be from 1s to 366d
       listen-host: 0.0.0.0  | pass --insecure
       thread-count: "2      | is not valid YAML
       """)

@@ -124,6 +124,17 @@ public final class DataDirectory implements Closeable {
     }
   }
 
+  /** Writes each copy of the identity again that is damaged or missing. */
+  public synchronized void repairIdentity() throws IOException {
+    int damagedCount = identityFile.findDamagedCopies().size();
+    if (damagedCount == 1) {
+      // Unlike a write, this cannot tear the only intact copy.
+      identityFile.recover();
+    } else if (damagedCount > 1) {
+      identityFile.write(identity);
+    }
+  }
+
   /** Releases the lock. */
   @Override
   public void close() throws IOException {

@@ -34,4 +34,11 @@ public record ChecksummedFile(FileSystem fileSystem, Path path, FileFormat forma
     fileSystem.rename(temporaryFile, path);
     fileSystem.syncDirectory(Objects.requireNonNull(path.getParent()));
   }
+
+  /** As {@link #write}, unless the file is intact. */
+  public void writeIfDamaged(Encodable payload) throws IOException {
+    if (format.findDamage(fileSystem, path, 0).isPresent()) {
+      write(payload);
+    }
+  }
 }
