@@ -76,6 +76,11 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     scrubber = new Scrubber(node, directory);
     scrubber.addMetadataTask(stateLoader.getDirectories()::repairPointer);
     generation = startGeneration(state);
+    LOGGER.info(
+        "{} has applied its log up to position {} of {}",
+        node.name,
+        getAppliedPosition(),
+        node.log.getEndPosition());
     updateRecoveryEnd();
   }
 

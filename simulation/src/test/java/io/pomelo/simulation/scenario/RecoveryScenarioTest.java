@@ -106,9 +106,7 @@ class RecoveryScenarioTest {
 
       assertThat(committedOffsets.values()).anyMatch(offset -> offset > 0);
       for (Machine machine : scenario.cluster.getMachines()) {
-        scenario.runUntil(
-            "the replica has applied its log",
-            () -> Scenario.getReplica(machine).getApplyLagBytes() == 0);
+
         ConsumerService consumers = Scenario.getReplica(machine).getStateMachine().getConsumers();
         committedOffsets.forEach(
             (queueId, offset) ->

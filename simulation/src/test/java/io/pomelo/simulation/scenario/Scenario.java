@@ -117,6 +117,8 @@ final class Scenario {
   }
 
   void awaitRecovery() {
+    // After a restart of all nodes, only a new leader knows what is committed.
+    runUntil("every group has a leader", cluster::isHealthy);
     cluster.raiseRecoveryPositions();
     runUntil("all replicas have caught up", cluster::isHealthy);
   }
