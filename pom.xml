@@ -19,6 +19,7 @@
     <module>cli</module>
     <module>examples</module>
     <module>simulation</module>
+    <module>fuzz</module>
     <module>integration-tests</module>
   </modules>
 
@@ -110,6 +111,12 @@
       <dependency>
         <groupId>io.pomelo</groupId>
         <artifactId>pomelo-raft</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+      </dependency>
+      <dependency>
+        <groupId>io.pomelo</groupId>
+        <artifactId>pomelo-broker</artifactId>
         <version>${project.version}</version>
         <type>test-jar</type>
       </dependency>

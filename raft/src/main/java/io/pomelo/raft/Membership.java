@@ -2,6 +2,8 @@ package io.pomelo.raft;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Wire;
 import java.util.Arrays;
 import java.util.List;
@@ -73,8 +75,13 @@ public record Membership(List<Voter> voters, List<Integer> learnerIds) implement
   }
 
   public static Membership decode(ByteBuf source) {
-    return new Membership(
-        Wire.readList(source, Voter::decode), Wire.readList(source, ByteBuf::readInt));
+    try {
+      return new Membership(
+          Wire.readList(source, Voter::decode), Wire.readList(source, ByteBuf::readInt));
+    } catch (IllegalArgumentException e) {
+      throw new PomeloException(
+          ErrorCode.MALFORMED_FRAME, "malformed membership: " + e.getMessage(), e);
+    }
   }
 
   /** Moves the reader index past an encoded membership. */

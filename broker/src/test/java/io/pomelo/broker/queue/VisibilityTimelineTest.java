@@ -4,7 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VisibilityTimelineTest {
   private static final long STEP_BYTES = 100_000;
@@ -42,5 +47,44 @@ class VisibilityTimelineTest {
     assertThat(timeline.findLowestRecordPosition()).isEqualTo(1000 * STEP_BYTES);
     timeline.discardBefore(cutoff);
     assertThat(timeline.findLowestRecordPosition()).isEqualTo(cutoff);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void answersErrTowardRetainingAfterMergesAndARestore(long seed) {
+    record Message(long visiblePosition, long recordPosition, long timestampMs) {}
+    SplittableRandom random = new SplittableRandom(seed);
+    VisibilityTimeline original = new VisibilityTimeline();
+    List<Message> messages = new ArrayList<>();
+    long endPosition = 0;
+    for (int i = 0; i < 20_000; i++) {
+      endPosition += random.nextInt(1, 40_000);
+      long recordPosition = random.nextInt(500) == 0 ? random.nextLong(endPosition) : endPosition;
+      messages.add(new Message(endPosition, recordPosition, i + random.nextLong(-100, 100)));
+      original.addMessage(endPosition, recordPosition, messages.getLast().timestampMs());
+    }
+    ByteBuf encoding = Unpooled.buffer();
+    original.encode(encoding);
+    VisibilityTimeline restored = new VisibilityTimeline();
+    restored.restore(encoding);
+
+    for (int i = 0; i < messages.size(); i += 500) {
+      Message query = messages.get(i);
+      long timeCutoff = restored.findPositionByTime(query.timestampMs());
+      long recordCutoff = restored.findPositionByRecord(query.recordPosition());
+      original.discardBefore(query.visiblePosition());
+      long lowestRecordPosition = original.findLowestRecordPosition();
+      assertThat(messages)
+          .noneMatch(
+              message ->
+                  message.visiblePosition() < timeCutoff
+                      && message.timestampMs() >= query.timestampMs())
+          .noneMatch(
+              message ->
+                  message.visiblePosition() >= recordCutoff
+                      && message.recordPosition() < query.recordPosition());
+      assertThat(messages.subList(i, messages.size()))
+          .noneMatch(message -> message.recordPosition() < lowestRecordPosition);
+    }
   }
 }

@@ -43,17 +43,7 @@ public sealed interface SnapshotMessage extends PeerMessage {
 
     static Manifest decode(ByteBuf source) {
       return new Manifest(
-          source.readLong(), source.readLong(), Wire.readList(source, Manifest::decodeFile));
-    }
-
-    private static CheckpointFile decodeFile(ByteBuf source) {
-      CheckpointFile file = CheckpointFile.decode(source);
-      String path = file.relativePath();
-      if (path.isEmpty() || path.startsWith("/") || path.contains("..")) {
-        throw Wire.newMalformedException(
-            "snapshot file '" + path + "' is not below the state directory");
-      }
-      return file;
+          source.readLong(), source.readLong(), Wire.readList(source, CheckpointFile::decode));
     }
   }
 

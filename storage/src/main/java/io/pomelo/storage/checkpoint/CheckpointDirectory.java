@@ -92,7 +92,8 @@ public record CheckpointDirectory(FileSystem fileSystem, Path path) {
     try (FileHandle handle = fileSystem.open(file, OpenMode.READ)) {
       ByteBuf payload = CheckpointHeader.FORMAT.readPayload(handle, file, 0);
       long offset = (long) FileFormat.HEADER_SIZE + payload.readableBytes();
-      CheckpointHeader header = CheckpointHeader.decode(payload);
+      CheckpointHeader header =
+          FileFormat.decodePayload(payload, file, 0, CheckpointHeader::decode);
       Map<String, byte[]> sections = new HashMap<>();
       for (CheckpointHeader.Section section : header.sections()) {
         sections.put(section.name(), readSection(handle, file, offset, section));
@@ -107,7 +108,7 @@ public record CheckpointDirectory(FileSystem fileSystem, Path path) {
   private static byte[] readSection(
       FileHandle handle, Path file, long offset, CheckpointHeader.Section section)
       throws IOException {
-    if (offset + section.length() > handle.getSize()) {
+    if (section.length() < 0 || offset + section.length() > handle.getSize()) {
       throw new CorruptionException(file, offset, "section '" + section.name() + "' is incomplete");
     }
     byte[] content = new byte[section.length()];

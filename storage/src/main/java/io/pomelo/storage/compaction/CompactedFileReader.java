@@ -64,7 +64,7 @@ final class CompactedFileReader {
     long offset = file.directoryOffset();
     try (FileHandle handle = fileSystem.open(path, OpenMode.READ)) {
       PositionMap directory =
-          PositionMap.decode(CompactedFile.DIRECTORY_FORMAT.readPayload(handle, path, offset));
+          CompactedFile.DIRECTORY_FORMAT.readValue(handle, path, offset, PositionMap::decode);
       int pageIndex = Math.max(0, directory.findFloorIndex(position));
       long byteCount = 0;
       for (; pageIndex < directory.getCount() && byteCount < VERIFIED_BYTES; pageIndex++) {
@@ -83,7 +83,7 @@ final class CompactedFileReader {
 
   private void verifyPage(long pageOffset, int pageSize) throws IOException {
     PositionMap page =
-        PositionMap.decode(CompactedFile.PAGE_FORMAT.readPayload(handle, path, pageOffset));
+        CompactedFile.PAGE_FORMAT.readValue(handle, path, pageOffset, PositionMap::decode);
     List<RecordRequest> requests =
         IntStream.range(0, page.getCount())
             .mapToObj(i -> new RecordRequest(page.getPosition(i), page.getSize(i), 0))
@@ -98,8 +98,8 @@ final class CompactedFileReader {
   private void copyFromPages(CompactedFile file, List<RecordRequest> requests, ByteBuf target)
       throws IOException {
     PositionMap directory =
-        PositionMap.decode(
-            CompactedFile.DIRECTORY_FORMAT.readPayload(handle, path, file.directoryOffset()));
+        CompactedFile.DIRECTORY_FORMAT.readValue(
+            handle, path, file.directoryOffset(), PositionMap::decode);
     int end = 0;
     while (end < requests.size()) {
       int start = end;
@@ -119,7 +119,11 @@ final class CompactedFileReader {
       throws IOException {
     ByteBuf payload = CompactedFile.PAGE_FORMAT.readPayload(handle, path, pageOffset);
     long recordsOffset = pageOffset + FileFormat.HEADER_SIZE + payload.readableBytes();
-    PositionMap page = PositionMap.decode(payload);
+    PositionMap page = FileFormat.decodePayload(payload, path, pageOffset, PositionMap::decode);
+    if (recordsOffset + page.getTotalBytes() > handle.getSize()) {
+      throw new CorruptionException(
+          path, pageOffset, "the page of " + page.getTotalBytes() + " bytes is incomplete");
+    }
     int startOffset = findOffset(page, requests.getFirst());
     byte[] bytes =
         new byte[findOffset(page, requests.getLast()) + requests.getLast().size() - startOffset];

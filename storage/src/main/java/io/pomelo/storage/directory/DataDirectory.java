@@ -38,7 +38,7 @@ public final class DataDirectory implements Closeable {
     this.identityFile = newIdentityFile(path, fileSystem);
     ByteBuf payload = identityFile.recover();
     if (payload != null) {
-      this.identity = DirectoryIdentity.decode(payload);
+      this.identity = identityFile.decodePayload(payload, DirectoryIdentity::decode);
 
     } else {
       checkHasNoData(path, fileSystem);
@@ -89,7 +89,9 @@ public final class DataDirectory implements Closeable {
       if (!findings.addDamagedCopies(file.findDamagedCopies())) {
         return null;
       }
-      assignment = DirectoryIdentity.decode(Objects.requireNonNull(file.recover())).assignment();
+      assignment =
+          file.decodePayload(Objects.requireNonNull(file.recover()), DirectoryIdentity::decode)
+              .assignment();
     }
     if (assignment == null) {
       findings.addWarning("the node of " + path + " has not joined a cluster, and has no data");

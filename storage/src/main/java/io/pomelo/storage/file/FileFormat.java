@@ -4,12 +4,15 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.Checksums;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.Wire;
 import io.pomelo.storage.CorruptionException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * The versioned, checksummed envelope of storage metadata.
@@ -85,6 +88,27 @@ public record FileFormat(String magic, int version) {
               + version);
     }
     return buffer.slice(HEADER_SIZE, length);
+  }
+
+  /** Combines {@link #readPayload} and {@link #decodePayload}. */
+  public <T> T readValue(FileHandle handle, Path file, long offset, Function<ByteBuf, T> decoder)
+      throws IOException {
+    return decodePayload(readPayload(handle, file, offset), file, offset, decoder);
+  }
+
+  /**
+   * Decodes the payload of the envelope at {@code offset}. One that the decoder refuses is corrupt,
+   * although its checksum matches.
+   */
+  public static <T> T decodePayload(
+      ByteBuf payload, Path file, long offset, Function<ByteBuf, T> decoder)
+      throws CorruptionException {
+    try {
+      return Wire.decodeUntrusted(payload, "envelope", decoder);
+    } catch (PomeloException e) {
+      throw new CorruptionException(
+          file, offset, "the payload is invalid (" + e.getMessage() + ")");
+    }
   }
 
   /** Returns why {@code file} has no intact envelope at {@code offset}, if it has none. */

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,6 +67,12 @@ public final class MirroredFile {
           secondary, 0, "neither it nor its mirror " + primary + " is intact");
     }
     return null;
+  }
+
+  /** Decodes the result of {@link #recover}; see {@link FileFormat#decodePayload}. */
+  public <T> T decodePayload(ByteBuf payload, Function<ByteBuf, T> decoder)
+      throws CorruptionException {
+    return FileFormat.decodePayload(payload, primary, 0, decoder);
   }
 
   /** Returns one failure for each copy that is damaged or missing. */

@@ -3,6 +3,8 @@ package io.pomelo.storage.log;
 import io.netty.buffer.ByteBufAllocator;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.file.Blocks;
+import io.pomelo.storage.file.FileHandle;
+import io.pomelo.storage.file.OpenMode;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -47,15 +49,30 @@ record EntryVerifier(SegmentFiles files, ByteBufAllocator allocator) {
    * that.
    */
   LogPoint findLastIntactEntry(LogPoint floor, PointIndex index) throws IOException {
-    for (long position = index.getLast().endPosition() - Blocks.SIZE;
-        position >= floor.endPosition();
-        position -= Blocks.SIZE) {
-      LogPoint point = readPoint(position);
-      if (point != null && index.getTerm(point.index()) == point.term()) {
-        return point;
+    // Only existing bytes are searched, however far beyond them the index ends.
+    for (long basePosition :
+        SegmentFiles.listBasePositions(files.fileSystem(), files.directory()).reversed()) {
+      long endPosition =
+          Math.min(index.getLast().endPosition(), findStoredEndPosition(basePosition));
+      for (long position = endPosition - Blocks.SIZE;
+          position >= Math.max(basePosition, floor.endPosition());
+          position -= Blocks.SIZE) {
+        LogPoint point = readPoint(position);
+        if (point != null
+            && point.canFollow(floor)
+            && index.getTerm(point.index()) == point.term()) {
+          return point;
+        }
       }
     }
     return floor;
+  }
+
+  private long findStoredEndPosition(long basePosition) throws IOException {
+    try (FileHandle handle =
+        files.fileSystem().open(files.getFile(files.getSegment(basePosition)), OpenMode.READ)) {
+      return basePosition + Blocks.alignUp(handle.getSize());
+    }
   }
 
   private @Nullable LogPoint readPoint(long position) throws IOException {

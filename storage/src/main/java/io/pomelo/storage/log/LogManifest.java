@@ -3,6 +3,7 @@ package io.pomelo.storage.log;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
+import io.pomelo.storage.file.Blocks;
 import io.pomelo.storage.file.FileFormat;
 import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.file.MirroredFile;
@@ -48,6 +49,21 @@ record LogManifest(
     if (lostPoint != null) {
       lostPoint.encode(target);
     }
+  }
+
+  /** Returns whether the values can describe a log, which a valid checksum does not prove. */
+  boolean isConsistent() {
+    LogPoint previous = LogPoint.ORIGIN;
+    for (LogPoint point : points) {
+      if (!point.canFollow(previous)) {
+        return false;
+      }
+      previous = point;
+    }
+    return segmentSize > 0
+        && segmentSize % Blocks.SIZE == 0
+        && !points.isEmpty()
+        && marker.point().canFollow(previous);
   }
 
   long getStartPosition() {

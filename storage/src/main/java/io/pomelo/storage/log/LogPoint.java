@@ -2,6 +2,7 @@ package io.pomelo.storage.log;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.storage.file.Blocks;
 
 /**
  * Identifies the log up to and including one entry. It is the same on all replicas.
@@ -25,5 +26,14 @@ public record LogPoint(long term, long index, long endPosition, int checksum) im
   /** Compares by term and then by index, as a Raft election does. */
   public boolean isNewerThan(LogPoint other) {
     return term != other.term ? term > other.term : index > other.index;
+  }
+
+  /** Returns whether one log can have {@code earlier} and, there or later, this point. */
+  boolean canFollow(LogPoint earlier) {
+    return equals(earlier)
+        || (term >= earlier.term
+            && index > earlier.index
+            && endPosition > earlier.endPosition
+            && endPosition % Blocks.SIZE == 0);
   }
 }

@@ -74,9 +74,12 @@ final class LogRecovery {
     }
     LogManifest oldManifest =
         payload != null
-            ? LogManifest.decode(payload)
+            ? manifestFile.decodePayload(payload, LogManifest::decode)
             : new LogManifest(
                 options.segmentSize(), SyncMarker.VOID, List.of(LogPoint.ORIGIN), null);
+    if (!oldManifest.isConsistent()) {
+      throw new CorruptionException(directory, 0, "the manifest is inconsistent: " + oldManifest);
+    }
     SegmentFiles files =
         new SegmentFiles(
             fileSystem,

@@ -90,7 +90,13 @@ final class SyncMarkerFile implements Closeable {
       for (int slot = 0; slot < SLOT_COUNT; slot++) {
         try {
           SyncMarker marker =
-              SyncMarker.decode(FORMAT.readPayload(reader, file, (long) slot * Blocks.SIZE));
+              FORMAT.readValue(reader, file, (long) slot * Blocks.SIZE, SyncMarker::decode);
+          if (marker.isExtensionOf(latest) && !marker.point().canFollow(manifestMarker.point())) {
+            throw new CorruptionException(
+                file,
+                (long) slot * Blocks.SIZE,
+                marker + " cannot follow the manifest's " + manifestMarker);
+          }
           latest = marker.isExtensionOf(latest) ? marker : latest;
         } catch (CorruptionException e) {
           if (!isExact) {

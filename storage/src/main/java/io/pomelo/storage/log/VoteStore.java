@@ -36,7 +36,9 @@ public final class VoteStore {
       file.write(VoteState.INITIAL);
     }
     return new VoteStore(
-        file, executors, payload == null ? VoteState.INITIAL : VoteState.decode(payload));
+        file,
+        executors,
+        payload == null ? VoteState.INITIAL : file.decodePayload(payload, VoteState::decode));
   }
 
   /** Returns one failure for each of the two copies that is damaged or missing. Blocks. */

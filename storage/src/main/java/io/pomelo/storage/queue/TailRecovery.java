@@ -35,7 +35,8 @@ final class TailRecovery {
   void restoreEntries(EntryBatch entries) {
     for (int i = entries.getCount() - 1; i >= 0; i--) {
       int queueId = entries.getCrossReference(i);
-      if (missingCounts[queueId] > 0) {
+      // An invalid queue id leaves an entry missing, which the journal then reports.
+      if (queueId >= 0 && queueId < missingCounts.length && missingCounts[queueId] > 0) {
         missingCounts[queueId]--;
         totalMissingCount--;
         entries.setCrossReference(i, (int) (entries.getFirstOffset() + i));

@@ -1,0 +1,155 @@
+package io.pomelo.fuzz;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.Unpooled;
+import io.pomelo.protocol.consumer.OffsetRange;
+import io.pomelo.protocol.consumer.QueueProgress;
+import io.pomelo.protocol.metadata.HashRange;
+import io.pomelo.protocol.metadata.QueueRange;
+import io.pomelo.protocol.metadata.TopicConfig;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.protocol.node.NodeDescriptor;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Generates valid records from a seed. Numbers are not negative, and have every bit length. */
+final class ValueGenerator {
+  private static final int MAX_ATTEMPTS = 1000;
+  private static final List<String> NAME_PARTS = List.of("a", "Z", "7", "-", "order_events.v2");
+  private static final List<String> TEXT_PARTS =
+      List.of("a", " ", "\n", "\0", "é", "订单", "🍊", "x".repeat(40));
+
+  private final RandomGenerator random;
+
+  ValueGenerator(long seed) {
+    random = new SplittableRandom(seed);
+  }
+
+  Object generateValue(Type type) {
+    if (type instanceof ParameterizedType list) {
+      return Stream.generate(() -> generateValue(list.getActualTypeArguments()[0]))
+          .limit(random.nextInt(4))
+          .toList();
+    }
+    Class<?> valueClass = (Class<?>) type;
+    return switch (valueClass.getSimpleName()) {
+      case "boolean", "Boolean" -> random.nextBoolean();
+      case "int", "Integer" -> generateInt();
+      case "long", "Long" -> random.nextLong() >>> random.nextInt(1, Long.SIZE);
+      case "String" -> generateString();
+      case "UUID" -> new UUID(random.nextLong(), random.nextLong());
+      case "byte[]" -> generateString().getBytes(UTF_8);
+      // A buffer extends to the end of its message, so only an empty one has a defined truncation.
+      case "ByteBuf" -> Unpooled.EMPTY_BUFFER;
+      case "QueueProgress" -> generateProgress();
+      case "TopicMetadata" -> generateTopic();
+      case "BootstrapPlan" -> generatePlan();
+      default ->
+          valueClass.isEnum()
+              ? chooseElement(List.of(valueClass.getEnumConstants()))
+              : generateRecord(valueClass);
+    };
+  }
+
+  String generateString() {
+    List<String> parts = random.nextBoolean() ? NAME_PARTS : TEXT_PARTS;
+    return Stream.generate(() -> chooseElement(parts))
+        .limit(random.nextInt(7))
+        .collect(Collectors.joining());
+  }
+
+  int generateInt() {
+    return random.nextInt() >>> random.nextInt(1, Integer.SIZE);
+  }
+
+  /** Draws components until the record's constructor accepts them. */
+  private Object generateRecord(Class<?> recordClass) {
+    RecordComponent[] components = recordClass.getRecordComponents();
+    for (int attempt = 1; ; attempt++) {
+      try {
+        Constructor<?> constructor =
+            recordClass.getDeclaredConstructor(
+                Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
+        constructor.setAccessible(true);
+        return constructor.newInstance(
+            Arrays.stream(components).map(this::generateComponent).toArray());
+      } catch (ReflectiveOperationException e) {
+        if (!(e instanceof InvocationTargetException) || attempt == MAX_ATTEMPTS) {
+          throw new IllegalStateException(recordClass + " needs a case in generateValue", e);
+        }
+      }
+    }
+  }
+
+  private Object generateComponent(RecordComponent component) {
+    boolean isNull =
+        component.getAnnotatedType().isAnnotationPresent(Nullable.class) && random.nextBoolean();
+    return isNull ? null : generateValue(component.getGenericType());
+  }
+
+  private QueueProgress generateProgress() {
+    long watermark = generateInt();
+    List<OffsetRange> ranges = new ArrayList<>();
+    for (int remaining = random.nextInt(4); remaining > 0; remaining--) {
+      long startOffset =
+          (ranges.isEmpty() ? watermark : ranges.getLast().endOffset()) + 1 + generateInt();
+      ranges.add(new OffsetRange(startOffset, startOffset + 1 + generateInt()));
+    }
+    return new QueueProgress(watermark, ranges);
+  }
+
+  private TopicMetadata generateTopic() {
+    int groupCount = random.nextInt(1, 4);
+    return new TopicMetadata(
+        generateInt(),
+        generateString(),
+        (TopicConfig) generateValue(TopicConfig.class),
+        generateInt(),
+        generateInt(),
+        IntStream.range(0, groupCount)
+            .mapToObj(
+                groupId ->
+                    new QueueRange(
+                        groupId,
+                        generateInt(),
+                        random.nextInt(1, 1000),
+                        HashRange.ALL.getPart(groupId, groupCount)))
+            .toList());
+  }
+
+  private BootstrapPlan generatePlan() {
+    List<Integer> nodeIds = IntStream.range(0, random.nextInt(1, 7)).boxed().toList();
+    return new BootstrapPlan(
+        (UUID) generateValue(UUID.class),
+        nodeIds.stream()
+            .map(
+                nodeId ->
+                    new NodeDescriptor(
+                        nodeId,
+                        nodeId / 3,
+                        (UUID) generateValue(UUID.class),
+                        generateString(),
+                        generateString()))
+            .toList(),
+        List.of(chooseElement(nodeIds)));
+  }
+
+  private <T> T chooseElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+}
