@@ -45,6 +45,9 @@ would shorten it.
 - The checkpoint file was the last of a snapshot, behind compacted files that may take minutes. It is now the first. The simulator
   (1 seed in 600) then showed a transfer that restarted forever, because a leader that was short of space replaced a compacted file
   every second. Their deletion now waits for the transfer.
+- The receiver of a slow snapshot can neither delete nor compact its log, and exceeded its budget. It now pauses replication. Always
+  pausing could starve a rebuild under heavy traffic, so the attempt after a paused one prefers the rebuild to the budget.
+  That was half of it: after the installation, the remaining log arrived before any of it was compacted. Catch-up now pauses too.
 - Compaction stops at the older checkpoint, which can be 6% of the budget behind. With sends refused at 90%, offset commits took a
   simulated node past its budget before that range became eligible. Checkpoints are now frequent while space is short.
 - I first expired eight times the excess above 70%. Behind a backlog of 47% of the budget, that range held only live records until

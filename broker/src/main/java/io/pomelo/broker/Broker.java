@@ -209,8 +209,8 @@ public final class Broker implements StateMachine, RequestHandler {
   }
 
   @Override
-  public boolean isShortOfSpace() {
-    return diskUsage.isShortOfSpace();
+  public long getHeadroomBytes() {
+    return diskUsage.getHeadroomBytes();
   }
 
   @Override

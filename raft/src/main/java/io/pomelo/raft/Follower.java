@@ -141,7 +141,10 @@ final class Follower implements RoleState {
   public void poll() {
     // The position is read now rather than captured when a write began: truncation lowers the
     // log's durable point, so the completion of an overwritten entry acknowledges nothing.
-    long durablePosition = Math.min(matchedPosition, log.getDurable().endPosition());
+    long durablePosition =
+        Math.min(
+            Math.min(matchedPosition, log.getDurable().endPosition()),
+            node.getMaxReportedPosition());
     if ((isResponseDue || durablePosition > reportedPosition)
         && node.persistentState.isVoteDurable()) {
       isResponseDue = false;

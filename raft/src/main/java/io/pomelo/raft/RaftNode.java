@@ -44,6 +44,7 @@ final class RaftNode {
   private long leaderCommitPosition;
   private long leaderStartPosition;
   private long catchUpPosition;
+  private long maxReportedPosition = Long.MAX_VALUE;
   private long leaderContactDeadlineNanos;
   private boolean isBlockedByDamage;
 
@@ -243,6 +244,15 @@ final class RaftNode {
 
   boolean isRebuilding() {
     return persistentState.getPointBeforeRebuild() != null;
+  }
+
+  long getMaxReportedPosition() {
+    return maxReportedPosition;
+  }
+
+  /** Limits the durable position that a follower reports, and so the log that its leader sends. */
+  void setMaxReportedPosition(long position) {
+    maxReportedPosition = position;
   }
 
   void recordLeaderContact(AppendRequest request) {

@@ -47,6 +47,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   private final StateLoader<M> stateLoader;
   private final SnapshotReceiver snapshotReceiver;
   private final LeadershipTransfer leadershipTransfer;
+  private final CatchUpThrottle catchUpThrottle;
   private final Repairer repairer;
   private final Scrubber scrubber;
   private Generation<M> generation;
@@ -72,6 +73,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     snapshotReceiver =
         new SnapshotReceiver(node, stateLoader.getDirectories(), this::installSnapshot);
     leadershipTransfer = new LeadershipTransfer(node);
+    catchUpThrottle = new CatchUpThrottle(node);
     repairer = new Repairer(node);
     scrubber = new Scrubber(node, directory);
     scrubber.addMetadataTask(stateLoader.getDirectories()::repairPointer);
@@ -257,10 +259,11 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   public void poll() {
     node.beginPoll();
     if (node.isRebuilding()) {
-      snapshotReceiver.poll();
+      snapshotReceiver.poll(generation.machine().getHeadroomBytes());
     } else if (repairer.isRecovered()) {
       generation.applier().applyEntries();
       generation.checkpointer().deleteLogPrefix();
+      catchUpThrottle.poll(generation.machine());
     } else if (repairer.canRepeatRecovery()) {
       LOGGER.info("{} repeats the recovery of its repaired state", node.name);
       replaceGeneration(generation.directory());

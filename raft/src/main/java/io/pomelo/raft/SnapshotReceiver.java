@@ -38,6 +38,7 @@ final class SnapshotReceiver {
   private final TokenBucket rate;
   private @Nullable Download download;
   private long nextRequestTimeMs;
+  private boolean wasLogPaused;
 
   /** {@code onInstalled} receives the new state directory once it is durably the current one. */
   SnapshotReceiver(RaftNode node, StateDirectories directories, Consumer<Path> onInstalled) {
@@ -49,9 +50,13 @@ final class SnapshotReceiver {
     rate = new TokenBucket(node.options.rebuildBytesPerSecond());
   }
 
-  /** Called only while the node is rebuilding. */
-  void poll() {
+  /**
+   * Called only while the node is rebuilding. {@code headroomBytes} does not account for the
+   * download.
+   */
+  void poll(long headroomBytes) {
     if (download != null) {
+      download.limitLogGrowth(headroomBytes);
       download.poll();
       return;
     }
@@ -86,6 +91,11 @@ final class SnapshotReceiver {
     }
   }
 
+  private void endDownload() {
+    download = null;
+    node.setMaxReportedPosition(Long.MAX_VALUE);
+  }
+
   private void sendRequest(int senderId, SnapshotMessage request) {
     nextRequestTimeMs = node.getTimeMs() + RETRY_INTERVAL_MS;
     node.sendMessage(senderId, request);
@@ -95,6 +105,14 @@ final class SnapshotReceiver {
     private final int senderId;
     private final Manifest manifest;
     private final SnapshotFiles files;
+    private final long logStartPosition = node.log.getStartPosition();
+
+    /**
+     * A pause can let the leader delete entries that this log needs, so a second attempt makes
+     * none.
+     */
+    private final boolean mayPauseLog = !wasLogPaused;
+
     private Phase phase = Phase.AWAITING_CHUNK;
     private long offset;
     private int attemptCount;
@@ -102,9 +120,23 @@ final class SnapshotReceiver {
     Download(int senderId, Manifest manifest) {
       this.senderId = senderId;
       this.manifest = manifest;
+      wasLogPaused = false;
       files =
           new SnapshotFiles(
               node.environment.fileSystem(), directories.allocatePath(), manifest.files());
+    }
+
+    /**
+     * Pauses replication if the log, which cannot be shortened now, would leave no space for the
+     * files.
+     */
+    void limitLogGrowth(long headroomBytes) {
+      if (node.log.getStartPosition() != logStartPosition) {
+        node.setMaxReportedPosition(Long.MAX_VALUE);
+      } else if (mayPauseLog && !wasLogPaused && headroomBytes < files.getSize() && isLogReady()) {
+        wasLogPaused = true;
+        node.setMaxReportedPosition(node.getDurableCommitPosition());
+      }
     }
 
     void poll() {
@@ -170,7 +202,7 @@ final class SnapshotReceiver {
       writes.submitTask(
           () -> directories.makeCurrent(files.getDirectory()),
           () -> {
-            download = null;
+            endDownload();
             onInstalled.accept(files.getDirectory());
           });
     }
@@ -181,7 +213,7 @@ final class SnapshotReceiver {
           node.name,
           senderId,
           offset);
-      download = null;
+      endDownload();
       executors.executeIo(
           executors.background(),
           () -> node.environment.fileSystem().deleteRecursively(files.getDirectory()));

@@ -75,9 +75,12 @@ public final class DiskUsage {
     }
   }
 
-  /** Returns whether sends are refused, or soon will be. */
-  public boolean isShortOfSpace() {
-    return getBytesBelowShare(SHORTAGE_SHARE) < 0;
+  /**
+   * Returns a negative number if sends are refused or soon will be, and otherwise the bytes until
+   * then.
+   */
+  public long getHeadroomBytes() {
+    return getBytesBelowShare(SHORTAGE_SHARE);
   }
 
   /** Returns the position from which the log is retained. */

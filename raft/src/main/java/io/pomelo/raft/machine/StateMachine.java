@@ -56,9 +56,17 @@ public interface StateMachine {
     return false;
   }
 
+  /**
+   * Returns how much further the replica's files may grow before space is short; it may be
+   * negative.
+   */
+  default long getHeadroomBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** Returns whether the log should be deleted as early as possible, even if a follower lags. */
   default boolean isShortOfSpace() {
-    return false;
+    return getHeadroomBytes() < 0;
   }
 
   /** Returns the stores that the replica scrubs and repairs. */
