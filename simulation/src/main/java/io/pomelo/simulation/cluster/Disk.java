@@ -2,6 +2,7 @@ package io.pomelo.simulation.cluster;
 
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.RecoveryPath;
+import io.pomelo.simulation.kernel.SeededRandom;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.file.Blocks;
 import io.pomelo.storage.file.CrashInjector;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class Disk {
   public static final Path DATA_DIRECTORY = Path.of("/data");
 
+  private static final int FILE_HEADER_BYTES = 48;
   private static final long UNLIMITED_CAPACITY_BYTES = 1L << 40;
 
   /** A copy of the data directory, which includes any flipped bits. */
@@ -86,23 +88,14 @@ public final class Disk {
     mayHoldDamage = image.mayHoldDamage();
   }
 
-  /**
-   * Flips a bit of {@code file}, unless it is empty. Blocks are mostly padding, so their start is
-   * preferred.
-   */
+  /** Flips a bit of {@code file}, unless it is empty. */
   public void flipBit(Path file) {
     runWithoutFaults(
         () -> {
           try (FileHandle handle = fileSystem.open(file, OpenMode.READ)) {
             long size = handle.getSize();
             if (size > 0) {
-              long blockOffset = kernel.getRandom().nextLong(size) / Blocks.SIZE * Blocks.SIZE;
-              long offset =
-                  blockOffset
-                      + kernel
-                          .getRandom()
-                          .nextLogUniform(1, Math.min(Blocks.SIZE, size - blockOffset))
-                      - 1;
+              long offset = drawFlipOffset(size);
               fileSystem.flipBit(file, offset);
               mayHoldDamage = true;
               kernel
@@ -163,6 +156,18 @@ public final class Disk {
     runWithoutFaults(
         () ->
             new CrashInjector(kernel.getRandom().nextInt(5)).runUntilCrash(fileSystem, task::run));
+  }
+
+  /** Files and blocks are mostly padding, so this prefers their first bytes. */
+  private long drawFlipOffset(long fileSize) {
+    SeededRandom random = kernel.getRandom();
+    if (random.nextBoolean()) {
+      return random.nextLong(Math.min(FILE_HEADER_BYTES, fileSize));
+    }
+    long blockOffset = random.nextLong(fileSize) / Blocks.SIZE * Blocks.SIZE;
+    return blockOffset
+        + random.nextLogUniform(1, Math.min(Blocks.SIZE, fileSize - blockOffset))
+        - 1;
   }
 
   private void runWithoutFaults(StorageExecutors.IoTask task) {

@@ -133,7 +133,10 @@ public final class Machine implements SimulatedProcess.Observer {
     }
   }
 
-  /** A node may stop only because of an error that the simulator injected. */
+  /**
+   * A running node may stop only at an injected I/O error. A full or damaged disk may prevent a
+   * start.
+   */
   @Override
   public void onUncaughtException(Throwable failure) {
     kernel.getTrace().recordEvent(host.getName(), "stops: " + Failures.describeFailure(failure));
@@ -142,10 +145,11 @@ public final class Machine implements SimulatedProcess.Observer {
     if (hasCause(failure, Disk.InjectedIoException.class)
         || (!hasRecovered && hasCause(failure, DiskFullException.class))) {
       kernel.getTrace().countEvent(RecoveryPath.STOPPED_BY_IO_ERROR);
-    } else if (!disk.mayHoldDamage() || !hasCause(failure, CorruptionException.class)) {
+    } else if (hasRecovered
+        || !disk.mayHoldDamage()
+        || !hasCause(failure, CorruptionException.class)) {
       kernel.failRun(this + " stopped: " + failure, failure);
-    } else if (hasRecovered) {
-      kernel.getTrace().countEvent(RecoveryPath.STOPPED_BY_CORRUPTION);
+
     } else {
       // The operator's remedy for a node that refuses to start.
       kernel.getTrace().countEvent(RecoveryPath.ERASED_AFTER_REFUSED_START);

@@ -5,6 +5,7 @@ import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.cluster.SimulatedCluster;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.SeededRandom;
+import io.pomelo.simulation.workload.SimulatedWorkload;
 import io.pomelo.storage.file.MemoryFileSystem;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,7 +14,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,10 +83,19 @@ final class DataLossFaults {
 
   Runnable flipBits(long durationNanos) {
     if (random.nextBoolean()) {
+      flipRandomBits(chooseMachine());
+      return () -> {};
+    }
+    if (random.nextBoolean(0.7)) {
       return damageStoppedMachine(durationNanos, this::flipRandomBits);
     }
-    flipRandomBits(chooseMachine());
-    return () -> {};
+    // The peers fire their timers and then delete the history, so a repair finds no copy.
+    kernel.scheduleEvent(durationNanos / 3, () -> kernel.skipWallTime(SimulatedWorkload.MAX_DELAY));
+    kernel.scheduleEvent(
+        durationNanos * 2 / 3, () -> kernel.skipWallTime(SimulatedWorkload.MAX_DELAY));
+    return damageStoppedMachine(
+        durationNanos,
+        machine -> listFiles(machine, "/schedule/").forEach(machine.getDisk()::flipBit));
   }
 
   /** Flips a bit on every replica of a healthy group, each in a different kind of file. */
@@ -93,8 +105,7 @@ final class DataLossFaults {
     Collections.shuffle(kinds, random);
     for (Machine machine : random.chooseElement(cluster.getBrokerGroups()).getMachines()) {
       String kind = kinds.removeLast();
-      List<Path> files =
-          listFiles(machine).stream().filter(file -> file.toString().contains(kind)).toList();
+      List<Path> files = listFiles(machine, kind);
       if (!files.isEmpty()) {
         machine.getDisk().flipBit(random.chooseElement(files));
       }
@@ -125,6 +136,10 @@ final class DataLossFaults {
 
   private static List<Path> listFiles(Machine machine) {
     return machine.getDisk().getFileSystem().listFilesRecursively(Disk.DATA_DIRECTORY);
+  }
+
+  private static List<Path> listFiles(Machine machine, String pathPart) {
+    return listFiles(machine).stream().filter(file -> file.toString().contains(pathPart)).toList();
   }
 
   private Machine chooseMachine() {
@@ -178,17 +193,23 @@ final class DataLossFaults {
     return isolation;
   }
 
-  /** Chooses a directory first, so that the many segments do not hide the other files. */
+  /**
+   * Damages one or all files of a few kinds, so that the many segments do not hide the other files.
+   */
   private void flipRandomBits(Machine machine) {
-    List<Path> files = listFiles(machine);
-    List<Path> directories = files.stream().map(Path::getParent).distinct().toList();
-    for (long count = files.isEmpty() ? 0 : random.nextLogUniform(1, 6); count > 0; count--) {
-      Path directory = random.chooseElement(directories);
-      machine
-          .getDisk()
-          .flipBit(
-              random.chooseElement(
-                  files.stream().filter(file -> file.startsWith(directory)).toList()));
+    List<List<Path>> kinds =
+        List.copyOf(
+            listFiles(machine).stream()
+                .collect(
+                    Collectors.groupingBy(
+                        file -> file.toString().replaceAll("[0-9]+", ""),
+                        TreeMap::new,
+                        Collectors.toList()))
+                .values());
+    for (long count = kinds.isEmpty() ? 0 : random.nextLogUniform(1, 8); count > 0; count--) {
+      List<Path> files = random.chooseElement(kinds);
+      (random.nextBoolean() ? files : List.of(random.chooseElement(files)))
+          .forEach(machine.getDisk()::flipBit);
     }
   }
 }

@@ -126,6 +126,7 @@ final class FaultActions {
       case PRODUCER_RESTART -> targets.chooseFrom(workload.getProducers()).stopGracefully();
       case CONSUMER_CRASH -> targets.chooseFrom(workload.getConsumers()).crashProcess();
       case CONSUMER_RESTART -> targets.chooseFrom(workload.getConsumers()).stopGracefully();
+      case BACKLOG_QUOTA -> workload.limitBacklog();
       case FAILING_KEY -> workload.failKey();
     };
   }

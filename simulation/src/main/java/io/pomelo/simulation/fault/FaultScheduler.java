@@ -71,11 +71,22 @@ public final class FaultScheduler implements ClusterObserver {
 
   @Override
   public void onPathReached(Machine machine, RecoveryPath path) {
-    if (currentSettings != null
-        && kernel.getRandom().nextBoolean(currentSettings.reactionShare())) {
+    if (currentSettings == null) {
+      return;
+    }
+    // A transfer is short, and must also survive the loss of its sender.
+    boolean isTransfer = path == RecoveryPath.SNAPSHOT_REQUESTED;
+    if (kernel.getRandom().nextBoolean(isTransfer ? 0.7 : currentSettings.reactionShare())) {
+      Machine target =
+          cluster
+              .getBrokerGroups()
+              .get(machine.getConfig().groupId())
+              .findLeader()
+              .filter(_ -> isTransfer && kernel.getRandom().nextBoolean(0.7))
+              .orElse(machine);
       kernel.scheduleEvent(
           kernel.getRandom().nextLogUniform(100 * Kernel.MICROSECOND, 50 * Kernel.MILLISECOND),
-          () -> injectRandomFault(machine));
+          () -> injectRandomFault(target));
     }
   }
 

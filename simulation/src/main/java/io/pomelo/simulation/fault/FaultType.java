@@ -34,7 +34,8 @@ public enum FaultType {
   PRODUCER_RESTART(true),
   CONSUMER_CRASH(false),
   CONSUMER_RESTART(false),
-  FAILING_KEY(false);
+  FAILING_KEY(false),
+  BACKLOG_QUOTA(true);
 
   private final boolean keepsTimerBound;
 

@@ -12,7 +12,7 @@ public enum RecoveryPath {
   ELECTION_WON("leads term"),
   LEADER_STEPPED_DOWN("steps down in term"),
   MEMBERSHIP_CHANGED("changes the group"),
-  LOG_RESTARTED("needs a snapshot"),
+  LOG_RESTARTED("needs a snapshot: its log ends"),
   SNAPSHOT_REQUESTED("fetches the checkpoint"),
   SNAPSHOT_INSTALLED("installed the checkpoint"),
   SNAPSHOT_RESTARTED("restarts its snapshot transfer"),
@@ -22,6 +22,9 @@ public enum RecoveryPath {
   MIRRORED_COPY_IGNORED("Ignoring one of two copies"),
   DAMAGED_LOG_REFETCHED("must be fetched from a peer"),
   DAMAGED_CHECKPOINT_DISCARDED("Discarding checkpoint"),
+  VOTE_OR_MARKER_LOST("catches up before it votes"),
+  CONSUMER_READ_FAILED("Cannot read messages for a consumer"),
+  CLOCK_SKEW_DETECTED("detects clock skew"),
   LOG_COMPACTED("Compaction took"),
   DAMAGED_STATE_REBUILT("because its leader has deleted the data"),
   DAMAGE_FOUND_BY_SCRUB("has found damage"),
@@ -39,10 +42,11 @@ public enum RecoveryPath {
   CRASH_AT_IO_CALL,
   CRASH_DURING_RECOVERY,
   STOPPED_BY_IO_ERROR,
-  STOPPED_BY_CORRUPTION,
+
   ERASED_AFTER_REFUSED_START,
   SEND_ACKNOWLEDGED,
   SEND_REFUSED,
+  SEND_REFUSED_BY_QUOTA,
   SEND_OUTCOME_UNKNOWN,
   TRANSACTION_CHECKED,
   OPPOSITE_DECISION_REFUSED,
@@ -71,6 +75,7 @@ public enum RecoveryPath {
         || this == DAMAGED_STATE_REBUILT
         || this == DAMAGE_FOUND_BY_SCRUB
         || this == DAMAGE_REPAIRED
+        || this == VOTE_OR_MARKER_LOST
         || this == DAMAGED_JOURNAL_RECOVERED;
   }
 

@@ -2,6 +2,7 @@ package io.pomelo.simulation.workload;
 
 import io.pomelo.bench.checker.CancelOutcome;
 import io.pomelo.bench.checker.DeliveryListener;
+import io.pomelo.bench.checker.KeyHistory;
 import io.pomelo.bench.checker.MessageBody;
 import io.pomelo.bench.checker.PromiseChecker;
 import io.pomelo.bench.checker.SendOutcome;
@@ -15,13 +16,16 @@ import io.pomelo.client.SendOutcomeUnknownException;
 import io.pomelo.client.SendRefusedException;
 import io.pomelo.client.SendResult;
 import io.pomelo.client.TransactionProducer;
+import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.RecoveryPath;
 import io.pomelo.simulation.kernel.SeededRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +38,8 @@ final class ProducerApplication {
   private static final int MAX_BURST_BODY_BYTES = 64;
   private static final long MAX_NEAR_DELAY_MS = 12_000;
 
-  private record Send(TrackedMessage tracked, Message message) {}
+  private record Send(
+      TrackedMessage tracked, Message message, KeySendSequence sequence, int sequenceIndex) {}
 
   private final SimulatedWorkload workload;
   private final WorkloadSettings settings;
@@ -46,6 +51,7 @@ final class ProducerApplication {
   private final Runnable onAcknowledged;
   private final TransactionResolver resolver;
   private final TransactionProducer producer;
+  private final Map<KeyHistory, KeySendSequence> sequencesByKey = new HashMap<>();
 
   ProducerApplication(
       SimulatedWorkload workload, ClientProcess process, Sender sender, Runnable onAcknowledged) {
@@ -143,16 +149,20 @@ final class ProducerApplication {
                           ? RecoveryPath.DISTANT_TIMER_DELIVERED
                           : RecoveryPath.TIMER_DELIVERED);
     }
-    TrackedMessage tracked =
-        checker.registerSend(
-            workload.getKeyHistory(topic, key), sender, dueAtMs, transaction, listener);
+    KeyHistory history = workload.getKeyHistory(topic, key);
+    KeySendSequence sequence = sequencesByKey.computeIfAbsent(history, _ -> new KeySendSequence());
+    TrackedMessage tracked = checker.registerSend(history, sender, dueAtMs, transaction, listener);
     int bodyBytes = (int) random.nextLogUniform(MessageBody.MIN_SIZE, maxBodyBytes);
-    return new Send(tracked, builder.body(checker.createBody(tracked, bodyBytes)).build());
+    return new Send(
+        tracked,
+        builder.body(checker.createBody(tracked, bodyBytes)).build(),
+        sequence,
+        sequence.registerSend());
   }
 
   private void recordAcknowledgement(Send send, SendResult result) {
     kernel.getTrace().countEvent(RecoveryPath.SEND_ACKNOWLEDGED);
-    checker.recordSendOutcome(send.tracked(), SendOutcome.ACKNOWLEDGED);
+    recordOutcome(send, SendOutcome.ACKNOWLEDGED);
     onAcknowledged.run();
     if (result.getTimerHandle().isPresent() && random.nextBoolean(0.1)) {
       // Half of the cancellations race with the firing.
@@ -171,14 +181,28 @@ final class ProducerApplication {
   private void recordFailure(Send send, PomeloException failure) {
     switch (failure) {
       case SendRefusedException _ -> {
-        kernel.getTrace().countEvent(RecoveryPath.SEND_REFUSED);
-        checker.recordSendOutcome(send.tracked(), SendOutcome.REFUSED);
+        kernel
+            .getTrace()
+            .countEvent(
+                failure.getErrorCode() == ErrorCode.BACKLOG_QUOTA_EXCEEDED
+                    ? RecoveryPath.SEND_REFUSED_BY_QUOTA
+                    : RecoveryPath.SEND_REFUSED);
+        recordOutcome(send, SendOutcome.REFUSED);
       }
       case SendOutcomeUnknownException _ -> {
         kernel.getTrace().countEvent(RecoveryPath.SEND_OUTCOME_UNKNOWN);
-        checker.recordSendOutcome(send.tracked(), SendOutcome.UNKNOWN);
+        recordOutcome(send, SendOutcome.UNKNOWN);
       }
       default -> process.reportUnexpected(failure);
+    }
+  }
+
+  private void recordOutcome(Send send, SendOutcome outcome) {
+    checker.recordSendOutcome(send.tracked(), outcome);
+    if (!send.sequence().recordOutcome(send.sequenceIndex(), outcome == SendOutcome.ACKNOWLEDGED)) {
+      kernel.failRun(
+          "P2: a pipelined send succeeded although its predecessor failed; one of them is "
+              + send.tracked());
     }
   }
 

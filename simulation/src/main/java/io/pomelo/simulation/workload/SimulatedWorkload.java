@@ -155,6 +155,15 @@ public final class SimulatedWorkload {
     return () -> failingKeys.remove(key);
   }
 
+  /**
+   * Gives one topic so small a backlog quota that single messages of a batch are rejected, until
+   * the result is run.
+   */
+  public Runnable limitBacklog() {
+    administrator.setBacklogQuota(TOPICS.getLast(), kernel.getRandom().nextLogUniform(100, 20_000));
+    return () -> administrator.setBacklogQuota(TOPICS.getLast(), 0);
+  }
+
   /** Returns a condition that holds once every producer has had a further send acknowledged. */
   public BooleanSupplier expectAcknowledgements() {
     acknowledgedProducers.clear();

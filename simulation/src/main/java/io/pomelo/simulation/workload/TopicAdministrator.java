@@ -11,7 +11,9 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the checked topics, and then keeps creating, filling and deleting temporary ones. */
 final class TopicAdministrator {
@@ -24,6 +26,8 @@ final class TopicAdministrator {
   /** Whether each topic exists. A topic is absent while its last change has no known outcome. */
   private final Map<String, Boolean> existenceByTopic = new HashMap<>();
 
+  private @Nullable ClientProcess adminProcess;
+  private long backlogQuotaBytes;
   private int temporaryTopicCount;
 
   TopicAdministrator(Kernel kernel, BooleanSupplier isActive) {
@@ -37,6 +41,7 @@ final class TopicAdministrator {
    */
   void createTopics(
       ClientProcess process, List<String> topics, int queueCount, Duration retention) {
+    adminProcess = process;
     for (String topic : topics) {
       process.handleResult(
           process
@@ -49,6 +54,26 @@ final class TopicAdministrator {
     Producer producer =
         process.getClient().newProducer(ProducerOptions.DEFAULT.withBlockWhenFull(false));
     scheduleCreation(process, producer);
+  }
+
+  /**
+   * Sets the topic's quota, or removes it if {@code byteCount} is 0. Repeats the latest value after
+   * a failure.
+   */
+  void setBacklogQuota(String topic, long byteCount) {
+    backlogQuotaBytes = byteCount;
+    ClientProcess process = Objects.requireNonNull(adminProcess);
+    process.scheduleStep(
+        0,
+        () ->
+            process.handleResult(
+                process
+                    .getClient()
+                    .newAdminClient()
+                    .alterTopicAsync(
+                        topic, TopicSettings.NONE.withBacklogQuotaBytes(backlogQuotaBytes)),
+                _ -> {},
+                _ -> setBacklogQuota(topic, backlogQuotaBytes)));
   }
 
   boolean hasTopic(String topic) {

@@ -3,16 +3,20 @@ package io.pomelo.storage.file;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** A copy of all files below a directory at one instant, as a volume snapshot takes it. */
 public final class FileTreeCopy {
   private final Path directory;
+  private final List<Path> directories;
   private final Map<Path, ByteBuffer> files = new TreeMap<>();
 
   public FileTreeCopy(MemoryFileSystem source, Path directory) throws IOException {
     this.directory = directory;
+    directories = listDirectories(source, directory);
     for (Path file : source.listFilesRecursively(directory)) {
       try (FileHandle handle = source.open(file, OpenMode.READ)) {
         ByteBuffer content = ByteBuffer.allocate((int) handle.getSize());
@@ -34,8 +38,14 @@ public final class FileTreeCopy {
         target.syncDirectory(file.getParent());
       }
     }
+    for (Path path : listDirectories(target, directory)) {
+      if (!directories.contains(path)) {
+        target.delete(path);
+      }
+    }
+    directories.forEach(target::createDirectories);
     for (Map.Entry<Path, ByteBuffer> file : files.entrySet()) {
-      target.createDirectories(file.getKey().getParent());
+
       try (FileHandle handle = target.open(file.getKey(), OpenMode.WRITE)) {
         handle.truncate(0);
         handle.writeFully(file.getValue().duplicate(), 0);
@@ -43,5 +53,17 @@ public final class FileTreeCopy {
       }
       target.syncDirectory(file.getKey().getParent());
     }
+  }
+
+  /** Lists the directories at and below {@code path}, each before its parent. */
+  private static List<Path> listDirectories(FileSystem fileSystem, Path path) throws IOException {
+    List<Path> paths = new ArrayList<>();
+    if (fileSystem.isDirectory(path)) {
+      for (String name : fileSystem.listNames(path)) {
+        paths.addAll(listDirectories(fileSystem, path.resolve(name)));
+      }
+      paths.add(path);
+    }
+    return paths;
   }
 }
