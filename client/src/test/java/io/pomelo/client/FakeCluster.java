@@ -41,7 +41,7 @@ import java.util.stream.IntStream;
  */
 final class FakeCluster {
   static final UUID CLUSTER_ID = UUID.fromString("1f2e3d4c-0000-4000-8000-000000000000");
-  static final int NODE_COUNT = 6;
+  static final int CLUSTER_SIZE = 6;
   static final int NO_LEADER = -1;
 
   /** Replaces the handling of a request at a leader; {@code defaultHandler} applies it. */
@@ -70,7 +70,7 @@ final class FakeCluster {
   FakeCluster(long seed) {
     runtime = new ManualRuntime(seed);
     List<NodeMetadata> members = new ArrayList<>();
-    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+    for (int nodeId = 0; nodeId < CLUSTER_SIZE; nodeId++) {
       String address = "broker-" + nodeId + ":7400";
       members.add(new NodeMetadata(nodeId, nodeId / 3, address, address));
       nodes.add(runtime.addNode(address, new FakeNode(nodeId)));

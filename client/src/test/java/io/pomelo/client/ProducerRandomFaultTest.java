@@ -122,7 +122,7 @@ class ProducerRandomFaultTest {
   }
 
   private void injectFault() {
-    int nodeId = random.nextInt(FakeCluster.NODE_COUNT);
+    int nodeId = random.nextInt(FakeCluster.CLUSTER_SIZE);
     MemoryNode node = cluster.nodes.get(nodeId);
     FakeGroup group = cluster.groups.get(nodeId / 3);
     switch (random.nextInt(10)) {

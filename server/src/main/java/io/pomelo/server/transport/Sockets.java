@@ -20,12 +20,15 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.Setting;
 import java.io.IOException;
 import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -40,6 +43,19 @@ public final class Sockets {
   private static final int MAX_READ_BYTES = 512 << 10;
   private static final int MAX_READS_PER_CYCLE = 4;
   private static final int KEEP_ALIVE_SECONDS = 10;
+
+  private static final int IPPROTO_TCP = 6;
+  private static final int TCP_CONGESTION = 13;
+
+  /**
+   * The one algorithm that Linux lets every process select. BBR, a common default, paces a stream
+   * at its recent rate, which delays each burst; see journal/tail-latency.md.
+   */
+  private static final byte[] CONGESTION_ALGORITHM = "reno".getBytes(StandardCharsets.US_ASCII);
+
+  private static final RawUnixChannelOption CONGESTION_OPTION =
+      new RawUnixChannelOption(
+          "TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, CONGESTION_ALGORITHM.length);
 
   private Sockets() {}
 
@@ -121,6 +137,8 @@ public final class Sockets {
                 Map.of(
                     ChannelOption.TCP_NODELAY,
                     true,
+                    CONGESTION_OPTION,
+                    ByteBuffer.wrap(CONGESTION_ALGORITHM),
                     ChannelOption.SO_KEEPALIVE,
                     true,
                     EpollChannelOption.TCP_KEEPIDLE,
