@@ -97,7 +97,7 @@ class AdminClientTest {
 
     assertThat(
             cluster.awaitFailure(admin.listTopicsAsync(), PomeloException.class, ErrorCode.TIMEOUT))
-        .hasMessageFindingMatch("cannot connect to node[01]:7400: Connection refused");
+        .hasMessageFindingMatch("cannot connect to broker-[01]:7400: Connection refused");
     assertThat(
             cluster.awaitRefusal(
                 cluster.client.newProducer().sendAsync(FakeCluster.createMessage("", "")),
