@@ -60,6 +60,8 @@ final class SnapshotReceiver {
       download.poll();
       return;
     }
+    // Ends the pause of an abandoned download, or of the catch-up before this rebuild.
+    node.setMaxReportedPosition(Long.MAX_VALUE);
     // No checkpoint of the leader needs these entries, and the disk may not hold them all.
     node.log.deletePrefix(Math.min(node.getLeaderStartPosition(), node.getCommitPosition()));
     int leaderId = node.getRoleState().getLeaderId();
@@ -89,11 +91,6 @@ final class SnapshotReceiver {
     if (download != null) {
       download.handleChunk(chunk);
     }
-  }
-
-  private void endDownload() {
-    download = null;
-    node.setMaxReportedPosition(Long.MAX_VALUE);
   }
 
   private void sendRequest(int senderId, SnapshotMessage request) {
@@ -202,7 +199,7 @@ final class SnapshotReceiver {
       writes.submitTask(
           () -> directories.makeCurrent(files.getDirectory()),
           () -> {
-            endDownload();
+            download = null;
             onInstalled.accept(files.getDirectory());
           });
     }
@@ -213,7 +210,7 @@ final class SnapshotReceiver {
           node.name,
           senderId,
           offset);
-      endDownload();
+      download = null;
       executors.executeIo(
           executors.background(),
           () -> node.environment.fileSystem().deleteRecursively(files.getDirectory()));

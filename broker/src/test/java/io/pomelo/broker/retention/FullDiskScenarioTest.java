@@ -87,6 +87,22 @@ class FullDiskScenarioTest {
   }
 
   @Test
+  void followerThatNeedsASnapshotWhileItsCatchUpIsPausedIsRebuilt() {
+    sendBody("before");
+    SimulatedNode<Broker> full = brokers.findFollower();
+    full.kill();
+    brokers.sendTraffic(1);
+    fillDisks(List.of(full));
+    full.start();
+    group.runFor(500);
+
+    freeDisks();
+    brokers.awaitRecovery(full);
+
+    brokers.assertBodies(orders, List.of("before"));
+  }
+
+  @Test
   void leaderWithSpaceRefusesSendsWhenBothFollowersAreFull() {
     // The checkpoint of the topic's creation would find the disks full before the first send does.
     group.runFor(1000);
