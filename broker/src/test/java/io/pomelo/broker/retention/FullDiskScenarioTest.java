@@ -91,10 +91,13 @@ class FullDiskScenarioTest {
     sendBody("before");
     SimulatedNode<Broker> full = brokers.findFollower();
     full.kill();
-    brokers.sendTraffic(1);
+    brokers.sendTraffic(0.3);
     fillDisks(List.of(full));
     full.start();
-    group.runFor(500);
+    group.runFor(200);
+    brokers.getBroker().requestRetainedPosition(BrokerGroup.DISK_BUDGET_BYTES / 4);
+    group.runUntil(
+        "the follower restarts its log", 2000, () -> full.getStatus().startPosition() > 0);
 
     freeDisks();
     brokers.awaitRecovery(full);
