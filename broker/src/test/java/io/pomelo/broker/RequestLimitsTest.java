@@ -21,6 +21,7 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.producer.CloseSessionRequest;
 import io.pomelo.protocol.producer.ProduceResponse;
 import io.pomelo.protocol.transaction.GrantCheckCreditsRequest;
 import io.pomelo.raft.machine.Proposer;
@@ -106,6 +107,20 @@ class RequestLimitsTest {
         .isEqualTo(ErrorCode.SESSION_EXPIRED);
     bystander.send(TestMessage.of(orders, "a", "stored"));
     assertThat(fixture.readBodies("orders")).containsExactly("stored");
+  }
+
+  @Test
+  void sessionKeepsWorkingAfterClosedOnesAreDroppedFromItsConnection() {
+    TestProducer longLived = fixture.newProducer("");
+    TestMessage message = TestMessage.of(orders, "a", "body");
+    for (int sequence = 1; sequence <= 3000; sequence++) {
+      TestProducer shortLived = fixture.newProducer("");
+      executeRequest(FrameType.PRODUCE, shortLived.encodeBatch(0, 1, 0, message));
+      executeRequest(FrameType.CLOSE_SESSION, new CloseSessionRequest(shortLived.getSessionId()));
+      executeRequest(FrameType.PRODUCE, longLived.encodeBatch(0, sequence, sequence - 1, message));
+    }
+
+    assertThat(fixture.readBodies("orders")).hasSize(6000);
   }
 
   @Test

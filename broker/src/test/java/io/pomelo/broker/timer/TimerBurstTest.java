@@ -1,0 +1,47 @@
+package io.pomelo.broker.timer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.broker.TestMessage;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Checks the pacing of firing at full size. Time is virtual, so this is no measure of speed. */
+final class TimerBurstTest {
+  private static final int BATCH_SIZE = 25_000;
+  private static final long BURST_DELAY_MS = 1000;
+  private static final long MAX_LATENESS_MS = 5000;
+  private static final long POLL_INTERVAL_MS = 10;
+
+  @AutoClose private final TimerFixture timers = new TimerFixture();
+
+  @ParameterizedTest
+  @CsvSource({"2375000, 125000", "0, 3000000"})
+  void f22BurstIsVisibleWithinFiveSecondsWhileSendsContinue(int laterCount, int burstCount) {
+    sendTimers(laterCount, 60_000, 1_800_000);
+    sendTimers(burstCount, BURST_DELAY_MS, 1000);
+    timers.node.advanceMs(BURST_DELAY_MS - 1);
+    assertThat(timers.countVisibleMessages()).isZero();
+
+    long liveCount = MAX_LATENESS_MS / POLL_INTERVAL_MS;
+    for (long i = 0; i < liveCount; i++) {
+      timers.node.advanceMs(POLL_INTERVAL_MS);
+      timers.producer.send(timers.newPlainMessage("live"));
+    }
+
+    assertThat(timers.countVisibleMessages()).isEqualTo(burstCount + liveCount);
+    assertThat(timers.node.getBroker().getTimers().getPendingCount()).isEqualTo(laterCount);
+  }
+
+  private void sendTimers(int count, long firstDelayMs, long spanMs) {
+    for (long start = 0; start < count; start += BATCH_SIZE) {
+      timers.producer.send(
+          LongStream.range(start, start + BATCH_SIZE)
+              .mapToObj(
+                  index -> timers.newDelayedMessage("", firstDelayMs + index * spanMs / count))
+              .toArray(TestMessage[]::new));
+    }
+  }
+}
