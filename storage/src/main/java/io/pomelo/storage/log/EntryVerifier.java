@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 record EntryVerifier(SegmentFiles files, ByteBufAllocator allocator) {
   private static final int STEP_BYTES = 1 << 20;
 
+  /** Bounds what a step reads beyond its last entry. */
+  private static final int READ_BYTES = 128 << 10;
+
   /** The entry that starts at {@code position} is damaged. */
   record DamagedEntry(long position, CorruptionException cause) {}
 
@@ -87,7 +90,8 @@ record EntryVerifier(SegmentFiles files, ByteBufAllocator allocator) {
   private Step scanEntries(long startPosition, long endPosition, long term) {
     long position = startPosition;
     try (EntryScanner scanner =
-        new EntryScanner(files, allocator, position, (int) (endPosition - startPosition))) {
+        new EntryScanner(
+            files, allocator, position, (int) Math.min(READ_BYTES, endPosition - startPosition))) {
       while (position < endPosition) {
         LogPoint point = LogEntry.getPoint(scanner.readEntry(), 0);
         if (point.term() != term) {
