@@ -38,6 +38,8 @@ None of the rejected options was built; they fail on safety, not on speed.
 - `current-state`, the plan and the identity were left to the next restart. The simulator, which verifies disks at the end of a seed,
   failed on them, and the scrub now covers them.
 - Refusing metadata on rebuilt replicas was not enough. A plain restart answered from a checkpoint that could lack every topic.
+- The scrub read retired queue files first, and at a low rate a long list of them outlasted a simulator run. Two checkpoints delete
+  them more cheaply. That change exposed a counter that was never decremented: after a block repair, a node checkpointed forever.
 - A scrub step refilled its 1 MiB buffer to finish its last entry, and read 10 to 13 MiB/s at a setting of 8. Its reads are now 128 KiB.
 
 ## Measurements

@@ -123,6 +123,10 @@ final class RepairFixture {
     }
     assertThat(listAllProblems()).isEmpty();
     group.getNodes().forEach(brokers::awaitRecovery);
+    group.runUntil(
+        "no checkpoint is needed",
+        10_000,
+        () -> group.getNodes().stream().noneMatch(node -> node.getMachine().needsCheckpoint()));
   }
 
   /** Makes the half message and the timers visible. */

@@ -29,8 +29,6 @@ import java.util.function.Consumer;
  * ones that the replica has discarded.
  */
 final class QueueRepair implements RepairableStore {
-  /** Stands for the retired files in a scrub cursor. It precedes the journal and the queues. */
-  private static final int RETIRED_QUEUE_ID = JOURNAL_QUEUE_ID - 1;
 
   private record DamageKey(String fileName, int endBlock) {}
 
@@ -45,6 +43,7 @@ final class QueueRepair implements RepairableStore {
   private boolean isRecovered = true;
   private boolean hasListedFiles;
   private int requiredCheckpointCount;
+  private boolean isCheckpointedSinceLastPass;
 
   QueueRepair(
       QueueKind kind,
@@ -81,6 +80,7 @@ final class QueueRepair implements RepairableStore {
 
   /** Called before the store is captured. */
   void countCheckpoint() {
+    isCheckpointedSinceLastPass = true;
     if (needsCheckpoint()) {
       requiredCheckpointCount--;
     }
@@ -170,16 +170,18 @@ final class QueueRepair implements RepairableStore {
           () -> directory.findMissingFiles(files),
           missingFiles -> missingFiles.forEach(this::inspectFile));
     }
+    if (cursor == 0) {
+      releaseRetiredFiles();
+    }
     int fileIndex = (int) cursor;
-    for (int queueId = RETIRED_QUEUE_ID + (int) (cursor >>> Integer.SIZE);
+    for (int queueId = JOURNAL_QUEUE_ID + (int) (cursor >>> Integer.SIZE);
         queueId < catalog.getQueueCount();
         queueId++) {
-      List<QueueFile> files =
-          queueId == RETIRED_QUEUE_ID ? listRetiredFiles() : catalog.getFiles(queueId);
+      List<QueueFile> files = catalog.getFiles(queueId);
       if (fileIndex < files.size()) {
         scrubFile(
             files.reversed().get(fileIndex),
-            (((long) queueId - RETIRED_QUEUE_ID) << Integer.SIZE) + fileIndex + 1,
+            (((long) queueId - JOURNAL_QUEUE_ID) << Integer.SIZE) + fileIndex + 1,
             callback);
         return;
       }
@@ -188,10 +190,16 @@ final class QueueRepair implements RepairableStore {
     callback.accept(ScrubResult.PASS_COMPLETE);
   }
 
-  private List<QueueFile> listRetiredFiles() {
-    List<QueueFile> files = new ArrayList<>(deleter.getProtectedFiles());
-    files.addAll(catalog.getRetiredFiles());
-    return files;
+  /**
+   * Only old checkpoints need these files, so an idle store replaces those instead of verifying
+   * them.
+   */
+  private void releaseRetiredFiles() {
+    if (!isCheckpointedSinceLastPass
+        && !(deleter.getProtectedFiles().isEmpty() && catalog.getRetiredFiles().isEmpty())) {
+      requiredCheckpointCount = CheckpointStore.RETAINED_COUNT;
+    }
+    isCheckpointedSinceLastPass = false;
   }
 
   private void scrubFile(QueueFile file, long nextCursor, Consumer<ScrubResult> callback) {
@@ -199,12 +207,10 @@ final class QueueRepair implements RepairableStore {
         () -> directory.findDamage(file),
         ranges -> {
           startRepair(file, ranges);
-          // A snapshot omits the retired files, so their absence is no failure.
+
           callback.accept(
               new ScrubResult(
-                  nextCursor,
-                  file.getLength(),
-                  isLive(file) ? ranges.stream().map(DamagedRange::cause).toList() : List.of()));
+                  nextCursor, file.getLength(), ranges.stream().map(DamagedRange::cause).toList()));
         });
   }
 

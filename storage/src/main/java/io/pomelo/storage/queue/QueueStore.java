@@ -201,6 +201,7 @@ public final class QueueStore {
 
   /** Captures the current state. It writes the journal, and no queue's own files. */
   public void captureCheckpoint(CheckpointBuilder builder) {
+    repair.countCheckpoint();
     cache.prepareCheckpoint();
     QueueCatalog snapshot = catalog.takeSnapshot();
     directory.submitBarrier(builder.delayPublication());

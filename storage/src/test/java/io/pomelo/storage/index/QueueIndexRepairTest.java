@@ -67,6 +67,20 @@ class QueueIndexRepairTest {
   }
 
   @Test
+  void idleStoreAsksForTheTwoCheckpointsThatDeleteItsRetiredFiles() {
+    peer.index.deleteQueue(0);
+
+    peer.scrubFiles();
+
+    for (int i = 0; i < 2; i++) {
+      assertThat(peer.index.getRepairableStore().needsCheckpoint()).isTrue();
+      peer.environment.publishCheckpoint(peer.index::captureCheckpoint, peer.index::poll);
+    }
+    assertThat(peer.index.getRepairableStore().needsCheckpoint()).isFalse();
+    assertThat(peer.environment.fileSystem.exists(FIRST_FILE)).isFalse();
+  }
+
+  @Test
   void fullDiskPostponesTheRepair() throws IOException {
     FileDamage.DELETED.damageFile(damaged.environment.fileSystem, FIRST_FILE, 0);
     damaged.scrubFiles();
