@@ -13,6 +13,9 @@ public final class ReplicaHealth {
   private static final long MAX_LAG_MS = 800;
   private static final long MAX_LAG_BYTES = 256L << 20;
 
+  /** A new stream may replace a working one, so it needs a replica that is closer to its leader. */
+  private static final long MAX_NEW_STREAM_LAG_MS = 250;
+
   private final ReplicatedLog log;
   private final Dispatcher dispatcher;
 
@@ -21,6 +24,11 @@ public final class ReplicaHealth {
   private long sampledCommitPosition;
   private long sampleNanos;
   private boolean isSampleOverdue;
+
+  /** False for a sample that was taken without leader contact, when the lag is unknown. */
+  private boolean isSampleValid;
+
+  private boolean isCaughtUp;
 
   public ReplicaHealth(BrokerContext context) {
     log = context.log();
@@ -33,7 +41,14 @@ public final class ReplicaHealth {
     long lagBytes = log.getApplyLagBytes();
     isSampleOverdue =
         lagBytes > 0 && nowNanos - sampleNanos > TimeUnit.MILLISECONDS.toNanos(MAX_LAG_MS);
-    if (lagBytes == 0 || dispatcher.getCommandPosition() >= sampledCommitPosition) {
+    boolean hasContact = log.hasRecentLeaderContact();
+    boolean isSampleRecent =
+        nowNanos - sampleNanos <= TimeUnit.MILLISECONDS.toNanos(MAX_NEW_STREAM_LAG_MS);
+    boolean isSampleReached =
+        lagBytes == 0 || dispatcher.getCommandPosition() >= sampledCommitPosition;
+    isCaughtUp = hasContact && isSampleValid && isSampleRecent && (isCaughtUp || isSampleReached);
+    if (isSampleReached) {
+      isSampleValid = hasContact;
       sampledCommitPosition = dispatcher.getCommandPosition() + lagBytes;
       sampleNanos = nowNanos;
     }
@@ -52,6 +67,16 @@ public final class ReplicaHealth {
         ? "the replica lags its leader by more than %d ms or %d bytes (%d bytes are unapplied)"
             .formatted(MAX_LAG_MS, MAX_LAG_BYTES, lagBytes)
         : null;
+  }
+
+  void checkAvailabilityForNewStream() {
+    checkAvailability();
+    long lagBytes = log.getApplyLagBytes();
+    if (!log.isLeader() && !isCaughtUp && lagBytes > 0) {
+      throw new PomeloException(
+          ErrorCode.REPLICA_UNAVAILABLE,
+          "the replica is catching up with its leader (" + lagBytes + " bytes are unapplied)");
+    }
   }
 
   void checkAvailability() {

@@ -129,7 +129,7 @@ public final class StreamService implements AssignmentListener {
 
   private void handleOpen(Request request, OpenStreamRequest open) {
     long membershipId = open.membershipId();
-    health.checkAvailability();
+    health.checkAvailabilityForNewStream();
     if (groups.hasMembershipEnded(membershipId)) {
       throw new PomeloException(
           ErrorCode.UNKNOWN_MEMBER, GroupState.describeUnknownMember(membershipId));

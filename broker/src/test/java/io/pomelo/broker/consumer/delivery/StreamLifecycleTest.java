@@ -93,6 +93,34 @@ class StreamLifecycleTest {
   }
 
   @Test
+  void followerThatIsCatchingUpKeepsItsStreamsAndAcceptsNoNewOne() {
+    fixture.setLeader(false);
+    fixture.log.setApplyLagBytes(50 << 20);
+    fixture.advanceMs(400);
+
+    assertRefused(ErrorCode.REPLICA_UNAVAILABLE, () -> member.openStream(1));
+    assertThat(stream.takeCloseCodes()).isEmpty();
+  }
+
+  @Test
+  void followerThatRegainsLeaderContactAcceptsNoStreamBeforeItHasCaughtUp() {
+    fixture.setLeader(false);
+    fixture.log.setLeaderContact(false);
+    fixture.advanceMs(100);
+
+    fixture.log.setLeaderContact(true);
+    fixture.log.setApplyLagBytes(50 << 20);
+    assertRefused(ErrorCode.REPLICA_UNAVAILABLE, () -> member.openStream(1));
+    fixture.advanceMs(100);
+    assertRefused(ErrorCode.REPLICA_UNAVAILABLE, () -> member.openStream(1));
+
+    fixture.log.setApplyLagBytes(0);
+    fixture.advanceMs(100);
+    fixture.log.setApplyLagBytes(100);
+    assertThat(member.openStream(1).takeCloseCodes()).isEmpty();
+  }
+
+  @Test
   void newStreamReplacesThePreviousOne() {
     TestStream replacement = member.openStream(UNLIMITED_CREDIT);
     producer.send(TestMessage.of(orders, "a", "created"));
