@@ -50,7 +50,7 @@ final class DisruptionMeter implements CallListener {
     long resumeNanos =
         latencies.findMaxLatencyNanos(fromNanos, fault.effectiveNanos() + MARGIN_NANOS);
     OptionalLong lastFailure = failedSends.findLastStart(fromNanos, fault.observedUntilNanos());
-    if (lastFailure.isEmpty()) {
+    if (fault.failedSendCount() == 0 || lastFailure.isEmpty()) {
       return resumeNanos;
     }
     long completionNanos =

@@ -5,6 +5,7 @@ import io.pomelo.bench.chaos.FaultSequence.PlannedFault;
 import io.pomelo.bench.generator.BenchRun;
 import io.pomelo.bench.generator.ConsumerGroupRunner;
 import io.pomelo.bench.report.LatencyMetric;
+import io.pomelo.bench.report.Progress;
 import io.pomelo.bench.workload.FaultSchedule;
 import io.pomelo.bench.workload.FaultSchedule.FaultStep;
 import io.pomelo.protocol.Units;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -131,9 +133,10 @@ final class FaultInjector implements AutoCloseable {
             + ", "
             + TimeUnit.NANOSECONDS.toMillis(recoveredNanos - endNanos)
             + " ms after its end");
+    Optional<Progress> progressAtRecovery = run.getLatestProgress();
     Thread.sleep(gap);
     Waiting.waitUntil(
-        this::hasCaughtUp,
+        () -> !run.getLatestProgress().equals(progressAtRecovery) && hasCaughtUp(),
         () ->
             "the median send and delivery latencies to fall below "
                 + CAUGHT_UP_LATENCY_MS

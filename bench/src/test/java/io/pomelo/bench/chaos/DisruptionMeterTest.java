@@ -19,7 +19,7 @@ class DisruptionMeterTest {
           MILLISECONDS.toNanos(15_000),
           MILLISECONDS.toNanos(17_000),
           1,
-          0);
+          2);
 
   private final DisruptionMeter meter = new DisruptionMeter();
 
