@@ -1,0 +1,78 @@
+"""Mutates a recorded history once for each rule, and exits with 1 if the checker misses a mutation."""
+import copy
+import gc
+import sys
+from dataclasses import replace
+from pathlib import Path
+
+import checker
+
+
+def generate_mutations(history):
+    """Yields (expected rule, check, history attribute, replaced entries of that attribute)."""
+    sends, ordered, timing = history.sends, history.deliveries["ordered"], history.deliveries["timing"]
+
+    def list_first_deliveries(key):
+        return sorted({item.number: item for item in reversed(ordered)
+                       if (item.topic, item.key) == ("orders", key) and item.is_handled}.values())
+
+    pipelined, hot = list_first_deliveries("pipelined-1-1"), list_first_deliveries("hot-0")
+    first, second, third = pipelined[:3]
+    send = sends[first.number]
+    other_sender = next(item for item in reversed(hot) if sends[item.number].sender != sends[hot[0].number].sender)
+    transactional = next(item for item in ordered if sends[item.number].transaction_number)
+    transaction_number = sends[transactional.number].transaction_number
+    transaction_id = history.transaction_ids[transaction_number]
+    timers = [item for item in timing if item.key == "timer-0" and sends[item.number].outcome == "acknowledged"]
+
+    check = checker.check_outcomes
+    yield "unclassified_outcome", check, "sends", {send.number: replace(send, outcome="incomplete")}
+    for group, start, end in history.get_intervals("no_majority")[:1]:
+        yield "acknowledged_without_majority", check, "sends", {
+            send.number: replace(send, time=start + 1, result_time=end - 1, detail=f"0-{group}-0")}
+    yield "decision_changed", check, "decisions", {transaction_id: [(0, "COMMITTED", "OK"), (1, "ROLLED_BACK", "OK")]}
+    yield "transaction_lost", check, "decisions", {transaction_id: [(0, "COMMITTED", "TRANSACTION_NOT_FOUND")]}
+    yield "cancelled_and_fired", check, "cancellations", {timers[0].number: {"CANCELLED", "ALREADY_FIRED"}}
+    yield "timer_lost", check, "cancellations", {timers[0].number: {"TIMER_NOT_FOUND"}}
+    yield "failed_with_majority", checker.check_availability, "sends", {
+        send.number: replace(send, outcome="refused", time=0, result_time=1)}
+
+    check = checker.check_completeness
+    yield "lost", check, "deliveries", {"ordered": [item for item in ordered if item.number != first.number]}
+    yield "delivered_refused", check, "sends", {send.number: replace(send, outcome="refused")}
+    yield "delivered_uncommitted", check, "transaction_ids", {
+        transaction_number: next(key for key, (_, state) in history.ledger.items() if state == "ROLLED_BACK")}
+    yield "delivered_cancelled", check, "cancellations", {timers[0].number: {"CANCELLED"}}
+
+    for rule, check, group, deliveries in [
+        ("content_changed", checker.check_content, "ordered", [first._replace(checksum="-1")]),
+        ("not_subscribed", checker.check_content, "filtered", [next(item for item in hot if item.tag == "blue")]),
+        ("message_id_changed", checker.check_content, "ordered", [first._replace(message_id=second.message_id)]),
+        ("early", checker.check_content, "timing", [timers[0]._replace(time=sends[timers[0].number].due_time - 1)]),
+        ("delivered_before_decision", checker.check_content, "ordered",
+         [transactional._replace(time=history.ledger[transaction_id][0] - 1)]),
+        ("offset_not_unique", checker.check_content, "ordered", [first, first._replace(offset=second.offset)]),
+        ("call_order", checker.check_order, "ordered", [second, first]),
+        ("acknowledgement_order", checker.check_order, "ordered", [other_sender, hot[0]]),
+        ("due_time_order", checker.check_order, "timing", [timers[-1], timers[0]]),
+        ("skipped", checker.check_order, "ordered", [first, second, third, first, third]),
+        ("late", checker.check_lateness, "timing", [timers[0]._replace(time=timing[-1].time + 60_000_000)]),
+    ]:
+        yield rule, check, "deliveries", dict.fromkeys(checker.SUBSCRIPTIONS, []) | {group: deliveries}
+
+
+def main():
+    gc.disable()
+    history = checker.History(Path(sys.argv[1]))
+    detected, missed = [], []
+    for expected_rule, check, attribute, entries in generate_mutations(history):
+        mutated = copy.copy(history)
+        setattr(mutated, attribute, getattr(history, attribute) | entries)
+        is_detected = any(rule == expected_rule for rule, _ in check(mutated))
+        (detected if is_detected else missed).append(expected_rule)
+    print(f"mutations detected: {len(detected)}, missed: {missed}")
+    sys.exit(1 if missed else 0)
+
+
+if __name__ == "__main__":
+    main()
