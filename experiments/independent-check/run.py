@@ -18,10 +18,10 @@ RECOVERY_TIMEOUT_S = 45
 DRAIN_IDLE_S = 8
 
 
-def run_cli(*arguments, check=True):
+def run_cli(*arguments):
     command = [PROJECT_DIRECTORY / "bin/pomelo", *map(str, arguments)]
     result = subprocess.run(command, capture_output=True, text=True)
-    if check and result.returncode:
+    if result.returncode:
         raise RuntimeError(f"pomelo {arguments} exited with {result.returncode}: {result.stderr}")
     return result
 
@@ -221,10 +221,13 @@ class Experiment:
             time.sleep(1)
         raise RuntimeError(f"deliveries continue {2 * RECOVERY_TIMEOUT_S} s after the load ended")
 
-    def record_history(self):
+    def start_cluster(self):
         self.run_cluster_command("start", "--groups", self.options.groups, "--base-port", self.options.base_port,
                                  "--disk-budget", "384MiB", "--memory-budget", "384MiB", "--thread-count", 2)
         self.wait_until_healthy()
+
+    def record_history(self):
+        self.start_cluster()
         # The clients use the JDK that the launcher selected for the nodes.
         self.java_directory = Path(f"/proc/{self.status[0]['pid']}/exe").resolve().parent
         self.class_path = f"{self.directory}/classes:{PROJECT_DIRECTORY}/target/pomelo/lib/*"
