@@ -190,8 +190,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     }
     Path oldDirectory = generation.directory();
     replaceGeneration(directory);
-    // The files were copied unverified.
-    scrubber.resetCursors();
+    scrubber.verifySnapshot(generation.machine().listStores());
     LOGGER.info("{} installed the checkpoint at position {}", node.name, getAppliedPosition());
     StorageExecutors executors = node.environment.executors();
     executors.executeIo(
@@ -301,7 +300,10 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     if (isLeader()) {
       return Role.LEADER;
     }
-    return repairer.isRecovered() ? node.getRoleBeforeLeadership() : Role.LEARNER;
+    // An operator who sees a follower may erase the next disk, which can hold the only intact copy.
+    return repairer.isRecovered() && !scrubber.isVerifyingSnapshot()
+        ? node.getRoleBeforeLeadership()
+        : Role.LEARNER;
   }
 
   private void announceLeadership() {

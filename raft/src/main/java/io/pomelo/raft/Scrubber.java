@@ -34,13 +34,19 @@ final class Scrubber {
   /** What any step costs, which bounds the rate at which small files are opened. */
   private static final long MIN_STEP_BYTES = 128 << 10;
 
+  /** Prefixes the key in {@link #cursors} that marks a store as an unverified copy. */
+  private static final String UNVERIFIED_PREFIX = "unverified/";
+
   private static final class Pass {
     final String name;
+    final String unverifiedKey;
     final ScrubTarget target;
     long startTimeMs;
+    boolean hasCompleted;
 
     Pass(String name, ScrubTarget target) {
       this.name = name;
+      unverifiedKey = UNVERIFIED_PREFIX + name;
       this.target = target;
     }
   }
@@ -48,9 +54,10 @@ final class Scrubber {
   private final RaftNode node;
   private final ChecksummedFile cursorFile;
   private final TokenBucket rate;
+  private final TokenBucket snapshotRate;
   private final List<StorageExecutors.IoTask> metadataTasks = new ArrayList<>();
 
-  /** The cursor of each unfinished pass, by target name. */
+  /** The cursor of each unfinished pass by target name, and the marks of unverified stores. */
   private final Map<String, Long> cursors = new TreeMap<>();
 
   private Map<String, Long> savedCursors;
@@ -65,6 +72,7 @@ final class Scrubber {
     cursorFile =
         new ChecksummedFile(node.environment.fileSystem(), directory.resolve("scrub"), FORMAT);
     rate = new TokenBucket(node.options.scrub().bytesPerSecond());
+    snapshotRate = new TokenBucket(node.options.rebuildBytesPerSecond());
     try {
       ByteBuf payload = cursorFile.read();
       while (payload != null && payload.isReadable()) {
@@ -103,9 +111,16 @@ final class Scrubber {
     metadataTasks.add(task);
   }
 
-  /** Makes every pass start from its beginning. */
-  void resetCursors() {
+  /** Restarts every pass, and verifies {@code copiedStores} at the rebuild rate. */
+  void verifySnapshot(List<RepairableStore> copiedStores) {
     cursors.clear();
+    copiedStores.forEach(store -> cursors.put(UNVERIFIED_PREFIX + store.getName(), 0L));
+    saveCursors();
+  }
+
+  /** Returns whether the files of a snapshot may still share damage with those of their sender. */
+  boolean isVerifyingSnapshot() {
+    return passes.stream().anyMatch(pass -> cursors.containsKey(pass.unverifiedKey));
   }
 
   /** Ends the interval of every target that is between two passes. */
@@ -119,10 +134,16 @@ final class Scrubber {
       nextSaveTimeMs = nowMs + SAVE_INTERVAL_MS;
       saveCursors();
     }
-    for (int i = 0; i < passes.size() && runningPass == null && rate.hasTokens(nowMs); i++) {
+    for (int i = 0; i < passes.size() && runningPass == null; i++) {
       passIndex = (passIndex + 1) % passes.size();
       Pass pass = passes.get(passIndex);
-      if (nowMs >= pass.startTimeMs) {
+      if (pass.hasCompleted
+          && pass.target instanceof RepairableStore store
+          && !store.hasPendingRepair()
+          && cursors.remove(pass.unverifiedKey) != null) {
+        saveCursors();
+      }
+      if (nowMs >= pass.startTimeMs && selectRate(pass).hasTokens(nowMs)) {
         runningPass = pass;
         pass.target.scrubFrom(
             cursors.getOrDefault(pass.name, 0L), result -> finishStep(pass, result));
@@ -130,18 +151,23 @@ final class Scrubber {
     }
   }
 
+  private TokenBucket selectRate(Pass pass) {
+    return cursors.containsKey(pass.unverifiedKey) ? snapshotRate : rate;
+  }
+
   private void finishStep(Pass pass, ScrubResult result) {
     if (!pass.equals(runningPass)) {
       return;
     }
     runningPass = null;
-    rate.removeTokens(Math.max(MIN_STEP_BYTES, result.byteCount()));
+    selectRate(pass).removeTokens(Math.max(MIN_STEP_BYTES, result.byteCount()));
     result
         .failures()
         .forEach(
             failure -> LOGGER.warn("{} has found damage: {}", node.name, failure.getMessage()));
     if (result.isPassComplete()) {
       cursors.remove(pass.name);
+      pass.hasCompleted = true;
       pass.startTimeMs = node.getTimeMs() + node.options.scrub().intervalMs();
     } else {
       cursors.put(pass.name, result.nextCursor());

@@ -183,6 +183,7 @@ class RepairScenarioTest {
   void damagedStatePointerKeepsTheInstalledSnapshot(FileDamage damage) throws IOException {
     follower.eraseDisk();
     fixture.awaitRepair();
+    awaitFollowerRole();
     follower.kill();
     damage.damageFile(
         follower.getFileSystem(), SimulatedNode.DIRECTORY.resolve("current-state"), DAMAGED_OFFSET);
@@ -206,6 +207,32 @@ class RepairScenarioTest {
     follower.eraseDisk();
 
     fixture.assertNothingLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rebuiltReplicaIsALearnerUntilItsSnapshotIsIntact(boolean isRestarted) throws IOException {
+    for (Path file : fixture.listFiles(leader, StoredFile.COMPACTED_FILE)) {
+      leader.getFileSystem().flipBit(file, DAMAGED_OFFSET);
+    }
+    blockRepairs();
+    follower.eraseDisk();
+    follower.start();
+    group.runUntil(
+        "the snapshot is installed", 20_000, () -> RepairFixture.hasInstalledSnapshot(follower));
+    group.runFor(2000);
+    if (isRestarted) {
+      follower.kill();
+      follower.start();
+    }
+    group.runWhileChecking(
+        "the replica is a learner", 3000, () -> follower.getStatus().role() == Role.LEARNER);
+
+    group.clearFaults();
+    awaitFollowerRole();
+
+    follower.kill();
+    assertThat(RepairFixture.listProblems(follower)).isEmpty();
   }
 
   @ParameterizedTest
@@ -261,6 +288,11 @@ class RepairScenarioTest {
   /** Unlike those of the newest file, its entries are not in memory. */
   private void damageOldestFile(SimulatedNode<Broker> node, StoredFile kind) throws IOException {
     node.getFileSystem().flipBit(fixture.listFiles(node, kind).getFirst(), DAMAGED_OFFSET);
+  }
+
+  private void awaitFollowerRole() {
+    group.runUntil(
+        "the replica is a follower", 20_000, () -> follower.getStatus().role() == Role.FOLLOWER);
   }
 
   private void blockRepairs() {

@@ -45,6 +45,12 @@ final class CompactedRepair implements RepairableStore {
     return store.needsCheckpoint();
   }
 
+  /** A damaged file has no item in the damage queue until a compaction pass reads it. */
+  @Override
+  public boolean hasPendingRepair() {
+    return store.hasDamagedFiles() || RepairableStore.super.hasPendingRepair();
+  }
+
   @Override
   public void readCopy(ByteBuf request, long appliedPosition, Consumer<DataCopy> callback) {
     PositionMap records = PositionMap.decode(request);

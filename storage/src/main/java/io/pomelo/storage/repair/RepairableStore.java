@@ -33,6 +33,11 @@ public interface RepairableStore extends ScrubTarget {
     return true;
   }
 
+  /** Returns whether damage has been found whose repair is not yet durable. */
+  default boolean hasPendingRepair() {
+    return !getDamageQueue().isEmpty() || needsCheckpoint();
+  }
+
   /** Returns whether a further checkpoint is needed before a replaced file can be deleted. */
   default boolean needsCheckpoint() {
     return false;
