@@ -26,6 +26,7 @@ final class Follower implements RoleState {
 
   private long reportedPosition;
   private long lastSequence;
+  private long leaderCommitPosition = Long.MAX_VALUE;
   private @Nullable LogPoint conflictHint;
   private boolean isResponseDue;
 
@@ -48,6 +49,7 @@ final class Follower implements RoleState {
     lastSequence = request.sequence();
     restartElectionTimer();
     node.recordLeaderContact(request);
+    leaderCommitPosition = request.commitPosition();
     LogPoint previous = request.previous();
     if (!containsEntry(previous.term(), previous.index())) {
       if (previous.endPosition() > request.startPosition()) {
@@ -130,6 +132,14 @@ final class Follower implements RoleState {
     log.truncateAfter(point);
   }
 
+  /**
+   * A leader that knows no commit beyond this log's start has no checkpoint to send, and may need
+   * this voter to commit. The entries then count after all, so the node must also vote by them.
+   */
+  private boolean isSnapshotBlockedByCommit() {
+    return node.isVoter() && leaderCommitPosition <= log.getStartPosition();
+  }
+
   private void completeRestore() {
     LOGGER.info("{} has caught up after a restore, and votes again", node.name);
     // The directory may have forgotten a vote in this term, so it must not grant another.
@@ -139,6 +149,10 @@ final class Follower implements RoleState {
 
   @Override
   public void poll() {
+    boolean isUncounted = node.isRebuilding() && !isSnapshotBlockedByCommit();
+    if (node.isRebuilding() && !isUncounted && log.getLast().isNewerThan(node.getVotingPoint())) {
+      node.persistentState.setPointBeforeRebuild(log.getLast());
+    }
     // The position is read now rather than captured when a write began: truncation lowers the
     // log's durable point, so the completion of an overwritten entry acknowledges nothing.
     long durablePosition =
@@ -155,7 +169,7 @@ final class Follower implements RoleState {
               lastSequence,
               durablePosition,
               node.environment.clock().getWallTimeMs(),
-              node.isRebuilding(),
+              isUncounted,
               node.isDiskFull() || node.isBlockedByDamage(),
               log.isDiskFull(),
               conflictHint));

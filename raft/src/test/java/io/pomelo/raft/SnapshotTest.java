@@ -146,6 +146,25 @@ class SnapshotTest extends ThreeNodeTestBase {
     fixture.assertConvergence(List.of(follower, otherFollower));
   }
 
+  @Test
+  void leaderWhoseCheckpointPrecedesTheRebuildingLogCanCommit() {
+    group
+        .getNetwork()
+        .setFilter((header, targetId, message) -> !(message instanceof SnapshotMessage));
+    otherFollower.getExecutors().background.setPaused(true);
+    startFollowerBehindDeletedLog();
+    group.runFor(500);
+    leader.kill();
+    otherFollower.kill();
+    otherFollower.start();
+    assertThat(otherFollower.getStatus().commitPosition())
+        .isLessThan(follower.getStatus().startPosition());
+
+    group.getNetwork().clearFaults();
+
+    fixture.assertConvergence(List.of(follower, otherFollower));
+  }
+
   private void startFollowerBehindDeletedLog() {
     follower.kill();
     awaitDeletion(leader.getStatus().endPosition());

@@ -36,14 +36,22 @@ final class TransactionChecker {
   /** Closed sessions are collected for this long, so that a fleet restart costs few scans. */
   private static final long SESSION_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /**
+   * Members grant credits every second. One that is this far behind another may have lost power.
+   */
+  private static final long MAX_GRANT_LAG_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private static final int MAX_ENTRIES_PER_POLL = 4096;
   private static final int MAX_READS_IN_FLIGHT = 4;
   private static final int MAX_GROUPS_PER_CONNECTION = 1024;
 
+  private record Grant(int credits, long timeNanos) {}
+
   /** A producer group's due transactions, and its members that have credits, in turn order. */
   private static final class ProducerGroup {
     final LongArrayQueue duePositions = new LongArrayQueue();
-    final SequencedMap<ClientConnection, Integer> credits = new LinkedHashMap<>();
+    final SequencedMap<ClientConnection, Grant> credits = new LinkedHashMap<>();
+    long lastGrantNanos = Long.MIN_VALUE;
   }
 
   private final Clock clock;
@@ -93,6 +101,11 @@ final class TransactionChecker {
   }
 
   void setCredits(String groupName, ClientConnection connection, int credits) {
+    setCredits(groupName, connection, credits, clock.getMonotonicNanos());
+  }
+
+  private void setCredits(
+      String groupName, ClientConnection connection, int credits, long grantNanos) {
     Set<String> groupNames = getGroupNames(connection);
     if (credits > 0 && !groupNames.contains(groupName)) {
       Limits.checkLimit(
@@ -107,7 +120,8 @@ final class TransactionChecker {
       group.credits.remove(connection);
     } else {
       groupNames.add(groupName);
-      group.credits.put(connection, credits);
+      group.credits.put(connection, new Grant(credits, grantNanos));
+      group.lastGrantNanos = Math.max(group.lastGrantNanos, grantNanos);
     }
     updateGroup(groupName, group);
   }
@@ -139,11 +153,13 @@ final class TransactionChecker {
   /** Sends one batch to the group's next member, which then moves to the end of the turn order. */
   private void sendChecks(String groupName, long nowNanos) {
     ProducerGroup group = getGroup(groupName);
-    Map.Entry<ClientConnection, Integer> member =
+    Map.Entry<ClientConnection, Grant> member =
         Objects.requireNonNull(group.credits.pollFirstEntry());
     ClientConnection connection = member.getKey();
-    // A member that is not reading loses its credits until it grants them again.
-    int credits = connection.isWritable() ? member.getValue() : 0;
+    Grant grant = member.getValue();
+    // A member that is silent or not reading loses its credits until it grants them again.
+    boolean isSilent = group.lastGrantNanos - grant.timeNanos() > MAX_GRANT_LAG_NANOS;
+    int credits = connection.isWritable() && !isSilent ? grant.credits() : 0;
     TransactionDescriber.Batch batch = describer.newBatch();
     while (!group.duePositions.isEmpty() && batch.getSize() < credits && !batch.isFull()) {
       int transaction = transactions.findTransaction(group.duePositions.pollLong());
@@ -153,7 +169,7 @@ final class TransactionChecker {
         batch.addTransaction(transaction);
       }
     }
-    setCredits(groupName, connection, credits - batch.getSize());
+    setCredits(groupName, connection, credits - batch.getSize(), grant.timeNanos());
     if (batch.getSize() > 0) {
       readsInFlight++;
       batch.readDescriptions(

@@ -78,6 +78,22 @@ class TransactionCheckerTest {
     assertThat(fixture.readBodies("orders")).containsExactly("order-699");
   }
 
+  /** The connection of a machine that has lost power stays open. */
+  @Test
+  void memberThatStoppedGrantingIsSkippedWhileAnotherGrants() {
+    RecordingConnection silentMember = new RecordingConnection();
+    fixture.executeRequest(
+        silentMember, FrameType.GRANT_CHECK_CREDITS, new GrantCheckCreditsRequest("checkout", 10));
+    prepareOrder("order-1");
+    fixture.advanceMs(2500);
+    grantCredits("checkout", 10);
+
+    fixture.advanceMs(500);
+
+    assertThat(takeChecks()).hasSize(1);
+    assertThat(silentMember.takePushes(FrameType.CHECK_TRANSACTIONS)).isEmpty();
+  }
+
   @Test
   void unreadableRecordIsStillChecked() {
     long position = prepareOrder("order-1");

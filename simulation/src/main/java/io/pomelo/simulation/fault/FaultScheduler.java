@@ -15,7 +15,7 @@ public final class FaultScheduler implements ClusterObserver {
 
   private static final long RECOVERY_TIMEOUT_NANOS = 90 * Kernel.SECOND;
 
-  /** Covers the lease of a crashed consumer, which a new leader honors in full. */
+  /** Covers the lease of a crashed consumer. */
   private static final long CONSUMER_RECOVERY_NANOS = 5 * Kernel.SECOND;
 
   private final Kernel kernel;
@@ -71,6 +71,10 @@ public final class FaultScheduler implements ClusterObserver {
 
   @Override
   public void onPathReached(Machine machine, RecoveryPath path) {
+    if (path == RecoveryPath.ELECTION_WON && outage != null) {
+      // Each new leader restarts the lease of a crashed consumer.
+      beginOutage();
+    }
     if (currentSettings == null) {
       return;
     }

@@ -103,7 +103,7 @@ final class ProducerApplication {
     Send send = createSend(workload.drawKey(), maxBodyBytes, null);
     process.handleResult(
         producer.sendAsync(send.message()),
-        result -> recordAcknowledgement(send, result),
+        result -> recordAcknowledgement(send, result, /* cancelledShare= */ 0.1),
         failure -> recordFailure(send, failure));
   }
 
@@ -118,7 +118,10 @@ final class ProducerApplication {
         producer.prepareAsync(sends.stream().map(Send::message).toList()),
         transaction -> {
           for (int index = 0; index < sends.size(); index++) {
-            recordAcknowledgement(sends.get(index), transaction.getSendResults().get(index));
+            recordAcknowledgement(
+                sends.get(index),
+                transaction.getSendResults().get(index),
+                /* cancelledShare= */ 0.6);
           }
           resolver.scheduleDecision(transaction, tracked);
         },
@@ -160,15 +163,15 @@ final class ProducerApplication {
         sequence.registerSend());
   }
 
-  private void recordAcknowledgement(Send send, SendResult result) {
+  private void recordAcknowledgement(Send send, SendResult result, double cancelledShare) {
     kernel.getTrace().countEvent(RecoveryPath.SEND_ACKNOWLEDGED);
     recordOutcome(send, SendOutcome.ACKNOWLEDGED);
     onAcknowledged.run();
-    if (result.getTimerHandle().isPresent() && random.nextBoolean(0.1)) {
-      // Half of the cancellations race with the firing.
+    if (result.getTimerHandle().isPresent() && random.nextBoolean(cancelledShare)) {
+      // Half of the cancellations race with the firing, and many others with a commit.
       long delayMs =
           random.nextBoolean()
-              ? random.nextLong(MAX_NEAR_DELAY_MS)
+              ? random.nextLogUniform(1, MAX_NEAR_DELAY_MS)
               : Math.min(
                   MAX_NEAR_DELAY_MS,
                   result.getDeliverAtMs() - kernel.getWallTimeMs() + random.nextLong(100));

@@ -1,0 +1,71 @@
+# The deterministic simulator
+
+## Problem
+
+Each module had seeded tests against a fake of its neighbors: Raft with a toy state machine, the broker with a local log, the client
+with scripted nodes. Nothing ran them together under faults, and a failure on real processes cannot be replayed.
+
+## Choices
+
+| Question | Choice | Alternative, and why not |
+|---|---|---|
+| Time | One event queue in nanoseconds | Raft's `SimulatedGroup` steps all nodes every 2 ms, and the client's `ManualRuntime` owns its clock. Neither can share a timeline with the other, so only the disk fixtures are reused. |
+| Node assembly | The server's `NodeRouter`, behind a `NodeEnvironment` | A copy would have left out the plan, the directory identity and the rejoin of an empty node. The scrub's gap below was in those files. |
+| Network | Ordered connections that stall, time out and reset | Dropping single messages suits Raft, whose own test does it, but the client protocol assumes TCP. |
+| Promise checks | The benchmark's `PromiseChecker` | A second checker would need its own tests. |
+| State equality | Checksums of checkpoint sections at every eighth block of log, and each index entry once | Replicas publish checkpoints at different positions, so their files are rarely comparable. |
+| Path counts | Log statements and file operations | Counters in the product would exist only for the simulator. |
+| Hour-long timers | All wall clocks skip together | A node polls 100 times a second, so one idle hour costs as many polls as 100 whole runs. |
+
+## Bugs found
+
+Rates are from the first sweep that showed each bug.
+
+| Bug | Rate | Fix and regression test |
+|---|---|---|
+| A replica that restarted during a snapshot voted by the entries copied so far, and refused the only complete voter. With the leader's disk wiped, no node could ever lead. | 1 of 600 | The voting point is persisted. `SnapshotTest.uncountedEntriesOfRebuildingFollowerDoNotBlockElection` |
+| A restarted leader's commit position was below the start of a rebuilding voter's log. It needed that voter to commit, and a commit to make the voter's snapshot. | 1 of 100,000 | The voter's entries count in that case. `SnapshotTest.leaderWhoseCheckpointPrecedesTheRebuildingLogCanCommit` |
+| Checks kept going to the open connections of producers that had lost power. Each lost check delayed a long-open transaction by 60 s. | 4 of 100,000 | A silent member loses its credits. `TransactionCheckerTest.memberThatStoppedGrantingIsSkippedWhileAnotherGrants` |
+| Timer history was deleted only when a later bucket drained. Once it filled the disk budget, sends were refused, so no later timer came. | 1 of 600 | The leader proposes a fire command for expired history. `TimerCancellationTest.historyExpiresWithoutALaterTimer` |
+| After a failed fsync of a vote, recovery synced the file again and trusted it. Linux has marked those pages clean, so a power loss could revert the vote. | No seed; found while modeling that behavior | Recovery rewrites the file. `VoteStoreTest.voteThatWasRecoveredAfterAFailedSyncSurvivesPowerLoss` |
+| With a damaged journal, stores that were already open ran a task in the deleted state directory and stopped the node. | 53 of 600 | Journals are now repaired in place |
+| A damaged schedule queue block stopped the node at every start. | 11 of 600 | Repair from peers |
+| A follower that had paused replication near its disk budget received no entries after its next log restart. | About 50 of 100,000 | The pause ends with the rebuild that follows it |
+| The scrub skipped `plan`, `identity` and `current-state`. | 11 of 900 | It covers them |
+
+A snapshot also copies its sender's damaged blocks, with their checksums, to an intact node (1 of 200). That stays: both nodes detect
+and repair the damage, while refusing to send would block the rebuild whenever the third replica is down.
+
+## Injected defects
+
+Each was a temporary edit of commit 017e918, run from seed 0. `FixedSeedsTest` runs every seed listed, so it catches each.
+
+| Defect | Edit | First seed | Failed seeds | Check |
+|---|---|---|---|---|
+| A follower acknowledges before fsync | `Follower` reports its matched position | 0 | 10 of 10 | P1: a committed position is not durable on a majority |
+| A checkpoint is published before the index sync | `QueueStore` omits its barrier | 0 | 12 of 20 | I3: damage on an intact disk |
+| The same, with no sync of index files at all | `QueueDirectory` omits `sync` | 0 | 14 of 20 | I3 |
+| No producer deduplication | `ProducerService` applies a repeated sequence | 1 | 7 of 20 | P1: stored twice |
+| No epoch check on offset commits | `GroupState` ignores owner and epoch | 0 | 10 of 10 | A stale commit is accepted |
+| A second decision overrides the first | `TransactionService` records it and reports success | 0 | 8 of 10 | P3: both decisions are accepted |
+| Firing by the leader's clock alone | `TimerProposer` reads the local clock | 0 | 4 of 40 | P4: 1,584 ms early |
+| An empty disk votes | `VoteHandler` and `Candidate` ignore the directory id | 15 | 3 of 80 | Replica states differ |
+| A restored disk votes | `Candidate` counts restored voters | 11 | 5 of 80 | Two leaders in one term |
+| A message overtakes an open transaction | `TransactionService` reports no key backlog | 0 | 9 of 10 | P2: reordered |
+| A buffer leaks | `Leader` does not release its open entry | 0 | 5 of 5 | Leak at a graceful stop |
+
+## Wrong guesses
+
+- **That power loss would expose an early acknowledgement.** Only 1 of 60 seeds showed a lost commit, because the power must fail
+  within one disk write. The direct check of commit positions fails every seed.
+- **That a client history would expose a missing epoch check.** Progress is a union of handled offsets, so the library's stale commits
+  break no promise. This was noticed before the first run, and a probe repeats real commits with an earlier epoch instead.
+- **That the 5 s bound was being checked.** An election timeout of 6 s caused no late timer in 60 seeds, since overlapping faults excused
+  nearly all of them. A fifth of the seeds now have only single, long faults that excuse nothing. They catch it in 2 of 200 seeds.
+- **That uniform bit flips were enough.** Most bytes are padding, and most files are segments. Choosing a kind of file first, and
+  preferring headers, found the scrub's gap in `plan` and `identity`.
+- **That cancellations covered open transactions.** Dropping their cancellations from a checkpoint failed none of 40 seeds. With more and
+  earlier cancellations of transactional timers, it fails 28 of 120.
+- Three failures were the simulator's own. Connections had no connect timeout, and disk images omitted empty directories. And a crashed
+  consumer excused late timers for 5 s, although each new leader restarts its 4 s lease: two leader changes left its queues without a
+  consumer for 10.6 s. An election now extends an outage that is still open.
