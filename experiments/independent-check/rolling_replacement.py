@@ -16,7 +16,9 @@ BODY_SIZE = 10_000
 
 def produce_messages(experiment, topic):
     lines = (json.dumps({"body": "x" * BODY_SIZE}) + "\n") * MESSAGE_COUNT
-    subprocess.run([PROJECT_DIRECTORY / "bin/pomelo", "produce", topic, "--server", experiment.servers],
+    # Sends can get DISK_FULL until compaction has copied the retained topic (docs/retention.md).
+    subprocess.run([PROJECT_DIRECTORY / "bin/pomelo", "produce", topic, "--timeout", "60s",
+                    "--server", experiment.servers],
                    input=lines, text=True, stdout=subprocess.DEVNULL, check=True)
 
 
