@@ -28,7 +28,7 @@ import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.MemoryCheckpointBuilder;
 import io.pomelo.storage.file.MemoryFileSystem;
 import io.pomelo.storage.index.IndexEntries;
-import io.pomelo.storage.index.QueueIndexStore;
+import io.pomelo.storage.index.IndexReads;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -225,25 +225,8 @@ public final class BrokerFixture implements BrokerEndpoint, AutoCloseable {
   }
 
   private IndexEntries readEntries(int queueId, long offset) {
-    CompletableFuture<IndexEntries> result = new CompletableFuture<>();
-    broker
-        .getQueues()
-        .getIndexStore()
-        .readEntries(
-            queueId,
-            offset,
-            1024,
-            new QueueIndexStore.ReadCallback() {
-              @Override
-              public void onEntries(IndexEntries entries) {
-                result.complete(entries);
-              }
-
-              @Override
-              public void onFailure(IOException failure) {
-                result.completeExceptionally(failure);
-              }
-            });
+    CompletableFuture<IndexEntries> result =
+        IndexReads.startRead(broker.getQueues().getIndexStore(), queueId, offset, 1024);
     runUntilIdle();
     return result.resultNow();
   }

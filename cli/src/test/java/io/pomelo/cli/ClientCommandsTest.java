@@ -5,47 +5,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.pomelo.protocol.Limits;
-import io.pomelo.server.cluster.LocalCluster;
 import java.io.ByteArrayInputStream;
-import java.io.IOException;
 import java.io.InputStream;
 import java.io.PipedInputStream;
 import java.io.PipedOutputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Runs {@code topic}, {@code produce}, {@code transaction} and {@code timer} on real nodes. */
-class ClientCommandsTest {
+class ClientCommandsTest extends ClusterTestBase {
   private static final InputStream STANDARD_INPUT = System.in;
-  private static LocalCluster cluster;
 
   private final String topic = "topic-" + UUID.randomUUID();
-
-  @BeforeAll
-  static void startCluster(@TempDir Path directory) throws Exception {
-    cluster =
-        LocalCluster.builder(directory).memoryBudget(256L << 20).diskBudget(512L << 20).start();
-  }
-
-  @AfterAll
-  static void stopCluster() throws IOException {
-    cluster.close();
-  }
 
   @BeforeEach
   void createTopic() {

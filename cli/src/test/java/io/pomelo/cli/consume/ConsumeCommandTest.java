@@ -3,41 +3,27 @@ package io.pomelo.cli.consume;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pomelo.cli.ClusterTestBase;
 import io.pomelo.cli.CommandResult;
 import io.pomelo.cli.PomeloCommand;
 import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
 import io.pomelo.client.SendResult;
-import io.pomelo.server.cluster.LocalCluster;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** {@code pomelo consume} against one broker group of real processes. */
-class ConsumeCommandTest {
-  private static LocalCluster cluster;
+class ConsumeCommandTest extends ClusterTestBase {
+
   private final PomeloClient client = PomeloClient.builder().servers(cluster.getServers()).build();
   private final Producer producer = client.newProducer();
-
-  @BeforeAll
-  static void startCluster(@TempDir Path directory) throws Exception {
-    cluster =
-        LocalCluster.builder(directory).memoryBudget(256L << 20).diskBudget(512L << 20).start();
-  }
-
-  @AfterAll
-  static void stopCluster() throws IOException {
-    cluster.close();
-  }
 
   @AfterEach
   void closeClient() {

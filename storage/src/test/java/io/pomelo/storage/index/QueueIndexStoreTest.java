@@ -251,7 +251,7 @@ final class QueueIndexStoreTest {
   }
 
   @Test
-  void damagedJournalFailsRecovery() throws IOException {
+  void damagedJournalLeavesTheStoreUnrecovered() throws IOException {
     appendEntries(0, 10);
     Checkpoint checkpoint = publishCheckpoint();
     environment.fileSystem.flipBit(environment.listFiles(".journal").getFirst(), 100);
@@ -321,22 +321,7 @@ final class QueueIndexStoreTest {
   }
 
   private CompletableFuture<IndexEntries> readEntries(int queueId, long offset, int maxCount) {
-    CompletableFuture<IndexEntries> result = new CompletableFuture<>();
-    store.readEntries(
-        queueId,
-        offset,
-        maxCount,
-        new QueueIndexStore.ReadCallback() {
-          @Override
-          public void onEntries(IndexEntries entries) {
-            result.complete(entries);
-          }
-
-          @Override
-          public void onFailure(IOException failure) {
-            result.completeExceptionally(failure);
-          }
-        });
+    CompletableFuture<IndexEntries> result = IndexReads.startRead(store, queueId, offset, maxCount);
     environment.runUntilIdle(store::poll);
     return result;
   }
