@@ -66,7 +66,7 @@ cancellation takes 32 bytes of disk until that second.
 
 The scripted scenarios found one gap in the product: clock skew was tolerated but never reported. Seeds 2 to 51 of the 24 simulated
 scenarios gave two failures in 1,200 runs, both in the tests: one compared a follower before it had caught up, and one counted an
-error that the simulator's own probe had caused.
+error that the simulator's own probe had caused. [test-changes.md](test-changes.md) reviews both changes.
 
 Defects injected one at a time, each run against one scenario:
 

@@ -144,7 +144,11 @@ class DiskFaultTest extends ThreeNodeTestBase {
     assertThatThrownBy(
             () -> {
               node.start();
-              single.assertNoLeaderFor(20_000);
+              single.group.runWhileChecking(
+                  "the node neither leads nor applies the damaged entry",
+                  20_000,
+                  () ->
+                      !node.getReplica().isLeader() && node.getStatus().appliedPosition() <= 4096);
             })
         .hasMessageContainingAll("00000000000000000000.log", "log position 4096", "from a backup");
   }

@@ -43,6 +43,8 @@ class FixedSeedsTest {
   private static List<Enum<?>> listUnreachedEvents(SweepReport report) {
     return Stream.<Enum<?>>concat(
             Arrays.stream(FaultType.values()), Arrays.stream(RecoveryPath.values()))
+        // The broker repairs its stores in place, so only a defect reaches this path.
+        .filter(event -> event != RecoveryPath.DAMAGED_STATE_DISCARDED)
         .filter(event -> report.countSeeds(event) == 0)
         .toList();
   }

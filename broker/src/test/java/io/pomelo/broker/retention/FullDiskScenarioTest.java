@@ -120,6 +120,17 @@ class FullDiskScenarioTest {
   }
 
   @Test
+  void leaderWithSpaceRefusesSendsWhenBothFollowersAreFullBeforeACheckpoint() {
+    fillDisks(group.getOtherNodes(group.awaitLeader()));
+
+    assertSendIsRefused("majority");
+
+    freeDisks();
+    sendBody("resumed");
+    brokers.assertBodies(orders, List.of("resumed"));
+  }
+
+  @Test
   void compactionFreesAFullDiskFromItsReserve() {
     sendBody("unacknowledged");
     brokers.sendTraffic(0.5);

@@ -40,6 +40,7 @@ final class BrokerAudit {
     this.replica = replica;
     this.history = history;
     broker = replica.getStateMachine();
+    history.addQueueTable(broker.getQueues());
   }
 
   boolean isAuditOf(Broker candidate) {

@@ -1,11 +1,14 @@
 package io.pomelo.simulation.check;
 
+import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.raft.ReplicaStatus;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.storage.index.IndexEntries;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -23,11 +26,18 @@ final class GroupHistory {
   private final Map<Slot, IndexEntry> entriesBySlot = new HashMap<>();
   private final Map<Long, Slot> slotsByPosition = new HashMap<>();
 
+  /** Includes those of stopped brokers, which may have served a repair. */
+  private final List<QueueTable> queueTables = new ArrayList<>();
+
   private final Map<Machine, Long> highestDurablePositions = new HashMap<>();
   private long highestCommitPosition;
 
   GroupHistory(Kernel kernel) {
     this.kernel = kernel;
+  }
+
+  void addQueueTable(QueueTable queues) {
+    queueTables.add(queues);
   }
 
   /** A replica reports its position in a poll, so this sees the position before its leader does. */
@@ -70,11 +80,11 @@ final class GroupHistory {
 
   void checkIndexEntries(Machine machine, int queueId, IndexEntries entries) {
     for (int index = 0; index < entries.getCount(); index++) {
+      Slot slot = new Slot(queueId, entries.getFirstOffset() + index);
       if (entries.getVisiblePosition(index) == 0) {
-        // A repair has written this in place of an entry that a peer had expired and deleted.
+        checkZeroedEntry(machine, slot);
         continue;
       }
-      Slot slot = new Slot(queueId, entries.getFirstOffset() + index);
       IndexEntry entry =
           new IndexEntry(
               entries.getPosition(index),
@@ -98,5 +108,22 @@ final class GroupHistory {
                 + expectedSlot);
       }
     }
+  }
+
+  /** A repair may write zeros only in place of an entry that has expired on some replica. */
+  private void checkZeroedEntry(Machine machine, Slot slot) {
+    IndexEntry original = entriesBySlot.get(slot);
+    if (original != null
+        && queueTables.stream()
+            .noneMatch(queues -> isDiscarded(queues, slot.queueId(), original))) {
+      kernel.failRun(
+          "I2: " + machine + " has zeros in " + slot + " instead of the unexpired " + original);
+    }
+  }
+
+  private static boolean isDiscarded(QueueTable queues, int queueId, IndexEntry entry) {
+    return queueId < queues.getQueueIdLimit()
+        && (queues.findTopic(queueId) == null
+            || entry.visiblePosition() < queues.getExpiredPosition(queueId));
   }
 }

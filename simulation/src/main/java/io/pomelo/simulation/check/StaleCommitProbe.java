@@ -65,7 +65,7 @@ public final class StaleCommitProbe implements ClusterObserver {
           type,
           stale,
           response -> checkResponse(stale, CommitProgressResponse.decode(response)),
-          _ -> {});
+          (_, _) -> {});
     }
   }
 

@@ -135,7 +135,7 @@ public final class NodeInstance {
         FrameType.WATCH_METADATA,
         request,
         body -> callback.onUpdate(MetadataUpdate.decode(body)),
-        callback::onFailure);
+        (_, leaderId) -> callback.onFailure(leaderId));
   }
 
   private void schedulePoll() {

@@ -10,15 +10,16 @@ import io.pomelo.simulation.kernel.EventLoop;
 import io.pomelo.simulation.network.Host;
 import io.pomelo.simulation.network.Socket;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
 
 /** One request to a node's client port, on a connection of its own. */
 public final class SingleRequest implements Socket.Listener {
   private final Socket socket;
   private final Consumer<ByteBuf> onResponse;
-  private final IntConsumer onFailure;
+  private final ObjIntConsumer<ErrorCode> onFailure;
 
-  private SingleRequest(Socket socket, Consumer<ByteBuf> onResponse, IntConsumer onFailure) {
+  private SingleRequest(
+      Socket socket, Consumer<ByteBuf> onResponse, ObjIntConsumer<ErrorCode> onFailure) {
     this.socket = socket;
     this.onResponse = onResponse;
     this.onFailure = onFailure;
@@ -28,7 +29,7 @@ public final class SingleRequest implements Socket.Listener {
    * Sends the request, without a timeout.
    *
    * @param onResponse receives the borrowed body of a successful response
-   * @param onFailure receives the leader's id from an error response, or -1
+   * @param onFailure receives the error code, and the leader's id or -1
    */
   public static void sendRequest(
       Host source,
@@ -37,7 +38,7 @@ public final class SingleRequest implements Socket.Listener {
       FrameType type,
       Encodable body,
       Consumer<ByteBuf> onResponse,
-      IntConsumer onFailure) {
+      ObjIntConsumer<ErrorCode> onFailure) {
     source
         .openSocket(
             target.getHost(),
@@ -55,12 +56,13 @@ public final class SingleRequest implements Socket.Listener {
     if (Frames.getErrorCode(frame) == ErrorCode.NONE) {
       onResponse.accept(Frames.getBody(frame));
     } else {
-      onFailure.accept(ErrorResponse.decode(Frames.getBody(frame)).leaderId());
+      onFailure.accept(
+          Frames.getErrorCode(frame), ErrorResponse.decode(Frames.getBody(frame)).leaderId());
     }
   }
 
   @Override
   public void onClosed(String reason) {
-    onFailure.accept(ErrorResponse.NO_LEADER);
+    onFailure.accept(ErrorCode.CONNECTION_FAILED, ErrorResponse.NO_LEADER);
   }
 }

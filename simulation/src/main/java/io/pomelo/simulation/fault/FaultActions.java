@@ -20,10 +20,8 @@ import java.util.function.Consumer;
 /** Applies each type of fault to a random target. */
 final class FaultActions {
 
-  /**
-   * Exceeds the timeout of producer sessions, and the distance at which timers use coarse buckets.
-   */
-  private static final long MAX_CLOCK_STEP_MS = Duration.ofHours(2).toMillis();
+  /** Exceeds the timeout of producer sessions, and the longest delay of a timer. */
+  private static final long MAX_CLOCK_STEP_MS = Duration.ofDays(2).toMillis();
 
   private final Kernel kernel;
   private final SeededRandom random;

@@ -27,6 +27,7 @@ public enum RecoveryPath {
   CLOCK_SKEW_DETECTED("detects clock skew"),
   LOG_COMPACTED("Compaction took"),
   DAMAGED_STATE_REBUILT("because its leader has deleted the data"),
+  DAMAGED_STATE_DISCARDED("Rebuilding the state"),
   DAMAGE_FOUND_BY_SCRUB("has found damage"),
   DAMAGE_REPAIRED("has completed repair"),
   DAMAGED_JOURNAL_RECOVERED("repeats the recovery"),
@@ -73,6 +74,7 @@ public enum RecoveryPath {
     return this == DAMAGED_LOG_REFETCHED
         || this == DAMAGED_CHECKPOINT_DISCARDED
         || this == DAMAGED_STATE_REBUILT
+        || this == DAMAGED_STATE_DISCARDED
         || this == DAMAGE_FOUND_BY_SCRUB
         || this == DAMAGE_REPAIRED
         || this == VOTE_OR_MARKER_LOST

@@ -182,18 +182,15 @@ class OrderingScenarioTest {
 
   private static void assertMemberIsUnknown(
       Scenario scenario, ScriptedClient source, FrameType type, Encodable request) {
-    long errorCount = scenario.countErrors(ErrorCode.UNKNOWN_MEMBER);
-    CompletableFuture<Boolean> isAccepted = new CompletableFuture<>();
+    CompletableFuture<ErrorCode> result = new CompletableFuture<>();
     SingleRequest.sendRequest(
         source.machine.getHost(),
         new EventLoop(source.process.getProcess(), () -> {}),
         scenario.awaitLeader(),
         type,
         request,
-        _ -> isAccepted.complete(true),
-        _ -> isAccepted.complete(false));
-    assertThat(scenario.awaitResult(isAccepted)).isFalse();
-    // The simulation's probe repeats some commits, so there may be two errors.
-    assertThat(scenario.countErrors(ErrorCode.UNKNOWN_MEMBER)).isGreaterThan(errorCount);
+        _ -> result.complete(ErrorCode.NONE),
+        (errorCode, _) -> result.complete(errorCode));
+    assertThat(scenario.awaitResult(result)).isEqualTo(ErrorCode.UNKNOWN_MEMBER);
   }
 }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
@@ -78,6 +79,16 @@ class DataDirectoryTest {
     Files.delete(path.resolve("broker"));
 
     assertThat(readDirectoryId()).isNotNull();
+  }
+
+  @Test
+  void repairsEitherCopyOfItsIdentityFromTheOther() throws IOException {
+    UUID directoryId = readDirectoryId();
+    for (String name : List.of("identity.0", "identity.1", "identity.0")) {
+      Files.writeString(path.resolve(name), "damaged");
+
+      assertThat(readDirectoryId()).isEqualTo(directoryId);
+    }
   }
 
   @Test

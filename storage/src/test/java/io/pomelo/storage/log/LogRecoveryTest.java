@@ -6,6 +6,7 @@ import static io.pomelo.storage.log.LogPoint.ORIGIN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.Unpooled;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.file.Blocks;
 import io.pomelo.storage.file.FileHandle;
@@ -43,9 +44,21 @@ class LogRecoveryTest {
     assertThat(log.getLast()).isEqualTo(points.getLast());
     assertThat(findDamage())
         .hasMessageContaining("00000000000000032768.log is corrupt at offset 8192");
-    assertThat(fixture.readEntries(points.get(9).endPosition(), 100).failure)
-        .isInstanceOf(CorruptionException.class);
-    assertThat(fixture.readEntries(points.get(10).endPosition(), 100).failure).isNull();
+
+    assertOnlyDamagedEntriesAreUnreadable(10, 11);
+  }
+
+  @Test
+  void reportsAMissingSegmentAndKeepsTheLaterEntries() throws IOException {
+    fileSystem.delete(fixture.files.getFile(1));
+    fileSystem.syncDirectory(DIRECTORY);
+
+    // The second recovery starts from the manifest that the first one wrote.
+    for (int restart = 0; restart < 2; restart++) {
+      assertThat(fixture.restartLog(ORIGIN).getLast()).isEqualTo(points.getLast());
+      assertThat(findDamage()).hasMessageContaining("00000000000000032768.log");
+      assertOnlyDamagedEntriesAreUnreadable(8, 16);
+    }
   }
 
   @Test
@@ -87,7 +100,7 @@ class LogRecoveryTest {
       CommitLog log = fixture.restartLog(points.get(16));
 
       assertThat(log.getLostPoint()).isEqualTo(replacement);
-      assertThat(log.getLast()).isEqualTo(points.get(18));
+      assertThat(fixture.readAllPoints()).isEqualTo(points.subList(0, 19));
     }
   }
 
@@ -190,6 +203,22 @@ class LogRecoveryTest {
 
   private void damageMarker(int slot) throws IOException {
     fileSystem.flipBit(MARKER_FILE, (long) slot * Blocks.SIZE + 30);
+  }
+
+  /** The damaged entries are those of {@code points.subList(fromIndex, toIndex)}. */
+  private void assertOnlyDamagedEntriesAreUnreadable(int fromIndex, int toIndex) {
+    long position = 0;
+    for (int index = 0; index < points.size(); index++) {
+      RecordingReadCallback read = fixture.readEntries(position, 100);
+      if (index >= fromIndex && index < toIndex) {
+        assertThat(read.failure).isInstanceOf(CorruptionException.class);
+      } else {
+        assertThat(read.failure).isNull();
+        assertThat(LogEntry.getPoint(Unpooled.wrappedBuffer(read.content), 0))
+            .isEqualTo(points.get(index));
+      }
+      position = points.get(index).endPosition();
+    }
   }
 
   private CorruptionException findDamage() {

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Compares firing and cancellation with a model, under crashes and clock steps. */
 final class ScheduleCrashTest {
   static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("pomelo.seedCount", 40));
+    return LongStream.range(0, Long.getLong("pomelo.seedCount", 100));
   }
 
   @ParameterizedTest(name = "seed {0}")

@@ -1,6 +1,7 @@
 package io.pomelo.storage.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.file.MemoryFileSystem.Operation;
@@ -210,7 +211,8 @@ final class ScheduleStoreTest {
     environment.fileSystem.flipBit(file, 100);
 
     for (int attempt = 0; attempt < 3; attempt++) {
-      assertThat(store.tryFireTimers(NOW_MS, 1, (_, _, _, _, _) -> {})).isFalse();
+      assertThat(store.tryFireTimers(NOW_MS, 1, (_, _, _, _, _) -> fail("a timer fired")))
+          .isFalse();
       environment.runUntilIdle(store::poll);
     }
 
