@@ -88,5 +88,5 @@ average about 100), so these are not latency figures. No send failed, no promise
 | SIGSTOP | 853 and 1,187 ms |
 | SIGTERM, with leadership transfer | 104 ms |
 
-The slowest acknowledgement took 2.4 s, in a window with a kill, so most of that delay was not the election. Its cause was not isolated.
+The slowest acknowledgement took 2.4 s, in a window with a kill, so most of that delay was not the election. [chaos.md](chaos.md) traces it.
 An erased follower copied about 0.9 GB of log and a 19 MB checkpoint, and voted again 5.4 s after its rebuild began.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A thread wake-up costs up to 90 µs on the reference machine, so the number of hand-offs between a client's socket and the
+A thread wake-up costs up to 90 µs on the 32-core virtual machine, so the number of hand-offs between a client's socket and the
 follower's disk decides the latency of a synchronous send. Collector pauses count against a p99 limit of 20 ms, and
 72 nodes must fit on one machine.
 

@@ -23,6 +23,7 @@ None of the rejected options was built; they fail on safety, not on speed.
 - Stopping on any unrepairable damage would turn one lost message into a lost group, since all three nodes find it. A node stops only
   if apply needs the range.
 - A snapshot is not verified before it is installed. That would block a rebuild for as long as the only good copy is unreachable.
+  Leaving it to the ordinary scrub lost data when the next disk was replaced, so the receiver now verifies it before it is shown as a follower.
 - `storage verify` runs the production recovery and scrub on a file system that ignores writes, so no second parser can drift. It sorts
   references by log position in temporary files, so the log is read in order, and two entries for one record are adjacent.
 

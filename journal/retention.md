@@ -4,7 +4,8 @@
 
 A log prefix may be deleted only when nothing references it. Index entries are not in log order: a fired timer
 or a late commit appends an entry whose record is far behind. The first unacknowledged entry of a queue
-therefore does not give the lowest position that the queue needs.
+therefore does not give the lowest position that the queue needs. [compaction.md](compaction.md) covers a prefix
+that a few live records retain.
 
 ## Options
 
