@@ -5,7 +5,8 @@ predecessor in the Git history, and asked whether it is as strict about the prom
 
 ## Weaker, and strengthened
 
-All strengthened tests pass without a change to the product.
+All strengthened tests pass without a change to the product, and so do simulator seeds 0 to 1,299. The check of zeroed entries
+is unproven: in seeds 500 to 1,299, where its calls were counted, no such entry was read.
 
 | Test | Change | What was lost | Now |
 |---|---|---|---|
