@@ -5,7 +5,7 @@ predecessor in the Git history, and asked whether it is as strict about the prom
 
 ## Weaker, and strengthened
 
-All strengthened tests pass without a change to the product, and so do simulator seeds 0 to 1,299. The check of zeroed entries
+All strengthened tests pass without a change to the product, and so did simulator seeds 0 to 1,299 before the last row. The check of zeroed entries
 is unproven: in seeds 500 to 1,299, where its calls were counted, no such entry was read.
 
 | Test | Change | What was lost | Now |
@@ -17,6 +17,7 @@ is unproven: in seeds 500 to 1,299, where its calls were counted, no such entry 
 | Simulator: clock steps | At most 2 hours instead of 2 days | Steps beyond the longest timer, 4 hours | 2 days |
 | Simulator: I2 | Skips index entries of zeros, which a repair writes for expired ones | It also skipped a live entry that had been zeroed | An entry that was seen before may be zeroed only if it has expired on some replica |
 | Simulator: I3 | `DAMAGED_STATE_REBUILT` matches another log statement | Discarding a corrupt state at start-up no longer failed a run on an intact disk | Both statements are checked |
+| Simulator: P4 | An election extends an interval that excuses lateness, because it restarts a crashed consumer's lease | It extended intervals in which no consumer had stopped | Only those in which one has |
 
 ## As strict
 

@@ -34,6 +34,9 @@ public final class FaultScheduler implements ClusterObserver {
   /** Long.MAX_VALUE until the cluster has recovered from the faults that began the outage. */
   private long outageEndNanos;
 
+  /** Whether a consumer has stopped during {@link #outage}, possibly without leaving. */
+  private boolean hasConsumerStopped;
+
   private int activeCount;
   private boolean isHealthy = true;
 
@@ -71,7 +74,7 @@ public final class FaultScheduler implements ClusterObserver {
 
   @Override
   public void onPathReached(Machine machine, RecoveryPath path) {
-    if (path == RecoveryPath.ELECTION_WON && outage != null) {
+    if (path == RecoveryPath.ELECTION_WON && hasConsumerStopped) {
       // Each new leader restarts the lease of a crashed consumer.
       beginOutage();
     }
@@ -128,6 +131,7 @@ public final class FaultScheduler implements ClusterObserver {
       beginOutage();
     }
 
+    hasConsumerStopped |= type == FaultType.CONSUMER_CRASH || type == FaultType.CONSUMER_RESTART;
     kernel.getTrace().countEvent(type);
     kernel
         .getTrace()
@@ -170,6 +174,7 @@ public final class FaultScheduler implements ClusterObserver {
     if (outage != null && kernel.getTimeNanos() >= outageEndNanos) {
       outage.close();
       outage = null;
+      hasConsumerStopped = false;
     }
     kernel.scheduleEvent(HEALTH_CHECK_INTERVAL_NANOS, this::checkHealth);
   }
