@@ -33,8 +33,10 @@ Rates are from the first sweep that showed each bug.
 | A follower that had paused replication near its disk budget received no entries after its next log restart. | About 50 of 100,000 | The pause ends with the rebuild that follows it |
 | The scrub skipped `plan`, `identity` and `current-state`. | 11 of 900 | It covers them |
 
-A snapshot also copies its sender's damaged blocks, with their checksums, to an intact node (1 of 200). That stays: both nodes detect
-and repair the damage, while refusing to send would block the rebuild whenever the third replica is down.
+A snapshot also copies its sender's damaged blocks, with their checksums, to an intact node (1 of 200). That was first judged harmless, since
+both nodes repair the damage. An independent check on real processes then lost data by replacing both followers in turn. The fault model
+excludes that sequence, because no second node loses data while flipped bits may remain. A rebuilt replica is now shown as a learner
+until it has verified its snapshot.
 
 ## Injected defects
 
@@ -66,6 +68,7 @@ Each was a temporary edit of commit 017e918, run from seed 0. `FixedSeedsTest` r
   preferring headers, found the scrub's gap in `plan` and `identity`.
 - **That cancellations covered open transactions.** Dropping their cancellations from a checkpoint failed none of 40 seeds. With more and
   earlier cancellations of transactional timers, it fails 28 of 120.
-- Three failures were the simulator's own. Connections had no connect timeout, and disk images omitted empty directories. And a crashed
+- Four failures were the simulator's own. A snapshot's receiver was not counted as damaged if its sender was wiped first.
+  Connections had no connect timeout, and disk images omitted empty directories. And a crashed
   consumer excused late timers for 5 s, although each new leader restarts its 4 s lease: two leader changes left its queues without a
   consumer for 10.6 s. An election now extends an outage that is still open.

@@ -42,13 +42,15 @@ public final class Disk {
 
   private final Kernel kernel;
   private final long maxLatencyNanos;
+  private final Runnable onBitFlipped;
   private final List<MemoryFileSystem.FaultInjector> injectors = new CopyOnWriteArrayList<>();
   private MemoryFileSystem fileSystem;
   private long maxExtraDelayNanos;
   private int stallCount;
   private boolean mayHoldDamage;
 
-  Disk(Kernel kernel, long maxLatencyNanos) {
+  Disk(Kernel kernel, long maxLatencyNanos, Runnable onBitFlipped) {
+    this.onBitFlipped = onBitFlipped;
     this.kernel = kernel;
     this.maxLatencyNanos = maxLatencyNanos;
     eraseFiles();
@@ -98,6 +100,7 @@ public final class Disk {
               long offset = drawFlipOffset(size);
               fileSystem.flipBit(file, offset);
               mayHoldDamage = true;
+              onBitFlipped.run();
               kernel
                   .getTrace()
                   .recordEvent("fault", "flipped a bit of " + file + " at offset " + offset);

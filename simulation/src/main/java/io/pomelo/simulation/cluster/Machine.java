@@ -31,6 +31,7 @@ public final class Machine implements SimulatedProcess.Observer {
   private final Disk disk;
   private @Nullable NodeInstance instance;
   private int restartBlockCount;
+  private boolean isFetchingSnapshot;
 
   Machine(Kernel kernel, SimulatedCluster cluster, ClusterSettings settings, int nodeId) {
     this.kernel = kernel;
@@ -49,7 +50,11 @@ public final class Machine implements SimulatedProcess.Observer {
             settings.limits().brokerReplica().scrub());
     host = new Host(kernel, name, settings.maxNetworkLatencyNanos());
     clock = new HostClock(kernel);
-    disk = new Disk(kernel, settings.maxDiskLatencyNanos());
+    disk =
+        new Disk(
+            kernel,
+            settings.maxDiskLatencyNanos(),
+            () -> cluster.getMachines().forEach(Machine::markCopiedDamage));
   }
 
   public NodeConfig getConfig() {
@@ -123,6 +128,13 @@ public final class Machine implements SimulatedProcess.Observer {
     }
   }
 
+  /** The sender's bits may be flipped before or during the transfer. */
+  private void markCopiedDamage() {
+    if (isFetchingSnapshot && cluster.mayHoldDamage()) {
+      disk.markDamaged();
+    }
+  }
+
   private void endProcess() {
     if (instance != null) {
       instance.terminate();
@@ -163,9 +175,9 @@ public final class Machine implements SimulatedProcess.Observer {
   @Override
   public void onPathReached(RecoveryPath path, String message) {
     cluster.getObservers().forEach(observer -> observer.onPathReached(this, path));
-    if ((path == RecoveryPath.SNAPSHOT_REQUESTED || path == RecoveryPath.SNAPSHOT_INSTALLED)
-        && cluster.mayHoldDamage()) {
-      disk.markDamaged();
+    if (path == RecoveryPath.SNAPSHOT_REQUESTED || path == RecoveryPath.SNAPSHOT_INSTALLED) {
+      isFetchingSnapshot = path == RecoveryPath.SNAPSHOT_REQUESTED;
+      markCopiedDamage();
     }
     if (path.isRepair() && !disk.mayHoldDamage()) {
       kernel.failRun("I3: " + this + " found damage on an intact disk: " + message);
