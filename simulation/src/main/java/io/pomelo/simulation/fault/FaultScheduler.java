@@ -7,10 +7,14 @@ import io.pomelo.simulation.cluster.SimulatedCluster;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.RecoveryPath;
 import io.pomelo.simulation.workload.SimulatedWorkload;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and ends random faults, and tells the checker when they excuse a late timer. */
 public final class FaultScheduler implements ClusterObserver {
+  /** A consumer dates its retries by its own clock, which up to six steps can have advanced. */
+  private static final Duration MAX_TIMER_DISTANCE = Duration.ofDays(13);
+
   private static final long HEALTH_CHECK_INTERVAL_NANOS = 100 * Kernel.MILLISECOND;
 
   private static final long RECOVERY_TIMEOUT_NANOS = 90 * Kernel.SECOND;
@@ -120,7 +124,7 @@ public final class FaultScheduler implements ClusterObserver {
   /** Advances all wall clocks until every timer is due. */
   public void skipToLastTimer() {
     beginOutage();
-    kernel.skipWallTime(SimulatedWorkload.MAX_DELAY);
+    kernel.skipWallTime(MAX_TIMER_DISTANCE);
   }
 
   private void injectFault(FaultType type, long durationNanos) {
