@@ -68,7 +68,8 @@ Each was a temporary edit of commit 017e918, run from seed 0. `FixedSeedsTest` r
   preferring headers, found the scrub's gap in `plan` and `identity`.
 - **That cancellations covered open transactions.** Dropping their cancellations from a checkpoint failed none of 40 seeds. With more and
   earlier cancellations of transactional timers, it fails 28 of 120.
-- Four failures were the simulator's own. A snapshot's receiver was not counted as damaged if its sender was wiped first.
+- Five failures were the simulator's own. A run stopped 1.2 s after a bit flip, because no checkpoint listed the damaged file yet.
+  A snapshot's receiver was not counted as damaged if its sender was wiped first.
   Connections had no connect timeout, and disk images omitted empty directories. And a crashed
   consumer excused late timers for 5 s, although each new leader restarts its 4 s lease: two leader changes left its queues without a
   consumer for 10.6 s. An election now extends an outage that is still open.

@@ -19,6 +19,7 @@ import io.pomelo.simulation.workload.ClientMachine;
 import io.pomelo.simulation.workload.SimulatedWorkload;
 import io.pomelo.simulation.workload.WorkloadSettings;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -153,15 +154,28 @@ public final class Simulation {
     disks.awaitRepairs();
     runUntil("the cluster is idle", cluster::isIdle);
     invariants.checkFinalState();
-    for (Machine machine : cluster.getMachines()) {
-      machine.blockRestart();
-      machine.findInstance().ifPresent(NodeInstance::stopGracefully);
+    Runnable restart = stopNodes();
+    if (cluster.getMachines().stream().anyMatch(disks::hasUnrepairedDamage)) {
+      // The verifier sees a file only once a checkpoint lists it, which may be the last one.
+      restart.run();
+      runUntil("all nodes have restarted", cluster::isHealthy);
+      disks.awaitRepairs();
+      stopNodes();
     }
+    cluster.getMachines().forEach(disks::checkDisk);
+    kernel.runFor(0);
+  }
+
+  /** Stops all nodes gracefully. The result starts them again. */
+  private Runnable stopNodes() {
+    List<Runnable> restarts = cluster.getMachines().stream().map(Machine::blockRestart).toList();
+    cluster
+        .getMachines()
+        .forEach(machine -> machine.findInstance().ifPresent(NodeInstance::stopGracefully));
     runUntil(
         "all nodes have stopped",
         () -> cluster.getMachines().stream().allMatch(machine -> machine.findInstance().isEmpty()));
-    cluster.getMachines().forEach(disks::checkDisk);
-    kernel.runFor(0);
+    return () -> restarts.forEach(Runnable::run);
   }
 
   private void runUntil(String description, BooleanSupplier condition) {

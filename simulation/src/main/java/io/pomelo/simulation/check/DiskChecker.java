@@ -45,12 +45,17 @@ public final class DiskChecker implements ClusterObserver {
   public void awaitRepairs() {
     long deadlineNanos = kernel.getTimeNanos() + REPAIR_TIMEOUT_NANOS;
     for (Machine machine : cluster.getMachines()) {
-      while (machine.getDisk().mayHoldDamage()
-          && !verifyDisk(machine).isValid()
-          && kernel.getTimeNanos() < deadlineNanos) {
+      while (hasUnrepairedDamage(machine)) {
+        if (kernel.getTimeNanos() >= deadlineNanos) {
+          checkDisk(machine);
+        }
         kernel.runFor(REPAIR_CHECK_INTERVAL_NANOS);
       }
     }
+  }
+
+  public boolean hasUnrepairedDamage(Machine machine) {
+    return machine.getDisk().mayHoldDamage() && !verifyDisk(machine).isValid();
   }
 
   public void checkDisk(Machine machine) {
