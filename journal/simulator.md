@@ -19,18 +19,19 @@ with scripted nodes. Nothing ran them together under faults, and a failure on re
 
 ## Bugs found
 
-Rates are from the first sweep that showed each bug.
+Rates are from the first sweep that showed each bug. The largest of these was a run of 100,000 seeds that was cut short at about 35%;
+a second one was cut short at about 55%.
 
 | Bug | Rate | Fix and regression test |
 |---|---|---|
 | A replica that restarted during a snapshot voted by the entries copied so far, and refused the only complete voter. With the leader's disk wiped, no node could ever lead. | 1 of 600 | The voting point is persisted. `SnapshotTest.uncountedEntriesOfRebuildingFollowerDoNotBlockElection` |
-| A restarted leader's commit position was below the start of a rebuilding voter's log. It needed that voter to commit, and a commit to make the voter's snapshot. | 1 of 100,000 | The voter's entries count in that case. `SnapshotTest.leaderWhoseCheckpointPrecedesTheRebuildingLogCanCommit` |
-| Checks kept going to the open connections of producers that had lost power. Each lost check delayed a long-open transaction by 60 s. | 4 of 100,000 | A silent member loses its credits. `TransactionCheckerTest.memberThatStoppedGrantingIsSkippedWhileAnotherGrants` |
+| A restarted leader's commit position was below the start of a rebuilding voter's log. It needed that voter to commit, and a commit to make the voter's snapshot. | 1 of about 35,000 | The voter's entries count in that case. `SnapshotTest.leaderWhoseCheckpointPrecedesTheRebuildingLogCanCommit` |
+| Checks kept going to the open connections of producers that had lost power. Each lost check delayed a long-open transaction by 60 s. | 4 of about 35,000 | A silent member loses its credits. `TransactionCheckerTest.memberThatStoppedGrantingIsSkippedWhileAnotherGrants` |
 | Timer history was deleted only when a later bucket drained. Once it filled the disk budget, sends were refused, so no later timer came. | 1 of 600 | The leader proposes a fire command for expired history. `TimerCancellationTest.historyExpiresWithoutALaterTimer` |
 | After a failed fsync of a vote, recovery synced the file again and trusted it. Linux has marked those pages clean, so a power loss could revert the vote. | No seed; found while modeling that behavior | Recovery rewrites the file. `VoteStoreTest.voteThatWasRecoveredAfterAFailedSyncSurvivesPowerLoss` |
 | With a damaged journal, stores that were already open ran a task in the deleted state directory and stopped the node. | 53 of 600 | Journals are now repaired in place |
 | A damaged schedule queue block stopped the node at every start. | 11 of 600 | Repair from peers |
-| A follower that had paused replication near its disk budget received no entries after its next log restart. | About 50 of 100,000 | The pause ends with the rebuild that follows it |
+| A follower that had paused replication near its disk budget received no entries after its next log restart. | About 50 of 35,000 | The pause ends with the rebuild that follows it |
 | The scrub skipped `plan`, `identity` and `current-state`. | 11 of 900 | It covers them |
 
 A snapshot also copies its sender's damaged blocks, with their checksums, to an intact node (1 of 200). That was first judged harmless, since
@@ -68,8 +69,7 @@ Each was a temporary edit of commit 017e918, run from seed 0. `FixedSeedsTest` r
   preferring headers, found the scrub's gap in `plan` and `identity`.
 - **That cancellations covered open transactions.** Dropping their cancellations from a checkpoint failed none of 40 seeds. With more and
   earlier cancellations of transactional timers, it fails 28 of 120.
-- Five failures were the simulator's own. A run stopped 1.2 s after a bit flip, because no checkpoint listed the damaged file yet.
-  A snapshot's receiver was not counted as damaged if its sender was wiped first.
-  Connections had no connect timeout, and disk images omitted empty directories. And a crashed
-  consumer excused late timers for 5 s, although each new leader restarts its 4 s lease: two leader changes left its queues without a
-  consumer for 10.6 s. An election now extends an outage that is still open.
+- Five failures were the simulator's own. A run stopped 1.2 s after a bit flip, because no checkpoint listed the damaged file yet. A
+  snapshot's receiver was not counted as damaged if its sender was wiped first. Connections had no connect timeout, and disk images
+  omitted empty directories. And a crashed consumer excused late timers for 5 s, although each new leader restarts its 4 s lease: two
+  leader changes left its queues without a consumer for 10.6 s. An election now extends an outage that is still open.

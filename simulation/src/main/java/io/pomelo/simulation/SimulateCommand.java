@@ -85,8 +85,8 @@ public final class SimulateCommand implements Callable<Integer> {
     checkPositive("--seed-count", seedCount);
     checkPositive("--thread-count", threadCount);
     SweepReport report = new SweepReport(firstSeed);
-    // An unwritable path must fail before the seeds run.
-    writeReport(report);
+    // An unwritable path must fail at once, and an interrupted sweep must leave no valid report.
+    writeReport("");
     SeedSweep.runSeeds(
         firstSeed,
         seedCount,
@@ -97,7 +97,9 @@ public final class SimulateCommand implements Callable<Integer> {
           printFailure(result);
         });
     report.printTables(output);
-    writeReport(report);
+    writeReport(
+        new JsonMapper().writerWithDefaultPrettyPrinter().writeValueAsString(report.toDocument())
+            + "\n");
     return report.listFailures().isEmpty() ? 0 : 1;
   }
 
@@ -111,12 +113,9 @@ public final class SimulateCommand implements Callable<Integer> {
     }
   }
 
-  private void writeReport(SweepReport report) throws IOException {
+  private void writeReport(String content) throws IOException {
     if (reportFile != null) {
-      Files.writeString(
-          reportFile,
-          new JsonMapper().writerWithDefaultPrettyPrinter().writeValueAsString(report.toDocument())
-              + "\n");
+      Files.writeString(reportFile, content);
     }
   }
 
