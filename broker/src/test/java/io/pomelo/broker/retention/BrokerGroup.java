@@ -56,7 +56,7 @@ public final class BrokerGroup implements BrokerEndpoint {
   private static final ClusterMetadata INITIAL_METADATA =
       ClusterMetadata.createInitial(
           SimulatedGroup.CLUSTER_ID,
-          List.of(new NodeMetadata(0, 0, "node0:7400", "node0:7401")),
+          List.of(new NodeMetadata(0, 0, "broker-0:7400", "broker-0:7401")),
           List.of(0));
   private static final String TRAFFIC_BODY = "x".repeat(48 << 10);
 
