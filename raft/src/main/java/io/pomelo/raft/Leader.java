@@ -122,8 +122,9 @@ final class Leader implements RoleState {
       if (!transferLeadership(RaftNode.NO_NODE, reason)) {
         stepDown(reason);
       }
-    } else if (node.isDiskStalled() && node.getCommitPosition() > log.getDurable().endPosition()) {
-      // The second condition shows that the other disks work, so another leader would be faster.
+    } else if (node.isDiskStalled() && hasFollowerSyncedMore()) {
+      // The second condition shows that another disk works. Commits may have stopped, since a
+      // lagging follower needs reads from this disk.
       transferLeadership(RaftNode.NO_NODE, "its disk is stalled");
     } else if (quorum.getReplicators().stream().anyMatch(Replicator::hasReadFailure)) {
       String reason = "it cannot read entries that a follower needs";
@@ -163,6 +164,16 @@ final class Leader implements RoleState {
     node.sendMessage(successor.getVoter().nodeId(), Notification.TIMEOUT_NOW);
     stepDown(reason);
     return true;
+  }
+
+  private boolean hasFollowerSyncedMore() {
+    return quorum.getReplicators().stream()
+        .anyMatch(
+            replicator -> {
+              FollowerProgress progress = replicator.getProgress();
+              return progress != null
+                  && progress.getDurablePosition() > log.getDurable().endPosition();
+            });
   }
 
   private void stepDown(String reason) {

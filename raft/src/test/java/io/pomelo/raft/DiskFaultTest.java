@@ -10,6 +10,7 @@ import io.pomelo.storage.file.OpenMode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +28,24 @@ class DiskFaultTest extends ThreeNodeTestBase {
     leader.setDiskStalled(false);
     fixture.assertLeaderStableFor(newLeader, 3000);
     fixture.assertConvergence();
+  }
+
+  @Test
+  void stalledLeaderIsReplacedWhileAFollowerNeedsReadsFromItsDisk() {
+    long position = follower.getStatus().endPosition();
+    follower.kill();
+    group.runUntil(
+        "the follower is behind the tail cache",
+        10_000,
+        () ->
+            leader.getStatus().endPosition()
+                > position + SimulatedGroup.SMALL_OPTIONS.catchUpRetentionBytes() * 3 / 4);
+    leader.setDiskStalled(true);
+    follower.start();
+
+    fixture.awaitOtherLeader(leader, 3000);
+
+    fixture.assertConvergence(List.of(follower, otherFollower));
   }
 
   @Test
