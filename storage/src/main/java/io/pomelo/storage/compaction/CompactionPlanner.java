@@ -97,9 +97,12 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
   /** Selects the files that fit the limits. Adjacent ones share a range, and so are merged. */
   private void selectFiles(int firstRegion, int endRegion) {
     for (int region = firstRegion; region < endRegion; region++) {
-      if (tryReserve(region)) {
-        long start = filePositions[region];
-        if (!ranges.isEmpty() && ranges.getLast().end() == start) {
+      long start = filePositions[region];
+      boolean continuesRange = !ranges.isEmpty() && ranges.getLast().end() == start;
+      // Copying a small file alone changes nothing, and could use up the limits of every pass.
+      boolean isMerged = continuesRange || (region + 1 < endRegion && isSmall(region + 1));
+      if ((isMerged || isSparse(region)) && tryReserve(region)) {
+        if (continuesRange) {
           start = ranges.removeLast().start();
         }
         ranges.add(
