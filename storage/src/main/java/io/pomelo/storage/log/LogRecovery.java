@@ -105,17 +105,8 @@ final class LogRecovery {
   private LogManifest findEnd(LogPoint checkpointPoint, ByteBufAllocator allocator)
       throws IOException {
     seekToCheckpoint(checkpointPoint);
-    try (EntryScanner scanner =
-        new EntryScanner(
-            files,
-            allocator,
-            index.getLast().endPosition(),
-            files.getLengthInSegment(0, MAX_READ_SIZE))) {
+    try (EntryScanner scanner = openScanner(allocator)) {
       scanToMarker(scanner);
-      if (!isMarkerExact) {
-        scanAboveMarker(scanner);
-        syncAboveMarker();
-      }
     } catch (CorruptionException e) {
       skipDamage(e, new EntryVerifier(files, allocator));
       LOGGER.warn(
@@ -126,6 +117,12 @@ final class LogRecovery {
       if (lostPoint == null || marker.point().isNewerThan(lostPoint)) {
         lostPoint = marker.point();
       }
+    }
+    if (!isMarkerExact && index.getLast().equals(marker.point())) {
+      try (EntryScanner scanner = openScanner(allocator)) {
+        scanAboveMarker(scanner);
+      }
+      syncAboveMarker();
     }
     LogPoint last = index.getLast();
     return new LogManifest(
@@ -151,6 +148,14 @@ final class LogRecovery {
           Objects.requireNonNullElse(
               index.findFloor(LogPoint::index, checkpointPoint.index()), index.getStart()));
     }
+  }
+
+  private EntryScanner openScanner(ByteBufAllocator allocator) {
+    return new EntryScanner(
+        files,
+        allocator,
+        index.getLast().endPosition(),
+        files.getLengthInSegment(0, MAX_READ_SIZE));
   }
 
   private void scanToMarker(EntryScanner scanner) throws IOException {

@@ -150,6 +150,17 @@ class LogRecoveryTest {
     assertThat(fixture.restartLog(ORIGIN).getLast()).isEqualTo(points.get(11));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void keepsTheLastEntriesWithOneDamagedMarkerAndAnEarlierDamagedEntry(int slot)
+      throws IOException {
+    LogPoint last = fixture.writeEntries(1, 1).getLast();
+    damageMarker(slot);
+    fixture.flipBit(points.get(4).endPosition() + 100);
+
+    assertThat(fixture.restartLog(ORIGIN).getLast()).isEqualTo(last);
+  }
+
   @Test
   void refusesToOpenWithoutAnyMarker() throws IOException {
     damageMarker(0);
