@@ -32,12 +32,20 @@ a second one was cut short at about 55%.
 | With a damaged journal, stores that were already open ran a task in the deleted state directory and stopped the node. | 53 of 600 | Journals are now repaired in place |
 | A damaged schedule queue block stopped the node at every start. | 11 of 600 | Repair from peers |
 | A follower that had paused replication near its disk budget received no entries after its next log restart. | About 50 of 35,000 | The pause ends with the rebuild that follows it |
+| A leader with a stalled disk kept leading while a lagging follower needed reads from that disk. Timers were up to 12 s late. | 2 in the third large sweep | It transfers leadership once any follower has synced more. `DiskFaultTest.stalledLeaderIsReplacedWhileAFollowerNeedsReadsFromItsDisk` |
+| Compaction spent every pass on small files that it could not merge, so a snapshot that needed it never started. | 2 in that sweep | Such files are skipped. `CompactionPlannerTest` |
+| With one damaged marker and an earlier damaged entry, recovery dropped intact, acknowledged entries. | No seed; found while reading for the limit below | It scans above the marker then too. `LogRecoveryTest` |
 | The scrub skipped `plan`, `identity` and `current-state`. | 11 of 900 | It covers them |
 
 A snapshot also copies its sender's damaged blocks, with their checksums, to an intact node (1 of 200). That was first judged harmless, since
 both nodes repair the damage. An independent check on real processes then lost data by replacing both followers in turn. The fault model
 excludes that sequence, because no second node loses data while flipped bits may remain. A rebuilt replica is now shown as a learner
 until it has verified its snapshot.
+
+**Not fixed:** two seeds of the third sweep (20791 and 72428 at commit e649444) lost a committed entry. One replica had flipped bits in
+both its newest marker and its last entry, and then formed a majority with a replica that did not vote by that entry. A power loss
+leaves the same bytes, so treating them as a loss would keep some groups from electing a leader after one. A second copy of each marker
+would distinguish the two, for one more block per sync. Until then the fault model excludes the combination.
 
 ## Injected defects
 
@@ -69,7 +77,8 @@ Each was a temporary edit of commit 017e918, run from seed 0. `FixedSeedsTest` r
   preferring headers, found the scrub's gap in `plan` and `identity`.
 - **That cancellations covered open transactions.** Dropping their cancellations from a checkpoint failed none of 40 seeds. With more and
   earlier cancellations of transactional timers, it fails 28 of 120.
-- Five failures were the simulator's own. A run stopped 1.2 s after a bit flip, because no checkpoint listed the damaged file yet. A
+- Seven failures were the simulator's own. Timer history filled a 4 MiB budget for its hour, and the final digest made a broker forget
+  its retired files. A run stopped 1.2 s after a bit flip, because no checkpoint listed the damaged file yet. A
   snapshot's receiver was not counted as damaged if its sender was wiped first. Connections had no connect timeout, and disk images
   omitted empty directories. And a crashed consumer excused late timers for 5 s, although each new leader restarts its 4 s lease: two
   leader changes left its queues without a consumer for 10.6 s. An election now extends an outage that is still open.
