@@ -123,8 +123,9 @@ public final class Simulation {
   /** The load continues, since recovery must not depend on an idle cluster. */
   private void awaitRecovery() {
     faults.awaitRecovery();
-    // Pending timers may fill the disk budget.
+    // Pending timers may fill the disk budget, and so may their history for an hour after firing.
     faults.skipToLastTimer();
+    kernel.scheduleEvent(PROGRESS_TIMEOUT_NANOS / 3, faults::skipToLastTimer);
     runUntil("every producer has a new acknowledgement", workload.expectAcknowledgements());
   }
 
@@ -166,12 +167,12 @@ public final class Simulation {
     kernel.runFor(0);
   }
 
-  /** Stops all nodes gracefully. The result starts them again. */
+  /** Closes all nodes before they can capture another checkpoint. The result starts them again. */
   private Runnable stopNodes() {
     List<Runnable> restarts = cluster.getMachines().stream().map(Machine::blockRestart).toList();
     cluster
         .getMachines()
-        .forEach(machine -> machine.findInstance().ifPresent(NodeInstance::stopGracefully));
+        .forEach(machine -> machine.findInstance().ifPresent(NodeInstance::closeReplicas));
     runUntil(
         "all nodes have stopped",
         () -> cluster.getMachines().stream().allMatch(machine -> machine.findInstance().isEmpty()));

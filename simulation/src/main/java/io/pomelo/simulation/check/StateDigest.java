@@ -42,8 +42,8 @@ final class StateDigest implements CheckpointBuilder {
   }
 
   /**
-   * Covers the whole checkpoint. Afterward the broker no longer deletes the files that it had
-   * retired.
+   * Covers the whole checkpoint. The broker forgets its retired files, so it must publish no later
+   * checkpoint.
    */
   static Map<String, Long> digestStoppingBroker(Broker broker) {
     StateDigest digest = new StateDigest();

@@ -74,6 +74,13 @@ public final class NodeInstance {
     }
   }
 
+  /** As {@link #stopGracefully}, but at once and without a leadership transfer. */
+  public void closeReplicas() {
+    findReplicas().ifPresent(NodeReplicas::close);
+    isClosed = true;
+    machine.getHost().closeSockets();
+  }
+
   Optional<NodeReplicas> findReplicas() {
     return router == null || isClosed ? Optional.empty() : router.getReplicas();
   }
@@ -157,12 +164,6 @@ public final class NodeInstance {
     if (isClosed && ioThreads.isIdle() && replicaThread.isIdle()) {
       exitProcess();
     }
-  }
-
-  private void closeReplicas() {
-    findReplicas().ifPresent(NodeReplicas::close);
-    isClosed = true;
-    machine.getHost().closeSockets();
   }
 
   private void exitProcess() {
