@@ -42,10 +42,10 @@ both nodes repair the damage. An independent check on real processes then lost d
 excludes that sequence, because no second node loses data while flipped bits may remain. A rebuilt replica is now shown as a learner
 until it has verified its snapshot.
 
-**Not fixed:** two seeds of the third sweep (20791 and 72428 at commit e649444) lost a committed entry. One replica had flipped bits in
+Two seeds of the third sweep (20791 and 72428 at commit e649444) lost a committed entry. One replica had flipped bits in
 both its newest marker and its last entry, and then formed a majority with a replica that did not vote by that entry. A power loss
-leaves the same bytes, so treating them as a loss would keep some groups from electing a leader after one. A second copy of each marker
-would distinguish the two, for one more block per sync. Until then the fault model excludes the combination.
+leaves the same bytes, so treating them as a loss would keep some groups from electing a leader after one. The first response
+was to exclude the combination from the fault model. That was reverted: each marker block now holds a second copy, which costs no I/O.
 
 ## Injected defects
 

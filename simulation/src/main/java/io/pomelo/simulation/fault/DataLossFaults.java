@@ -33,13 +33,6 @@ final class DataLossFaults {
   private final SimulatedCluster cluster;
   private final Targets targets;
   private final Map<Machine, Backup> backups = new LinkedHashMap<>();
-
-  /**
-   * Damage to both a sync marker and the last entry that it covers looks like a power loss, so a
-   * run spares one kind.
-   */
-  private final String intactFileSuffix;
-
   private @Nullable Machine damagedMachine;
   private boolean isRollbackPending;
   private long nextBackupNanos;
@@ -49,7 +42,6 @@ final class DataLossFaults {
     this.cluster = cluster;
     this.targets = targets;
     random = kernel.getRandom();
-    intactFileSuffix = random.nextBoolean(0.7) ? "/marker" : ".log";
   }
 
   /** Takes backups, and lets another machine lose data. The first call precedes all faults. */
@@ -208,7 +200,6 @@ final class DataLossFaults {
     List<List<Path>> kinds =
         List.copyOf(
             listFiles(machine).stream()
-                .filter(file -> !file.toString().endsWith(intactFileSuffix))
                 .collect(
                     Collectors.groupingBy(
                         file -> file.toString().replaceAll("[0-9]+", ""),

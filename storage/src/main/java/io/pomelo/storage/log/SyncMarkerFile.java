@@ -26,6 +26,12 @@ final class SyncMarkerFile implements Closeable {
   private static final FileFormat FORMAT = new FileFormat("PMRK", 1);
   static final int SLOT_COUNT = 2;
 
+  /**
+   * A block repeats its marker in another sector. Otherwise damage to both the newest marker and
+   * its last entry would look like a torn write, and an acknowledged entry would be forgotten.
+   */
+  static final int COPY_OFFSET = Blocks.SIZE / 2;
+
   private final Path file;
   private final OpenMode writeMode;
   private final ByteBuffer block = Blocks.allocateAligned(Blocks.SIZE);
@@ -89,15 +95,7 @@ final class SyncMarkerFile implements Closeable {
     try (FileHandle reader = fileSystem.open(file, OpenMode.READ)) {
       for (int slot = 0; slot < SLOT_COUNT; slot++) {
         try {
-          SyncMarker marker =
-              FORMAT.readValue(reader, file, (long) slot * Blocks.SIZE, SyncMarker::decode);
-          if (marker.isExtensionOf(latest) && !marker.point().canFollow(manifestMarker.point())) {
-            throw new CorruptionException(
-                file,
-                (long) slot * Blocks.SIZE,
-                marker + " cannot follow the manifest's " + manifestMarker);
-          }
-          latest = marker.isExtensionOf(latest) ? marker : latest;
+          latest = readLatestMarker(reader, (long) slot * Blocks.SIZE, latest, manifestMarker);
         } catch (CorruptionException e) {
           if (!isExact) {
             throw new CorruptionException(file, 0, "neither sync marker is intact");
@@ -106,9 +104,34 @@ final class SyncMarkerFile implements Closeable {
           nextSlot = slot;
         }
       }
+      if (!isExact) {
+        try {
+          latest =
+              readLatestMarker(
+                  reader, (long) nextSlot * Blocks.SIZE + COPY_OFFSET, latest, manifestMarker);
+        } catch (CorruptionException e) {
+          // The whole block is unreadable, as after a torn write; the other slot is the lower
+          // bound.
+        }
+      }
     }
     lastMarker = latest;
     return new Recovered(latest, isExact);
+  }
+
+  /** Returns the marker at {@code offset} if it extends {@code latest}, and otherwise that. */
+  private SyncMarker readLatestMarker(
+      FileHandle reader, long offset, SyncMarker latest, SyncMarker manifestMarker)
+      throws IOException {
+    SyncMarker marker = FORMAT.readValue(reader, file, offset, SyncMarker::decode);
+    if (!marker.isExtensionOf(latest)) {
+      return latest;
+    }
+    if (!marker.point().canFollow(manifestMarker.point())) {
+      throw new CorruptionException(
+          file, offset, marker + " cannot follow the manifest's " + manifestMarker);
+    }
+    return marker;
   }
 
   /** Repairs any damage. It opens the file again, in case that was deleted. */
@@ -120,7 +143,8 @@ final class SyncMarkerFile implements Closeable {
   }
 
   void writeMarker(SyncMarker marker) throws IOException {
-    block.clear().put(FORMAT.encode(marker).nioBuffer()).clear();
+    ByteBuffer encoded = FORMAT.encode(marker).nioBuffer();
+    block.clear().put(encoded.duplicate()).position(COPY_OFFSET).put(encoded).clear();
     handle.writeFully(block, (long) nextSlot * Blocks.SIZE);
     handle.sync();
     nextSlot = (nextSlot + 1) % SLOT_COUNT;

@@ -48,6 +48,16 @@ class SyncMarkerFileTest {
     assertThat(reopenFile()).isEqualTo(new SyncMarkerFile.Recovered(LATER, true));
   }
 
+  @Test
+  void recoversTheNewestMarkerFromItsCopy() throws IOException {
+    markerFile.writeMarker(LATER);
+    fileSystem.flipBit(LogFixture.MARKER_FILE, 20);
+    assertThat(reopenFile()).isEqualTo(new SyncMarkerFile.Recovered(LATER, false));
+
+    fileSystem.flipBit(LogFixture.MARKER_FILE, SyncMarkerFile.COPY_OFFSET + 20);
+    assertThat(reopenFile()).isEqualTo(new SyncMarkerFile.Recovered(INITIAL, false));
+  }
+
   private SyncMarkerFile.Recovered reopenFile() throws IOException {
     markerFile = new SyncMarkerFile(fixture.files);
     return markerFile.recover(INITIAL);
