@@ -19,8 +19,8 @@ with scripted nodes. Nothing ran them together under faults, and a failure on re
 
 ## Bugs found
 
-Rates are from the first sweep that showed each bug. The largest of these was a run of 100,000 seeds that was cut short at about 35%;
-a second one was cut short at about 55%.
+Rates are from the first sweep that showed each bug. Of three sweeps of 100,000 seeds, the first was cut short at about 35%
+and the second at about 55%. The third had 13 failures.
 
 | Bug | Rate | Fix and regression test |
 |---|---|---|
@@ -33,8 +33,8 @@ a second one was cut short at about 55%.
 | A damaged schedule queue block stopped the node at every start. | 11 of 600 | Repair from peers |
 | A follower that had paused replication near its disk budget received no entries after its next log restart. | About 50 of 35,000 | The pause ends with the rebuild that follows it |
 | A leader with a stalled disk kept leading while a lagging follower needed reads from that disk. Timers were up to 12 s late. | 2 in the third large sweep | It transfers leadership once any follower has synced more. `DiskFaultTest.stalledLeaderIsReplacedWhileAFollowerNeedsReadsFromItsDisk` |
-| Compaction spent every pass on small files that it could not merge, so a snapshot that needed it never started. | 2 in that sweep | Such files are skipped. `CompactionPlannerTest` |
-| With one damaged marker and an earlier damaged entry, recovery dropped intact, acknowledged entries. | No seed; found while reading for the limit below | It scans above the marker then too. `LogRecoveryTest` |
+| Compaction spent every pass on small files that it could not merge, so a snapshot that needed it never started. | 5 in that sweep | Such files are skipped. `CompactionPlannerTest` |
+| With one damaged marker and an earlier damaged entry, recovery dropped intact, acknowledged entries. | No seed; found while analyzing the marker damage below | It scans above the marker then too. `LogRecoveryTest` |
 | The scrub skipped `plan`, `identity` and `current-state`. | 11 of 900 | It covers them |
 
 A snapshot also copies its sender's damaged blocks, with their checksums, to an intact node (1 of 200). That was first judged harmless, since
@@ -65,6 +65,9 @@ Each was a temporary edit of commit 017e918, run from seed 0. `FixedSeedsTest` r
 | A message overtakes an open transaction | `TransactionService` reports no key backlog | 0 | 9 of 10 | P2: reordered |
 | A buffer leaks | `Leader` does not release its open entry | 0 | 5 of 5 | Leak at a graceful stop |
 
+At commit 1d8e3be, the first failing seeds are 0 for the early acknowledgement, the early checkpoint, the epoch and the second decision,
+1 for deduplication, 8 for the clock and 3 for the empty disk.
+
 ## Wrong guesses
 
 - **That power loss would expose an early acknowledgement.** Only 1 of 60 seeds showed a lost commit, because the power must fail
@@ -81,4 +84,4 @@ Each was a temporary edit of commit 017e918, run from seed 0. `FixedSeedsTest` r
   its retired files. A run stopped 1.2 s after a bit flip, because no checkpoint listed the damaged file yet. A
   snapshot's receiver was not counted as damaged if its sender was wiped first. Connections had no connect timeout, and disk images
   omitted empty directories. And a crashed consumer excused late timers for 5 s, although each new leader restarts its 4 s lease: two
-  leader changes left its queues without a consumer for 10.6 s. An election now extends an outage that is still open.
+  leader changes left its queues without a consumer for 10.6 s. An election now extends the outage of a stopped consumer.
