@@ -54,3 +54,9 @@ would shorten it.
   76%, too late to copy them. A larger factor would discard acknowledged messages on every fluctuation, so the range is cubic.
 - The timeline's spans had equal widths from the oldest retained message on. One message that is retained for months would have
   made a span wider than the disk. Spans now narrow toward the end of the log.
+
+## A follower that compacts late
+
+`CompactionTest` failed once on a busy machine: a node held 257.4 of 256 MiB. The leader admits sends by its own disk use, and a
+follower that was not lagging never paused, so one that compacted a fraction of a second after the leader could overshoot. A
+simulated follower with a delayed background executor exceeds the budget too. Followers now pause at 92%.

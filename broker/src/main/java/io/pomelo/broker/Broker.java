@@ -209,6 +209,11 @@ public final class Broker implements StateMachine, RequestHandler {
   }
 
   @Override
+  public boolean isNearDiskBudget() {
+    return diskUsage.isNearBudget();
+  }
+
+  @Override
   public long getHeadroomBytes() {
     return diskUsage.getHeadroomBytes();
   }

@@ -3,8 +3,8 @@ package io.pomelo.raft;
 import io.pomelo.raft.machine.StateMachine;
 
 /**
- * Pauses replication to a lagging follower that is short of space. The log arrives much faster
- * during a catch-up than checkpoints and compaction release it.
+ * Pauses replication to a follower that is short of space. The leader admits sends by its own disk
+ * use, so the log can arrive faster than this node's checkpoints and compaction release it.
  */
 final class CatchUpThrottle {
   /** Bounds the delay if nothing can be released, or if commits come to depend on this follower. */
@@ -22,10 +22,10 @@ final class CatchUpThrottle {
   /** Called only while the node is not rebuilding. */
   void poll(StateMachine machine) {
     long durablePosition = node.log.getDurable().endPosition();
-    // A follower within two windows of the commit position is replicating normally.
-    boolean isPauseNeeded =
-        node.getGroupCommitPosition() - durablePosition > 2 * node.options.maxInflightBytes()
-            && machine.isShortOfSpace();
+    // Commits may depend on a follower that is not lagging, so it pauses as late as possible.
+    boolean isLagging =
+        node.getGroupCommitPosition() - durablePosition > 2 * node.options.maxInflightBytes();
+    boolean isPauseNeeded = isLagging ? machine.isShortOfSpace() : machine.isNearDiskBudget();
     if (isPauseNeeded && !wasPauseNeeded) {
       pausePosition = durablePosition;
       pauseDeadlineMs = node.getTimeMs() + MAX_PAUSE_MS;

@@ -22,6 +22,7 @@ public final class DiskUsage {
   /** The rest is for decisions, firing, offset commits, compaction and recycled segments. */
   private static final double SEND_SHARE = 0.90;
 
+  private static final double REPLICATION_SHARE = 0.92;
   private static final double COMPACTION_SHARE = 0.94;
 
   /**
@@ -81,6 +82,11 @@ public final class DiskUsage {
    */
   public long getHeadroomBytes() {
     return getBytesBelowShare(SHORTAGE_SHARE);
+  }
+
+  /** Returns whether a follower should pause replication. A full device pauses it anyway. */
+  public boolean isNearBudget() {
+    return getUsedBytes() > (long) (budgetBytes * REPLICATION_SHARE);
   }
 
   /** Returns the position from which the log is retained. */

@@ -204,6 +204,24 @@ class CompactionScenarioTest {
     assertThat(snapshotIds).hasSize(1);
   }
 
+  @Test
+  void followerThatCompactsLaterThanItsLeaderStaysWithinTheBudget() {
+    long position = sendTimer("timer", MONTH);
+    SimulatedNode<Broker> follower = brokers.findFollower();
+    follower.getExecutors().background.setPaused(true);
+    while (follower.getFileSystem().getUsedBytes() < BrokerGroup.DISK_BUDGET_BYTES / 10 * 9) {
+      brokers.sendTraffic(0.005);
+    }
+
+    // The delay and the compaction after it fit in the longest replication pause.
+    brokers.sendTraffic(0.06);
+    follower.getExecutors().background.setPaused(false);
+    brokers.sendTraffic(0.5);
+
+    brokers.awaitRecovery(follower);
+    assertLogDeletedAt(position);
+  }
+
   private long sendTimer(String body, Duration delay) {
     return producer.send(
         TestMessage.of(orders, "t", body)

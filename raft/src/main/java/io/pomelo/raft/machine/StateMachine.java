@@ -69,6 +69,11 @@ public interface StateMachine {
     return getHeadroomBytes() < 0;
   }
 
+  /** Returns whether the files exceed what a leader with this disk budget would admit. */
+  default boolean isNearDiskBudget() {
+    return false;
+  }
+
   /** Returns the stores that the replica scrubs and repairs. */
   default List<RepairableStore> listStores() {
     return List.of();
