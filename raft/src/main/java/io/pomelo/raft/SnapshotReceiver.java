@@ -140,7 +140,10 @@ final class SnapshotReceiver {
       if (phase == Phase.AWAITING_CHUNK
           && node.getTimeMs() >= nextRequestTimeMs
           && rate.hasTokens(node.getTimeMs())) {
-        if (++attemptCount <= MAX_CHUNK_ATTEMPTS) {
+        // Without the sender, the new leader may be unable to commit until this node is rebuilt.
+        int leaderId = node.getRoleState().getLeaderId();
+        boolean isSenderReplaced = leaderId != RaftNode.NO_NODE && leaderId != senderId;
+        if (++attemptCount <= (isSenderReplaced ? 1 : MAX_CHUNK_ATTEMPTS)) {
           sendRequest(senderId, new ChunkRequest(manifest.snapshotId(), offset));
         } else {
           abandonFiles();

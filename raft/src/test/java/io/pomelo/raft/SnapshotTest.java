@@ -88,6 +88,10 @@ class SnapshotTest extends ThreeNodeTestBase {
     group.runFor(1000);
     leader.kill();
     group.getNetwork().clearFaults();
+    group.runUntil(
+        "the new leader has committed with the follower",
+        2500,
+        () -> otherFollower.getReplica().isLeader());
     fixture.assertConvergence(List.of(follower, otherFollower));
   }
 
