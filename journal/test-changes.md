@@ -49,3 +49,14 @@ damage. I3 is no longer checked on that node, and later faults excuse late timer
 The failure that prompted this change was a real risk: replacing the remaining disk next could erase the only intact copy. The
 simulator cannot find that, since no second node loses data while a flipped bit may remain.
 `RepairScenarioTest.rebuiltReplicaIsALearnerUntilItsSnapshotIsIntact` covers the fix.
+
+## Later changes to the simulator
+
+Each was read by someone other than its author.
+
+| Change | Verdict |
+|---|---|
+| Bit flips spare either markers or segments | Weaker: it hid a lost entry. Reverted, and the product was fixed |
+| Nodes restart once if only their last checkpoint reveals a flipped bit | As strict: every disk must still pass `storage verify` |
+| Nodes close right after the final digest | As strict: the digest itself made the broker forget its retired files |
+| Clocks skip once more, 30 s into the final recovery | Safety checks are unchanged. It accepts that fired timers' history, which is kept for up to an hour, can fill a 4 MiB budget and so refuse sends. A real node has at least 256 MiB |
