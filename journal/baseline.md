@@ -13,6 +13,7 @@ replacement; on the normal write path they add only a second copy of the sync ma
 | `flash-sale` | 30,000 | 80,000 | 20 | 2.6 | 14.8 | 17.4 | Yes | 4bd11be |  |
 | `flash-sale` | 30,000 | 90,000 | 300 | 11.4 | 525.8 | 553.0 | No, in 30 of 30 windows | 4bd11be | 3.2 cores of steal time in one sample; builds on four cores |
 | `flash-sale` | 30,000 | 130,000 | 20 | 4.6 | 24.9 | 29.6 | No, in 2 of 2 windows | 4bd11be |  |
+| `order-pipeline` | 128 | 40,000 (5,716 orders/s) | 300 | 1.8 | 21.0 | 19.2 | No, in 1 of 30 windows | 6eb052b |  |
 | `order-pipeline` | 128 | 70,000 (10,026 orders/s) | 10 | 15.4 | 48.4 | 52.3 | No, in 1 of 1 windows | 4bd11be | Builds on four cores |
 | `order-pipeline` | 128 | 110,000 (15,696 orders/s) | 10 | 58.1 | 143.4 | 151.8 | No, in 1 of 1 windows | 4bd11be | Builds on four cores |
 | `plain` | 30,000 | 120,000 | 300 | 2.1 | 345.1 | 345.1 | No, in 13 of 30 windows | 6eb052b | Schedule delay up to 372 ms; a build in the last minute |
