@@ -68,6 +68,8 @@ All runs shared a busy 32-core machine. None had a violation.
 | 9b9ece3 | 5 | 150 | 3 | 12 | 10 | 556,169 | 21,719 | 90 | 44,919 | 1,081 ms |
 | 13fabb2 | 4 | 165 | 1 | 13 | 10 | 541,240 | 74,007 | 140 | 46,987 | 785 ms |
 | 13fabb2 | 6 | 140 | 2 | 12 | 7 | 507,335 | 31,047 | 60 | 41,125 | 695 ms |
+| 1d8e3be | 11 | 165 | 1 | 13 | 10 | 458,104 | 90,067 | 126 | 32,990 | 1,058 ms |
+| eb21892 | 13 | 165 | 1 | 14 | 11 | 578,867 | 64,289 | 97 | 53,372 | 1,148 ms |
 
 A first attempt at seed 1 ended after 24 s through a mistake in the script: a paused consumer got SIGHUP when its process group was
 orphaned. Clients now have their own process groups.

@@ -10,6 +10,12 @@ a power loss of all three nodes to the next leader excuses a late timer.
 | 1 | 13f7867 | As booted | About 48 | No violation and no failed send in 4.5 million messages |
 | 2 | 1d8e3be | As booted | Stopped after 27 | 1,428 early timer deliveries |
 | 3 | 1d8e3be | Set once, at the start | Stopped after 46 | 2,526 early timer deliveries |
+| 4 | 6eb052b; eb21892 on the replaced machine | Corrected every 2 s | 105 | No violation and no failed send in 9.1 million messages |
+
+Run 4 lasted 19 minutes. It had seven power losses of all nodes, eight of the leader alone, and one replaced machine, which was a
+follower again 12 s after its start. The slowest acknowledgement took 6.4 s. `storage verify` passed on all three nodes afterwards,
+but by then the generator had deleted its topics, so it checked about 235 MB of files a node and no index entry. Next time, stop the
+nodes before the clean-up.
 
 ## Early timers
 

@@ -20,7 +20,10 @@ with scripted nodes. Nothing ran them together under faults, and a failure on re
 ## Bugs found
 
 Rates are from the first sweep that showed each bug. Of three sweeps of 100,000 seeds, the first was cut short at about 35%
-and the second at about 55%. The third had 13 failures.
+and the second at about 55%. The third had 13 failures in at least 92,000 seeds. A fourth passed whole on 1d8e3be. A fifth, on
+6eb052b, had one timer 5.9 s late in at least 90,000 seeds: with one node stopped, a rebuilding follower retried that node for 5 s. It
+now turns to the new leader after one retry interval (`SnapshotTest`). The sixth passed whole on eb21892; see its
+[coverage](simulator-coverage.md).
 
 | Bug | Rate | Fix and regression test |
 |---|---|---|
