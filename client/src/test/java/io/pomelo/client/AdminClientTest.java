@@ -7,7 +7,7 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
-import io.pomelo.protocol.metadata.TopicChangeResponse;
+import io.pomelo.protocol.metadata.MetadataChangeResponse;
 import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.metadata.TransactionOrder;
@@ -42,7 +42,7 @@ class AdminClientTest {
             cluster.nodes.get(4).kill();
             cluster.groups.get(1).electLeader(5);
           }
-          request.sendResponse(new TopicChangeResponse(cluster.controllerMetadata.getVersion()));
+          request.sendResponse(new MetadataChangeResponse(cluster.controllerMetadata.getVersion()));
         });
 
     TopicMetadata topic =

@@ -13,8 +13,9 @@ import io.pomelo.protocol.metadata.AlterTopicRequest;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.DeleteTopicRequest;
-import io.pomelo.protocol.metadata.TopicChangeRequest;
-import io.pomelo.protocol.metadata.TopicChangeResponse;
+import io.pomelo.protocol.metadata.MetadataChangeRequest;
+import io.pomelo.protocol.metadata.MetadataChangeResponse;
+import io.pomelo.protocol.metadata.UpdateNodeRequest;
 import io.pomelo.protocol.metadata.WatchMetadataRequest;
 import io.pomelo.raft.machine.Proposer;
 import io.pomelo.raft.machine.ReplicatedLog;
@@ -24,14 +25,14 @@ import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import java.util.UUID;
 
 /**
- * Serves topic changes and metadata watches. A command's type is the code of its {@link FrameType},
- * and its body is the request.
+ * Serves metadata changes and watches. A command's type is the code of its {@link FrameType}, and
+ * its body is the request.
  */
 public final class Controller implements StateMachine, RequestHandler {
   private static final String CHECKPOINT_SECTION = "controller";
 
   private final Proposer proposer;
-  private final TopicCatalog catalog;
+  private final MetadataCatalog catalog;
   private final MetadataWatches watches;
 
   /**
@@ -42,7 +43,7 @@ public final class Controller implements StateMachine, RequestHandler {
     ByteBuf section = checkpoint.getSection(CHECKPOINT_SECTION);
     this.proposer = new Proposer(log);
     this.catalog =
-        section == null ? new TopicCatalog(initialMetadata) : TopicCatalog.decode(section);
+        section == null ? new MetadataCatalog(initialMetadata) : MetadataCatalog.decode(section);
     this.watches = new MetadataWatches(clock);
   }
 
@@ -55,7 +56,7 @@ public final class Controller implements StateMachine, RequestHandler {
     if (request.type() == FrameType.WATCH_METADATA) {
       handleWatch(request, request.decodeBody(body, WatchMetadataRequest::decode));
     } else {
-      TopicChangeRequest change =
+      MetadataChangeRequest change =
           request.decodeBody(body, source -> decodeChange(request.type(), source));
       proposer.proposeRequest(request, request.type().getCode(), change);
     }
@@ -68,12 +69,12 @@ public final class Controller implements StateMachine, RequestHandler {
 
   @Override
   public boolean apply(int commandType, ByteBuf body, long position, long timestampMs) {
-    TopicChangeRequest change = decodeChange(FrameType.fromCode(commandType), body);
+    MetadataChangeRequest change = decodeChange(FrameType.fromCode(commandType), body);
     Request request = proposer.takeRequest(position);
     try {
       long version = catalog.applyChange(change);
       if (request != null) {
-        request.sendResponse(new TopicChangeResponse(version));
+        request.sendResponse(new MetadataChangeResponse(version));
       }
     } catch (PomeloException e) {
       if (request != null) {
@@ -128,11 +129,12 @@ public final class Controller implements StateMachine, RequestHandler {
     }
   }
 
-  private static TopicChangeRequest decodeChange(FrameType type, ByteBuf body) {
+  private static MetadataChangeRequest decodeChange(FrameType type, ByteBuf body) {
     return switch (type) {
       case CREATE_TOPIC -> CreateTopicRequest.decode(body);
       case ALTER_TOPIC -> AlterTopicRequest.decode(body);
       case DELETE_TOPIC -> DeleteTopicRequest.decode(body);
+      case UPDATE_NODE -> UpdateNodeRequest.decode(body);
       default ->
           throw new PomeloException(
               ErrorCode.UNSUPPORTED_REQUEST, "the controller does not serve " + type);

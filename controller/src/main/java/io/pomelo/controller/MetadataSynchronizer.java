@@ -1,6 +1,11 @@
 package io.pomelo.controller;
 
+import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.frame.ErrorResponse;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.MetadataUpdate;
 import io.pomelo.protocol.metadata.WatchMetadataRequest;
@@ -44,6 +49,7 @@ public final class MetadataSynchronizer {
   private final Clock clock;
   private final BooleanSupplier isGroupLeader;
   private final Supplier<ClusterMetadata> appliedMetadata;
+  private final Supplier<List<Integer>> controllerNodeIds;
   private final RequestSender sender;
   private final Consumer<MetadataUpdate> updateListener;
 
@@ -60,14 +66,36 @@ public final class MetadataSynchronizer {
       Clock clock,
       BooleanSupplier isGroupLeader,
       Supplier<ClusterMetadata> appliedMetadata,
+      Supplier<List<Integer>> controllerNodeIds,
       RequestSender sender,
       Consumer<MetadataUpdate> updateListener) {
     this.clock = clock;
     this.isGroupLeader = isGroupLeader;
     this.appliedMetadata = appliedMetadata;
+    this.controllerNodeIds = controllerNodeIds;
     this.sender = sender;
     this.updateListener = updateListener;
     this.deadlineNanos = clock.getMonotonicNanos();
+  }
+
+  /** Returns a sender that encodes watches for {@code transport}, and decodes their responses. */
+  public static RequestSender adaptSender(NodeRequestSender transport) {
+    return (nodeId, request, callback) ->
+        transport.sendRequest(
+            nodeId,
+            FrameType.WATCH_METADATA,
+            request,
+            new NodeRequestSender.Callback() {
+              @Override
+              public void onResponse(ByteBuf body) {
+                callback.onUpdate(MetadataUpdate.decode(body));
+              }
+
+              @Override
+              public void onFailure(ErrorCode errorCode, ErrorResponse error) {
+                callback.onFailure(error.leaderId());
+              }
+            });
   }
 
   /** Sends the next watch if one is due. */
@@ -85,7 +113,7 @@ public final class MetadataSynchronizer {
     }
     requestInFlight = true;
     deadlineNanos = getTimeAfter(RESPONSE_TIMEOUT_MS);
-    List<Integer> nodeIds = metadata.getControllerNodeIds();
+    List<Integer> nodeIds = controllerNodeIds.get();
     sender.sendWatchRequest(
         nodeIds.get(Math.floorMod(controllerIndex, nodeIds.size())),
         new WatchMetadataRequest(metadata.getClusterId(), metadata.getVersion(), WATCH_TIMEOUT_MS),
@@ -119,7 +147,7 @@ public final class MetadataSynchronizer {
     @Override
     public void onFailure(int leaderId) {
       if (sequence == requestSequence) {
-        int leaderIndex = appliedMetadata.get().getControllerNodeIds().indexOf(leaderId);
+        int leaderIndex = controllerNodeIds.get().indexOf(leaderId);
         controllerIndex = leaderIndex >= 0 ? leaderIndex : controllerIndex + 1;
         finishRequest(RETRY_DELAY_MS);
       }

@@ -25,7 +25,7 @@ final class QueuePlacer implements Encodable {
   static final int DEFAULT_QUEUES_PER_GROUP = 8;
   static final int MAX_QUEUES_PER_GROUP = 100_000;
 
-  /** Together with {@link TopicCatalog#MAX_TOPICS}, keeps a full metadata image below 8 MiB. */
+  /** Together with {@link MetadataCatalog#MAX_TOPICS}, keeps a full metadata image below 8 MiB. */
   private static final int MAX_QUEUE_RANGES = 200_000;
 
   /**

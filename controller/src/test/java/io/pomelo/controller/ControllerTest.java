@@ -18,11 +18,11 @@ import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.DeleteTopicRequest;
+import io.pomelo.protocol.metadata.MetadataChangeResponse;
 import io.pomelo.protocol.metadata.MetadataUpdate;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.QueueRange;
-import io.pomelo.protocol.metadata.TopicChangeResponse;
 import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.metadata.TransactionOrder;
@@ -233,7 +233,7 @@ class ControllerTest {
 
   private long changeTopic(FrameType type, Encodable body) {
     return takeResponse(sendRequest(type, body))
-        .decodeBody(TopicChangeResponse::decode)
+        .decodeBody(MetadataChangeResponse::decode)
         .metadataVersion();
   }
 

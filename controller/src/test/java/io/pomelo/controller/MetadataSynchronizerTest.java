@@ -36,6 +36,7 @@ class MetadataSynchronizerTest {
           clock,
           () -> leader,
           () -> metadata,
+          () -> metadata.getControllerNodeIds(),
           (nodeId, request, callback) -> sentWatches.add(new SentWatch(nodeId, request, callback)),
           proposals::add);
 

@@ -1,12 +1,13 @@
 package io.pomelo.server;
 
 import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.raft.PeerTransport;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.transport.ClientListener;
-import io.pomelo.server.transport.ControllerClient;
+import io.pomelo.server.transport.NodeConnections;
 import io.pomelo.server.transport.PeerFrameType;
 import io.pomelo.server.transport.PeerNetwork;
 import io.pomelo.server.transport.ReplicaThread;
@@ -61,7 +62,7 @@ public final class Node implements AutoCloseable {
                 brokerThreads.getExecutors(),
                 controllerThreads.getExecutors(),
                 this::createTransport,
-                plan -> new ControllerClient(replicaThread, plan)));
+                new NodeConnections(replicaThread, this::getTopology)));
     clientListener = new ClientListener(config.budgets(), replicaThread, router);
     peerNetwork = new PeerNetwork(config.nodeId(), replicaThread, router);
   }
@@ -102,6 +103,10 @@ public final class Node implements AutoCloseable {
       throw new IOException(
           "cannot recover " + config.dataDirectory() + ": " + Failures.describeFailure(e), e);
     }
+  }
+
+  private Topology getTopology() {
+    return router.getTopology();
   }
 
   private PeerTransport createTransport(PeerFrameType type) {

@@ -3,6 +3,7 @@ package io.pomelo.server;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.server.config.HostPort;
@@ -135,19 +136,17 @@ public final class NodeDirectory implements AutoCloseable {
       throw newMismatch(
           "data directory " + path + " belongs to " + recorded + ", not to " + requested);
     }
-    NodeDescriptor planned =
-        plan.findNode(descriptor.nodeId())
-            .orElseThrow(
-                () ->
-                    newMismatch(
-                        "cluster " + plan.clusterId() + " has no node " + descriptor.nodeId()));
+    NodeMetadata planned = plan.topology().findNode(descriptor.nodeId());
+    if (planned == null) {
+      throw newMismatch("cluster " + plan.clusterId() + " has no node " + descriptor.nodeId());
+    }
     checkAttribute("group id", planned.groupId(), descriptor.groupId());
     checkAttribute("client address", planned.clientAddress(), descriptor.clientAddress());
     checkAttribute("peer address", planned.peerAddress(), descriptor.peerAddress());
-    plan.nodes().forEach(NodeDirectory::checkAddresses);
+    plan.topology().nodes().forEach(NodeDirectory::checkAddresses);
   }
 
-  private static void checkAddresses(NodeDescriptor node) {
+  static void checkAddresses(NodeMetadata node) {
     try {
       HostPort.parse(node.clientAddress());
       HostPort.parse(node.peerAddress());

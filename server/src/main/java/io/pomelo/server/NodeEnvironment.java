@@ -1,9 +1,8 @@
 package io.pomelo.server;
 
 import io.netty.buffer.ByteBufAllocator;
-import io.pomelo.controller.MetadataSynchronizer;
 import io.pomelo.protocol.Clock;
-import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.raft.PeerTransport;
 import io.pomelo.server.transport.PeerFrameType;
 import io.pomelo.storage.StorageExecutors;
@@ -27,4 +26,4 @@ public record NodeEnvironment(
     StorageExecutors brokerExecutors,
     StorageExecutors controllerExecutors,
     Function<PeerFrameType, PeerTransport> transportFactory,
-    Function<BootstrapPlan, MetadataSynchronizer.RequestSender> controllerClientFactory) {}
+    NodeRequestSender requestSender) {}

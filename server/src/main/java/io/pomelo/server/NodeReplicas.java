@@ -5,6 +5,8 @@ import io.pomelo.broker.Broker;
 import io.pomelo.controller.Controller;
 import io.pomelo.controller.MetadataSynchronizer;
 import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.frame.NodeRequestSender;
+import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.NodeRole;
 import io.pomelo.protocol.node.ReplicaSummary;
 import io.pomelo.raft.Replica;
@@ -14,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The broker replica of a node, and its controller replica if it has one. */
@@ -29,7 +32,8 @@ public final class NodeReplicas {
       Replica<Broker> broker,
       @Nullable Replica<Controller> controller,
       Clock clock,
-      MetadataSynchronizer.RequestSender controllerClient) {
+      Supplier<Topology> topology,
+      NodeRequestSender requestSender) {
     this.broker = broker;
     this.controller = controller;
     replicas.add(broker);
@@ -41,13 +45,26 @@ public final class NodeReplicas {
             clock,
             broker::isLeader,
             () -> getBroker().getMetadata(),
-            controllerClient,
+            () -> topology.get().controllerNodeIds(),
+            MetadataSynchronizer.adaptSender(requestSender),
             update -> getBroker().proposeMetadataUpdate(update));
   }
 
   /** The result must not be kept, since installing a snapshot replaces it. */
   Broker getBroker() {
     return broker.getStateMachine();
+  }
+
+  /** Returns the newer of the two replicas' topologies. */
+  Topology getAppliedTopology() {
+    Topology brokerTopology = getBroker().getMetadata().getTopology();
+    Topology controllerTopology =
+        controller == null
+            ? brokerTopology
+            : controller.getStateMachine().getMetadata().getTopology();
+    return controllerTopology.version() > brokerTopology.version()
+        ? controllerTopology
+        : brokerTopology;
   }
 
   Optional<Controller> findController() {

@@ -6,6 +6,7 @@ import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.frame.RequestHandler;
+import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.protocol.node.NodeStatusRequest;
@@ -13,6 +14,7 @@ import io.pomelo.server.transport.PeerFrameType;
 import io.pomelo.server.transport.PeerHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,7 +46,15 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
 
   @Override
   public @Nullable BootstrapPlan getPlan() {
+    if (plan != null && replicas != null) {
+      plan = plan.mergeTopology(replicas.getAppliedTopology());
+    }
     return plan;
+  }
+
+  /** Returns the newest topology that a bootstrapped node has applied, or received from a peer. */
+  public Topology getTopology() {
+    return Objects.requireNonNull(getPlan()).topology();
   }
 
   /** Blocks on the first plan, which is harmless because no replica is running yet. */
@@ -58,7 +68,10 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
       }
       LOGGER.info("Joining cluster {}", newPlan.clusterId());
       startReplicas(newPlan);
-    } else if (!plan.equals(newPlan)) {
+    } else if (plan.hasSameOrigin(newPlan)) {
+      newPlan.topology().nodes().forEach(NodeDirectory::checkAddresses);
+      plan = plan.mergeTopology(newPlan.topology());
+    } else {
       throw new PomeloException(
           ErrorCode.CLUSTER_MISMATCH,
           describeNode()
@@ -72,7 +85,7 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
   public void startReplicas(BootstrapPlan storedPlan) {
     plan = storedPlan;
     try {
-      replicas = replicaFactory.openReplicas(storedPlan);
+      replicas = replicaFactory.openReplicas(storedPlan, this::getTopology);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -117,7 +130,7 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
         plan == null ? null : plan.clusterId(),
         replicas == null ? null : replicas.summarizeBroker(),
         replicas == null ? null : replicas.summarizeController(),
-        includePlan ? plan : null);
+        includePlan ? getPlan() : null);
   }
 
   @Override

@@ -4,7 +4,7 @@ import io.pomelo.broker.Broker;
 import io.pomelo.broker.core.BrokerEnvironment;
 import io.pomelo.controller.Controller;
 import io.pomelo.protocol.metadata.ClusterMetadata;
-import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.raft.Membership;
@@ -16,6 +16,7 @@ import io.pomelo.server.transport.PeerFrameType;
 import io.pomelo.storage.StorageExecutors;
 import java.io.IOException;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Opens the replicas that a bootstrap plan gives this node. */
 public final class ReplicaFactory {
@@ -34,20 +35,8 @@ public final class ReplicaFactory {
     this.environment = environment;
   }
 
-  public static ClusterMetadata createInitialMetadata(BootstrapPlan plan) {
-    return ClusterMetadata.createInitial(
-        plan.clusterId(),
-        plan.nodes().stream()
-            .map(
-                node ->
-                    new NodeMetadata(
-                        node.nodeId(), node.groupId(), node.clientAddress(), node.peerAddress()))
-            .toList(),
-        plan.controllerNodeIds());
-  }
-
-  NodeReplicas openReplicas(BootstrapPlan plan) throws IOException {
-    ClusterMetadata initialMetadata = createInitialMetadata(plan);
+  NodeReplicas openReplicas(BootstrapPlan plan, Supplier<Topology> topology) throws IOException {
+    ClusterMetadata initialMetadata = plan.createInitialMetadata();
     Replica<Broker> broker = openBroker(plan, initialMetadata);
     Replica<Controller> controller =
         plan.controllerNodeIds().contains(localNode.nodeId())
@@ -56,7 +45,7 @@ public final class ReplicaFactory {
     directory.recordAssignment(plan);
     broker.addScrubTask(() -> directory.repairFiles(plan));
     return new NodeReplicas(
-        broker, controller, environment.clock(), environment.controllerClientFactory().apply(plan));
+        broker, controller, environment.clock(), topology, environment.requestSender());
   }
 
   private Replica<Broker> openBroker(BootstrapPlan plan, ClusterMetadata initialMetadata)

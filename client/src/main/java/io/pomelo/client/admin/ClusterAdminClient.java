@@ -16,8 +16,8 @@ import io.pomelo.protocol.metadata.AlterTopicRequest;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.DeleteTopicRequest;
-import io.pomelo.protocol.metadata.TopicChangeRequest;
-import io.pomelo.protocol.metadata.TopicChangeResponse;
+import io.pomelo.protocol.metadata.MetadataChangeRequest;
+import io.pomelo.protocol.metadata.MetadataChangeResponse;
 import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.node.NodeStatus;
@@ -153,13 +153,14 @@ public final class ClusterAdminClient implements AdminClient {
 
   /** Applies a change once, whatever is retried, and returns metadata that includes it. */
   private CompletableFuture<ClusterMetadata> changeTopic(
-      FrameType type, Function<UUID, TopicChangeRequest> requestFactory) {
+      FrameType type, Function<UUID, MetadataChangeRequest> requestFactory) {
     return cluster.submitOperation(
         callback -> {
           RandomGenerator random = cluster.getRuntime().getRandom();
-          TopicChangeRequest request =
+          MetadataChangeRequest request =
               requestFactory.apply(new UUID(random.nextLong(), random.nextLong()));
-          Call<TopicChangeResponse> call = new Call<>(type, request, TopicChangeResponse::decode);
+          Call<MetadataChangeResponse> call =
+              new Call<>(type, request, MetadataChangeResponse::decode);
           cluster
               .getMetadataCache()
               .loadAny(
@@ -168,7 +169,7 @@ public final class ClusterAdminClient implements AdminClient {
         });
   }
 
-  private void sendChange(Call<TopicChangeResponse> call, Callback<ClusterMetadata> callback) {
+  private void sendChange(Call<MetadataChangeResponse> call, Callback<ClusterMetadata> callback) {
     cluster
         .getControllerLeader()
         .sendWithRetries(

@@ -18,7 +18,7 @@ public record AlterTopicRequest(
     @Nullable Long backlogQuotaBytes,
     @Nullable BacklogPolicy backlogPolicy,
     @Nullable Long transactionTimeoutMs)
-    implements TopicChangeRequest {
+    implements MetadataChangeRequest {
   public AlterTopicRequest {
     TopicNames.checkName(name);
     TopicConfig.checkValues(retentionMs, retentionBytes, backlogQuotaBytes, transactionTimeoutMs);

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,20 +60,9 @@ public final class ClusterMetadata implements Encodable {
   /** Returns version 1: no topics, and the routing hashes divided equally among the groups. */
   public static ClusterMetadata createInitial(
       UUID clusterId, List<NodeMetadata> nodes, List<Integer> controllerNodeIds) {
-    int[] groupIds =
-        nodes.stream()
-            .mapToInt(NodeMetadata::groupId)
-            .filter(id -> id >= 0)
-            .distinct()
-            .sorted()
-            .toArray();
-    List<GroupMetadata> groups =
-        IntStream.range(0, groupIds.length)
-            .mapToObj(
-                i -> new GroupMetadata(groupIds[i], HashRange.ALL.getPart(i, groupIds.length)))
-            .toList();
+
     return new ClusterMetadata(
-        clusterId, 1, 0, new Topology(1, nodes, groups, controllerNodeIds), List.of(), Map.of());
+        clusterId, 1, 0, Topology.createInitial(nodes, controllerNodeIds), List.of(), Map.of());
   }
 
   public static ClusterMetadata decode(ByteBuf source) {
@@ -95,17 +83,16 @@ public final class ClusterMetadata implements Encodable {
     return version;
   }
 
+  public Topology getTopology() {
+    return topology;
+  }
+
   public List<NodeMetadata> getNodes() {
     return topology.nodes();
   }
 
   public @Nullable NodeMetadata findNode(int nodeId) {
-    for (NodeMetadata node : topology.nodes()) {
-      if (node.nodeId() == nodeId) {
-        return node;
-      }
-    }
-    return null;
+    return topology.findNode(nodeId);
   }
 
   /** Returns a new list of the nodes that replicate group {@code groupId}. */
@@ -211,6 +198,18 @@ public final class ClusterMetadata implements Encodable {
   /** Returns the next version, in which the existing topic {@code name} is deleted. */
   public ClusterMetadata deleteTopic(String name) {
     return applyChange(List.of(new TopicTombstone(getTopic(name).name(), version + 1)), List.of());
+  }
+
+  /** Returns the next version, which has these nodes, groups and controller members. */
+  public ClusterMetadata changeTopology(
+      List<NodeMetadata> nodes, List<GroupMetadata> groups, List<Integer> controllerNodeIds) {
+    return new ClusterMetadata(
+        clusterId,
+        version + 1,
+        historyStartVersion,
+        new Topology(version + 1, nodes, groups, controllerNodeIds),
+        tombstones,
+        topicsByName);
   }
 
   private ClusterMetadata applyChange(List<TopicTombstone> deleted, List<TopicMetadata> changed) {

@@ -12,7 +12,7 @@ import java.util.UUID;
  * @param queueCount the total over all groups, or {@link #DEFAULT_QUEUE_COUNT}
  */
 public record CreateTopicRequest(UUID operationId, String name, int queueCount, TopicConfig config)
-    implements TopicChangeRequest {
+    implements MetadataChangeRequest {
   /** Lets the controller choose: 8 queues per group. */
   public static final int DEFAULT_QUEUE_COUNT = 0;
 

@@ -5,7 +5,7 @@ import io.pomelo.protocol.Wire;
 import java.util.UUID;
 
 /** DELETE_TOPIC. Discards the topic's messages, timers and subscriptions. */
-public record DeleteTopicRequest(UUID operationId, String name) implements TopicChangeRequest {
+public record DeleteTopicRequest(UUID operationId, String name) implements MetadataChangeRequest {
   public DeleteTopicRequest {
     TopicNames.checkName(name);
   }

@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes and groups of a cluster.
@@ -21,6 +23,32 @@ public record Topology(
     nodes = List.copyOf(nodes);
     groups = List.copyOf(groups);
     controllerNodeIds = List.copyOf(controllerNodeIds);
+  }
+
+  /** Returns version 1, in which the routing hashes are divided equally among the groups. */
+  public static Topology createInitial(List<NodeMetadata> nodes, List<Integer> controllerNodeIds) {
+    int[] groupIds =
+        nodes.stream()
+            .mapToInt(NodeMetadata::groupId)
+            .filter(id -> id >= 0)
+            .distinct()
+            .sorted()
+            .toArray();
+    List<GroupMetadata> groups =
+        IntStream.range(0, groupIds.length)
+            .mapToObj(
+                i -> new GroupMetadata(groupIds[i], HashRange.ALL.getPart(i, groupIds.length)))
+            .toList();
+    return new Topology(1, nodes, groups, controllerNodeIds);
+  }
+
+  public @Nullable NodeMetadata findNode(int nodeId) {
+    for (NodeMetadata node : nodes) {
+      if (node.nodeId() == nodeId) {
+        return node;
+      }
+    }
+    return null;
   }
 
   public static Topology decode(ByteBuf source) {

@@ -5,9 +5,11 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.metadata.Topology;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 
@@ -18,9 +20,12 @@ import java.util.UUID;
  *
  * <p>The initial voters are the directories named here, so a node with an erased directory accepts
  * the plan too, and joins as a learner.
+ *
+ * @param nodes the nodes that founded the cluster; they never change
+ * @param topology the newest that the plan's sender knew, and the only source of current addresses
  */
 public record BootstrapPlan(
-    UUID clusterId, List<NodeDescriptor> nodes, List<Integer> controllerNodeIds)
+    UUID clusterId, List<NodeDescriptor> nodes, List<Integer> controllerNodeIds, Topology topology)
     implements Encodable {
   public static final int MAX_NODE_COUNT = 4096;
 
@@ -44,11 +49,22 @@ public record BootstrapPlan(
         "controller node ids " + controllerNodeIds + " must be distinct ids of its nodes");
   }
 
+  /** Creates the plan of a new cluster. */
+  public BootstrapPlan(
+      UUID clusterId, List<NodeDescriptor> nodes, List<Integer> controllerNodeIds) {
+    this(
+        clusterId,
+        nodes,
+        controllerNodeIds,
+        Topology.createInitial(convertNodes(nodes), controllerNodeIds));
+  }
+
   public static BootstrapPlan decode(ByteBuf source) {
     return new BootstrapPlan(
         Wire.readUuid(source),
         Wire.readList(source, MAX_NODE_COUNT, NodeDescriptor::decode),
-        Wire.readList(source, MAX_NODE_COUNT, Wire::readVarInt));
+        Wire.readList(source, MAX_NODE_COUNT, Wire::readVarInt),
+        Topology.decode(source));
   }
 
   @Override
@@ -56,10 +72,30 @@ public record BootstrapPlan(
     Wire.writeUuid(target, clusterId);
     Wire.writeList(target, nodes);
     Wire.writeList(target, controllerNodeIds, Wire::writeVarInt);
+    topology.encode(target);
   }
 
-  public Optional<NodeDescriptor> findNode(int nodeId) {
-    return nodes.stream().filter(node -> node.nodeId() == nodeId).findFirst();
+  /** Returns whether both plans stem from one bootstrap, whatever their topologies. */
+  public boolean hasSameOrigin(BootstrapPlan other) {
+    return clusterId.equals(other.clusterId)
+        && nodes.equals(other.nodes)
+        && controllerNodeIds.equals(other.controllerNodeIds);
+  }
+
+  /** Returns this plan with the newer of its own topology and {@code candidate}. */
+  public BootstrapPlan mergeTopology(Topology candidate) {
+    return candidate.version() > topology.version()
+        ? new BootstrapPlan(clusterId, nodes, controllerNodeIds, candidate)
+        : this;
+  }
+
+  /** Returns version 1, from which the state machines of all nodes start. */
+  public ClusterMetadata createInitialMetadata() {
+    return ClusterMetadata.createInitial(clusterId, convertNodes(nodes), controllerNodeIds);
+  }
+
+  private static List<NodeMetadata> convertNodes(List<NodeDescriptor> nodes) {
+    return nodes.stream().map(NodeDescriptor::toMetadata).toList();
   }
 
   private static void checkPlan(boolean condition, String reason) {

@@ -3,6 +3,7 @@ package io.pomelo.protocol.node;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.metadata.NodeMetadata;
 import java.util.UUID;
 
 /**
@@ -15,6 +16,10 @@ import java.util.UUID;
 public record NodeDescriptor(
     int nodeId, int groupId, UUID directoryId, String clientAddress, String peerAddress)
     implements Encodable {
+  public NodeMetadata toMetadata() {
+    return new NodeMetadata(nodeId, groupId, clientAddress, peerAddress);
+  }
+
   public static NodeDescriptor decode(ByteBuf source) {
     return new NodeDescriptor(
         Wire.readVarInt(source),

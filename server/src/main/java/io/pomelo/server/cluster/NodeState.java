@@ -1,5 +1,6 @@
 package io.pomelo.server.cluster;
 
+import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.protocol.node.NodeRole;
@@ -37,9 +38,11 @@ public record NodeState(
     BootstrapPlan plan = NodeClient.fetchPlan(servers, NodeClient.STATUS_TIMEOUT);
     Map<HostPort, NodeStatus> statuses =
         NodeClient.fetchStatuses(
-            plan.nodes().stream().map(node -> HostPort.parse(node.clientAddress())).toList());
+            plan.topology().nodes().stream()
+                .map(node -> HostPort.parse(node.clientAddress()))
+                .toList());
     List<NodeState> states = new ArrayList<>();
-    for (NodeDescriptor node : plan.nodes()) {
+    for (NodeMetadata node : plan.topology().nodes()) {
       NodeStatus status = statuses.get(HostPort.parse(node.clientAddress()));
       states.add(
           status != null

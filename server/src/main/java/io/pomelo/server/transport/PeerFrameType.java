@@ -19,7 +19,7 @@ public enum PeerFrameType {
   BROKER_MESSAGE,
   /** A Raft message of the controller. */
   CONTROLLER_MESSAGE,
-  /** Empty. Answers HELLO on a node that has no bootstrap plan. */
+  /** Empty. Answers HELLO on a node that has no bootstrap plan, or an older topology. */
   PLAN_REQUEST,
   /** The sender's bootstrap plan. */
   PLAN,

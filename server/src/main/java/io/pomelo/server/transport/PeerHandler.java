@@ -9,7 +9,7 @@ public interface PeerHandler {
   /** Returns null until the node has been bootstrapped. */
   @Nullable BootstrapPlan getPlan();
 
-  /** Bootstraps the node with a peer's plan, or refuses it with a PomeloException. */
+  /** Bootstraps the node with a peer's plan or adopts its topology, or throws PomeloException. */
   void acceptPlan(BootstrapPlan plan);
 
   /** Handles a BROKER_MESSAGE or CONTROLLER_MESSAGE, which is borrowed for the call. */

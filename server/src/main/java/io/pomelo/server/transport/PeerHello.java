@@ -10,7 +10,8 @@ import java.util.UUID;
 /**
  * Opens a peer connection, so that a reused or mistyped address cannot mix up nodes or clusters.
  */
-record PeerHello(UUID clusterId, int sourceNodeId, int targetNodeId) implements Encodable {
+record PeerHello(UUID clusterId, int sourceNodeId, int targetNodeId, long topologyVersion)
+    implements Encodable {
   private static final int VERSION = 1;
 
   static PeerHello decode(ByteBuf source) {
@@ -20,13 +21,14 @@ record PeerHello(UUID clusterId, int sourceNodeId, int targetNodeId) implements 
           ErrorCode.UNSUPPORTED_VERSION,
           "peer protocol version " + version + " is not supported; expected " + VERSION);
     }
-    return new PeerHello(Wire.readUuid(source), source.readInt(), source.readInt());
+    return new PeerHello(
+        Wire.readUuid(source), source.readInt(), source.readInt(), source.readLong());
   }
 
   @Override
   public void encode(ByteBuf target) {
     target.writeByte(VERSION);
     Wire.writeUuid(target, clusterId);
-    target.writeInt(sourceNodeId).writeInt(targetNodeId);
+    target.writeInt(sourceNodeId).writeInt(targetNodeId).writeLong(topologyVersion);
   }
 }

@@ -2,12 +2,13 @@ package io.pomelo.server.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.pomelo.protocol.node.BootstrapPlan;
-import io.pomelo.protocol.node.NodeDescriptor;
+import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.Setting;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -23,6 +24,7 @@ public final class PeerNetwork {
   private final ReplicaThread replicaThread;
   private final PeerHandler handler;
   private final Int2ObjectHashMap<PeerSender> senders = new Int2ObjectHashMap<>();
+  private long topologyVersion;
 
   public PeerNetwork(int nodeId, ReplicaThread replicaThread, PeerHandler handler) {
     this.nodeId = nodeId;
@@ -44,26 +46,36 @@ public final class PeerNetwork {
             PeerFrameType.createFrameDecoder(), new PeerReceiver(nodeId, replicaThread, handler));
   }
 
-  /** Takes ownership of {@code message}, and drops it if the node is unreachable or far behind. */
+  /**
+   * Takes ownership of {@code message}, and drops it if the node is unknown, unreachable or far
+   * behind.
+   */
   public void sendMessage(PeerFrameType type, int targetNodeId, ByteBuf message) {
+    Topology topology = Objects.requireNonNull(handler.getPlan()).topology();
+    if (topology.version() != topologyVersion) {
+      topologyVersion = topology.version();
+      closeOutdatedSenders(topology);
+    }
     PeerSender sender = senders.get(targetNodeId);
     if (sender == null) {
-      sender = createSender(targetNodeId);
+      NodeMetadata target = topology.findNode(targetNodeId);
+      if (target == null) {
+        message.release();
+        return;
+      }
+      sender = new PeerSender(nodeId, target, replicaThread, handler);
       senders.put(targetNodeId, sender);
     }
     sender.sendMessage(type, message);
   }
 
-  private PeerSender createSender(int targetNodeId) {
-    BootstrapPlan plan = Objects.requireNonNull(handler.getPlan());
-    NodeDescriptor target =
-        plan.findNode(targetNodeId)
-            .orElseThrow(
-                () -> new IllegalStateException("the bootstrap plan has no node " + targetNodeId));
-    return new PeerSender(
-        HostPort.parse(target.peerAddress()),
-        new PeerHello(plan.clusterId(), nodeId, targetNodeId),
-        replicaThread,
-        handler);
+  private void closeOutdatedSenders(Topology topology) {
+    for (PeerSender sender : List.copyOf(senders.values())) {
+      NodeMetadata target = sender.getTarget();
+      if (!target.equals(topology.findNode(target.nodeId()))) {
+        senders.remove(target.nodeId());
+        sender.close();
+      }
+    }
   }
 }

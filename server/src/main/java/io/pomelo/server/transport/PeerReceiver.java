@@ -9,6 +9,7 @@ import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.node.BootstrapPlan;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -16,7 +17,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One accepted peer connection. A node without a bootstrap plan asks the sender for it, which is
- * how a node with an erased directory rejoins without an operator.
+ * how a node with an erased directory rejoins without an operator. So does a node with an older
+ * topology, which may lack the address to reply to.
  */
 final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerReceiver.class);
@@ -68,7 +70,9 @@ final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
           ErrorCode.CLUSTER_MISMATCH,
           "this is node " + nodeId + ", not node " + newHello.targetNodeId());
     }
-    if (!isBootstrappedInto(newHello.clusterId())) {
+    if (!isBootstrappedInto(newHello.clusterId())
+        || Objects.requireNonNull(handler.getPlan()).topology().version()
+            < newHello.topologyVersion()) {
       PeerFrameType.PLAN_REQUEST.sendFrame(context.channel(), Unpooled.EMPTY_BUFFER);
     }
     hello = newHello;

@@ -7,6 +7,8 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.util.concurrent.Future;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.server.config.HostPort;
 import java.io.IOException;
 import java.time.Duration;
@@ -29,7 +31,8 @@ final class PeerSender {
   private record QueuedMessage(PeerFrameType type, ByteBuf content) {}
 
   private final HostPort address;
-  private final PeerHello hello;
+  private final int sourceNodeId;
+  private final NodeMetadata target;
   private final ReplicaThread replicaThread;
   private final PeerHandler handler;
 
@@ -41,12 +44,27 @@ final class PeerSender {
   private @Nullable Channel channel;
   private boolean reachable = true;
   private String lastRejection = "";
+  private boolean closed;
 
-  PeerSender(HostPort address, PeerHello hello, ReplicaThread replicaThread, PeerHandler handler) {
-    this.address = address;
-    this.hello = hello;
+  PeerSender(
+      int sourceNodeId, NodeMetadata target, ReplicaThread replicaThread, PeerHandler handler) {
+    this.address = HostPort.parse(target.peerAddress());
+    this.sourceNodeId = sourceNodeId;
+    this.target = target;
     this.replicaThread = replicaThread;
     this.handler = handler;
+  }
+
+  NodeMetadata getTarget() {
+    return target;
+  }
+
+  /** Closes the connection, or the one that an attempt in progress opens. */
+  void close() {
+    closed = true;
+    if (channel != null) {
+      var _ = channel.close();
+    }
   }
 
   void sendMessage(PeerFrameType type, ByteBuf message) {
@@ -97,10 +115,13 @@ final class PeerSender {
 
   private void onConnected(Channel newChannel) {
     if (!reachable) {
-      LOGGER.info("Connected to node {} at {}", hello.targetNodeId(), address);
+      LOGGER.info("Connected to node {} at {}", target.nodeId(), address);
     }
     channel = newChannel;
-    PeerFrameType.HELLO.sendFrame(newChannel, hello);
+    BootstrapPlan plan = Objects.requireNonNull(handler.getPlan());
+    PeerFrameType.HELLO.sendFrame(
+        newChannel,
+        new PeerHello(plan.clusterId(), sourceNodeId, target.nodeId(), plan.topology().version()));
     queuedMessages.forEach(message -> message.type().sendFrame(newChannel, message.content()));
     // A failed write closes the channel inside sendMessage, so the replica is told in a later task.
     newChannel
@@ -110,17 +131,17 @@ final class PeerSender {
                 replicaThread.execute(
                     () -> {
                       channel = null;
-                      handler.onPeerDisconnected(hello.targetNodeId());
+                      handler.onPeerDisconnected(target.nodeId());
                     }));
+    if (closed) {
+      close();
+    }
   }
 
   private void onConnectFailed(Throwable failure) {
     if (reachable) {
       LOGGER.warn(
-          "Cannot connect to node {} at {}: {}",
-          hello.targetNodeId(),
-          address,
-          failure.getMessage());
+          "Cannot connect to node {} at {}: {}", target.nodeId(), address, failure.getMessage());
     }
     queuedMessages.forEach(message -> message.content().release());
   }
@@ -149,8 +170,7 @@ final class PeerSender {
     private void logRejection(String reason) {
       if (!reason.equals(lastRejection)) {
         lastRejection = reason;
-        LOGGER.warn(
-            "Node {} at {} rejected the connection: {}", hello.targetNodeId(), address, reason);
+        LOGGER.warn("Node {} at {} rejected the connection: {}", target.nodeId(), address, reason);
       }
     }
   }

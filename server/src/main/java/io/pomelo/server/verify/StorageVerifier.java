@@ -28,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -119,8 +120,10 @@ public final class StorageVerifier {
       findings.addFinding(Invariant.I4, e);
       return;
     }
-    ClusterMetadata initialMetadata = ReplicaFactory.createInitialMetadata(plan);
-    verifyBroker(plan.findNode(assignment.nodeId()).orElseThrow().groupId(), initialMetadata);
+    ClusterMetadata initialMetadata = plan.createInitialMetadata();
+    verifyBroker(
+        Objects.requireNonNull(plan.topology().findNode(assignment.nodeId())).groupId(),
+        initialMetadata);
     if (plan.controllerNodeIds().contains(assignment.nodeId())) {
       verifyController(initialMetadata);
     }

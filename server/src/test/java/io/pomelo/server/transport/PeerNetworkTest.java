@@ -100,9 +100,9 @@ class PeerNetworkTest {
   void rejectsAnInvalidHelloWithItsCause() throws IOException {
     Peer receiver = new Peer(1, clusterPlan);
 
-    assertThat(readRejection(new PeerHello(UUID.randomUUID(), 0, 1)))
+    assertThat(readRejection(new PeerHello(UUID.randomUUID(), 0, 1, 1)))
         .contains("belongs to cluster " + clusterPlan.clusterId());
-    assertThat(readRejection(new PeerHello(clusterPlan.clusterId(), 0, 2)))
+    assertThat(readRejection(new PeerHello(clusterPlan.clusterId(), 0, 2, 1)))
         .isEqualTo("this is node 1, not node 2");
     assertThat(readRejection(hello -> hello.writeByte(9))).contains("peer protocol version 9");
     assertThat(readRejection(hello -> hello.writeByte(1))).isNotEmpty();

@@ -1,9 +1,9 @@
 package io.pomelo.simulation.cluster;
 
-import io.pomelo.controller.MetadataSynchronizer;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
-import io.pomelo.protocol.metadata.MetadataUpdate;
-import io.pomelo.protocol.metadata.WatchMetadataRequest;
+import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.server.NodeDirectory;
@@ -117,7 +117,7 @@ public final class NodeInstance {
                 ioThreads.createExecutors(replicaThread),
                 ioThreads.createExecutors(replicaThread),
                 peerLinks::createTransport,
-                _ -> this::sendWatchRequest));
+                this::sendRequest));
     router = newRouter;
     BootstrapPlan plan = directory.readPlan();
     if (plan != null) {
@@ -133,16 +133,17 @@ public final class NodeInstance {
     schedulePoll();
   }
 
-  private void sendWatchRequest(
-      int nodeId, WatchMetadataRequest request, MetadataSynchronizer.ResponseCallback callback) {
+  private void sendRequest(
+      int nodeId, FrameType type, Encodable body, NodeRequestSender.Callback callback) {
     SingleRequest.sendRequest(
         machine.getHost(),
         replicaThread,
         cluster.getMachines().get(nodeId),
-        FrameType.WATCH_METADATA,
-        request,
-        body -> callback.onUpdate(MetadataUpdate.decode(body)),
-        (_, leaderId) -> callback.onFailure(leaderId));
+        type,
+        body,
+        callback::onResponse,
+        (errorCode, leaderId) ->
+            callback.onFailure(errorCode, new ErrorResponse(leaderId, errorCode.name())));
   }
 
   private void schedulePoll() {

@@ -10,16 +10,17 @@ import io.pomelo.protocol.metadata.AlterTopicRequest;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.DeleteTopicRequest;
+import io.pomelo.protocol.metadata.MetadataChangeRequest;
 import io.pomelo.protocol.metadata.QueueRange;
-import io.pomelo.protocol.metadata.TopicChangeRequest;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.metadata.UpdateNodeRequest;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.UUID;
 
 /** The controller's replicated state: the metadata, id counters and recent operations' results. */
-final class TopicCatalog implements Encodable {
+final class MetadataCatalog implements Encodable {
   static final int MAX_REMEMBERED_OPERATIONS = 10_000;
   static final int MAX_TOPICS = 20_000;
 
@@ -28,19 +29,19 @@ final class TopicCatalog implements Encodable {
   private ClusterMetadata metadata;
   private int nextTopicId;
 
-  TopicCatalog(ClusterMetadata initialMetadata) {
+  MetadataCatalog(ClusterMetadata initialMetadata) {
     this(initialMetadata, new QueuePlacer(), 0);
   }
 
-  private TopicCatalog(ClusterMetadata metadata, QueuePlacer placer, int nextTopicId) {
+  private MetadataCatalog(ClusterMetadata metadata, QueuePlacer placer, int nextTopicId) {
     this.metadata = metadata;
     this.placer = placer;
     this.nextTopicId = nextTopicId;
   }
 
-  static TopicCatalog decode(ByteBuf source) {
-    TopicCatalog catalog =
-        new TopicCatalog(
+  static MetadataCatalog decode(ByteBuf source) {
+    MetadataCatalog catalog =
+        new MetadataCatalog(
             ClusterMetadata.decode(source), QueuePlacer.decode(source), Wire.readVarInt(source));
     for (int remaining = Wire.readCount(source); remaining > 0; remaining--) {
       catalog.versionsByOperationId.put(Wire.readUuid(source), Wire.readVarLong(source));
@@ -70,7 +71,7 @@ final class TopicCatalog implements Encodable {
    *
    * @throws PomeloException if the change is refused; the state is then unchanged
    */
-  long applyChange(TopicChangeRequest change) {
+  long applyChange(MetadataChangeRequest change) {
     Long originalVersion = versionsByOperationId.get(change.operationId());
     if (originalVersion != null) {
       return originalVersion;
@@ -82,6 +83,7 @@ final class TopicCatalog implements Encodable {
               metadata.alterTopic(
                   alter.name(), alter.overrideSettings(metadata.getTopic(alter.name()).config()));
           case DeleteTopicRequest delete -> metadata.deleteTopic(delete.name());
+          case UpdateNodeRequest update -> TopologyChanges.updateNode(metadata, update.node());
         };
     versionsByOperationId.put(change.operationId(), metadata.getVersion());
     if (versionsByOperationId.size() > MAX_REMEMBERED_OPERATIONS) {

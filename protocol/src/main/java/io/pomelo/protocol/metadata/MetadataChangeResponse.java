@@ -4,13 +4,13 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 
 /**
- * The response to a {@link TopicChangeRequest}.
+ * The response to a {@link MetadataChangeRequest}.
  *
  * @param metadataVersion the first version with the change; broker groups receive it shortly after
  */
-public record TopicChangeResponse(long metadataVersion) implements Encodable {
-  public static TopicChangeResponse decode(ByteBuf source) {
-    return new TopicChangeResponse(source.readLong());
+public record MetadataChangeResponse(long metadataVersion) implements Encodable {
+  public static MetadataChangeResponse decode(ByteBuf source) {
+    return new MetadataChangeResponse(source.readLong());
   }
 
   @Override

@@ -3,9 +3,9 @@ package io.pomelo.protocol.metadata;
 import io.pomelo.protocol.Encodable;
 import java.util.UUID;
 
-/** A request to the controller leader whose response is a {@link TopicChangeResponse}. */
-public sealed interface TopicChangeRequest extends Encodable
-    permits CreateTopicRequest, AlterTopicRequest, DeleteTopicRequest {
+/** A request to the controller leader whose response is a {@link MetadataChangeResponse}. */
+public sealed interface MetadataChangeRequest extends Encodable
+    permits CreateTopicRequest, AlterTopicRequest, DeleteTopicRequest, UpdateNodeRequest {
   /**
    * Returns a random id that every retry of one operation repeats. The controller answers a retry
    * of a successful operation with the original response, and changes nothing.
