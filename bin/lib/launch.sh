@@ -10,6 +10,10 @@ jvm_options=(
   -Dio.netty.leakDetection.level=disabled
 )
 
+# Page faults of a growing heap would slow the load generator and count as broker latency.
+generator_jvm_options=(-XX:+UseZGC -XX:InitialRAMPercentage=25 -XX:ErgoHeapSizeLimit=8g
+  -XX:+AlwaysPreTouch -XX:-ZUncommit)
+
 # Patterns for everything that the jars are built from.
 source_paths="pom.xml */pom.xml */src/main"
 

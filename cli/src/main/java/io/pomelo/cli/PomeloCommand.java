@@ -65,7 +65,12 @@ public final class PomeloCommand {
 
   /** Returns the configured parser. Tests replace its output writers before they execute it. */
   public static CommandLine createCommandLine() {
-    return new CommandLine(new PomeloCommand())
+    return createCommandLine(new PomeloCommand());
+  }
+
+  /** Returns a parser for {@code rootCommand} with this program's units and error output. */
+  public static CommandLine createCommandLine(Object rootCommand) {
+    return new CommandLine(rootCommand)
         .registerConverter(Duration.class, createConverter(Units::parseDuration))
         .setCaseInsensitiveEnumValuesAllowed(true)
         // A message body or key may start with '@'.

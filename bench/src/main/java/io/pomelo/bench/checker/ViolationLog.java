@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Counts every violation and keeps the first descriptions of each type. Thread-safe. */
@@ -12,6 +13,13 @@ public final class ViolationLog {
 
   private final Map<ViolationType, Long> counts = new EnumMap<>(ViolationType.class);
   private final Map<ViolationType, List<String>> examples = new EnumMap<>(ViolationType.class);
+
+  private Set<ViolationType> toleratedTypes = Set.of();
+
+  /** Omits {@code types} from the totals. Their own counts and examples are still recorded. */
+  public synchronized void setToleratedTypes(Set<ViolationType> types) {
+    toleratedTypes = Set.copyOf(types);
+  }
 
   synchronized void addViolation(ViolationType type, String description) {
     if (counts.merge(type, 1L, Long::sum) <= MAX_EXAMPLES_PER_TYPE) {
@@ -27,7 +35,15 @@ public final class ViolationLog {
   }
 
   public synchronized long getTotalCount() {
-    return counts.values().stream().mapToLong(Long::longValue).sum();
+    return counts.entrySet().stream()
+        .filter(entry -> !toleratedTypes.contains(entry.getKey()))
+        .mapToLong(Map.Entry::getValue)
+        .sum();
+  }
+
+  /** Returns the part of the total that no declared outage can withdraw. */
+  public synchronized long getTotalCountWithoutLateness() {
+    return getTotalCount() - counts.getOrDefault(ViolationType.LATE, 0L);
   }
 
   public synchronized Map<ViolationType, Long> getCounts() {

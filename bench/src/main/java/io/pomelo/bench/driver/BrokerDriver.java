@@ -1,8 +1,10 @@
 package io.pomelo.bench.driver;
 
 import io.pomelo.bench.checker.Delivery;
+import io.pomelo.bench.checker.ViolationType;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,14 @@ public interface BrokerDriver extends AutoCloseable {
   }
 
   int getGroupCount();
+
+  /**
+   * Returns the violations that this broker's own guarantees permit, never including {@code LATE}.
+   * A report lists them, but they do not fail the run.
+   */
+  default Set<ViolationType> getToleratedViolations() {
+    return Set.of();
+  }
 
   void createTopic(TopicSpec topic);
 

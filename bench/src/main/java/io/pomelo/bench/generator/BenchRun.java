@@ -67,6 +67,7 @@ public final class BenchRun implements AutoCloseable {
     int runId = ThreadLocalRandom.current().nextInt();
     String namePrefix = "bench-" + HexFormat.of().toHexDigits(runId) + "-";
     context = createContext(options, runId, this::handleThreadFailure);
+    context.checker().getViolations().setToleratedTypes(driver.getToleratedViolations());
     TransactionDecider decider =
         new TransactionDecider(context, openLedger(options.ledgerDirectory, namePrefix, resources));
     int groupCount = driver.getGroupCount();

@@ -49,7 +49,7 @@ public final class MaxRateSearch {
           new Trial(
               rate, report.acknowledgedPerS(), report.withinLimits(), report.limitFailures()));
       // Overload makes consumers fall behind and timers late; it explains no other violation.
-      if (report.violations().keySet().stream().anyMatch(type -> type != ViolationType.LATE)) {
+      if (report.violationCount() > report.violations().getOrDefault(ViolationType.LATE, 0L)) {
         return new Result(0, trials, report);
       }
       if (report.withinLimits()) {

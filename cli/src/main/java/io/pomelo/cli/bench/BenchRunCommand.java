@@ -27,6 +27,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
+/** Runs a workload. A subclass measures another broker by overriding {@link #openDriver}. */
 @Command(
     name = "run",
     sortOptions = false,
@@ -39,7 +40,7 @@ import picocli.CommandLine.Spec;
       "  pomelo bench run flash-sale --rate 50000 --report report.json",
       "  pomelo bench run plain --body-size 128B --queues 30000 --duration 30s --find-max-rate"
     })
-final class BenchRunCommand implements Callable<Integer> {
+public class BenchRunCommand implements Callable<Integer> {
   @Spec private @Nullable CommandSpec command;
   @Mixin private final ServerOption server = new ServerOption();
   @Mixin private final OutputOption output = new OutputOption();
@@ -97,7 +98,7 @@ final class BenchRunCommand implements Callable<Integer> {
     reportOption.checkWritable();
     BenchReport report;
     try (ShutdownGuard _ = new ShutdownGuard();
-        BrokerDriver driver = new PomeloDriver(server.getServers())) {
+        BrokerDriver driver = openDriver(server.getServers())) {
       report = findMaxRate ? runSearch(driver, options) : runOnce(driver, options);
     }
     boolean failed =
@@ -105,6 +106,11 @@ final class BenchRunCommand implements Callable<Integer> {
             || !report.errors().isEmpty()
             || ((requireLimits || findMaxRate) && !report.withinLimits());
     return failed ? ExitCode.SOFTWARE : ExitCode.OK;
+  }
+
+  /** Connects to {@code servers}, the value of {@code --server}. */
+  protected BrokerDriver openDriver(String servers) {
+    return new PomeloDriver(servers);
   }
 
   /** Adds the search's fields to those of an ordinary report, so that one script reads both. */
