@@ -17,6 +17,7 @@
     <module>server</module>
     <module>bench</module>
     <module>cli</module>
+    <module>peers</module>
     <module>examples</module>
     <module>simulation</module>
     <module>fuzz</module>
