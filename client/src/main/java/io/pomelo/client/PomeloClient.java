@@ -15,7 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /**
  * A connection to a cluster, and the factory of its producers and consumers, which share one event
@@ -88,7 +88,7 @@ public final class PomeloClient implements AutoCloseable {
   public static final class Builder {
     private List<ServerAddress> servers = List.of();
     private Duration requestTimeout = Timeouts.DEFAULT;
-    private @Nullable ClientRuntime runtime;
+    private Supplier<ClientRuntime> runtimeFactory = NettyRuntime::new;
 
     private Builder() {}
 
@@ -114,9 +114,15 @@ public final class PomeloClient implements AutoCloseable {
       return this;
     }
 
+    /** Runs the client on one of {@code eventLoops} instead of on a thread of its own. */
+    public Builder eventLoops(EventLoops eventLoops) {
+      runtimeFactory = eventLoops::createRuntime;
+      return this;
+    }
+
     /** Replaces the client's threads, clock and sockets, for simulation. The client closes it. */
     public Builder runtime(ClientRuntime runtime) {
-      this.runtime = runtime;
+      runtimeFactory = () -> runtime;
       return this;
     }
 
@@ -125,9 +131,7 @@ public final class PomeloClient implements AutoCloseable {
       if (servers.isEmpty()) {
         throw new IllegalArgumentException("servers must contain at least one HOST:PORT address");
       }
-      return new PomeloClient(
-          new ClusterClient(
-              runtime == null ? new NettyRuntime() : runtime, servers, requestTimeout));
+      return new PomeloClient(new ClusterClient(runtimeFactory.get(), servers, requestTimeout));
     }
   }
 }

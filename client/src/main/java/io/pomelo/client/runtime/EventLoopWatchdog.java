@@ -20,16 +20,26 @@ final class EventLoopWatchdog {
   /** Counting checks rather than time ignores a pause of the whole process. */
   private static final int WARNING_CHECK_COUNT = 3;
 
+  private static final ThreadLocal<Boolean> IS_WATCHED = ThreadLocal.withInitial(() -> false);
+
   private final Executor eventLoop;
   private final Thread eventLoopThread;
   private final AtomicInteger missedCheckCount = new AtomicInteger();
 
-  EventLoopWatchdog(Executor eventLoop, Thread eventLoopThread) {
+  private EventLoopWatchdog(Executor eventLoop, Thread eventLoopThread) {
     this.eventLoop = eventLoop;
     this.eventLoopThread = eventLoopThread;
   }
 
-  void scheduleCheck() {
+  /** Watches the thread of {@code eventLoop} once, however many clients share it. */
+  static void watchCurrentThread(Executor eventLoop) {
+    if (!IS_WATCHED.get()) {
+      IS_WATCHED.set(true);
+      new EventLoopWatchdog(eventLoop, Thread.currentThread()).scheduleCheck();
+    }
+  }
+
+  private void scheduleCheck() {
     AFTER_ONE_SECOND.execute(this::checkProgress);
   }
 

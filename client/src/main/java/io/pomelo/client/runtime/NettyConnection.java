@@ -18,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,13 +32,19 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private final ClientRuntime runtime;
   private final EventLoop eventLoop;
   private final Listener listener;
+  private final Consumer<Connection> closeListener;
   private final ArrayDeque<ByteBuf> unwrittenFrames = new ArrayDeque<>();
   private @Nullable Channel channel;
   private boolean connected;
   private boolean closed;
 
-  NettyConnection(ClientRuntime runtime, EventLoop eventLoop, Listener listener) {
+  NettyConnection(
+      ClientRuntime runtime,
+      EventLoop eventLoop,
+      Listener listener,
+      Consumer<Connection> closeListener) {
     this.runtime = runtime;
+    this.closeListener = closeListener;
     this.eventLoop = eventLoop;
     this.listener = listener;
   }
@@ -69,6 +76,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   @Override
   public void close() {
     closed = true;
+    closeListener.accept(this);
     unwrittenFrames.forEach(ByteBuf::release);
     unwrittenFrames.clear();
     if (channel != null && channel.isRegistered()) {

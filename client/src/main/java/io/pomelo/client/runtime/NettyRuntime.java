@@ -8,6 +8,9 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.pomelo.protocol.Clock;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.Executor;
@@ -23,19 +26,44 @@ import org.slf4j.LoggerFactory;
 public final class NettyRuntime implements ClientRuntime {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyRuntime.class);
 
-  private final EventLoopGroup group =
-      new MultiThreadIoEventLoopGroup(
-          1, new DefaultThreadFactory("pomelo-client", true), NioIoHandler.newFactory());
-  private final EventLoop eventLoop = group.next();
+  private final EventLoop eventLoop;
+  private final Runnable closeListener;
+
+  /** Owned by the event loop. */
+  private final Set<Connection> openConnections = new HashSet<>();
+
   private final ExecutorService blockingExecutor = createBlockingExecutor();
 
   /** Securely seeded, because ids drawn by different processes must not collide. */
   private final RandomGenerator random =
       new SplittableRandom(UUID.randomUUID().getLeastSignificantBits());
 
+  /** Owned by the event loop. */
+  private boolean closed;
+
+  /** Creates a runtime with a thread of its own. */
   public NettyRuntime() {
-    eventLoop.execute(
-        () -> new EventLoopWatchdog(eventLoop, Thread.currentThread()).scheduleCheck());
+    this(createEventLoops(1));
+  }
+
+  private NettyRuntime(EventLoopGroup ownedGroup) {
+    this(ownedGroup.next(), () -> stopEventLoops(ownedGroup));
+  }
+
+  /** {@code closeListener} runs once this runtime no longer needs {@code eventLoop}. */
+  public NettyRuntime(EventLoop eventLoop, Runnable closeListener) {
+    this.eventLoop = eventLoop;
+    this.closeListener = closeListener;
+    eventLoop.execute(() -> EventLoopWatchdog.watchCurrentThread(eventLoop));
+  }
+
+  public static EventLoopGroup createEventLoops(int threadCount) {
+    return new MultiThreadIoEventLoopGroup(
+        threadCount, new DefaultThreadFactory("pomelo-client", true), NioIoHandler.newFactory());
+  }
+
+  public static void stopEventLoops(EventLoopGroup group) {
+    var unused = group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
   }
 
   @Override
@@ -61,7 +89,7 @@ public final class NettyRuntime implements ClientRuntime {
   @Override
   public void execute(Runnable task) {
     try {
-      eventLoop.execute(task);
+      eventLoop.execute(() -> runUnlessClosed(task));
     } catch (RejectedExecutionException e) {
       LOGGER.debug("Discarded a task of a closed client", e);
     }
@@ -71,7 +99,7 @@ public final class NettyRuntime implements ClientRuntime {
   public void schedule(Duration delay, Runnable task) {
     try {
       eventLoop
-          .schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS)
+          .schedule(() -> runUnlessClosed(task), delay.toNanos(), TimeUnit.NANOSECONDS)
           .addListener(
               result -> {
                 if (!result.isSuccess() && !result.isCancelled()) {
@@ -90,8 +118,10 @@ public final class NettyRuntime implements ClientRuntime {
 
   @Override
   public Connection connect(ServerAddress address, Connection.Listener listener) {
-    NettyConnection connection = new NettyConnection(this, eventLoop, listener);
+    NettyConnection connection =
+        new NettyConnection(this, eventLoop, listener, openConnections::remove);
     if (!blockingExecutor.isShutdown()) {
+      openConnections.add(connection);
       connection.resolveAndConnect(address);
     }
     return connection;
@@ -100,7 +130,18 @@ public final class NettyRuntime implements ClientRuntime {
   @Override
   public void close() {
     blockingExecutor.shutdown();
-    var unused = group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    execute(
+        () -> {
+          closed = true;
+          List.copyOf(openConnections).forEach(Connection::close);
+          closeListener.run();
+        });
+  }
+
+  private void runUnlessClosed(Runnable task) {
+    if (!closed) {
+      task.run();
+    }
   }
 
   /** Uses virtual threads where they exist. The library is compiled for Java 17, which has none. */

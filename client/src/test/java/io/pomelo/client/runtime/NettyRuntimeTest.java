@@ -12,6 +12,7 @@ import ch.qos.logback.core.AppenderBase;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.EventLoopGroup;
 import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.ProducerOptions;
@@ -26,6 +27,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -144,6 +146,40 @@ class NettyRuntimeTest {
     PomeloClient.builder().servers(address).runtime(runtime).build().close();
 
     await().untilAsserted(() -> assertThat(eventLoopThread.isAlive()).isFalse());
+  }
+
+  @Test
+  void closingClientOnSharedThreadClosesOnlyItsConnections() throws IOException {
+    EventLoopGroup group = NettyRuntime.createEventLoops(1);
+    NettyRuntime first = new NettyRuntime(group.next(), () -> {});
+    NettyRuntime second = new NettyRuntime(group.next(), () -> {});
+    try (Socket firstSocket = connectClient(first);
+        Socket secondSocket = connectClient(second)) {
+      first.close();
+      CompletableFuture<Void> discarded = CompletableFuture.runAsync(() -> {}, first);
+
+      assertThat(firstSocket.getInputStream().read()).isEqualTo(-1);
+      CompletableFuture.runAsync(() -> {}, second).join();
+      assertThat(discarded).isNotDone();
+      secondSocket.setSoTimeout(1);
+      assertThatThrownBy(secondSocket.getInputStream()::read)
+          .isInstanceOf(SocketTimeoutException.class);
+    } finally {
+      NettyRuntime.stopEventLoops(group);
+    }
+  }
+
+  private Socket connectClient(NettyRuntime runtime) throws IOException {
+    var unused =
+        PomeloClient.builder()
+            .servers(address)
+            .runtime(runtime)
+            .build()
+            .newAdminClient()
+            .listTopicsAsync();
+    Socket socket = server.accept();
+    assertThat(Frames.getType(readFrame(socket))).isEqualTo(FrameType.GET_METADATA);
+    return socket;
   }
 
   @Test
