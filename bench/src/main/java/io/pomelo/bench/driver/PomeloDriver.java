@@ -3,6 +3,7 @@ package io.pomelo.bench.driver;
 import io.pomelo.bench.checker.Delivery;
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.Consumer;
+import io.pomelo.client.EventLoops;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
 import io.pomelo.client.ProducerOptions;
@@ -23,21 +24,40 @@ public final class PomeloDriver implements BrokerDriver {
   /** A 2 ms handler needs 500 concurrent calls for 250,000 messages/s, and more after a stall. */
   private static final int HANDLER_CONCURRENCY = 1024;
 
+  /**
+   * A thread for each client would sleep between its few events, and a wake-up costs more than an
+   * event. Producers have their own threads, so that no acknowledgement waits behind a delivery.
+   */
+  private record ClientThreads(EventLoops producers, EventLoops consumers) {
+    ClientThreads(int coreCount) {
+      this(
+          new EventLoops(Math.ceilDiv(coreCount, 5)),
+          new EventLoops(Integer.getInteger("cl", Math.ceilDiv(coreCount, 5))));
+    }
+  }
+
   private final String servers;
+  private final ClientThreads threads;
   private final PomeloClient adminConnection;
   private final AdminClient admin;
   private final UnaryOperator<PomeloClient.Builder> clientOptions;
 
   /** {@code servers} is {@code HOST:PORT[,HOST:PORT...]}. */
   public PomeloDriver(String servers) {
-    this(servers, PomeloClient.builder().servers(servers).build(), UnaryOperator.identity());
+    this(
+        servers,
+        new ClientThreads(Runtime.getRuntime().availableProcessors()),
+        PomeloClient.builder().servers(servers).build(),
+        UnaryOperator.identity());
   }
 
   private PomeloDriver(
       String servers,
+      ClientThreads threads,
       PomeloClient adminConnection,
       UnaryOperator<PomeloClient.Builder> clientOptions) {
     this.servers = servers;
+    this.threads = threads;
     this.adminConnection = adminConnection;
     this.admin = adminConnection.newAdminClient();
     this.clientOptions = clientOptions;
@@ -45,7 +65,7 @@ public final class PomeloDriver implements BrokerDriver {
 
   /** Returns a view of this driver that applies {@code options} to each client that it opens. */
   public PomeloDriver withClientOptions(UnaryOperator<PomeloClient.Builder> options) {
-    return new PomeloDriver(servers, adminConnection, options);
+    return new PomeloDriver(servers, threads, adminConnection, options);
   }
 
   @Override
@@ -75,6 +95,7 @@ public final class PomeloDriver implements BrokerDriver {
       String producerGroup, Duration sendTimeout, @Nullable Predicate<String> checkHandler) {
     ProducerOptions options = ProducerOptions.DEFAULT.withSendTimeout(sendTimeout);
     return openWithClient(
+        threads.producers(),
         client -> {
           Producer producer =
               checkHandler == null
@@ -94,6 +115,7 @@ public final class PomeloDriver implements BrokerDriver {
   public GroupMember startMember(
       String consumerGroup, List<String> topics, DeliveryHandler handler) {
     return openWithClient(
+        threads.consumers(),
         client ->
             new PomeloMember(
                 client,
@@ -108,6 +130,8 @@ public final class PomeloDriver implements BrokerDriver {
   @Override
   public void close() {
     adminConnection.close();
+    threads.producers().close();
+    threads.consumers().close();
   }
 
   private record PomeloMember(PomeloClient client, Consumer consumer) implements GroupMember {
@@ -128,8 +152,9 @@ public final class PomeloDriver implements BrokerDriver {
   }
 
   /** Passes a new client to {@code factory}, whose result then owns it. */
-  private <T> T openWithClient(Function<PomeloClient, T> factory) {
-    PomeloClient client = clientOptions.apply(PomeloClient.builder().servers(servers)).build();
+  private <T> T openWithClient(EventLoops eventLoops, Function<PomeloClient, T> factory) {
+    PomeloClient client =
+        clientOptions.apply(PomeloClient.builder().servers(servers).eventLoops(eventLoops)).build();
     try {
       return factory.apply(client);
     } catch (RuntimeException e) {

@@ -24,6 +24,7 @@ final class ArrivalSchedule {
   private final List<KeySpace> keySpaces;
   private final RateProfile profile;
   private final double peakFactor;
+  private final double messagesPerSecond;
   private final Timeline timeline;
   private final SplittableRandom random;
 
@@ -47,6 +48,7 @@ final class ArrivalSchedule {
     this.profile = workload.rateProfile();
     this.peakFactor = profile.getPeakFactor();
     this.timeline = timeline;
+    this.messagesPerSecond = messagesPerSecond;
     this.random = random;
     this.nextExecutionId = firstExecutionId;
     this.cumulativeRates =
@@ -62,6 +64,10 @@ final class ArrivalSchedule {
     Arrays.parallelPrefix(cumulativeRates, Double::sum);
     this.nextArrivalNanos =
         timeline.getStartNanos() + random.nextExponential() / cumulativeRates[flows.size() - 1];
+  }
+
+  double getMessagesPerSecond() {
+    return messagesPerSecond;
   }
 
   /** Returns the next step, or null if none is left before the end of the measured period. */

@@ -21,6 +21,14 @@ final class Pacer implements Runnable {
 
   private static final int MAX_PIPELINED_SENDS = 1 << 17;
 
+  /**
+   * Above this rate, the pacer sleeps at least {@link #TICK_NANOS}. One wake-up then starts many
+   * steps; their wait counts as latency.
+   */
+  private static final double MIN_TICKED_RATE = 40_000;
+
+  private static final long TICK_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
   private final RunContext context;
   private final ArrivalSchedule schedule;
   private final List<StepExecutor> executors;
@@ -57,11 +65,12 @@ final class Pacer implements Runnable {
   @Override
   public void run() {
     Timeline timeline = context.timeline();
+    long tickNanos = schedule.getMessagesPerSecond() > MIN_TICKED_RATE ? TICK_NANOS : 1;
     try {
       for (ScheduledStep next = schedule.takeNextStep();
           next != null;
           next = schedule.takeNextStep()) {
-        long nowNanos = timeline.sleepUntil(next.timeNanos());
+        long nowNanos = timeline.sleepUntil(Math.ceilDiv(next.timeNanos(), tickNanos) * tickNanos);
         if (mustSkipStep(next, nowNanos)) {
           next.execution().anySendFailed = true;
           context
