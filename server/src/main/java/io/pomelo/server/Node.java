@@ -5,6 +5,7 @@ import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.raft.PeerTransport;
 import io.pomelo.server.config.HostPort;
+import io.pomelo.server.config.IoOptions.ThreadRole;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.transport.ClientListener;
 import io.pomelo.server.transport.NodeConnections;
@@ -45,14 +46,18 @@ public final class Node implements AutoCloseable {
       throws IOException {
     this.config = config;
     directory = NodeDirectory.open(config, fileSystem, new SecureRandom());
-    replicaThread = new ReplicaThread(this::poll, failureHandler);
+    replicaThread = new ReplicaThread(config.io(), this::poll, failureHandler);
     brokerThreads =
-        new StorageThreads("broker", replicaThread, config.budgets().getColdReadThreadCount());
-    controllerThreads = new StorageThreads("controller", replicaThread, 1);
+        new StorageThreads(
+            "broker",
+            replicaThread,
+            config.budgets().getColdReadThreadCount(),
+            config.io().getSpinTime(ThreadRole.LOG));
+    controllerThreads = new StorageThreads("controller", replicaThread, 1, Duration.ZERO);
     router =
         new NodeRouter(
             directory,
-            ReplicaLimits.deriveFrom(config.budgets(), config.scrub()),
+            ReplicaLimits.deriveFrom(config.budgets(), config.scrub(), config.io()),
             new NodeEnvironment(
                 Clock.SYSTEM,
                 new SplittableRandom(),
@@ -63,7 +68,7 @@ public final class Node implements AutoCloseable {
                 controllerThreads.getExecutors(),
                 this::createTransport,
                 new NodeConnections(replicaThread, this::getTopology)));
-    clientListener = new ClientListener(config.budgets(), replicaThread, router);
+    clientListener = new ClientListener(config.budgets(), config.io(), replicaThread, router);
     peerNetwork = new PeerNetwork(config.nodeId(), replicaThread, router);
   }
 

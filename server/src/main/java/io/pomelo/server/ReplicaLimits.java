@@ -4,6 +4,7 @@ import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.raft.ReplicaOptions;
 import io.pomelo.raft.ScrubOptions;
 import io.pomelo.server.config.Budgets;
+import io.pomelo.server.config.IoOptions;
 import io.pomelo.storage.log.LogOptions;
 
 /** The sizes that bound a node's broker and its two Raft replicas. */
@@ -26,10 +27,10 @@ public record ReplicaLimits(
   /** The controller's log, with its spare segments and reserve, and its checkpoints. */
   private static final long CONTROLLER_DISK_BYTES = 20 * MEBIBYTE;
 
-  static ReplicaLimits deriveFrom(Budgets budgets, ScrubOptions scrub) {
+  static ReplicaLimits deriveFrom(Budgets budgets, ScrubOptions scrub, IoOptions io) {
     return new ReplicaLimits(
         new BrokerOptions(budgets.memoryBytes(), budgets.diskBytes() - CONTROLLER_DISK_BYTES),
-        deriveBrokerOptions(budgets).withScrub(scrub),
+        deriveBrokerOptions(budgets, io).withScrub(scrub),
         CONTROLLER_OPTIONS.withScrub(scrub));
   }
 
@@ -38,14 +39,14 @@ public record ReplicaLimits(
    * share of the disk budget. Its maximum bounds the replay at a restart. Segments become free
    * about one interval at a time, so as many are kept for reuse.
    */
-  private static ReplicaOptions deriveBrokerOptions(Budgets budgets) {
+  private static ReplicaOptions deriveBrokerOptions(Budgets budgets, IoOptions io) {
     long segmentSize =
         Math.clamp(Long.highestOneBit(budgets.diskBytes() / 128), 2 * MEBIBYTE, 64 * MEBIBYTE);
     long checkpointIntervalBytes = Math.min(budgets.diskBytes() / 32, 512 * MEBIBYTE);
     int maxRecycledSegments = (int) (checkpointIntervalBytes / segmentSize);
     return new ReplicaOptions(
         new LogOptions(
-            segmentSize, budgets.getLogCacheBytes(), maxRecycledSegments, /* directIo= */ true),
+            segmentSize, budgets.getLogCacheBytes(), maxRecycledSegments, io.directLogWrites()),
         checkpointIntervalBytes,
         /* catchUpRetentionBytes= */ budgets.diskBytes() / 10,
         // The broker refuses sends with less than a tenth free, so leadership moves before that.

@@ -1,6 +1,7 @@
 package io.pomelo.server;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.pomelo.server.spin.SpinningQueue;
 import io.pomelo.storage.StorageExecutors;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,26 +21,32 @@ final class StorageThreads {
   private final AtomicInteger unfinishedTaskCount = new AtomicInteger();
   private final StorageExecutors executors;
 
-  StorageThreads(String replicaName, Executor replicaThread, int coldReadThreadCount) {
+  /** The threads that an acknowledgement waits for poll for {@code spinTime} before they block. */
+  StorageThreads(
+      String replicaName, Executor replicaThread, int coldReadThreadCount, Duration spinTime) {
     this.replicaName = replicaName;
     executors =
         new StorageExecutors(
             replicaThread,
-            createPool("log", 1),
-            createPool("marker", 1),
+            createPool("log", 1, spinTime),
+            createPool("marker", 1, spinTime),
             createPool("segment", 1),
             createPool("index", 1),
             createPool("read", coldReadThreadCount));
   }
 
   private Executor createPool(String purpose, int threadCount) {
+    return createPool(purpose, threadCount, Duration.ZERO);
+  }
+
+  private Executor createPool(String purpose, int threadCount, Duration spinTime) {
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
             threadCount,
             threadCount,
             IDLE_TIMEOUT_SECONDS,
             TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
+            spinTime.isZero() ? new LinkedBlockingQueue<>() : new SpinningQueue(spinTime),
             new DefaultThreadFactory(replicaName + "-" + purpose, true),
             new ThreadPoolExecutor.DiscardPolicy());
     pool.allowCoreThreadTimeOut(true);

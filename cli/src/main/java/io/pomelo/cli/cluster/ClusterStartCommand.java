@@ -6,6 +6,7 @@ import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.cluster.LocalClusterBuilder;
 import io.pomelo.server.cluster.NodeState;
 import io.pomelo.server.config.NodeConfig;
+import io.pomelo.server.config.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -81,8 +82,8 @@ final class ClusterStartCommand implements Callable<Integer> {
   }
 
   private LocalCluster buildCluster() throws IOException {
-    LocalClusterBuilder builder =
-        LocalCluster.builder(directory).detached().budgets(budgets.getSettings());
+    Settings settings = Settings.readSharedVariables(System.getenv()).setAll(budgets.getSettings());
+    LocalClusterBuilder builder = LocalCluster.builder(directory).detached().budgets(settings);
     if (!new ClusterDirectory(directory).hasCluster()) {
       builder.basePort(NodeConfig.DEFAULT_CLIENT_PORT);
     }

@@ -17,7 +17,8 @@ public record NodeConfig(
     HostPort clientAddress,
     HostPort peerAddress,
     Budgets budgets,
-    ScrubOptions scrub) {
+    ScrubOptions scrub,
+    IoOptions io) {
   public static final String DEFAULT_HOST = "127.0.0.1";
   public static final int DEFAULT_CLIENT_PORT = 7400;
   public static final int NODES_PER_GROUP = 3;
@@ -66,7 +67,8 @@ public record NodeConfig(
         new HostPort(advertisedHost, clientPort),
         new HostPort(advertisedHost, peerPort),
         parseBudgets(settings, dataDirectory),
-        parseScrub(settings));
+        parseScrub(settings),
+        IoOptions.parse(settings));
   }
 
   /** Returns the file that holds the bootstrap plan once the node has joined a cluster. */
@@ -92,6 +94,7 @@ public record NodeConfig(
     values.put("thread_count", budgets.threadCount());
     values.put("scrub_rate", Units.formatSize(scrub.bytesPerSecond()));
     values.put("scrub_interval", Units.formatDuration(Duration.ofMillis(scrub.intervalMs())));
+    io.describeValues(values);
     return values;
   }
 

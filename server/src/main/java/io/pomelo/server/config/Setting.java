@@ -3,6 +3,7 @@ package io.pomelo.server.config;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 
 /** A key of the configuration file. Each is also a flag and an environment variable. */
 public enum Setting {
@@ -17,6 +18,12 @@ public enum Setting {
   MEMORY_BUDGET("SIZE", "Memory for heap and buffers (default: half the machine's, up to 4GiB)."),
   DISK_BUDGET("SIZE", "Disk space for the data directory (default: 4/5 of its file system)."),
   THREAD_COUNT("COUNT", "The number of cores to size thread pools for (default: all, up to 8)."),
+  SOCKET_TRANSPORT("epoll|io_uring", "The system interface for sockets (default: epoll)."),
+  SPIN_THREADS(
+      "LIST",
+      "The threads that poll before they block: any of network,replica,log (default: none)."),
+  SPIN_TIME("DURATION", "How long the spin-threads poll before they block (default: 1ms)."),
+  LOG_WRITE_MODE("direct|buffered", "Whether log writes bypass the page cache (default: direct)."),
   SCRUB_RATE("SIZE", "The bytes per second that the background scrub verifies (default: 8MiB)."),
   SCRUB_INTERVAL("DURATION", "The pause between two passes of the scrub (default: 1h).");
 
@@ -42,6 +49,11 @@ public enum Setting {
 
   public String getEnvironmentVariable() {
     return "POMELO_" + name();
+  }
+
+  /** Returns whether the value identifies or locates one node, so that nodes cannot share it. */
+  public boolean isNodeSpecific() {
+    return Set.of("ID", "DIRECTORY", "HOST", "PORT").contains(valueLabel);
   }
 
   public String getValueLabel() {

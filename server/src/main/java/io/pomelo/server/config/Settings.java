@@ -145,6 +145,13 @@ public final class Settings {
     return this;
   }
 
+  /** Returns the values of the {@code POMELO_*} variables that all nodes of a cluster can share. */
+  public static Settings readSharedVariables(Map<String, String> environment) {
+    Settings settings = new Settings().setFromEnvironment(environment);
+    settings.values.keySet().removeIf(Setting::isNodeSpecific);
+    return settings;
+  }
+
   public boolean isEmpty() {
     return values.isEmpty();
   }

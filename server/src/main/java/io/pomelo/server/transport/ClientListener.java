@@ -8,6 +8,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.pomelo.protocol.frame.RequestHandler;
 import io.pomelo.server.config.Budgets;
 import io.pomelo.server.config.HostPort;
+import io.pomelo.server.config.IoOptions;
+import io.pomelo.server.config.IoOptions.ThreadRole;
 import io.pomelo.server.config.Setting;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,7 +17,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 
 /** Accepts client connections on the network threads, and serves them on the replica thread. */
 public final class ClientListener implements AutoCloseable {
@@ -31,12 +32,13 @@ public final class ClientListener implements AutoCloseable {
   /** The writes of the current poll, for each network thread. Owned by the replica thread. */
   private final Map<EventLoop, List<ClientChannel>> unflushedChannels = new LinkedHashMap<>();
 
-  public ClientListener(Budgets budgets, ReplicaThread replicaThread, RequestHandler handler) {
+  public ClientListener(
+      Budgets budgets, IoOptions options, ReplicaThread replicaThread, RequestHandler handler) {
     this.networkThreads =
         new MultiThreadIoEventLoopGroup(
             budgets.getNetworkThreadCount(),
             new DefaultThreadFactory("network"),
-            Sockets.createIoHandlerFactory());
+            Sockets.createIoHandlerFactory(options, ThreadRole.NETWORK));
     this.replicaThread = replicaThread;
     this.handler = handler;
     this.partialFrameBudget = new ByteBudget(budgets.getNetworkBufferBytes());
@@ -79,8 +81,6 @@ public final class ClientListener implements AutoCloseable {
   /** Closes all connections. The replica thread must have halted its tasks. */
   @Override
   public void close() {
-    networkThreads
-        .shutdownGracefully(0, 1, TimeUnit.SECONDS)
-        .awaitUninterruptibly(5, TimeUnit.SECONDS);
+    Sockets.closeEventLoops(networkThreads);
   }
 }

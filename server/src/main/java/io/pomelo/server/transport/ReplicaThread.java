@@ -3,10 +3,11 @@ package io.pomelo.server.transport;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import io.pomelo.server.config.IoOptions;
+import io.pomelo.server.config.IoOptions.ThreadRole;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,13 +27,14 @@ public final class ReplicaThread implements Executor, AutoCloseable {
   private static final long MAX_TASK_BATCH_NANOS = Duration.ofMillis(1).toNanos();
 
   private final Thread thread = new FastThreadLocalThread(this::runLoop, "replica");
-  private final ManualIoEventLoop eventLoop =
-      new ManualIoEventLoop(thread, Sockets.createIoHandlerFactory());
+  private final ManualIoEventLoop eventLoop;
   private final Runnable pollAction;
   private final Consumer<Throwable> failureHandler;
   private boolean halted;
 
-  public ReplicaThread(Runnable pollAction, Consumer<Throwable> failureHandler) {
+  public ReplicaThread(IoOptions options, Runnable pollAction, Consumer<Throwable> failureHandler) {
+    this.eventLoop =
+        new ManualIoEventLoop(thread, Sockets.createIoHandlerFactory(options, ThreadRole.REPLICA));
     this.pollAction = pollAction;
     this.failureHandler = failureHandler;
   }
@@ -87,6 +89,6 @@ public final class ReplicaThread implements Executor, AutoCloseable {
   /** Closes the thread's channels and waits for it to end. */
   @Override
   public void close() {
-    eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+    Sockets.closeEventLoops(eventLoop);
   }
 }

@@ -12,28 +12,29 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.unix.RawUnixChannelOption;
+import io.netty.channel.uring.IoUringChannelOption;
 import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import io.netty.util.concurrent.Promise;
 import io.pomelo.server.config.HostPort;
+import io.pomelo.server.config.IoOptions;
+import io.pomelo.server.config.IoOptions.ThreadRole;
 import io.pomelo.server.config.Setting;
+import io.pomelo.server.spin.SpinningIoHandler;
 import java.io.IOException;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Opens TCP channels with the node's socket options, on epoll where it loads and otherwise NIO. */
+/** Opens TCP channels with the node's socket options, on their event loop's transport. */
 public final class Sockets {
   public static final ByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
 
@@ -57,10 +58,27 @@ public final class Sockets {
       new RawUnixChannelOption(
           "TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, CONGESTION_ALGORITHM.length);
 
+  private static final ChannelGroup OPEN_CHANNELS =
+      new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+
   private Sockets() {}
 
-  static IoHandlerFactory createIoHandlerFactory() {
-    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  static IoHandlerFactory createIoHandlerFactory(IoOptions options, ThreadRole role) {
+    return SpinningIoHandler.wrapFactory(
+        SocketTransport.selectAvailable(options.useIoUring()).createIoHandlerFactory(),
+        options.getSpinTime(role));
+  }
+
+  /** Closes the channels of {@code group}, and waits for its threads to end. */
+  static void closeEventLoops(EventLoopGroup group) {
+    // io_uring closes a socket in several steps, which a loop that is shutting down does not
+    // finish.
+    OPEN_CHANNELS
+        .close(
+            channel ->
+                group.equals(channel.eventLoop()) || group.equals(channel.eventLoop().parent()))
+        .awaitUninterruptibly(1, TimeUnit.SECONDS);
+    group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
   }
 
   /** Blocks until {@code address} is bound. {@code portSetting} is named in the error. */
@@ -70,8 +88,7 @@ public final class Sockets {
     ChannelFuture binding =
         new ServerBootstrap()
             .group(group)
-            .channel(
-                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .channel(SocketTransport.findByEventLoop(group).getListenerType())
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(createInitializer(initializer))
             .bind(address.resolveAddress())
@@ -86,6 +103,7 @@ public final class Sockets {
               + binding.cause().getMessage(),
           binding.cause());
     }
+    OPEN_CHANNELS.add(binding.channel());
   }
 
   /** Connects without blocking {@code eventLoop}, on which the result's listeners run. */
@@ -95,7 +113,7 @@ public final class Sockets {
     Bootstrap bootstrap =
         new Bootstrap()
             .group(eventLoop)
-            .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+            .channel(SocketTransport.findByEventLoop(eventLoop).getConnectionType())
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
             .disableResolver()
             .handler(createInitializer(initializer));
@@ -116,9 +134,10 @@ public final class Sockets {
     return result;
   }
 
-  /** Closes the channel when the remote host acknowledges nothing for so long. Needs epoll. */
+  /** Closes the channel when the remote host acknowledges nothing for so long. NIO cannot. */
   static void setUnacknowledgedTimeout(Channel channel, Duration timeout) {
     channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, (int) timeout.toMillis());
+    channel.config().setOption(IoUringChannelOption.TCP_USER_TIMEOUT, (int) timeout.toMillis());
   }
 
   private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {
@@ -131,6 +150,7 @@ public final class Sockets {
             .setRecvByteBufAllocator(
                 new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, INITIAL_READ_BYTES, MAX_READ_BYTES)
                     .maxMessagesPerRead(MAX_READS_PER_CYCLE));
+        // A channel ignores the options of other transports.
         channel
             .config()
             .setOptions(
@@ -144,7 +164,12 @@ public final class Sockets {
                     EpollChannelOption.TCP_KEEPIDLE,
                     KEEP_ALIVE_SECONDS,
                     EpollChannelOption.TCP_KEEPINTVL,
+                    KEEP_ALIVE_SECONDS,
+                    IoUringChannelOption.TCP_KEEPIDLE,
+                    KEEP_ALIVE_SECONDS,
+                    IoUringChannelOption.TCP_KEEPINTVL,
                     KEEP_ALIVE_SECONDS));
+        OPEN_CHANNELS.add(channel);
         initializer.accept(channel);
       }
     };

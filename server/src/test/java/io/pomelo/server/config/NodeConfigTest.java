@@ -3,10 +3,12 @@ package io.pomelo.server.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.pomelo.server.config.IoOptions.ThreadRole;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -69,7 +71,10 @@ class NodeConfigTest {
       peer-port: 7400       | client-port and peer-port must differ
       thread-count: 0       | thread-count: '0' must be an integer from 1
       insecure: maybe       | 'maybe' must be true or false
-      scrub-rate: 1B        | is below the minimum of 1KiB
+      socket-transport: nio | 'nio' must be io_uring or epoll
+          spin-threads: log,gc  | 'log,gc' must be none, or any of network,replica,log
+          spin-time: 1s         | '1s' is above the maximum of 5ms
+          scrub-rate: 1B        | is below the minimum of 1KiB
       scrub-interval: 0s    | must be from 1s to 366d
       listen-host: 0.0.0.0  | pass --insecure
       thread-count: "2      | is not valid YAML
@@ -140,6 +145,31 @@ class NodeConfigTest {
 
     assertThat(Settings.readFile(file).parseValue(Setting.DATA_DIRECTORY, text -> text))
         .contains(path);
+  }
+
+  @Test
+  void sharesOnlyVariablesThatAreNotNodeSpecific() throws IOException {
+    Settings shared =
+        Settings.readSharedVariables(
+            Map.of(
+                "POMELO_NODE_ID",
+                "9",
+                "POMELO_CLIENT_PORT",
+                "9100",
+                "POMELO_SPIN_THREADS",
+                "Replica, log",
+                "POMELO_SPIN_TIME",
+                "200us",
+                "POMELO_LOG_WRITE_MODE",
+                "buffered"));
+
+    NodeConfig config = NodeConfig.parse(readText(COMPLETE).setAll(shared));
+
+    assertThat(config.nodeId()).isEqualTo(4);
+    assertThat(config.clientAddress().port()).isEqualTo(9000);
+    assertThat(config.io().directLogWrites()).isFalse();
+    assertThat(config.io().getSpinTime(ThreadRole.REPLICA)).isEqualTo(Duration.ofNanos(200_000));
+    assertThat(config.io().getSpinTime(ThreadRole.NETWORK)).isZero();
   }
 
   @Test

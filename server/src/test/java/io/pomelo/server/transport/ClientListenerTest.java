@@ -16,6 +16,7 @@ import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.frame.RequestHandler;
 import io.pomelo.server.config.Budgets;
 import io.pomelo.server.config.HostPort;
+import io.pomelo.server.config.IoOptions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -27,9 +28,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
+@ParameterizedClass
+@MethodSource(IoVariants.SOURCE)
 class ClientListenerTest {
   /** Answered with the size of its body. */
   private static final FrameType MEASURE = FrameType.HEARTBEAT;
@@ -48,15 +53,21 @@ class ClientListenerTest {
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final AtomicInteger closedCount = new AtomicInteger();
   private final AtomicInteger handledCount = new AtomicInteger();
-  private final ReplicaThread replicaThread = new ReplicaThread(this::poll, failures::add);
-  private final ClientListener listener =
-      new ClientListener(
-          new Budgets(Budgets.MIN_MEMORY_BYTES, Budgets.MIN_DISK_BYTES, 2),
-          replicaThread,
-          new TestHandler());
+  private final ReplicaThread replicaThread;
+  private final ClientListener listener;
   private HostPort address;
   private ClientConnection subscriber;
   private int pushCount;
+
+  ClientListenerTest(IoOptions options) {
+    replicaThread = new ReplicaThread(options, this::poll, failures::add);
+    listener =
+        new ClientListener(
+            new Budgets(Budgets.MIN_MEMORY_BYTES, Budgets.MIN_DISK_BYTES, 2),
+            options,
+            replicaThread,
+            new TestHandler());
+  }
 
   @BeforeEach
   void startListener() throws IOException {

@@ -12,6 +12,7 @@ import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.server.cluster.FreePorts;
 import io.pomelo.server.config.HostPort;
+import io.pomelo.server.config.IoOptions;
 import io.pomelo.server.config.NodeConfig;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -22,12 +23,18 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
 
+@ParameterizedClass
+@MethodSource(IoVariants.SOURCE)
 class PeerNetworkTest {
   private record Received(PeerFrameType type, int sourceNodeId, int size) {}
 
   private final List<Peer> peers = new ArrayList<>();
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  @Parameter private IoOptions options;
   private int basePort;
   private BootstrapPlan clusterPlan;
 
@@ -137,7 +144,7 @@ class PeerNetworkTest {
   }
 
   private final class Peer implements PeerHandler {
-    final ReplicaThread thread = new ReplicaThread(() -> {}, failures::add);
+    final ReplicaThread thread = new ReplicaThread(options, () -> {}, failures::add);
     final List<Received> messages = new CopyOnWriteArrayList<>();
     final List<Integer> disconnectedNodeIds = new CopyOnWriteArrayList<>();
     final PeerNetwork network;

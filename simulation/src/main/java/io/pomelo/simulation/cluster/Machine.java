@@ -5,6 +5,7 @@ import io.pomelo.server.Failures;
 import io.pomelo.server.NodeReplicas;
 import io.pomelo.server.config.Budgets;
 import io.pomelo.server.config.HostPort;
+import io.pomelo.server.config.IoOptions;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.simulation.kernel.HostClock;
 import io.pomelo.simulation.kernel.Kernel;
@@ -47,7 +48,8 @@ public final class Machine implements SimulatedProcess.Observer {
             new HostPort(name, CLIENT_PORT),
             new HostPort(name, PEER_PORT),
             new Budgets(options.memoryBudgetBytes(), options.diskBudgetBytes(), 1),
-            settings.limits().brokerReplica().scrub());
+            settings.limits().brokerReplica().scrub(),
+            IoOptions.DEFAULT);
     host = new Host(kernel, name, settings.maxNetworkLatencyNanos());
     clock = new HostClock(kernel);
     disk =

@@ -1,0 +1,104 @@
+package io.pomelo.server.config;
+
+import io.pomelo.protocol.Units;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * How a node waits for work, and which system interfaces it uses. No value affects durability.
+ *
+ * @param useIoUring io_uring submits the socket calls of one event loop iteration together. It is
+ *     off because container runtimes commonly forbid it, and it delays a write until the end of the
+ *     iteration. Try it with thousands of busy connections; see journal/sockets-and-spinning.md
+ * @param spinningThreads the threads that poll before they block, which saves a wake-up at each
+ *     hand-off. None does by default, because each uses a whole core under load. Select them where
+ *     cores are spare and the median latency matters; see journal/sockets-and-spinning.md
+ * @param spinTime how long such a thread polls
+ * @param directLogWrites see {@link io.pomelo.storage.log.LogOptions#directIo}
+ */
+public record IoOptions(
+    boolean useIoUring,
+    Set<ThreadRole> spinningThreads,
+    Duration spinTime,
+    boolean directLogWrites) {
+  public static final IoOptions DEFAULT =
+      new IoOptions(
+          /* useIoUring= */ false, Set.of(), Duration.ofMillis(1), /* directLogWrites= */ true);
+
+  /** Half the replica thread's poll interval, so that an idle node's polls never start a spin. */
+  private static final Duration MAX_SPIN_TIME = Duration.ofMillis(5);
+
+  /** The threads that a send passes through. */
+  public enum ThreadRole {
+    NETWORK,
+    REPLICA,
+    LOG
+  }
+
+  /** Returns how long the threads of {@code role} poll before they block; zero if they do not. */
+  public Duration getSpinTime(ThreadRole role) {
+    return spinningThreads.contains(role) ? spinTime : Duration.ZERO;
+  }
+
+  static IoOptions parse(Settings settings) {
+    return new IoOptions(
+        settings
+            .parseValue(Setting.SOCKET_TRANSPORT, text -> parseChoice(text, "io_uring", "epoll"))
+            .orElse(DEFAULT.useIoUring),
+        settings
+            .parseValue(Setting.SPIN_THREADS, IoOptions::parseThreadRoles)
+            .orElse(DEFAULT.spinningThreads),
+        settings.parseValue(Setting.SPIN_TIME, IoOptions::parseSpinTime).orElse(DEFAULT.spinTime),
+        settings
+            .parseValue(Setting.LOG_WRITE_MODE, text -> parseChoice(text, "direct", "buffered"))
+            .orElse(DEFAULT.directLogWrites));
+  }
+
+  void describeValues(Map<String, Object> values) {
+    values.put("socket_transport", useIoUring ? "io_uring" : "epoll");
+    values.put("spin_threads", spinningThreads.isEmpty() ? "none" : formatRoles(spinningThreads));
+    values.put("spin_time", Units.formatDuration(spinTime));
+    values.put("log_write_mode", directLogWrites ? "direct" : "buffered");
+  }
+
+  private static boolean parseChoice(String text, String trueName, String falseName) {
+    if (!text.equalsIgnoreCase(trueName) && !text.equalsIgnoreCase(falseName)) {
+      throw new IllegalArgumentException("'" + text + "' must be " + trueName + " or " + falseName);
+    }
+    return text.equalsIgnoreCase(trueName);
+  }
+
+  private static Set<ThreadRole> parseThreadRoles(String text) {
+    if (text.equalsIgnoreCase("none")) {
+      return Set.of();
+    }
+    try {
+      return Arrays.stream(text.split(",", -1))
+          .map(name -> ThreadRole.valueOf(name.strip().toUpperCase(Locale.ROOT)))
+          .collect(Collectors.toUnmodifiableSet());
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "'" + text + "' must be none, or any of " + formatRoles(Set.of(ThreadRole.values())), e);
+    }
+  }
+
+  private static String formatRoles(Set<ThreadRole> roles) {
+    return roles.stream()
+        .sorted()
+        .map(role -> role.name().toLowerCase(Locale.ROOT))
+        .collect(Collectors.joining(","));
+  }
+
+  private static Duration parseSpinTime(String text) {
+    Duration spinTime = Units.parseDuration(text);
+    if (spinTime.compareTo(MAX_SPIN_TIME) > 0) {
+      throw new IllegalArgumentException(
+          "'" + text + "' is above the maximum of " + Units.formatDuration(MAX_SPIN_TIME));
+    }
+    return spinTime;
+  }
+}
