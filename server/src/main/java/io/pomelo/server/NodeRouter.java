@@ -126,6 +126,7 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
     return new NodeStatus(
         directory.getDescriptor(),
         processId,
+        System.currentTimeMillis(),
         directory.getPath().toString(),
         plan == null ? null : plan.clusterId(),
         replicas == null ? null : replicas.summarizeBroker(),

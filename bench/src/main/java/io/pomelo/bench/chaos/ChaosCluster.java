@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A local cluster whose traffic passes through a {@link RelayNetwork}. Used by one thread. */
+/** A local cluster whose traffic may pass through a {@link RelayNetwork}. Used by one thread. */
 final class ChaosCluster implements AutoCloseable {
   /** The relays take the same ports on the advertised loopback address. */
   private static final String LISTEN_HOST = "127.0.0.2";
@@ -22,16 +22,19 @@ final class ChaosCluster implements AutoCloseable {
 
   private @Nullable ProcessPause pause;
 
-  /** Writes the configuration, and starts nothing. */
-  ChaosCluster(LocalClusterBuilder builder) throws IOException {
-    nodes = builder.listenHost(LISTEN_HOST).build();
+  /**
+   * Writes the configuration, and starts nothing. Only a {@code relayed} cluster has network
+   * faults.
+   */
+  ChaosCluster(LocalClusterBuilder builder, boolean relayed) throws IOException {
+    nodes = (relayed ? builder.listenHost(LISTEN_HOST) : builder).build();
     probe = new ClusterProbe(nodes);
     List<Relay> relays = new ArrayList<>();
     for (NodeConfig config : nodes.getConfigs()) {
       relays.add(createRelay(config.nodeId(), false, config.clientAddress()));
       relays.add(createRelay(config.nodeId(), true, config.peerAddress()));
     }
-    network = new RelayNetwork(relays);
+    network = new RelayNetwork(relayed ? relays : List.of());
   }
 
   /** Returns when the cluster accepts sends. */

@@ -3,6 +3,7 @@ package io.pomelo.bench.chaos;
 import io.pomelo.bench.generator.BenchRun;
 import io.pomelo.bench.generator.RunOptions;
 import io.pomelo.bench.report.BenchReport;
+import io.pomelo.bench.workload.TimerPreload;
 import io.pomelo.bench.workload.Workload;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.server.Failures;
@@ -11,6 +12,7 @@ import io.pomelo.server.cluster.LocalClusterBuilder;
 import io.pomelo.server.verify.StorageVerifier;
 import io.pomelo.server.verify.VerificationReport;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +34,9 @@ public final class ChaosRun {
    * recycled.
    */
   private static final long RETAINED_SECONDS = 90;
+
+  /** A timer's key, record header and schedule entries, generously. */
+  private static final long TIMER_OVERHEAD_BYTES = 128;
 
   /** The injector ends the load, after the recovery from its last fault. */
   private static final Duration MAX_LOAD_DURATION = Duration.ofDays(366);
@@ -70,17 +75,29 @@ public final class ChaosRun {
         DEFAULT_RATE_PER_CORE * Runtime.getRuntime().availableProcessors());
   }
 
+  /** Returns a builder for a cluster in {@code directory} whose budgets suit the workload. */
+  public LocalClusterBuilder createClusterBuilder(Path directory) {
+    long trafficBytes = options.getRate(groupCount) * options.getMeanBodyBytes() * RETAINED_SECONDS;
+    TimerPreload preload = options.getTimerPreload(groupCount);
+    long timerBytes =
+        preload == null ? 0 : preload.count() * (preload.bodyBytes() + TIMER_OVERHEAD_BYTES);
+    return LocalCluster.builder(directory)
+        .groupCount(groupCount)
+        .memoryBudget(MEMORY_BUDGET_BYTES)
+        .diskBudget(
+            Math.max(MIN_DISK_BUDGET_BYTES, trafficBytes / groupCount) + timerBytes / groupCount);
+  }
+
   /**
    * Runs once, on a new cluster from {@code builder}. No node is running when it returns or throws.
    */
   public ChaosReport runFaults(LocalClusterBuilder builder)
       throws IOException, InterruptedException {
-    long bytesPerSecond = options.getRate(groupCount) / groupCount * options.getMeanBodyBytes();
-    builder
-        .groupCount(groupCount)
-        .memoryBudget(MEMORY_BUDGET_BYTES)
-        .diskBudget(Math.max(MIN_DISK_BUDGET_BYTES, bytesPerSecond * RETAINED_SECONDS));
-    ChaosCluster cluster = new ChaosCluster(builder);
+    ChaosCluster cluster =
+        new ChaosCluster(
+            builder,
+            options.getWorkload().faults().steps().stream()
+                .anyMatch(step -> step.kind().isNetworkFault()));
     BenchReport load;
     try (cluster) {
       cluster.startCluster();
@@ -105,7 +122,7 @@ public final class ChaosRun {
 
   private BenchReport injectAndDrain(BenchRun run, FaultInjector injector)
       throws InterruptedException {
-    Thread.sleep(options.getWarmUp());
+    run.awaitMeasurement();
     try {
       injector.injectFaults(options.getWorkload().faults(), options.getSeed(), faultPeriod);
     } catch (IOException | IllegalStateException | PomeloException e) {

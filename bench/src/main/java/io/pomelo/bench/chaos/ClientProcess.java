@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.client.runtime.Connection;
-import io.pomelo.client.runtime.NettyRuntime;
 import io.pomelo.client.runtime.ServerAddress;
 import io.pomelo.protocol.Clock;
 import java.time.Duration;
@@ -26,13 +25,18 @@ final class ClientProcess implements ClientRuntime, Clock {
 
   private static final String CRASH_REASON = "the client crashed (injected fault)";
 
-  private final ClientRuntime runtime = new NettyRuntime();
+  private final ClientRuntime runtime;
   private final Gate running = new Gate();
 
   /** Owned by the event loop. */
   private final Set<CrashableConnection> connections = new HashSet<>();
 
   private volatile OptionalLong crashNanos = OptionalLong.empty();
+
+  /** A pause blocks the event loop of {@code runtime}, and any other client on it. */
+  ClientProcess(ClientRuntime runtime) {
+    this.runtime = runtime;
+  }
 
   /**
    * Closes all sockets without another frame, and refuses new ones. The client must still be

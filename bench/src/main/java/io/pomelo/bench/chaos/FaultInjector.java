@@ -112,6 +112,7 @@ final class FaultInjector implements AutoCloseable {
             + ") for "
             + Units.formatDuration(planned.duration()));
 
+    run.recordEvent(name);
     long startedAtMs = System.currentTimeMillis();
     long startNanos = System.nanoTime();
     List<Task> endTasks = new ArrayList<>();
@@ -127,6 +128,7 @@ final class FaultInjector implements AutoCloseable {
     endTasks.getFirst().run();
     awaitRecovery();
     long recoveredNanos = System.nanoTime();
+    run.recordEvent("recovered");
     eventListener.accept(
         "recovered from "
             + name

@@ -4,7 +4,9 @@ import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
 import java.util.zip.CRC32C;
 
-/** The self-verifying body: {@code i32 CRC32C of the rest | i32 runId | i64 messageId | random}. */
+/**
+ * The self-verifying body: {@code i32 CRC32C of the rest | i32 runId | i64 messageId | content}.
+ */
 public final class MessageBody {
   public static final int MIN_SIZE = 16;
 
@@ -13,13 +15,24 @@ public final class MessageBody {
 
   private MessageBody() {}
 
-  static byte[] createBody(int runId, long messageId, int size) {
+  /**
+   * Generates the data that bodies of {@code kind} are copied from, so that no send waits for it.
+   */
+  public static void initializeKind(BodyKind kind) {
+    createBody(0, 0, MIN_SIZE, kind);
+  }
+
+  static byte[] createBody(int runId, long messageId, int size, BodyKind kind) {
     byte[] body = new byte[size];
     ByteBuffer buffer = ByteBuffer.wrap(body);
     SplittableRandom random = new SplittableRandom(((long) runId << 32) + messageId);
-    // Filling backward lets the header overwrite the word that crosses into it.
-    for (int index = size - Long.BYTES; index > MESSAGE_ID_OFFSET; index -= Long.BYTES) {
-      buffer.putLong(index, random.nextLong());
+    if (kind == BodyKind.JSON) {
+      OrderDocuments.writeOrder(body, MIN_SIZE, random);
+    } else {
+      // Filling backward lets the header overwrite the word that crosses into it.
+      for (int index = size - Long.BYTES; index > MESSAGE_ID_OFFSET; index -= Long.BYTES) {
+        buffer.putLong(index, random.nextLong());
+      }
     }
     buffer.putInt(RUN_ID_OFFSET, runId).putLong(MESSAGE_ID_OFFSET, messageId);
     buffer.putInt(0, computeChecksum(body));

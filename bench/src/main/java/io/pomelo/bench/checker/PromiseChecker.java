@@ -88,7 +88,28 @@ public final class PromiseChecker {
 
   /** Returns an incompressible body of {@code size} bytes that identifies the message. */
   public byte[] createBody(TrackedMessage message, int size) {
-    return MessageBody.createBody(runId, message.id, size);
+    return createBody(message, size, BodyKind.RANDOM);
+  }
+
+  public byte[] createBody(TrackedMessage message, int size, BodyKind kind) {
+    return MessageBody.createBody(runId, message.id, size, kind);
+  }
+
+  /**
+   * Returns a checker for another topic's timers, which shares this one's violations and outages.
+   */
+  public PreloadChecker createPreloadChecker(PreloadPlan plan) {
+    // Another run id, because the two checkers' message ids overlap.
+    return new PreloadChecker(~runId, plan, timerChecker, violations, redeliveryCount);
+  }
+
+  /** Sets how far the clocks that fire timers may be ahead of this checker's clock. */
+  public void setClockToleranceMs(long toleranceMs) {
+    timerChecker.setClockToleranceMs(toleranceMs);
+  }
+
+  public long getMaxClockToleranceMs() {
+    return timerChecker.getMaxClockToleranceMs();
   }
 
   /** Records the result of a send, or of the prepare call for a transactional message. */
@@ -308,7 +329,7 @@ public final class PromiseChecker {
     }
     redeliveryChecker.checkDelivery(group, delivery, message.id, false);
     if (message.isDelayed()) {
-      timerChecker.checkArrival(group, message);
+      timerChecker.checkArrival(group, message, message.dueAtMs, message.getConfirmedAtMs());
     }
     message.receivedGroups.set(groupIndex);
     if (message.receivedGroups.cardinality() == groups.size()) {

@@ -16,9 +16,21 @@ final class TimerChecker {
   /** Guarded by this checker's monitor, which only late timers take. */
   private final LateTimerLog lateTimers = new LateTimerLog();
 
+  private volatile long clockToleranceMs;
+  private long maxClockToleranceMs;
+
   TimerChecker(InstantSource clock, ViolationLog violations) {
     this.clock = clock;
     this.violations = violations;
+  }
+
+  synchronized void setClockToleranceMs(long toleranceMs) {
+    clockToleranceMs = toleranceMs;
+    maxClockToleranceMs = Math.max(maxClockToleranceMs, toleranceMs);
+  }
+
+  synchronized long getMaxClockToleranceMs() {
+    return maxClockToleranceMs;
   }
 
   Outage beginOutage(@Nullable String consumerGroup) {
@@ -55,31 +67,36 @@ final class TimerChecker {
 
   /** Returns whether the message is a timer that could still arrive on time. */
   boolean isPending(TrackedMessage message) {
-    return message.isDelayed() && clock.millis() <= message.dueAtMs + MAX_LATENESS_MS;
+    return message.isDelayed() && isPending(message.dueAtMs);
   }
 
-  void checkArrival(String group, TrackedMessage message) {
+  boolean isPending(long dueAtMs) {
+    return clock.millis() <= dueAtMs + MAX_LATENESS_MS;
+  }
+
+  /** {@code message} is used only to describe a violation. */
+  void checkNotEarly(String group, Object message, long dueAtMs) {
     long nowMs = clock.millis();
-    if (nowMs < message.dueAtMs) {
+    if (nowMs + clockToleranceMs < dueAtMs) {
       violations.addViolation(
           ViolationType.EARLY,
-          "group "
-              + group
-              + " received "
-              + message
-              + " "
-              + (message.dueAtMs - nowMs)
-              + " ms early");
+          "group " + group + " received " + message + " " + (dueAtMs - nowMs) + " ms early");
     }
+  }
+
+  /** {@code confirmedAtMs} is the time of the first proof that the broker had to deliver it. */
+  void checkArrival(String group, Object message, long dueAtMs, long confirmedAtMs) {
+    checkNotEarly(group, message, dueAtMs);
+    long nowMs = clock.millis();
     // The broker cannot fire a timer before it has stored the message and its commit.
-    long deliverableAtMs = Math.max(message.dueAtMs, message.getConfirmedAtMs());
+    long deliverableAtMs = Math.max(dueAtMs, confirmedAtMs);
     if (nowMs - deliverableAtMs > MAX_LATENESS_MS) {
       recordLateArrival(group, message, deliverableAtMs, nowMs);
     }
   }
 
   private synchronized void recordLateArrival(
-      String group, TrackedMessage message, long deliverableAtMs, long nowMs) {
+      String group, Object message, long deliverableAtMs, long nowMs) {
     boolean excused =
         outages.stream()
             .anyMatch(outage -> excusesTimer(outage.getInterval(), group, deliverableAtMs));

@@ -2,8 +2,10 @@ package io.pomelo.bench.driver;
 
 import io.pomelo.bench.checker.Delivery;
 import io.pomelo.bench.checker.ViolationType;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,25 @@ public interface BrokerDriver extends AutoCloseable {
    */
   DriverProducer openProducer(
       String producerGroup, Duration sendTimeout, @Nullable Predicate<String> checkHandler);
+
+  /**
+   * Ends a producer as a SIGKILL of its process would. It must still be closed, which is all that
+   * happens in a driver that cannot do this.
+   */
+  default void crashProducer(DriverProducer producer) {}
+
+  /** Returns the data directories of the nodes that run on this machine, if they are known. */
+  default List<Path> listLocalDataDirectories() {
+    return List.of();
+  }
+
+  /**
+   * Returns an upper bound of how far the clocks that fire timers are ahead of this process's
+   * clock. It is empty if they are the same clock, or cannot be read.
+   */
+  default OptionalLong measureClockLeadMs() {
+    return OptionalLong.empty();
+  }
 
   /** Starts an ordered consumer with its own connections, which reads from the earliest message. */
   GroupMember startMember(String consumerGroup, List<String> topics, DeliveryHandler handler);

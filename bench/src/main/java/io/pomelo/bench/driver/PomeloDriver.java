@@ -12,15 +12,17 @@ import io.pomelo.client.TopicSettings;
 import io.pomelo.client.TransactionState;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Drives a Pomelo cluster through the public client. */
-public final class PomeloDriver implements BrokerDriver {
+public class PomeloDriver implements BrokerDriver {
   /** A 2 ms handler needs 500 concurrent calls for 250,000 messages/s, and more after a stall. */
   private static final int HANDLER_CONCURRENCY = 1024;
 
@@ -40,6 +42,7 @@ public final class PomeloDriver implements BrokerDriver {
   private final ClientThreads threads;
   private final PomeloClient adminConnection;
   private final AdminClient admin;
+  private final NodeProbe probe;
   private final UnaryOperator<PomeloClient.Builder> clientOptions;
 
   /** {@code servers} is {@code HOST:PORT[,HOST:PORT...]}. */
@@ -51,6 +54,11 @@ public final class PomeloDriver implements BrokerDriver {
         UnaryOperator.identity());
   }
 
+  /** Takes over the connection and the settings of {@code other}. */
+  protected PomeloDriver(PomeloDriver other) {
+    this(other.servers, other.threads, other.adminConnection, other.clientOptions);
+  }
+
   private PomeloDriver(
       String servers,
       ClientThreads threads,
@@ -60,6 +68,7 @@ public final class PomeloDriver implements BrokerDriver {
     this.threads = threads;
     this.adminConnection = adminConnection;
     this.admin = adminConnection.newAdminClient();
+    this.probe = new NodeProbe(admin);
     this.clientOptions = clientOptions;
   }
 
@@ -71,6 +80,16 @@ public final class PomeloDriver implements BrokerDriver {
   @Override
   public int getGroupCount() {
     return admin.describeCluster().getGroups().size();
+  }
+
+  @Override
+  public List<Path> listLocalDataDirectories() {
+    return probe.listLocalDataDirectories();
+  }
+
+  @Override
+  public OptionalLong measureClockLeadMs() {
+    return probe.measureClockLeadMs();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.pomelo.bench.generator;
 
+import io.pomelo.bench.checker.MessageBody;
 import io.pomelo.bench.checker.Outage;
 import io.pomelo.bench.checker.PromiseChecker;
 import io.pomelo.bench.driver.BrokerDriver;
@@ -11,14 +12,19 @@ import io.pomelo.bench.report.CountMetric;
 import io.pomelo.bench.report.Measurements;
 import io.pomelo.bench.report.Progress;
 import io.pomelo.bench.report.ReportBuilder;
+import io.pomelo.bench.report.RunRecord;
 import io.pomelo.bench.report.Timeline;
+import io.pomelo.bench.workload.ProducerRestart;
+import io.pomelo.bench.workload.TimerPreload;
 import io.pomelo.bench.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
@@ -31,8 +37,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One run of a workload: set-up, warm-up, measurement, drain and clean-up. The load runs in the
- * background, so that the caller can inject faults:
+ * One run of a workload: set-up, preload, warm-up, measurement, drain and clean-up. The load runs
+ * in the background, so that the caller can inject faults:
  *
  * <pre>{@code
  * try (BrokerDriver driver = new PomeloDriver(servers);
@@ -54,7 +60,9 @@ public final class BenchRun implements AutoCloseable {
   private final ProducerFleet producers;
   private final List<ConsumerGroupRunner> consumerGroups = new ArrayList<>();
   private final RunMonitor monitor;
-  private final CompletableFuture<BenchReport> report = new CompletableFuture<>();
+  private final CompletableFuture<RunRecord> runRecord = new CompletableFuture<>();
+  private final CompletableFuture<BenchReport> report =
+      runRecord.thenApply(ReportBuilder::buildReport);
 
   /** Completes with the reason for ending the run before its drain is over. */
   private final CompletableFuture<String> abortReason = new CompletableFuture<>();
@@ -62,53 +70,70 @@ public final class BenchRun implements AutoCloseable {
   private BenchRun(BrokerDriver driver, RunOptions options, Deque<AutoCloseable> resources)
       throws IOException, InterruptedException {
     this.resources = resources;
-    Workload workload = options.workload;
+    int groupCount = driver.getGroupCount();
     // Independent of the seed, so that runs with one seed can follow or overlap each other.
     int runId = ThreadLocalRandom.current().nextInt();
     String namePrefix = "bench-" + HexFormat.of().toHexDigits(runId) + "-";
-    context = createContext(options, runId, this::handleThreadFailure);
+    context = createContext(options, groupCount, runId, this::handleThreadFailure);
     context.checker().getViolations().setToleratedTypes(driver.getToleratedViolations());
     TransactionDecider decider =
         new TransactionDecider(context, openLedger(options.ledgerDirectory, namePrefix, resources));
-    int groupCount = driver.getGroupCount();
+    MessageBody.initializeKind(options.bodyKind);
     RunTopics topics = new RunTopics(driver, options, namePrefix, groupCount);
     resources.push(topics);
     topics.createTopics();
-    for (int index = 0; index < workload.consumerGroups().size(); index++) {
+    for (int index = 0; index < options.consumerGroups.size(); index++) {
       consumerGroups.add(new ConsumerGroupRunner(context, driver, topics, namePrefix, index));
       resources.push(consumerGroups.getLast());
     }
     ParallelTasks.runForEach(consumerGroups, ConsumerGroupRunner::startMembers);
-    producers = new ProducerFleet(context, driver, namePrefix + "producers", topics, decider);
+    String producerGroup = namePrefix + "producers";
+    List<Scenario> scenarios = createScenarios(context, driver, namePrefix, groupCount);
+    ProducerRestart restart = options.workload.producerRestart();
+    RestartScenario restartScenario = null;
+    if (restart != null) {
+      restartScenario = new RestartScenario(context, driver, restart, producerGroup, decider);
+      scenarios.add(restartScenario);
+    }
+    for (Scenario scenario : scenarios) {
+      resources.push(scenario);
+      scenario.setUp();
+    }
+    producers = new ProducerFleet(context, driver, producerGroup, topics, decider, restartScenario);
     resources.push(producers);
     producers.openClients();
     for (ConsumerGroupRunner consumerGroup : consumerGroups) {
       consumerGroup.awaitAssignment();
     }
 
-    context.timeline().startWarmUp();
+    awaitStart(context);
+    resources.push(new ScenarioThreads(context, scenarios));
     producers.startSending(groupCount);
     consumerGroups.forEach(ConsumerGroupRunner::startOfflinePeriods);
-    monitor = new RunMonitor(context, producers, decider, consumerGroups);
+    monitor = new RunMonitor(context, producers, decider, consumerGroups, scenarios);
     RunDescription description =
         new RunDescription(
-            workload.name(),
-            options.getRate(groupCount),
+            options.workload.name(),
+            options.saturate ? 0 : options.getShardRate(groupCount),
             options.warmUp.toMillis() / 1e3,
             options.seed,
             groupCount,
             topics.getQueueCount(),
-            options.bodySize.meanBytes());
+            options.bodySize.meanBytes(),
+            options.clientCount,
+            options.consumerGroups.size(),
+            options.workload.thresholds().sendAckP99().toNanos() / 1e6,
+            options.workload.thresholds().deliveryP99().toNanos() / 1e6);
     Thread monitorThread =
         Thread.ofPlatform()
             .name("bench-monitor")
             .daemon()
-            .uncaughtExceptionHandler((_, failure) -> report.completeExceptionally(failure))
+            .uncaughtExceptionHandler((_, failure) -> runRecord.completeExceptionally(failure))
             .start(() -> produceReport(description));
     var _ = abortReason.thenRun(monitorThread::interrupt);
   }
 
-  /** Creates the run's topics and clients, and returns when the warm-up starts. */
+  /** Creates the run's topics and clients, and returns when its first phase starts. */
   public static BenchRun start(BrokerDriver driver, RunOptions options)
       throws IOException, InterruptedException {
     Deque<AutoCloseable> resources = new ArrayDeque<>();
@@ -160,6 +185,21 @@ public final class BenchRun implements AutoCloseable {
    */
   public Outage beginMajorityOutage() {
     return context.checker().beginMajorityOutage();
+  }
+
+  /** Waits for the end of the warm-up. */
+  public void awaitMeasurement() throws InterruptedException {
+    context.timeline().sleepUntil(0);
+  }
+
+  /** Marks the current time in the report and its plots. */
+  public void recordEvent(String name) {
+    context.recordEvent(name);
+  }
+
+  /** Returns what the report was built from. Call it once there is a report. */
+  public RunRecord getRecord() {
+    return runRecord.resultNow();
   }
 
   /** Returns the refused, unknown and unsent messages so far. */
@@ -251,20 +291,65 @@ public final class BenchRun implements AutoCloseable {
       measurements.recordRunError(abortReason.join());
     }
     monitor.loadOutages().forEach(measurements::recordRunError);
-    report.complete(
-        ReportBuilder.buildReport(
-            description, context.options().workload.thresholds(), measurements, context.checker()));
+    RunOptions options = context.options();
+    runRecord.complete(
+        measurements.createRecord(
+            description, options.shard, options.workload.thresholds(), context.checker()));
+  }
+
+  private static List<Scenario> createScenarios(
+      RunContext context, BrokerDriver driver, String namePrefix, int groupCount) {
+    RunOptions options = context.options();
+    List<Scenario> scenarios = new ArrayList<>();
+    TimerPreload preload = options.getTimerPreload(groupCount);
+    if (preload != null) {
+      scenarios.add(new PreloadScenario(context, driver, preload, namePrefix, groupCount));
+    }
+    Duration leadTime = options.workload.evictionLeadTime();
+    if (leadTime != null) {
+      List<Path> directories =
+          options.evictionDirectories.isEmpty()
+              ? driver.listLocalDataDirectories()
+              : options.evictionDirectories;
+      scenarios.add(new EvictionScenario(context, directories, leadTime));
+    }
+    if (driver.measureClockLeadMs().isPresent()) {
+      scenarios.add(new ClockScenario(context.checker(), driver));
+    }
+    return scenarios;
+  }
+
+  private static void awaitStart(RunContext context) throws InterruptedException, IOException {
+    long nowMs = System.currentTimeMillis();
+    long startAtMs = context.options().startAtMs.orElse(nowMs);
+    if (startAtMs < nowMs) {
+      throw new IOException(
+          "the set-up ended "
+              + (nowMs - startAtMs)
+              + " ms after the start time "
+              + Instant.ofEpochMilli(startAtMs));
+    }
+    context.timeline().scheduleStart(startAtMs);
+    context.timeline().sleepUntil(context.timeline().getPreloadStartNanos());
   }
 
   private static RunContext createContext(
-      RunOptions options, int runId, Thread.UncaughtExceptionHandler failureHandler) {
+      RunOptions options,
+      int groupCount,
+      int runId,
+      Thread.UncaughtExceptionHandler failureHandler) {
     List<String> groups =
-        options.workload.consumerGroups().stream().map(Workload.ConsumerGroupSpec::name).toList();
-    Timeline timeline = new Timeline(options.warmUp, options.duration);
+        options.consumerGroups.stream().map(Workload.ConsumerGroupSpec::name).toList();
+    BitSet replayingGroups = new BitSet();
+    for (int index = 0; index < groups.size(); index++) {
+      replayingGroups.set(index, !options.consumerGroups.get(index).offlinePeriods().isEmpty());
+    }
+    Timeline timeline =
+        new Timeline(options.getPreloadTime(groupCount), options.warmUp, options.duration);
     return new RunContext(
         options,
         timeline,
-        new Measurements(timeline, groups.size()),
+        new Measurements(timeline, groups.size(), replayingGroups),
         new PromiseChecker(runId, groups),
         new AtomicBoolean(),
         failureHandler);

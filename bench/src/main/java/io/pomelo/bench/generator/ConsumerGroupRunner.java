@@ -47,7 +47,7 @@ public final class ConsumerGroupRunner implements AutoCloseable {
     this.driver = driver;
     this.topics = topics;
     this.groupIndex = groupIndex;
-    this.spec = context.options().workload.consumerGroups().get(groupIndex);
+    this.spec = context.options().consumerGroups.get(groupIndex);
     this.groupName = namePrefix + spec.name();
     this.offlineScheduler =
         Thread.ofVirtual()
@@ -102,8 +102,12 @@ public final class ConsumerGroupRunner implements AutoCloseable {
 
   /** Waits until the members own all queues, and each owns one if there are enough. */
   public void awaitAssignment() throws InterruptedException {
+    awaitAssignment(groupName, members, topics.getQueueCount());
+  }
+
+  static void awaitAssignment(String groupName, List<GroupMember> members, long queueCount)
+      throws InterruptedException {
     long deadlineNanos = System.nanoTime() + ASSIGNMENT_TIMEOUT.toNanos();
-    long queueCount = topics.getQueueCount();
     while (true) {
       int[] counts = members.stream().mapToInt(GroupMember::getAssignedQueueCount).toArray();
       long activeMemberCount = Arrays.stream(counts).filter(count -> count > 0).count();
@@ -202,14 +206,17 @@ public final class ConsumerGroupRunner implements AutoCloseable {
       for (OfflinePeriod period : spec.offlinePeriods()) {
         timeline.sleepUntil(period.start().toNanos());
         try (Outage _ = beginOutage()) {
+          context.recordEvent(getName() + " offline");
           stopMembers();
           timeline.sleepUntil(
               Math.min(period.start().plus(period.duration()).toNanos(), timeline.getEndNanos()));
+          context.recordEvent(getName() + " replays");
           startMembers();
           long sentCount = context.checker().getSentCount();
           while (context.checker().hasBacklog(groupIndex, sentCount)) {
             Thread.sleep(POLL_INTERVAL);
           }
+          context.recordEvent(getName() + " caught up");
         }
       }
     } catch (InterruptedException e) {

@@ -2,10 +2,12 @@ package io.pomelo.bench.generator;
 
 import io.pomelo.bench.checker.ViolationType;
 import io.pomelo.bench.report.BenchReport;
+import io.pomelo.bench.report.Percentiles;
 import io.pomelo.bench.workload.Workload;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** Searches for the highest rate at which a workload stays within limits. */
 public final class MaxRateSearch {
@@ -23,7 +25,26 @@ public final class MaxRateSearch {
 
   /** The summary of one run of the search. */
   public record Trial(
-      long ratePerS, double acknowledgedPerS, boolean withinLimits, List<String> limitFailures) {}
+      long ratePerS,
+      double acknowledgedPerS,
+      Percentiles sendAckMs,
+      Percentiles deliveryMs,
+      boolean withinLimits,
+      List<String> limitFailures) {
+    public static Trial fromReport(BenchReport report) {
+      return fromReport(report.run().ratePerS(), report);
+    }
+
+    private static Trial fromReport(long rate, BenchReport report) {
+      return new Trial(
+          rate,
+          report.acknowledgedPerS(),
+          report.sendAckMs(),
+          report.deliveryMs(),
+          report.withinLimits(),
+          report.limitFailures());
+    }
+  }
 
   /**
    * The result of a search.
@@ -45,11 +66,8 @@ public final class MaxRateSearch {
     long rate = initialRate;
     while (true) {
       BenchReport report = runner.runTrial(rate);
-      trials.add(
-          new Trial(
-              rate, report.acknowledgedPerS(), report.withinLimits(), report.limitFailures()));
-      // Overload makes consumers fall behind and timers late; it explains no other violation.
-      if (report.violationCount() > report.violations().getOrDefault(ViolationType.LATE, 0L)) {
+      trials.add(Trial.fromReport(rate, report));
+      if (hasBrokenPromise(report)) {
         return new Result(0, trials, report);
       }
       if (report.withinLimits()) {
@@ -66,5 +84,28 @@ public final class MaxRateSearch {
         return new Result(passingRate, trials, best == null ? report : best);
       }
     }
+  }
+
+  /** Runs each of at least one rate, in ascending order, and stops only at a broken promise. */
+  public static Result runRates(List<Long> rates, TrialRunner runner)
+      throws IOException, InterruptedException {
+    List<Trial> trials = new ArrayList<>();
+    Result result = null;
+    for (long rate : rates.stream().sorted().toList()) {
+      BenchReport report = runner.runTrial(rate);
+      trials.add(Trial.fromReport(rate, report));
+      if (hasBrokenPromise(report)) {
+        return new Result(0, trials, report);
+      }
+      if (report.withinLimits() || result == null || result.maxRatePerS() == 0) {
+        result = new Result(report.withinLimits() ? rate : 0, trials, report);
+      }
+    }
+    return Objects.requireNonNull(result, "rates is empty");
+  }
+
+  /** Overload makes consumers fall behind and timers late; it explains no other violation. */
+  private static boolean hasBrokenPromise(BenchReport report) {
+    return report.violationCount() > report.violations().getOrDefault(ViolationType.LATE, 0L);
   }
 }

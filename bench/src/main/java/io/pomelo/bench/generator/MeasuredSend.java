@@ -9,7 +9,6 @@ import io.pomelo.bench.checker.TrackedMessage;
 import io.pomelo.bench.checker.TrackedTransaction;
 import io.pomelo.bench.driver.DriverProducer.OutgoingMessage;
 import io.pomelo.bench.driver.DriverProducer.SendReceipt;
-import io.pomelo.bench.report.CountMetric;
 import io.pomelo.bench.report.LatencyMetric;
 import io.pomelo.bench.workload.Workload.BodySize;
 import io.pomelo.protocol.Limits;
@@ -72,7 +71,12 @@ final class MeasuredSend implements DeliveryListener {
 
   OutgoingMessage createOutgoingMessage(RandomGenerator random) {
     byte[] body =
-        context.checker().createBody(message, drawBodySize(context.options().bodySize, random));
+        context
+            .checker()
+            .createBody(
+                message,
+                drawBodySize(context.options().bodySize, random),
+                context.options().bodyKind);
     return new OutgoingMessage(key.getTopic(), key.getKey(), dueAtMs, body);
   }
 
@@ -87,10 +91,7 @@ final class MeasuredSend implements DeliveryListener {
       context.measurements().recordAcknowledgement(scheduledNanos, countsForLag);
       return true;
     }
-    CountMetric metric =
-        receipt.outcome() == SendOutcome.REFUSED ? CountMetric.REFUSED : CountMetric.UNKNOWN;
-    context.measurements().recordCount(metric, scheduledNanos, 1);
-    context.measurements().recordSendError(String.valueOf(receipt.error()));
+    context.recordFailedSend(receipt, scheduledNanos);
     return false;
   }
 

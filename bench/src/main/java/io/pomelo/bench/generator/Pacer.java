@@ -5,15 +5,20 @@ import io.pomelo.bench.report.CountMetric;
 import io.pomelo.bench.report.Timeline;
 import io.pomelo.bench.workload.Flow;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * A thread that starts each step of one schedule at its time. A synchronous step gets a virtual
- * thread, as a request does in a service; a pipelined step is sent by the pacer itself.
+ * thread, as a request does in a service; a pipelined step is sent by the pacer itself. In a closed
+ * loop, each step starts as soon as there is capacity for it.
  */
 final class Pacer implements Runnable {
   /** How long after the end of the measured period an overdue step may still be sent. */
@@ -37,7 +42,14 @@ final class Pacer implements Runnable {
   private final ThreadFactory callerFactory;
   private final int callerCount;
   private final Semaphore idleCallers;
-  private final Semaphore pipelinePermits = new Semaphore(MAX_PIPELINED_SENDS);
+  private final int pipelineDepth;
+  private final Semaphore pipelinePermits;
+
+  /**
+   * If each caller can have a client of its own, the indexes in {@link #pipelinedExecutors} of the
+   * clients without a call. Otherwise it is always empty.
+   */
+  private final Queue<Integer> idleClientIndexes = new ConcurrentLinkedQueue<>();
 
   /**
    * No other pacer may have any of {@code pipelinedExecutors}, so that their call order is known.
@@ -59,34 +71,67 @@ final class Pacer implements Runnable {
         Thread.ofVirtual().uncaughtExceptionHandler(context.failureHandler()).factory();
     this.callerCount = callerCount;
     this.idleCallers = new Semaphore(callerCount);
+    this.pipelineDepth = context.options().saturate ? callerCount : MAX_PIPELINED_SENDS;
+    this.pipelinePermits = new Semaphore(pipelineDepth);
+    if (callerCount <= pipelinedExecutors.size()) {
+      IntStream.range(0, pipelinedExecutors.size()).forEach(idleClientIndexes::add);
+    }
   }
 
   /** Returns when every step has completed, or at once when the thread is interrupted. */
   @Override
   public void run() {
-    Timeline timeline = context.timeline();
-    long tickNanos = schedule.getMessagesPerSecond() > MIN_TICKED_RATE ? TICK_NANOS : 1;
     try {
-      for (ScheduledStep next = schedule.takeNextStep();
-          next != null;
-          next = schedule.takeNextStep()) {
-        long nowNanos = timeline.sleepUntil(Math.ceilDiv(next.timeNanos(), tickNanos) * tickNanos);
-        if (mustSkipStep(next, nowNanos)) {
-          next.execution().anySendFailed = true;
-          context
-              .measurements()
-              .recordCount(CountMetric.UNSENT, next.timeNanos(), next.step().getMessageCount());
-        } else if (next.execution().flow.mode() == Flow.Mode.PIPELINED) {
-          startPipelinedSend(next);
-        } else {
-          startCaller(next);
-        }
+      if (context.options().saturate) {
+        runClosedLoop();
+      } else {
+        runOpenLoop();
       }
       idleCallers.acquire(callerCount);
-      pipelinePermits.acquire(MAX_PIPELINED_SENDS);
+      pipelinePermits.acquire(pipelineDepth);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /** Takes only the order of the steps from the schedule, which must be endless. */
+  private void runClosedLoop() throws InterruptedException {
+    context.timeline().sleepUntil(context.timeline().getStartNanos());
+    LagLimiter limiter = new LagLimiter(context);
+    while (limiter.awaitCapacity()) {
+      startStep(Objects.requireNonNull(schedule.takeNextStep()));
+    }
+  }
+
+  private void runOpenLoop() throws InterruptedException {
+    Timeline timeline = context.timeline();
+    long tickNanos = schedule.getMessagesPerSecond() > MIN_TICKED_RATE ? TICK_NANOS : 1;
+    for (ScheduledStep next = schedule.takeNextStep();
+        next != null;
+        next = schedule.takeNextStep()) {
+      long nowNanos = timeline.sleepUntil(Math.ceilDiv(next.timeNanos(), tickNanos) * tickNanos);
+      if (mustSkipStep(next, nowNanos)) {
+        next.execution().anySendFailed = true;
+        context
+            .measurements()
+            .recordCount(CountMetric.UNSENT, next.timeNanos(), next.step().getMessageCount());
+      } else {
+        startStep(next);
+      }
+    }
+  }
+
+  private void startStep(ScheduledStep scheduled) throws InterruptedException {
+    if (scheduled.execution().flow.mode() == Flow.Mode.PIPELINED) {
+      startPipelinedSend(scheduled);
+    } else {
+      startCaller(scheduled);
+    }
+  }
+
+  /** Returns the time from which the latency of a step that is about to be sent counts. */
+  private long getStartNanos(ScheduledStep scheduled) {
+    return context.options().saturate ? context.timeline().getNowNanos() : scheduled.timeNanos();
   }
 
   /**
@@ -108,7 +153,7 @@ final class Pacer implements Runnable {
     var _ =
         pipelinedExecutors
             .get(execution.pipelinedExecutorIndex)
-            .executePipelined(execution, scheduled.step(), scheduled.timeNanos())
+            .executePipelined(execution, scheduled.step(), getStartNanos(scheduled))
             .whenComplete(
                 (acknowledged, failure) -> {
                   if (failure == null) {
@@ -139,9 +184,14 @@ final class Pacer implements Runnable {
     try {
       // An order's events come from different services, each after the previous one is stored.
       previousStep.join();
+      Integer clientIndex = idleClientIndexes.poll();
       boolean acknowledged =
-          executor.executeSynchronously(
-              scheduled.execution(), scheduled.step(), scheduled.timeNanos());
+          (clientIndex == null ? executor : pipelinedExecutors.get(clientIndex))
+              .executeSynchronously(
+                  scheduled.execution(), scheduled.step(), getStartNanos(scheduled));
+      if (clientIndex != null) {
+        idleClientIndexes.add(clientIndex);
+      }
       completeStep(scheduled, acknowledged);
       thisStep.complete(acknowledged);
       // An exception keeps the permit, so that the run cannot finish before it sees the failure.

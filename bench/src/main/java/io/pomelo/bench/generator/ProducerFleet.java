@@ -2,13 +2,19 @@ package io.pomelo.bench.generator;
 
 import io.pomelo.bench.driver.BrokerDriver;
 import io.pomelo.bench.driver.DriverProducer;
+import io.pomelo.bench.report.Shard;
+import io.pomelo.bench.report.Timeline;
 import io.pomelo.bench.workload.Flow;
 import io.pomelo.bench.workload.Workload;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The sending side of a run: its clients and the pacer threads that drive them. */
 final class ProducerFleet implements AutoCloseable {
@@ -20,11 +26,16 @@ final class ProducerFleet implements AutoCloseable {
   /** Separates the execution ids, and so the order keys, of different pacers. */
   private static final long EXECUTION_IDS_PER_PACER = 1_000_000_000_000L;
 
+  /** A closed loop consumes its schedule faster than in real time. */
+  private static final Timeline ENDLESS =
+      new Timeline(Duration.ZERO, Duration.ZERO, Duration.ofNanos(Long.MAX_VALUE));
+
   private final RunContext context;
   private final Workload workload;
   private final BrokerDriver driver;
   private final String producerGroup;
   private final TransactionDecider decider;
+  private final @Nullable RestartScenario restart;
   private final List<DriverProducer> producers = Collections.synchronizedList(new ArrayList<>());
   private final List<KeySpace> keySpaces = new ArrayList<>();
   private final List<Thread> pacers = new ArrayList<>();
@@ -34,12 +45,15 @@ final class ProducerFleet implements AutoCloseable {
 
   private int nextProducerIndex;
 
+  /** If there is a {@code restart}, its clients send the transactions. */
   ProducerFleet(
       RunContext context,
       BrokerDriver driver,
       String producerGroup,
       RunTopics topics,
-      TransactionDecider decider) {
+      TransactionDecider decider,
+      @Nullable RestartScenario restart) {
+    this.restart = restart;
     this.driver = driver;
     this.producerGroup = producerGroup;
     this.context = context;
@@ -69,22 +83,24 @@ final class ProducerFleet implements AutoCloseable {
 
   void openClients() {
     boolean transactional =
-        workload.flows().stream()
-            .flatMap(flow -> flow.steps().stream())
-            .anyMatch(step -> step.type() == Flow.StepType.TRANSACTION);
+        restart == null && workload.flows().stream().anyMatch(Flow::hasTransaction);
     Predicate<String> checkHandler = transactional ? decider::answerCheck : null;
     ParallelTasks.runCopies(
-        workload.clientCount(),
+        context.options().clientCount,
         () ->
             producers.add(
                 driver.openProducer(producerGroup, workload.sendTimeout(), checkHandler)));
   }
 
   void startSending(int groupCount) {
-    long rate = context.options().getRate(groupCount);
-    int pacerCount = computePacerCount(rate);
+    RunOptions options = context.options();
+    long rate = options.getShardRate(groupCount);
+    int callerCount = options.shard.getPositiveShare((long) options.callerCount * groupCount);
+    int pacerCount = computePacerCount(rate, callerCount);
+    ThreadFactory threadFactory = context.createThreadFactory("pacer-");
     producers.forEach(producer -> executors.add(createExecutor(producer)));
-    SplittableRandom random = new SplittableRandom(context.options().seed);
+    SplittableRandom random =
+        new SplittableRandom(options.seed + ((long) options.shard.index() << Integer.SIZE));
     for (int index = 0; index < pacerCount; index++) {
       long firstExecutionId =
           index * EXECUTION_IDS_PER_PACER + random.nextLong(EXECUTION_IDS_PER_PACER / 2);
@@ -92,27 +108,23 @@ final class ProducerFleet implements AutoCloseable {
           new ArrivalSchedule(
               workload,
               keySpaces,
-              context.timeline(),
+              options.saturate ? ENDLESS : context.timeline(),
               (double) rate / pacerCount,
               firstExecutionId,
               random.split());
       List<StepExecutor> pipelinedExecutors =
           executors.subList(
               index * executors.size() / pacerCount, (index + 1) * executors.size() / pacerCount);
-      int callerCount = Math.ceilDiv(workload.callerCount() * groupCount, pacerCount);
       pacers.add(
-          Thread.ofPlatform()
-              .name("pacer-" + index)
-              .daemon()
-              .uncaughtExceptionHandler(context.failureHandler())
-              .start(
-                  new Pacer(
-                      context,
-                      schedule,
-                      executors,
-                      pipelinedExecutors,
-                      callerCount,
-                      random.split())));
+          threadFactory.newThread(
+              new Pacer(
+                  context,
+                  schedule,
+                  executors,
+                  pipelinedExecutors,
+                  new Shard(index, pacerCount).getPositiveShare(callerCount),
+                  random.split())));
+      pacers.getLast().start();
     }
   }
 
@@ -128,16 +140,27 @@ final class ProducerFleet implements AutoCloseable {
   }
 
   private StepExecutor createExecutor(DriverProducer producer) {
-    return new StepExecutor(context, producer, nextProducerIndex++, decider);
+    TransactionClient ownClient = new TransactionClient(producer, new AtomicBoolean());
+    return new StepExecutor(
+        context,
+        producer,
+        nextProducerIndex++,
+        restart == null ? () -> ownClient : restart::drawClient,
+        decider);
   }
 
-  private int computePacerCount(long rate) {
+  private int computePacerCount(long rate, int callerCount) {
     double load = 0;
     int limit = MAX_PACER_COUNT;
     for (Flow flow : workload.flows()) {
       boolean pipelined = flow.mode() == Flow.Mode.PIPELINED;
       load += flow.share() / (pipelined ? PIPELINED_RATE_PER_PACER : SYNCHRONOUS_RATE_PER_PACER);
-      limit = Math.min(limit, pipelined ? workload.clientCount() : workload.callerCount());
+      limit = Math.min(limit, pipelined ? context.options().clientCount : callerCount);
+    }
+    if (context.options().saturate) {
+      // The clients' event loops and the consumers need the other cores.
+      return Math.clamp(
+          Runtime.getRuntime().availableProcessors() / 3, 1, Math.min(limit, callerCount));
     }
     return Math.clamp(
         (long) Math.ceil(load * rate * workload.rateProfile().getPeakFactor()), 1, limit);

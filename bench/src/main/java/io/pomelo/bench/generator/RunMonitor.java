@@ -23,6 +23,7 @@ final class RunMonitor {
   private final ProducerFleet producers;
   private final TransactionDecider decider;
   private final List<ConsumerGroupRunner> consumerGroups;
+  private final List<Scenario> scenarios;
   private final Set<OutageInterval> declaredOutages = new HashSet<>();
 
   private volatile Optional<Progress> latestProgress = Optional.empty();
@@ -31,7 +32,9 @@ final class RunMonitor {
       RunContext context,
       ProducerFleet producers,
       TransactionDecider decider,
-      List<ConsumerGroupRunner> consumerGroups) {
+      List<ConsumerGroupRunner> consumerGroups,
+      List<Scenario> scenarios) {
+    this.scenarios = scenarios;
     this.context = context;
     this.producers = producers;
     this.decider = decider;
@@ -47,10 +50,12 @@ final class RunMonitor {
     Duration timeout = context.options().drainTimeout;
     long dueByMs = System.currentTimeMillis() + timeout.toMillis();
     long lastActivityNanos = timeline.getNowNanos();
-    while (context.checker().hasMissingDeliveries(dueByMs) || decider.hasUncheckedTransactions()) {
+    while (context.checker().hasMissingDeliveries(dueByMs)
+        || decider.hasUncheckedTransactions()
+        || scenarios.stream().anyMatch(scenario -> scenario.isDraining(dueByMs))) {
       if (timeline.getNowNanos() - lastActivityNanos > timeout.toNanos()) {
         context.checker().reportMissingMessages();
-        return;
+        break;
       }
       // A backlog that is still shrinking is slow, not lost.
       if (awaitProgress().samples().getCount(CountMetric.DELIVERED) > 0
@@ -59,6 +64,7 @@ final class RunMonitor {
         lastActivityNanos = timeline.getNowNanos();
       }
     }
+    scenarios.forEach(Scenario::finishChecks);
   }
 
   /** Any thread may call this. */

@@ -18,20 +18,27 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the steps of flows on one producer client. Thread-safe. */
 final class StepExecutor {
   private final RunContext context;
   private final DriverProducer producer;
+  private final Supplier<TransactionClient> transactionClients;
   private final TransactionDecider decider;
   private final Sender synchronousSender;
   private final Sender pipelinedSender;
 
   StepExecutor(
-      RunContext context, DriverProducer producer, int producerIndex, TransactionDecider decider) {
+      RunContext context,
+      DriverProducer producer,
+      int producerIndex,
+      Supplier<TransactionClient> transactionClients,
+      TransactionDecider decider) {
     this.context = context;
     this.producer = producer;
+    this.transactionClients = transactionClients;
     this.decider = decider;
     this.synchronousSender = new Sender(producerIndex, false);
     this.pipelinedSender = new Sender(producerIndex, true);
@@ -70,6 +77,11 @@ final class StepExecutor {
 
   private boolean sendTransaction(FlowExecution execution, Step step, long scheduledNanos)
       throws InterruptedException {
+    TransactionClient client = transactionClients.get();
+    if (client.isKilled()) {
+      context.countEvent(CountMetric.TRANSACTION_SKIPPED);
+      return false;
+    }
     TransactionMix mix = context.options().workload.transactionMix();
     boolean commit = execution.random.nextDouble() < mix.commitProbability();
     boolean reported = execution.random.nextDouble() >= mix.unreportedProbability();
@@ -98,8 +110,8 @@ final class StepExecutor {
     }
     List<OutgoingMessage> messages =
         sends.stream().map(send -> send.createOutgoingMessage(execution.random)).toList();
-    SendReceipt receipt = producer.prepareTransaction(messages);
-    sends.forEach(send -> send.recordReceipt(receipt));
+    SendReceipt receipt = client.producer().prepareTransaction(messages);
+    recordPrepareReceipt(client, sends, receipt);
 
     PreparedTransaction prepared = receipt.transaction();
     if (prepared == null) {
@@ -108,11 +120,28 @@ final class StepExecutor {
       return false;
     }
     retainTimer(execution, sends.getLast(), receipt.timer());
-    if (!reported) {
+    boolean killed = client.isKilled();
+    if (!reported || killed) {
       execution.unreportedTransactionIds.add(prepared.getId());
     }
-    decider.decideTransaction(prepared, tracked, sends, commit, reported);
+    if (killed) {
+      decider.abandonTransaction(prepared, tracked);
+    } else {
+      decider.decideTransaction(prepared, tracked, sends, commit, reported);
+    }
     return true;
+  }
+
+  /** A call that the kill of its own process interrupts is checked, but is not a failed send. */
+  private void recordPrepareReceipt(
+      TransactionClient client, List<MeasuredSend> sends, SendReceipt receipt) {
+    if (receipt.transaction() == null && client.isKilled()) {
+      sends.forEach(
+          send -> context.checker().recordSendOutcome(send.getMessage(), receipt.outcome()));
+      context.countEvent(CountMetric.TRANSACTION_INTERRUPTED);
+    } else {
+      sends.forEach(send -> send.recordReceipt(receipt));
+    }
   }
 
   private void cancelTimer(FlowExecution execution) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** Decides prepared transactions in the ledger, and answers the broker's checks. Thread-safe. */
 final class TransactionDecider {
@@ -38,11 +39,7 @@ final class TransactionDecider {
       throws InterruptedException {
     String id = prepared.getId();
     if (!reported) {
-      uncheckedIds.add(id);
-      // A connection loss or a slow prepare call can bring the check before this point.
-      if (ledger.isDecided(id)) {
-        uncheckedIds.remove(id);
-      }
+      expectCheck(id);
       context.countEvent(CountMetric.TRANSACTION_UNREPORTED);
     }
     boolean committed = runLocalTransaction(id, tracked, commitRequested);
@@ -61,6 +58,27 @@ final class TransactionDecider {
     } else {
       ledger.releaseTransaction(id);
     }
+  }
+
+  /** Leaves a transaction undecided, as a killed producer does. Its check then rolls it back. */
+  void abandonTransaction(PreparedTransaction prepared, TrackedTransaction tracked) {
+    context.checker().recordDecision(tracked, false);
+    expectCheck(prepared.getId());
+  }
+
+  /**
+   * Returns whether a transaction awaits its check or, if committed, proof that the broker knows.
+   */
+  boolean isOpen(String transactionId) {
+    TrackedTransaction commit = unconfirmedCommits.get(transactionId);
+    return isUnchecked(transactionId) || (commit != null && !commit.isCommitConfirmed());
+  }
+
+  List<String> listOpenIds() {
+    return Stream.concat(
+            uncheckedIds.stream(),
+            unconfirmedCommits.keySet().stream().filter(id -> !isUnchecked(id) && isOpen(id)))
+        .toList();
   }
 
   boolean answerCheck(String transactionId) {
@@ -87,6 +105,14 @@ final class TransactionDecider {
             ledger.releaseTransaction(id);
           }
         });
+  }
+
+  private void expectCheck(String id) {
+    uncheckedIds.add(id);
+    // A connection loss or a slow prepare call can bring the check before this point.
+    if (ledger.isDecided(id)) {
+      uncheckedIds.remove(id);
+    }
   }
 
   private boolean runLocalTransaction(

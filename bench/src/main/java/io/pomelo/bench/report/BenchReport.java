@@ -5,6 +5,7 @@ import io.pomelo.bench.checker.OutageInterval;
 import io.pomelo.bench.checker.ViolationType;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of a run; docs/benchmark.md defines each field. Rates and latencies cover the measured
@@ -21,14 +22,20 @@ public record BenchReport(
     boolean withinLimits,
     List<String> limitFailures,
     double acknowledgedPerS,
+    double sustainedPerS,
     double deliveredPerS,
     double ordersPerS,
     Percentiles sendAckMs,
     Percentiles deliveryMs,
+    Percentiles eventAckMs,
+    Percentiles eventDeliveryMs,
     Percentiles timerLatenessMs,
     Percentiles unreportedDeliveryMs,
+    Percentiles replayDeliveryMs,
     Percentiles ledgerSyncMs,
     Percentiles scheduleDelayMs,
+    @Nullable PreloadReport timers,
+    @Nullable RestartReport producerRestart,
     long failedSendCount,
     List<String> sendErrors,
     long violationCount,
@@ -36,10 +43,17 @@ public record BenchReport(
     List<String> violationExamples,
     List<LateTimers> lateTimers,
     List<OutageInterval> outages,
+    long clockToleranceMs,
     Counts counts,
-    List<WindowReport> windows) {
+    List<RunEvent> events,
+    List<WindowReport> windows,
+    List<SecondReport> seconds) {
 
-  /** What was run. The rate and the queue count are totals over all broker groups. */
+  /**
+   * What was run. The rate and the queue count are totals over all broker groups.
+   *
+   * @param ratePerS the offered rate, or 0 for a closed loop
+   */
   public record RunDescription(
       String workload,
       long ratePerS,
@@ -47,7 +61,35 @@ public record BenchReport(
       long seed,
       int groupCount,
       long queueCount,
-      int meanBodyBytes) {}
+      int meanBodyBytes,
+      long clientCount,
+      int consumerGroupCount,
+      double sendAckP99LimitMs,
+      double deliveryP99LimitMs) {
+    public boolean hasOfferedRate() {
+      return ratePerS > 0;
+    }
+  }
+
+  /**
+   * The preloaded timers.
+   *
+   * @param burstCount the acknowledged timers of the burst
+   */
+  public record PreloadReport(
+      long plannedCount,
+      long storedCount,
+      double storedPerS,
+      long burstCount,
+      Percentiles burstLatenessMs) {}
+
+  /**
+   * The restart of the transactional producers; see {@link CountMetric}.
+   *
+   * @param resolutionMs null if a transaction was still open at the end of the run
+   */
+  public record RestartReport(
+      long interruptedCount, long skippedCount, long openCount, @Nullable Double resolutionMs) {}
 
   /** Totals over the whole run; see {@link CountMetric}. */
   public record Counts(
@@ -63,5 +105,6 @@ public record BenchReport(
       long answeredChecks,
       long deliveredTimers,
       long cancelledTimers,
-      long pendingTimers) {}
+      long pendingTimers,
+      long evictedBytes) {}
 }

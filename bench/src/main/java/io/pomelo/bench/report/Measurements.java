@@ -1,32 +1,39 @@
 package io.pomelo.bench.report;
 
+import io.pomelo.bench.checker.LateTimers;
+import io.pomelo.bench.checker.PromiseChecker;
 import io.pomelo.bench.checker.ViolationLog;
-import io.pomelo.bench.checker.ViolationType;
+import io.pomelo.bench.workload.Workload;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * Collects the samples of a run. Any thread may record; one thread collects and reads.
  *
  * <p>Recording threads write to stripes, so that they rarely contend. The collector swaps a
- * stripe's samples out and merges them without its lock, so it never pauses a recording thread.
+ * stripe's buffer out and reads it without its lock, so it never pauses a recording thread.
  */
 public final class Measurements {
   private static final int STRIPE_COUNT = 64;
 
   /** Guarded by its own monitor. */
   private static final class Stripe {
-    /** Keyed by {@link Timeline#getWindowIndex}. */
-    Int2ObjectHashMap<Samples> samplesByWindow = new Int2ObjectHashMap<>();
+    SampleBuffer buffer = new SampleBuffer();
+
+    /** Confined to the collector. */
+    SampleBuffer spareBuffer = new SampleBuffer();
 
     /** Counts since the start of the run; never swapped out. */
-    final Samples totals = new Samples();
+    final Samples totals = new Samples(Samples.DEFAULT_DIGITS);
 
     long acknowledgedEventCount;
     final long[] deliveredEventCounts;
@@ -34,23 +41,42 @@ public final class Measurements {
     Stripe(int groupCount) {
       deliveredEventCounts = new long[groupCount];
     }
+
+    /** Returns the filled buffer, which must be drained before the next call. */
+    synchronized SampleBuffer swapBuffers() {
+      SampleBuffer filled = buffer;
+      buffer = spareBuffer;
+      spareBuffer = filled;
+      return filled;
+    }
   }
 
   private final Timeline timeline;
   private final int groupCount;
+  private final BitSet replayingGroups;
   private final Stripe[] stripes = new Stripe[STRIPE_COUNT];
   private final ErrorExamples sendErrors = new ErrorExamples();
   private final ErrorExamples runErrors = new ErrorExamples();
-  private final Samples wholeRun = new Samples();
+  private final List<RunEvent> events = new CopyOnWriteArrayList<>();
+
+  private final Samples wholeRun = new Samples(Samples.DEFAULT_DIGITS);
   private final Map<Integer, Samples> windows = new HashMap<>();
-  private final Map<Integer, LongSummaryStatistics> lagsByWindow = new HashMap<>();
+  private final Map<Integer, Samples> seconds = new HashMap<>();
   private long lastCollectionNanos;
   private long lastViolationCount;
+  private int firstSecondWithoutLag;
 
-  public Measurements(Timeline timeline, int groupCount) {
+  /**
+   * Creates the measurements for {@code groupCount} consumer groups.
+   *
+   * @param replayingGroups the indexes of those that have offline periods, and so count neither for
+   *     the lag nor for the live latencies
+   */
+  public Measurements(Timeline timeline, int groupCount, BitSet replayingGroups) {
     this.timeline = timeline;
     this.groupCount = groupCount;
-    this.lastCollectionNanos = timeline.getStartNanos();
+    this.replayingGroups = replayingGroups;
+    this.lastCollectionNanos = timeline.getPreloadStartNanos();
     Arrays.setAll(stripes, _ -> new Stripe(groupCount));
   }
 
@@ -66,7 +92,7 @@ public final class Measurements {
     long nowNanos = timeline.getNowNanos();
     Stripe stripe = getStripe();
     synchronized (stripe) {
-      getSamples(stripe, startNanos).addLatency(metric, nowNanos - startNanos);
+      addLatency(stripe, metric, startNanos, nowNanos);
     }
   }
 
@@ -77,10 +103,10 @@ public final class Measurements {
    */
   public void recordAcknowledgement(long scheduledNanos, boolean countsForLag) {
     long nowNanos = timeline.getNowNanos();
+    LatencyMetric metric = countsForLag ? LatencyMetric.EVENT_ACK : LatencyMetric.SEND_ACK;
     Stripe stripe = getStripe();
     synchronized (stripe) {
-      getSamples(stripe, scheduledNanos)
-          .addLatency(LatencyMetric.SEND_ACK, nowNanos - scheduledNanos);
+      addLatency(stripe, metric, scheduledNanos, nowNanos);
       addCount(stripe, CountMetric.ACKNOWLEDGED, nowNanos, 1);
       stripe.acknowledgedEventCount += countsForLag ? 1 : 0;
     }
@@ -90,12 +116,31 @@ public final class Measurements {
   public void recordDelivery(
       int groupIndex, LatencyMetric metric, long startNanos, boolean countsForLag) {
     long nowNanos = timeline.getNowNanos();
+    LatencyMetric liveMetric = countsForLag ? metric.getEventMetric() : metric;
     Stripe stripe = getStripe();
     synchronized (stripe) {
-      getSamples(stripe, startNanos).addLatency(metric, nowNanos - startNanos);
+      addLatency(
+          stripe,
+          replayingGroups.get(groupIndex) ? LatencyMetric.REPLAY_DELIVERY : liveMetric,
+          startNanos,
+          nowNanos);
       addCount(stripe, CountMetric.DELIVERED, nowNanos, 1);
       stripe.deliveredEventCounts[groupIndex] += countsForLag ? 1 : 0;
     }
+  }
+
+  /** Records the first delivery of a preloaded timer that was due at {@code dueNanos}. */
+  public void recordBurstDelivery(long dueNanos) {
+    long nowNanos = timeline.getNowNanos();
+    Stripe stripe = getStripe();
+    synchronized (stripe) {
+      addLatency(stripe, LatencyMetric.BURST_LATENESS, dueNanos, nowNanos);
+      addCount(stripe, CountMetric.DELIVERED, nowNanos, 1);
+    }
+  }
+
+  public void recordEvent(String name, long timeNanos) {
+    events.add(new RunEvent(name, TimeUnit.NANOSECONDS.toMillis(timeNanos) / 1e3));
   }
 
   public void recordSendError(String error) {
@@ -118,14 +163,24 @@ public final class Measurements {
     return total;
   }
 
-  /** Moves the samples recorded since the last call into their windows, and returns them. */
+  /** Returns the current {@link Progress#lag}. Any thread may call this. */
+  public long getLag() {
+    long[] lagByGroup = new long[groupCount];
+    for (Stripe stripe : stripes) {
+      synchronized (stripe) {
+        for (int group = 0; group < groupCount; group++) {
+          lagByGroup[group] += stripe.acknowledgedEventCount - stripe.deliveredEventCounts[group];
+        }
+      }
+    }
+    replayingGroups.stream().forEach(group -> lagByGroup[group] = 0);
+    return Arrays.stream(lagByGroup).reduce(0, Math::max);
+  }
+
+  /** Moves the samples recorded since the last call into their periods, and returns them. */
   public Progress collectSamples(ViolationLog violations) {
     // A later declaration can withdraw LATE violations, so only the report adds them to windows.
-    long violationCount =
-        violations.getCounts().entrySet().stream()
-            .filter(entry -> entry.getKey() != ViolationType.LATE)
-            .mapToLong(Map.Entry::getValue)
-            .sum();
+    long violationCount = violations.getTotalCountWithoutLateness();
     long nowNanos = timeline.getNowNanos();
     long intervalNanos = nowNanos - lastCollectionNanos;
     long midpointNanos = nowNanos - intervalNanos / 2;
@@ -133,78 +188,110 @@ public final class Measurements {
     lastCollectionNanos = nowNanos;
     lastViolationCount = violationCount;
 
-    List<Map<Integer, Samples>> collected = new ArrayList<>();
-    long[] lagByGroup = new long[groupCount];
-    for (Stripe stripe : stripes) {
-      synchronized (stripe) {
-        collected.add(stripe.samplesByWindow);
-        stripe.samplesByWindow = new Int2ObjectHashMap<>();
-        Arrays.setAll(
-            lagByGroup,
-            group ->
-                lagByGroup[group]
-                    + stripe.acknowledgedEventCount
-                    - stripe.deliveredEventCounts[group]);
-      }
-    }
-    Map<Integer, Samples> intervalByWindow = new HashMap<>();
-    collected.forEach(samplesByWindow -> mergeWindows(samplesByWindow, intervalByWindow));
-    mergeWindows(intervalByWindow, windows);
-    Samples interval = new Samples();
-    intervalByWindow.values().forEach(interval::addSamples);
-    wholeRun.addSamples(interval);
-    long lag = Math.max(0, Arrays.stream(lagByGroup).max().orElse(0));
-    getWindowLags(timeline.getWindowIndex(midpointNanos)).accept(lag);
+    long lag = getLag();
+    storeLag(lag, nowNanos);
     return new Progress(
         timeline.getPhase(midpointNanos),
-        Duration.ofNanos(nowNanos - timeline.getStartNanos()),
+        Duration.ofNanos(nowNanos - timeline.getPreloadStartNanos()),
         Duration.ofNanos(intervalNanos),
-        interval,
+        drainStripes(),
         lag,
         violations.getTotalCount());
   }
 
-  /** Returns all collected samples, those of the warm-up and the drain included. */
-  Samples getWholeRun() {
-    return wholeRun;
+  /** Collects the last samples. Call it once, after the drain, on the collecting thread. */
+  public RunRecord createRecord(
+      BenchReport.RunDescription run,
+      Shard shard,
+      Workload.Thresholds thresholds,
+      PromiseChecker checker) {
+    ViolationLog violations = checker.getViolations();
+    collectSamples(violations);
+    wholeRun.addCount(CountMetric.REDELIVERED, checker.getRedeliveryCount());
+    wholeRun.addCount(CountMetric.TIMER_PENDING, checker.countPendingTimers());
+    List<LateTimers> lateTimers = checker.listLateTimers();
+    lateTimers.forEach(this::addLatenessViolations);
+    int secondCount = (int) Math.ceilDiv(timeline.getEndNanos(), Timeline.SECOND_NANOS);
+    return new RunRecord(
+        run,
+        shard,
+        thresholds,
+        timeline.getOriginMs(),
+        timeline.getEndNanos() / 1e9,
+        runErrors.getMessages(),
+        sendErrors.getMessages(),
+        violations.getTotalCount(),
+        violations.getCounts(),
+        violations.getExamples(),
+        lateTimers,
+        checker.listOutages(),
+        checker.getMaxClockToleranceMs(),
+        events.stream().sorted(Comparator.comparingDouble(RunEvent::atS)).toList(),
+        wholeRun,
+        IntStream.range(0, Math.ceilDiv(secondCount, WindowReport.SECONDS))
+            .mapToObj(this::getWindow)
+            .toList(),
+        IntStream.range(0, secondCount).mapToObj(this::getSecond).toList());
   }
 
-  Samples getWindow(int windowIndex) {
-    return windows.computeIfAbsent(windowIndex, _ -> new Samples());
+  private Samples drainStripes() {
+    Int2ObjectHashMap<Samples> samplesBySecond = new Int2ObjectHashMap<>();
+    for (SampleBuffer buffer : Arrays.stream(stripes).map(Stripe::swapBuffers).toList()) {
+      buffer.drainSamples(
+          second ->
+              samplesBySecond.computeIfAbsent(
+                  second, (int _) -> new Samples(Samples.DEFAULT_DIGITS)));
+    }
+    samplesBySecond.forEachInt(
+        (second, samples) -> {
+          if (second != Timeline.NOT_MEASURED) {
+            getSecond(second).addSamples(samples);
+            getWindow(second / WindowReport.SECONDS).addSamples(samples);
+          }
+        });
+    Samples interval = Samples.sumSamples(samplesBySecond.values());
+    wholeRun.addSamples(interval);
+    return interval;
   }
 
-  LongSummaryStatistics getWindowLags(int windowIndex) {
-    return lagsByWindow.computeIfAbsent(windowIndex, _ -> new LongSummaryStatistics());
+  /** Gives each measured second the first reading of the lag after its end. */
+  private void storeLag(long lag, long nowNanos) {
+    long endNanos = timeline.getEndNanos();
+    long endedSecondCount =
+        nowNanos < endNanos
+            ? nowNanos / Timeline.SECOND_NANOS
+            : Math.ceilDiv(endNanos, Timeline.SECOND_NANOS);
+    while (firstSecondWithoutLag < endedSecondCount) {
+      getSecond(firstSecondWithoutLag++).addCount(CountMetric.LAG, lag);
+    }
   }
 
-  Timeline getTimeline() {
-    return timeline;
+  /** Counts an unexcused range in the window in which its first timer was due. */
+  private void addLatenessViolations(LateTimers timers) {
+    int second = timeline.getSecondIndex(timeline.toNanos(timers.firstDueAtMs()));
+    if (!timers.excused() && second != Timeline.NOT_MEASURED) {
+      getWindow(second / WindowReport.SECONDS).addCount(CountMetric.VIOLATION, timers.count());
+    }
   }
 
-  List<String> getSendErrors() {
-    return sendErrors.getMessages();
+  private Samples getWindow(int windowIndex) {
+    return windows.computeIfAbsent(windowIndex, _ -> new Samples(Samples.DEFAULT_DIGITS));
   }
 
-  List<String> getRunErrors() {
-    return runErrors.getMessages();
+  private Samples getSecond(int secondIndex) {
+    return seconds.computeIfAbsent(secondIndex, _ -> new Samples(Samples.SECOND_DIGITS));
   }
 
-  private static void mergeWindows(Map<Integer, Samples> source, Map<Integer, Samples> target) {
-    source.forEach(
-        (index, samples) -> target.computeIfAbsent(index, _ -> new Samples()).addSamples(samples));
+  private void addLatency(Stripe stripe, LatencyMetric metric, long startNanos, long endNanos) {
+    stripe.buffer.addLatency(timeline.getSecondIndex(startNanos), metric, endNanos - startNanos);
   }
 
   private void addCount(Stripe stripe, CountMetric metric, long timeNanos, long count) {
-    getSamples(stripe, timeNanos).addCount(metric, count);
+    stripe.buffer.addCount(timeline.getSecondIndex(timeNanos), metric, count);
     stripe.totals.addCount(metric, count);
   }
 
   private Stripe getStripe() {
     return stripes[(int) (Thread.currentThread().threadId() % STRIPE_COUNT)];
-  }
-
-  private Samples getSamples(Stripe stripe, long timeNanos) {
-    return stripe.samplesByWindow.computeIfAbsent(
-        timeline.getWindowIndex(timeNanos), (int _) -> new Samples());
   }
 }

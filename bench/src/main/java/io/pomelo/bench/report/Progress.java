@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * What happened since the previous progress report, about a second ago.
  *
- * @param elapsed the time since the warm-up started
+ * @param elapsed the time since the first phase started
  * @param lag acknowledged events that the slowest consumer group has not received
  */
 public record Progress(
@@ -16,6 +16,7 @@ public record Progress(
     long lag,
     long violationCount) {
   public enum Phase {
+    PRELOAD,
     WARM_UP,
     MEASURE,
     DRAIN

@@ -1,29 +1,37 @@
 package io.pomelo.bench.report;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * The phases and windows of a run. All times in the generator are nanoseconds from the end of the
- * warm-up, on one monotonic clock, so warm-up times are negative.
+ * The phases of a run. All times in the generator are nanoseconds from the end of the warm-up, on
+ * one monotonic clock, so the times of the preload and the warm-up are negative.
  */
 public final class Timeline {
-  private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
+  static final long SECOND_NANOS = 1_000_000_000;
+  static final int NOT_MEASURED = -1;
 
+  private final long preloadStartNanos;
   private final long startNanos;
   private volatile long originNanos;
+  private volatile long originMs;
   private volatile long endNanos;
 
-  public Timeline(Duration warmUp, Duration duration) {
-    this.originNanos = System.nanoTime() + warmUp.toNanos();
+  public Timeline(Duration preloadTime, Duration warmUp, Duration duration) {
+    this.preloadStartNanos = -preloadTime.plus(warmUp).toNanos();
     this.startNanos = -warmUp.toNanos();
     this.endNanos = duration.toNanos();
+    scheduleStart(System.currentTimeMillis());
   }
 
-  /** Resets the current time to the start of the warm-up. */
-  public void startWarmUp() {
-    originNanos = System.nanoTime() - startNanos;
+  /** Makes the first phase start at {@code startAtMs}, in Unix milliseconds. */
+  public void scheduleStart(long startAtMs) {
+    originMs = startAtMs - TimeUnit.NANOSECONDS.toMillis(preloadStartNanos);
+    Instant now = Instant.now();
+    originNanos =
+        System.nanoTime() + Duration.between(now, Instant.ofEpochMilli(originMs)).toNanos();
   }
 
   /**
@@ -40,7 +48,17 @@ public final class Timeline {
 
   /** Returns the end of the warm-up in Unix milliseconds. */
   public long getOriginMs() {
-    return System.currentTimeMillis() - TimeUnit.NANOSECONDS.toMillis(getNowNanos());
+    return originMs;
+  }
+
+  /** Converts Unix milliseconds to a time of this run. */
+  public long toNanos(long unixMs) {
+    return TimeUnit.MILLISECONDS.toNanos(unixMs - originMs);
+  }
+
+  /** Returns the start of the first phase. Without a preload, that is the warm-up. */
+  public long getPreloadStartNanos() {
+    return preloadStartNanos;
   }
 
   /** Returns the start of the warm-up. */
@@ -67,24 +85,13 @@ public final class Timeline {
 
   Progress.Phase getPhase(long timeNanos) {
     if (timeNanos < 0) {
-      return Progress.Phase.WARM_UP;
+      return timeNanos < startNanos ? Progress.Phase.PRELOAD : Progress.Phase.WARM_UP;
     }
     return timeNanos < endNanos ? Progress.Phase.MEASURE : Progress.Phase.DRAIN;
   }
 
-  int getWindowCount() {
-    return (int) Math.ceilDiv(endNanos, WINDOW_NANOS);
-  }
-
-  /** Returns the index of the window that contains the time, or -1 if it is not measured. */
-  int getWindowIndex(long timeNanos) {
-    return timeNanos < 0 || timeNanos >= endNanos ? -1 : (int) (timeNanos / WINDOW_NANOS);
-  }
-
-  /**
-   * Returns the start of a window; an index of {@link #getWindowCount} gives the end of the last.
-   */
-  double getWindowStartSeconds(int windowIndex) {
-    return Math.min(endNanos, windowIndex * WINDOW_NANOS) / 1e9;
+  /** Returns the index of the measured second that contains the time, or {@link #NOT_MEASURED}. */
+  int getSecondIndex(long timeNanos) {
+    return timeNanos < 0 || timeNanos >= endNanos ? NOT_MEASURED : (int) (timeNanos / SECOND_NANOS);
   }
 }

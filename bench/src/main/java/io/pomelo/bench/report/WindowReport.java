@@ -17,6 +17,10 @@ public record WindowReport(
     long maxLag,
     Percentiles sendAckMs,
     Percentiles deliveryMs,
+    Percentiles eventAckMs,
+    Percentiles eventDeliveryMs,
     Percentiles timerLatenessMs,
     Percentiles unreportedDeliveryMs,
-    Percentiles scheduleDelayMs) {}
+    Percentiles scheduleDelayMs) {
+  static final int SECONDS = 10;
+}

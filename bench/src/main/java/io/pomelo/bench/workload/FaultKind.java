@@ -41,6 +41,13 @@ public enum FaultKind {
     };
   }
 
+  public boolean isNetworkFault() {
+    return switch (this) {
+      case ISOLATE, PARTITION, BLOCK_INBOUND, BLOCK_OUTBOUND, BLOCK_LINK, RESET_CONNECTIONS -> true;
+      default -> false;
+    };
+  }
+
   public boolean isClientFault() {
     return listTargets().isEmpty();
   }

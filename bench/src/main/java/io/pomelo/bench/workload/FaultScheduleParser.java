@@ -2,16 +2,13 @@ package io.pomelo.bench.workload;
 
 import io.pomelo.bench.workload.FaultSchedule.FaultStep;
 import io.pomelo.protocol.Units;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 
 /** The schema of a workload file's {@code faults}. */
 final class FaultScheduleParser {
-  private static final String DEFAULT_RESOURCE = "default-faults.yaml";
+  private static final String DEFAULT_RESOURCE = "default-faults";
   private static final String[] KEYS = {"gap", "order", "rounds", "steps"};
   private static final List<FaultKind> CLIENT_KINDS =
       Arrays.stream(FaultKind.values()).filter(FaultKind::isClientFault).toList();
@@ -55,10 +52,7 @@ final class FaultScheduleParser {
   }
 
   private static YamlMapping readDefault() {
-    try (InputStream input = FaultScheduleParser.class.getResourceAsStream(DEFAULT_RESOURCE)) {
-      return YamlMapping.parseDocument(DEFAULT_RESOURCE, input.readAllBytes(), KEYS);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return YamlMapping.parseDocument(
+        DEFAULT_RESOURCE, WorkloadFiles.readResource(DEFAULT_RESOURCE), KEYS);
   }
 }

@@ -54,6 +54,10 @@ public record Flow(
     }
   }
 
+  public boolean hasTransaction() {
+    return steps.stream().anyMatch(step -> step.type() == StepType.TRANSACTION);
+  }
+
   /** Returns the number of messages in one execution. */
   public int getMessageCount() {
     return steps.stream().mapToInt(Step::getMessageCount).sum();

@@ -1,5 +1,6 @@
 package io.pomelo.bench.workload;
 
+import io.pomelo.bench.checker.BodyKind;
 import io.pomelo.bench.checker.MessageBody;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.Units;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param rate application messages per second
  * @param duration the measured period, which follows {@code warmUp}
  * @param callerCount the number of synchronous calls that may be in progress at once
+ * @param evictionLeadTime how long before a burst or a replay the page cache is evicted, if at all
  * @param faults used only by a chaos run
  */
 public record Workload(
@@ -24,16 +26,23 @@ public record Workload(
     long seed,
     List<TopicSet> topicSets,
     BodySize bodySize,
+    BodyKind bodyKind,
     int clientCount,
     int callerCount,
     Duration sendTimeout,
     TransactionMix transactionMix,
     List<Flow> flows,
     List<ConsumerGroupSpec> consumerGroups,
+    @Nullable TimerPreload timerPreload,
+    @Nullable ProducerRestart producerRestart,
+    @Nullable Duration evictionLeadTime,
     FaultSchedule faults,
     Thresholds thresholds) {
   public static final long MAX_RATE = 100_000_000;
   public static final int MAX_QUEUE_COUNT = 1_000_000;
+  public static final int MAX_CLIENT_COUNT = 10_000;
+  public static final int MAX_CALLER_COUNT = 1_000_000;
+  public static final int MAX_MEMBER_COUNT = 1_000;
 
   /** Topics that are configured alike, among which messages follow a Zipf distribution. */
   public record TopicSet(
@@ -77,11 +86,35 @@ public record Workload(
       Duration handlerTime,
       Duration orderHandlerTime,
       double failureRate,
-      List<OfflinePeriod> offlinePeriods) {}
+      List<OfflinePeriod> offlinePeriods) {
+    public ConsumerGroupSpec withNameAndMemberCount(String newName, int newMemberCount) {
+      return new ConsumerGroupSpec(
+          newName, newMemberCount, handlerTime, orderHandlerTime, failureRate, offlinePeriods);
+    }
+  }
 
   /** A period without any member; {@code start} counts from the end of the warm-up. */
   public record OfflinePeriod(Duration start, Duration duration) {}
 
-  /** The latency limits of every window. */
-  public record Thresholds(Duration sendAckP99, Duration sendAckP999, Duration deliveryP99) {}
+  /**
+   * The limits of a run. The three percentiles apply to every window.
+   *
+   * @param burstLateness the limit for every timer of the burst
+   * @param resolutionTime from the return of the killed producers until no transaction of theirs is
+   *     open
+   */
+  public record Thresholds(
+      Duration sendAckP99,
+      Duration sendAckP999,
+      Duration deliveryP99,
+      Scope scope,
+      Duration burstLateness,
+      Duration resolutionTime) {
+    /** The messages whose percentiles count. */
+    public enum Scope {
+      ALL,
+      /** Plain sends, which wait for no timer or transaction. */
+      EVENTS
+    }
+  }
 }

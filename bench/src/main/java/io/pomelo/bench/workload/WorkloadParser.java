@@ -1,5 +1,6 @@
 package io.pomelo.bench.workload;
 
+import io.pomelo.bench.checker.BodyKind;
 import io.pomelo.bench.workload.Flow.Mode;
 import io.pomelo.bench.workload.Flow.SkuKeys;
 import io.pomelo.bench.workload.Flow.Step;
@@ -32,11 +33,13 @@ final class WorkloadParser {
 
   private WorkloadParser() {}
 
-  static Workload parseWorkload(String name, byte[] content) {
+  /** Returns the document's entries, with those that it inherits from a built-in workload. */
+  private static YamlMapping parseRoot(String name, byte[] content) {
     YamlMapping root =
         YamlMapping.parseDocument(
             name,
             content,
+            "extends",
             "rate",
             "rate-profile",
             "warm-up",
@@ -48,29 +51,50 @@ final class WorkloadParser {
             "transactions",
             "flows",
             "consumer-groups",
+            "timers",
+            "producer-restart",
+            "evict-page-cache-before",
             "faults",
             "thresholds");
+    if (root.hasKey("extends")) {
+      String base =
+          WorkloadFiles.BUILT_IN_NAMES.get(
+              root.getChoiceIndex("extends", 0, WorkloadFiles.BUILT_IN_NAMES));
+      root.inheritEntries(parseRoot(base, WorkloadFiles.readResource(base)));
+    }
+    return root;
+  }
+
+  static Workload parseWorkload(String name, byte[] content) {
+    YamlMapping root = parseRoot(name, content);
     root.requireKeys("rate");
-    YamlMapping body = root.getMapping("body", "size", "sigma");
+    YamlMapping body = root.getMapping("body", "size", "sigma", "kind");
     YamlMapping producers = root.getMapping("producers", "clients", "callers", "send-timeout");
     List<TopicSet> topicSets = parseTopicSets(root);
+    List<Flow> flows = parseFlows(root, topicSets);
     return new Workload(
         name,
         root.getLong("rate", 0, 1, Workload.MAX_RATE),
         parseRateProfile(root),
         root.getDuration("warm-up", Duration.ofSeconds(10)),
-        getPositiveDuration(root, "duration", Duration.ofMinutes(1)),
+        root.getPositiveDuration("duration", Duration.ofMinutes(1)),
         root.getLong("seed", 1, Long.MIN_VALUE, Long.MAX_VALUE),
         topicSets,
         new BodySize(
             body.getValue("size", 1024, text -> BodySize.checkSize(Units.parseSize(text))),
             body.getDouble("sigma", 0, 0, 3)),
-        producers.getInt("clients", 1, 1, 10_000),
-        producers.getInt("callers", 1_000, 1, 1_000_000),
-        getPositiveDuration(producers, "send-timeout", Duration.ofSeconds(10)),
+        body.getEnum("kind", List.of(BodyKind.values())),
+        producers.getInt("clients", 1, 1, Workload.MAX_CLIENT_COUNT),
+        producers.getInt("callers", 1_000, 1, Workload.MAX_CALLER_COUNT),
+        producers.getPositiveDuration("send-timeout", Duration.ofSeconds(10)),
         parseTransactionMix(root),
-        parseFlows(root, topicSets),
+        flows,
         parseConsumerGroups(root),
+        ScenarioParser.parseTimerPreload(root),
+        ScenarioParser.parseProducerRestart(root, flows),
+        root.hasKey("evict-page-cache-before")
+            ? root.getDuration("evict-page-cache-before", Duration.ZERO)
+            : null,
         FaultScheduleParser.parseSchedule(root),
         parseThresholds(root));
   }
@@ -104,7 +128,7 @@ final class WorkloadParser {
               topics.getInt("queues", 8, 1, Workload.MAX_QUEUE_COUNT),
               topics.getDouble("skew", 0, 0, MAX_SKEW),
               topics.hasKey("retention")
-                  ? getPositiveDuration(topics, "retention", Duration.ZERO)
+                  ? topics.getPositiveDuration("retention", Duration.ZERO)
                   : null));
     }
     return List.copyOf(topicSets);
@@ -175,7 +199,7 @@ final class WorkloadParser {
         throw step.createError("type", "only delayed and transaction steps have a delay");
       }
       step.requireKeys("delay");
-      delay = getPositiveDuration(step, "delay", Duration.ZERO);
+      delay = step.getPositiveDuration("delay", Duration.ZERO);
     }
     return new Step(
         type,
@@ -216,7 +240,7 @@ final class WorkloadParser {
       groups.add(
           new ConsumerGroupSpec(
               getUniqueName(group, names),
-              group.getInt("members", 1, 1, 1_000),
+              group.getInt("members", 1, 1, Workload.MAX_MEMBER_COUNT),
               group.getDuration("handler-time", Duration.ZERO),
               group.getDuration("order-handler-time", Duration.ZERO),
               failureRate,
@@ -243,11 +267,21 @@ final class WorkloadParser {
 
   private static Thresholds parseThresholds(YamlMapping root) {
     YamlMapping thresholds =
-        root.getMapping("thresholds", "send-ack-p99", "send-ack-p999", "delivery-p99");
+        root.getMapping(
+            "thresholds",
+            "send-ack-p99",
+            "send-ack-p999",
+            "delivery-p99",
+            "scope",
+            "burst-lateness",
+            "resolution-time");
     return new Thresholds(
         thresholds.getDuration("send-ack-p99", Duration.ofMillis(20)),
         thresholds.getDuration("send-ack-p999", Duration.ofMillis(100)),
-        thresholds.getDuration("delivery-p99", Duration.ofMillis(50)));
+        thresholds.getDuration("delivery-p99", Duration.ofMillis(50)),
+        thresholds.getEnum("scope", List.of(Thresholds.Scope.values())),
+        thresholds.getDuration("burst-lateness", Duration.ofSeconds(5)),
+        thresholds.getDuration("resolution-time", Duration.ofSeconds(5)));
   }
 
   private static String getUniqueName(YamlMapping mapping, Set<String> usedNames) {
@@ -263,14 +297,5 @@ final class WorkloadParser {
       throw mapping.createError("name", "'" + name + "' is already used");
     }
     return name;
-  }
-
-  private static Duration getPositiveDuration(
-      YamlMapping mapping, String key, Duration defaultValue) {
-    Duration duration = mapping.getDuration(key, defaultValue);
-    if (duration.isZero()) {
-      throw mapping.createError(key, "must be above 0");
-    }
-    return duration;
   }
 }

@@ -47,7 +47,7 @@ final class YamlMapping {
     }
     try {
       Node root =
-          new Compose(LoadSettings.builder().build())
+          new Compose(LoadSettings.builder().setLabel(source).build())
               .composeInputStream(new ByteArrayInputStream(content))
               .orElseThrow(() -> new WorkloadException(source + ": the file is empty"));
       return readMapping(source, root, allowedKeys);
@@ -64,6 +64,11 @@ final class YamlMapping {
     } catch (YamlEngineException e) {
       throw new WorkloadException(source + ": cannot be read as UTF-8 YAML: " + e.getMessage(), e);
     }
+  }
+
+  /** Adds the entries of {@code base} whose keys this mapping lacks. */
+  void inheritEntries(YamlMapping base) {
+    base.entries.forEach(entries::putIfAbsent);
   }
 
   boolean hasKey(String key) {
@@ -132,6 +137,14 @@ final class YamlMapping {
           Units.formatDuration(duration)
               + " is above the limit of "
               + Units.formatDuration(MAX_DURATION));
+    }
+    return duration;
+  }
+
+  Duration getPositiveDuration(String key, Duration defaultValue) {
+    Duration duration = getDuration(key, defaultValue);
+    if (duration.isZero()) {
+      throw createError(key, "must be above 0");
     }
     return duration;
   }
@@ -218,6 +231,9 @@ final class YamlMapping {
   }
 
   private static String formatLocation(String source, Optional<Mark> mark) {
-    return source + mark.map(position -> " line " + (position.getLine() + 1)).orElse("") + ": ";
+    // An inherited entry's mark names the document that it came from.
+    return mark.map(position -> position.getName() + " line " + (position.getLine() + 1))
+            .orElse(source)
+        + ": ";
   }
 }

@@ -9,7 +9,7 @@ topics:
 
 body: {size: 512B}
 
-producers: {clients: 8}
+producers: {clients: 8, callers: 50000} # A pipelined flow has a caller limit only in a closed loop.
 
 flows:
   - mode: pipelined

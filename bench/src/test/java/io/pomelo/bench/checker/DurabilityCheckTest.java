@@ -104,7 +104,12 @@ class DurabilityCheckTest {
     history.deliverToAll(history.sendMessage());
     checker.recordDelivery(
         0,
-        new Delivery(History.TOPIC, "order-1", 0, 0, MessageBody.createBody(runId, messageId, 16)));
+        new Delivery(
+            History.TOPIC,
+            "order-1",
+            0,
+            0,
+            MessageBody.createBody(runId, messageId, 16, BodyKind.RANDOM)));
     history.assertViolations(ViolationType.UNKNOWN_MESSAGE);
   }
 

@@ -101,7 +101,7 @@ class ArrivalScheduleTest {
         IntStream.range(0, workload.flows().size())
             .mapToObj(index -> new KeySpace(workload.flows().get(index), index, topics, checker))
             .toList();
-    Timeline timeline = new Timeline(Duration.ofSeconds(3), Duration.ofSeconds(10));
+    Timeline timeline = new Timeline(Duration.ZERO, Duration.ofSeconds(3), Duration.ofSeconds(10));
     ArrivalSchedule schedule =
         new ArrivalSchedule(
             workload, keySpaces, timeline, (double) rate, 0, new SplittableRandom(seed));

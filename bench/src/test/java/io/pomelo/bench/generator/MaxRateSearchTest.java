@@ -60,6 +60,12 @@ class MaxRateSearchTest {
         (double) rate,
         0,
         0,
+        0,
+        null,
+        null,
+        null,
+        null,
+        null,
         null,
         null,
         null,
@@ -73,7 +79,10 @@ class MaxRateSearchTest {
         List.of(),
         List.of(),
         List.of(),
+        0,
         null,
+        List.of(),
+        List.of(),
         List.of());
   }
 }

@@ -63,6 +63,8 @@ class LimitsVerdictTest {
         new Percentiles(1, 1, deliveryP99, 900, 900),
         unlimited,
         unlimited,
+        unlimited,
+        unlimited,
         unlimited);
   }
 }

@@ -45,7 +45,7 @@ class WorkloadFilesTest {
       quoteCharacter = '"',
       textBlock =
           """
-      rate: 100    | rat: 100                         | line 1: unknown key 'rat'; the keys here are rate,
+      rate: 100    | rat: 100                         | line 1: unknown key 'rat'; the keys here are extends, rate,
       rate: 100    | seed: 1                          | line 1: the key 'rate' is required
       rate: 100    | rate: 29,200                     | line 1: rate: '29,200' must be an integer from 1 to
       rate: 100    | rate: [1]                        | line 1: rate: must be a single value

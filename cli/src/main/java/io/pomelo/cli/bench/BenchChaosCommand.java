@@ -6,11 +6,12 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.pomelo.bench.chaos.ChaosReport;
 import io.pomelo.bench.chaos.ChaosRun;
 import io.pomelo.bench.generator.RunOptions;
+import io.pomelo.bench.plot.PlottedRun;
 import io.pomelo.bench.report.BenchReport;
 import io.pomelo.cli.OutputFormat;
 import io.pomelo.cli.OutputOption;
+import io.pomelo.cli.cluster.BudgetOptions;
 import io.pomelo.protocol.Units;
-import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.cluster.LocalClusterBuilder;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,7 +23,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -46,6 +49,20 @@ import picocli.CommandLine.Spec;
       "  pomelo bench chaos faults.yaml --groups 2 --rate 5000"
     })
 final class BenchChaosCommand implements Callable<Integer> {
+  /** Options that the repeating command always has, or that do not affect the run. */
+  private static final Set<String> UNCOPIED_OPTIONS =
+      Set.of(
+          "--seed",
+          "--duration",
+          "--warm-up",
+          "--rate",
+          "--groups",
+          "--base-port",
+          "--directory",
+          "--report",
+          "--html",
+          "--output");
+
   @Spec private @Nullable CommandSpec command;
 
   @Parameters(
@@ -91,6 +108,13 @@ final class BenchChaosCommand implements Callable<Integer> {
       description = "Where to create the cluster's directory (default: the temporary directory).")
   private Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
+  @Option(
+      names = "--pin-cpus",
+      paramLabel = "COUNT",
+      description = "Pin each node to its own COUNT CPUs, from CPU 0 up.")
+  private Optional<Integer> pinnedCpuCount = Optional.empty();
+
+  @Mixin private final BudgetOptions budgets = new BudgetOptions();
   @Mixin private final WorkloadOptions workloadOptions = new WorkloadOptions();
   @Mixin private final ReportOption reportOption = new ReportOption();
   @Mixin private final OutputOption output = new OutputOption();
@@ -145,7 +169,9 @@ final class BenchChaosCommand implements Callable<Integer> {
 
   private boolean runAndPublish(ChaosRun run, Path directory, String commandLine)
       throws IOException, InterruptedException {
-    LocalClusterBuilder builder = LocalCluster.builder(directory);
+    LocalClusterBuilder builder =
+        run.createClusterBuilder(directory).budgets(budgets.getSettings());
+    pinnedCpuCount.ifPresent(builder::pinnedCpuCount);
     basePort.ifPresent(builder::basePort);
     ChaosReport report = run.runFaults(builder);
     JsonReport json =
@@ -158,7 +184,8 @@ final class BenchChaosCommand implements Callable<Integer> {
             report.summarizeKinds(),
             report.faults(),
             report.load());
-    reportOption.publishResult(output, json, ReportText.formatChaos(report));
+    reportOption.publishResult(
+        output, json, ReportText.formatChaos(report), new PlottedRun(workload, report.load()));
     Files.writeString(
         directory.resolve("report.json"), OutputFormat.JSON.formatObject(json) + "\n");
     return report.hasPassed();
@@ -176,17 +203,27 @@ final class BenchChaosCommand implements Callable<Integer> {
   }
 
   private String formatCommandLine(RunOptions options) {
-    String quotedWorkload =
-        workload.matches("[\\w./-]+") ? workload : "'" + workload.replace("'", "'\\''") + "'";
+    String otherArguments =
+        Objects.requireNonNull(command).commandLine().getParseResult().matchedOptionsSet().stream()
+            .filter(option -> !UNCOPIED_OPTIONS.contains(option.longestName()))
+            .flatMap(
+                option ->
+                    option.originalStringValues().stream()
+                        .map(value -> " " + option.longestName() + " " + quoteArgument(value)))
+            .collect(Collectors.joining());
     return String.format(
         Locale.ROOT,
         "pomelo bench chaos %s --seed %d --duration %s --warm-up %s --rate %d --groups %d%s",
-        quotedWorkload,
+        quoteArgument(workload),
         options.getSeed(),
         Units.formatDuration(duration),
         Units.formatDuration(warmUp),
         options.getRate(groupCount),
         groupCount,
-        workloadOptions.formatArguments());
+        otherArguments);
+  }
+
+  private static String quoteArgument(String argument) {
+    return argument.matches("[\\w./-]+") ? argument : "'" + argument.replace("'", "'\\''") + "'";
   }
 }

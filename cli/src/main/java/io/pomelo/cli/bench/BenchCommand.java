@@ -6,5 +6,10 @@ import picocli.CommandLine.Command;
 @Command(
     name = "bench",
     description = "Measure a cluster and check its promises.",
-    subcommands = {BenchRunCommand.class, BenchChaosCommand.class})
+    subcommands = {
+      BenchRunCommand.class,
+      BenchChaosCommand.class,
+      BenchMergeCommand.class,
+      BenchPlotCommand.class
+    })
 public final class BenchCommand {}

@@ -39,15 +39,18 @@ final class ProgressPrinter {
     Percentiles ack = samples.getPercentiles(LatencyMetric.SEND_ACK);
     Percentiles delivery = samples.getPercentiles(LatencyMetric.DELIVERY);
     Percentiles timer = samples.getPercentiles(LatencyMetric.TIMER_LATENESS);
+    Percentiles burst = samples.getPercentiles(LatencyMetric.BURST_LATENESS);
     writer.printf(
         ROW_FORMAT,
         progress.elapsed().toSeconds() + "s",
         progress.phase().name().toLowerCase(Locale.ROOT).replace('_', '-'),
-        ReportText.formatRate(progress.getRate(CountMetric.ACKNOWLEDGED)),
+        ReportText.formatRate(
+            progress.getRate(CountMetric.ACKNOWLEDGED)
+                + progress.getRate(CountMetric.TIMER_PRELOADED)),
         ReportText.formatRate(progress.getRate(CountMetric.DELIVERED)),
         ReportText.formatLatency(ack, Percentiles::p99),
         ReportText.formatLatency(delivery, Percentiles::p99),
-        ReportText.formatLatency(timer, Percentiles::max),
+        ReportText.formatLatency(burst.max() > timer.max() ? burst : timer, Percentiles::max),
         progress.lag(),
         samples.getFailedSendCount(),
         progress.violationCount());

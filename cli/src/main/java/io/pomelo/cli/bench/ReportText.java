@@ -5,6 +5,7 @@ import io.pomelo.bench.checker.LateTimers;
 import io.pomelo.bench.generator.MaxRateSearch;
 import io.pomelo.bench.report.BenchReport;
 import io.pomelo.bench.report.Percentiles;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToDoubleFunction;
@@ -21,7 +22,7 @@ final class ReportText {
         formatThroughput(report),
         formatLatencies(report),
         formatPromises(report),
-        formatErrors(report.errors()) + formatVerdict(report));
+        formatSummary(report, List.of()) + formatErrors(report.errors()) + formatVerdict(report));
   }
 
   static String formatErrors(List<String> errors) {
@@ -32,9 +33,11 @@ final class ReportText {
     return String.join(
         "\n",
         formatThroughput(report.load()),
+        formatLatencies(report.load()),
         formatFaultKinds(report),
         formatPromises(report.load()),
-        formatErrors(report.failures())
+        formatSummary(report.load(), List.of(summarizeFaults(report)))
+            + formatErrors(report.failures())
             + formatErrors(report.load().errors())
             + (report.hasPassed() ? "Passed" : "FAILED")
             + ": "
@@ -66,9 +69,11 @@ final class ReportText {
         new StringBuilder(
             String.format(
                 Locale.ROOT,
-                "%nThroughput over %.0f s, at %,d messages/s offered to %,d queues%n  %s messages/s acknowledged, %s deliveries/s",
+                "%nThroughput over %.0f s, %s to %,d queues%n  %s messages/s acknowledged, %s deliveries/s",
                 report.durationS(),
-                report.run().ratePerS(),
+                report.run().hasOfferedRate()
+                    ? "at " + formatRate((double) report.run().ratePerS()) + " messages/s offered"
+                    : "in a closed loop",
                 report.run().queueCount(),
                 formatRate(report.acknowledgedPerS()),
                 formatRate(report.deliveredPerS())));
@@ -76,6 +81,15 @@ final class ReportText {
       text.append(", ").append(formatRate(report.ordersPerS())).append(" orders/s");
     }
     text.append(String.format(Locale.ROOT, ", %,d failed sends%n", report.failedSendCount()));
+    if (report.counts().evictedBytes() > 0) {
+      text.append(
+          String.format(
+              Locale.ROOT,
+              "  %,d MiB of files evicted from the page cache%n",
+              report.counts().evictedBytes() >> 20));
+    } else if (report.timers() != null) {
+      text.append("  the generator did not evict the page cache\n");
+    }
     report.sendErrors().forEach(error -> text.append("  send error: ").append(error).append('\n'));
     return text.toString();
   }
@@ -83,7 +97,10 @@ final class ReportText {
   static String formatLatencies(BenchReport report) {
     return String.format("%-30s %11s %11s %11s %11s%n", "Latency", "p50", "p99", "p99.9", "max")
         + formatLatencyRow("send to acknowledgement", report.sendAckMs())
+        + formatEventRow(report.eventAckMs(), report.sendAckMs())
         + formatLatencyRow("send to handler", report.deliveryMs())
+        + formatEventRow(report.eventDeliveryMs(), report.deliveryMs())
+        + formatLatencyRow("  in groups that replay", report.replayDeliveryMs())
         + formatLatencyRow("  after a check-back", report.unreportedDeliveryMs())
         + formatLatencyRow("timer due to handler", report.timerLatenessMs())
         + formatLatencyRow("ledger sync", report.ledgerSyncMs())
@@ -121,7 +138,10 @@ final class ReportText {
             report,
             "P4",
             "timers on time",
-            String.format(Locale.ROOT, "%,d timer deliveries", counts.deliveredTimers()))
+            String.format(Locale.ROOT, "%,d timer deliveries", counts.deliveredTimers())
+                + (report.clockToleranceMs() == 0
+                    ? ""
+                    : ", with a clock tolerance of " + report.clockToleranceMs() + " ms"))
         + report.violationExamples().stream()
             .map(example -> "  " + example + "\n")
             .collect(Collectors.joining())
@@ -142,6 +162,69 @@ final class ReportText {
     return percentiles.count() == 0
         ? "-"
         : String.format(Locale.ROOT, "%.1f ms", statistic.applyAsDouble(percentiles));
+  }
+
+  /** Returns the main figures on one line, which scripts find by its prefix. */
+  private static String formatSummary(BenchReport report, List<String> furtherParts) {
+    List<String> parts = new ArrayList<>();
+    parts.add(
+        String.format(
+            Locale.ROOT,
+            "%s messages/s; ack p50 %s, p99 %s, p99.9 %s; delivery p99 %s; %,d failed sends; %,d violations",
+            formatRate(report.sustainedPerS()),
+            formatLatency(report.sendAckMs(), Percentiles::p50),
+            formatLatency(report.sendAckMs(), Percentiles::p99),
+            formatLatency(report.sendAckMs(), Percentiles::p999),
+            formatLatency(report.deliveryMs(), Percentiles::p99),
+            report.failedSendCount(),
+            report.violationCount()));
+    BenchReport.PreloadReport timers = report.timers();
+    if (timers != null) {
+      parts.add(
+          String.format(
+              Locale.ROOT,
+              "%,d timers stored at %s/s",
+              timers.storedCount(),
+              formatRate(timers.storedPerS())));
+      if (timers.burstCount() > 0) {
+        parts.add(
+            String.format(
+                Locale.ROOT,
+                "%,d of %,d burst timers handled, at most %s late",
+                timers.burstLatenessMs().count(),
+                timers.burstCount(),
+                formatLatency(timers.burstLatenessMs(), Percentiles::max)));
+      }
+    }
+    BenchReport.RestartReport restart = report.producerRestart();
+    if (restart != null) {
+      parts.add(
+          String.format(
+              Locale.ROOT,
+              "%,d open transactions %s; plain ack p99 %s",
+              restart.openCount(),
+              restart.resolutionMs() == null
+                  ? "not all resolved"
+                  : "resolved " + formatRate(restart.resolutionMs()) + " ms after the return",
+              formatLatency(report.eventAckMs(), Percentiles::p99)));
+    }
+    parts.addAll(furtherParts);
+    return "Summary: " + String.join("; ", parts) + "\n";
+  }
+
+  private static String summarizeFaults(ChaosReport report) {
+    return String.format(
+        Locale.ROOT,
+        "sends resumed within %,d ms, deliveries within %,d ms",
+        report.faults().stream().mapToLong(ChaosReport.FaultReport::sendResumeMs).max().orElse(0),
+        report.faults().stream()
+            .mapToLong(ChaosReport.FaultReport::deliveryResumeMs)
+            .max()
+            .orElse(0));
+  }
+
+  private static String formatEventRow(Percentiles events, Percentiles all) {
+    return events.count() < all.count() ? formatLatencyRow("  plain sends only", events) : "";
   }
 
   private static String formatLateTimers(List<LateTimers> ranges) {

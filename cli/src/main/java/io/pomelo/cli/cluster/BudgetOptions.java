@@ -7,7 +7,7 @@ import io.pomelo.server.config.Settings;
 import picocli.CommandLine.Option;
 
 /** The budgets that {@code cluster start} and {@code cluster init} write for every node. */
-final class BudgetOptions {
+public final class BudgetOptions {
   private final Settings settings = new Settings();
 
   @Option(
@@ -37,7 +37,7 @@ final class BudgetOptions {
     settings.set(Setting.THREAD_COUNT, count);
   }
 
-  Settings getSettings() {
+  public Settings getSettings() {
     return settings;
   }
 }

@@ -326,6 +326,7 @@ final class ScriptedBrokerGroup {
       return new NodeStatus(
           new NodeDescriptor(nodeId, 0, new UUID(0, nodeId), "broker-" + nodeId + ":7400", ""),
           1,
+          0,
           "",
           metadata.getClusterId(),
           replica,

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The response to GET_NODE_STATUS.
  *
+ * @param wallTimeMs the node's clock when it answered, in Unix milliseconds
  * @param clusterId null until the node has been bootstrapped
  * @param broker null until the node has been bootstrapped
  * @param controller null unless the node hosts a controller replica
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record NodeStatus(
     NodeDescriptor node,
     long pid,
+    long wallTimeMs,
     String dataDirectory,
     @Nullable UUID clusterId,
     @Nullable ReplicaSummary broker,
@@ -26,6 +28,7 @@ public record NodeStatus(
   public static NodeStatus decode(ByteBuf source) {
     return new NodeStatus(
         NodeDescriptor.decode(source),
+        source.readLong(),
         source.readLong(),
         Wire.readString(source),
         source.readBoolean() ? Wire.readUuid(source) : null,
@@ -37,7 +40,7 @@ public record NodeStatus(
   @Override
   public void encode(ByteBuf target) {
     node.encode(target);
-    target.writeLong(pid);
+    target.writeLong(pid).writeLong(wallTimeMs);
     Wire.writeString(target, dataDirectory);
     target.writeBoolean(clusterId != null);
     if (clusterId != null) {

@@ -1,0 +1,150 @@
+# Sourced by the benchmark scripts. Each measure_* function starts a new pinned cluster, runs one
+# workload, prints one line and deletes the cluster. docs/benchmark-cases.md lists the variables.
+benchmark_directory=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
+pomelo=$benchmark_directory/../bin/pomelo
+
+: "${GROUP_COUNT:=1}" "${BASE_PORT:=7600}" "${DATA_DIRECTORY:=/var/tmp}"
+: "${RESULT_DIRECTORY:=$benchmark_directory/../target/benchmarks}"
+: "${NODE_CPUS:=$(($(nproc) >= 16 * GROUP_COUNT ? 4 : 0))}"
+generator_prefix=()
+if ((NODE_CPUS > 0)); then
+  generator_prefix=(taskset --cpu-list "$((3 * GROUP_COUNT * NODE_CPUS))-$(($(nproc) - 1))")
+fi
+
+# Options for every generator, which replace a case's options of the same name.
+user_options=()
+# Measurements whose generator failed. A sweep continues after one.
+failure_count=0
+work_directory=
+background_pids=()
+
+trap end_measurement EXIT
+trap 'exit 130' INT TERM
+
+# Usage: measure_run LABEL WORKLOAD [--OPTION=VALUE...]
+# SHARDS generator processes share the run. If BACKGROUND_WORKLOAD is set, another process runs it
+# over the same period.
+measure_run() {
+  local label=$1 workload=$2 status=0 background_pid=
+  begin_measurement "$label" "${@:3}"
+  "$pomelo" cluster start --directory "$work_directory/cluster" "${cluster_options[@]}" >/dev/null 2>>"$result.log" ||
+    { cat "$result.log" >&2 && exit 1; }
+  local common_options=(--ledger-directory "$work_directory")
+  if [ -n "${SHARDS:-}${BACKGROUND_WORKLOAD:-}" ]; then
+    common_options+=(--start-at "$((($(date +%s) + ${SET_UP_SECONDS:-30}) * 1000))")
+  fi
+  options+=("${common_options[@]}")
+  if [ -n "${BACKGROUND_WORKLOAD:-}" ]; then
+    start_generator "$result-background" run "$BACKGROUND_WORKLOAD" "${common_options[@]}"
+    background_pid=$!
+  fi
+  if [ -n "${SHARDS:-}" ]; then
+    run_shards "$workload" || status=$?
+  else
+    start_generator "$result" run "$workload" "${options[@]}"
+    wait $! || status=$?
+  fi
+  print_summary "$label" "$result" "$status"
+  if [ -n "$background_pid" ]; then
+    wait "$background_pid" && status=0 || status=$?
+    print_summary "$label-background" "$result-background" "$status"
+  fi
+  end_measurement
+}
+
+# Usage: measure_chaos LABEL WORKLOAD [--OPTION=VALUE...]
+measure_chaos() {
+  local label=$1 workload=$2 status=0
+  begin_measurement "$label" "${@:3}"
+  start_generator "$result" chaos "$workload" --directory "$work_directory" "${cluster_options[@]}" "${options[@]}"
+  wait $! || status=$?
+  print_summary "$label" "$result" "$status"
+  end_measurement
+}
+
+# Usage: begin_measurement LABEL [--OPTION=VALUE...]
+# Sets result (the path of the result files, without an extension), options and cluster_options.
+begin_measurement() {
+  "$pomelo" --version >/dev/null # Builds before anything is measured.
+  mkdir -p "$RESULT_DIRECTORY" "$DATA_DIRECTORY"
+  result=$RESULT_DIRECTORY/${1//[^[:alnum:]._-]/_}
+  rm -f "$result".{json,html,txt,log} "$result"-{shard-*,background}.*
+  work_directory=$(mktemp -d "$DATA_DIRECTORY/pomelo-benchmark-XXXXXX")
+  select_options "${@:2}"
+  # CLUSTER_OPTIONS is unquoted so that it can hold several options.
+  cluster_options=(--groups "$GROUP_COUNT" --base-port "$BASE_PORT" --pin-cpus "$NODE_CPUS"
+    --memory-budget "${MEMORY_BUDGET:-4GiB}" --disk-budget "${DISK_BUDGET:-8GiB}" ${CLUSTER_OPTIONS:-})
+  "${generator_prefix[@]}" "$benchmark_directory/sample-nodes" "$work_directory" >"$result.csv" &
+  background_pids=($!)
+}
+
+end_measurement() {
+  if [ -n "$work_directory" ]; then
+    local pid
+    for pid in $(jobs -pr); do
+      if [[ " ${background_pids[*]} " == *" $pid "* ]]; then
+        kill "$pid" && wait "$pid" || true
+      fi
+    done 2>/dev/null
+    "$pomelo" cluster stop --directory "$work_directory/cluster" &>/dev/null || true
+    tail -n 2000 "$work_directory"/*/node-*/node.log >"$result.nodes.log" 2>/dev/null || true
+    rm -rf "$work_directory"
+    work_directory=
+  fi
+}
+
+# Sets options to user_options and those arguments that they do not replace.
+select_options() {
+  local option name rate_options='--(rate|rates|saturate|find-max-rate)'
+  options=("${user_options[@]}")
+  for option in "$@"; do
+    name=${option%%=*}
+    if [[ $name =~ ^$rate_options$ ]]; then name=$rate_options; fi
+    if [[ $name != --* || ! " ${user_options[*]} " =~ \ $name[=\ ] ]]; then options+=("$option"); fi
+  done
+}
+
+# Usage: start_generator RESULT COMMAND ARGUMENT...
+start_generator() {
+  POMELO_SERVER=127.0.0.1:$BASE_PORT "${generator_prefix[@]}" "$pomelo" bench "${@:2}" \
+    --report "$1.json" --html "$1.html" >"$1.txt" 2>>"$1.log" &
+  background_pids+=($!)
+}
+
+run_shards() {
+  local index pids=()
+  for ((index = 0; index < SHARDS; index++)); do
+    start_generator "$result-shard-$index" run "$1" --shard "$index/$SHARDS" "${options[@]}"
+    pids+=($!)
+  done
+  wait "${pids[@]}" # The merge fails if a shard has.
+  start_generator "$result" merge "$result"-shard-*.json
+  wait $!
+}
+
+# Usage: read_field RESULT NAME
+# Prints the integer part of a report's first field of that name.
+read_field() {
+  grep -so "\"$2\":[0-9]*" "$1.json" | sed -n '1s/.*://p'
+}
+
+# Usage: print_summary LABEL RESULT EXIT_CODE
+print_summary() {
+  local figures verdict="NOT within limits"
+  figures=$(sed -n 's/^Summary: //p' "$2.txt")
+  if [ "$(grep -so '"within_limits":[a-z]*' "$2.json" | tail -n 1)" = '"within_limits":true' ]; then
+    verdict="within limits"
+  fi
+  if (($3 != 0)); then
+    verdict="FAILED, see $2.txt and $2.log"
+    failure_count=$((failure_count + 1))
+  fi
+  if [ -z "$figures" ]; then
+    echo "$1: $verdict"
+    tail -n 3 "$2.log" >&2
+    return
+  fi
+  echo "$1: $figures; $(awk -F, -f "$benchmark_directory/lib/summarize-nodes.awk" \
+    -v from_ms="$(read_field "$2" measured_from_ms)" -v duration_s="$(read_field "$2" duration_s)" \
+    "$result.csv"); $verdict"
+}
