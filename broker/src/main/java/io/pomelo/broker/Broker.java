@@ -6,6 +6,7 @@ import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.BrokerEnvironment;
 import io.pomelo.broker.core.Dispatcher;
+import io.pomelo.broker.inspection.InspectionService;
 import io.pomelo.broker.producer.ProducerService;
 import io.pomelo.broker.producer.SessionTable;
 import io.pomelo.broker.queue.QueueTable;
@@ -105,6 +106,7 @@ public final class Broker implements StateMachine, RequestHandler {
             sessions,
             new ProducerService(context, sessions, queues, timers, transactions, diskUsage, quotas),
             consumers,
+            new InspectionService(context, queues, timers, transactions, consumers),
             new RetentionService(context, queues, consumers, diskUsage, quotas),
             quotas,
             // Last, so that a snapshot sends its large, long-lived files after the others.

@@ -2,8 +2,10 @@ package io.pomelo.broker;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.raft.machine.LocalReplicatedLog;
 import io.pomelo.storage.ManualExecutors;
+import io.pomelo.storage.log.LogRangeException;
 import io.pomelo.storage.log.LogRetention;
 import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.log.RecordReader;
@@ -50,6 +52,15 @@ public final class LocalLogStorage implements RecordReader, LogRetention {
       records.writeBytes(log.readBytes(positions[i], sizes[i]));
     }
     completeRead(() -> callback.onRead(records));
+  }
+
+  @Override
+  public void readHeader(long position, ReadCallback callback) {
+    if (position < startPosition || position + MessageRecord.HEADER_SIZE > log.getEndPosition()) {
+      completeRead(() -> callback.onFailure(new LogRangeException("no log position " + position)));
+    } else {
+      readRecords(new long[] {position}, new int[] {MessageRecord.HEADER_SIZE}, 1, callback);
+    }
   }
 
   @Override

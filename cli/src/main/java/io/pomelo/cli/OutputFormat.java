@@ -26,7 +26,7 @@ public enum OutputFormat {
     @Override
     String formatRows(String listName, List<?> rows) {
       if (rows.isEmpty()) {
-        return "No " + listName + ".";
+        return "No " + listName.replace('_', ' ') + ".";
       }
       JsonNode array = MapperHolder.MAPPER.valueToTree(rows);
       List<List<String>> lines = new ArrayList<>();

@@ -2,7 +2,6 @@ package io.pomelo.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.pomelo.cli.admin.TimerCommand;
 import io.pomelo.cli.admin.TopicCommand;
 import io.pomelo.cli.admin.TransactionCommand;
 import io.pomelo.cli.bench.BenchCommand;
@@ -10,6 +9,10 @@ import io.pomelo.cli.bench.DemoCommand;
 import io.pomelo.cli.cluster.ClusterCommand;
 import io.pomelo.cli.cluster.ServerCommand;
 import io.pomelo.cli.consume.ConsumeCommand;
+import io.pomelo.cli.inspect.ConsumerGroupCommand;
+import io.pomelo.cli.inspect.DeadLetterCommand;
+import io.pomelo.cli.inspect.MessageCommand;
+import io.pomelo.cli.inspect.TimerCommand;
 import io.pomelo.cli.produce.ProduceCommand;
 import io.pomelo.cli.storage.StorageCommand;
 import io.pomelo.protocol.Units;
@@ -36,11 +39,15 @@ import picocli.CommandLine.TypeConversionException;
       TopicCommand.class,
       ProduceCommand.class,
       ConsumeCommand.class,
+      MessageCommand.class,
+      ConsumerGroupCommand.class,
+      DeadLetterCommand.class,
       TransactionCommand.class,
       TimerCommand.class,
       StorageCommand.class,
       BenchCommand.class,
       DemoCommand.class,
+      CompletionCommand.class,
     })
 public final class PomeloCommand {
   @Option(
@@ -70,7 +77,7 @@ public final class PomeloCommand {
 
   /** Returns a parser for {@code rootCommand} with this program's units and error output. */
   public static CommandLine createCommandLine(Object rootCommand) {
-    return new CommandLine(rootCommand)
+    return HelpExamples.addHelpSection(new CommandLine(rootCommand))
         .registerConverter(Duration.class, createConverter(Units::parseDuration))
         .setCaseInsensitiveEnumValuesAllowed(true)
         // A message body or key may start with '@'.

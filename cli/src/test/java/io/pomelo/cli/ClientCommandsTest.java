@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Runs {@code topic}, {@code produce}, {@code transaction} and {@code timer} on real nodes. */
+/** Runs the commands that send, inspect and administer, on real nodes. */
 class ClientCommandsTest extends ClusterTestBase {
   private static final InputStream STANDARD_INPUT = System.in;
 
@@ -61,6 +61,89 @@ class ClientCommandsTest extends ClusterTestBase {
     runCommand("n\n", "topic", "delete", topic).assertError(1, "not confirmed");
     runJson("topic", "delete", topic, "--force");
     runCommand("", "topic", "describe", topic).assertError(1, topic, "does not exist");
+  }
+
+  @Test
+  void findsMessagesAndTimersWithTheirStates() {
+    List<JsonNode> results =
+        parseLines(
+            runCommand(
+                """
+    {"key":"k","body":"line\\nbreak"}
+    {"key":"k","body":"created","transaction":"open"}
+    {"key":"k","body":"paid"}
+    {"key":"k","body":"timeout","delay_ms":600000}
+    """,
+                "produce",
+                topic,
+                "--producer-group",
+                topic));
+    String transactionId = results.get(1).get("transaction_id").asString();
+
+    assertThat(
+            runJson("message", "find", "--topic", topic, "--key", "k", "--from", "-1h")
+                .findValuesAsString("state"))
+        .containsExactly("visible", "half", "waiting", "scheduled");
+    CommandResult table = runCommand("", "message", "find", "--topic", topic, "--limit", "3");
+    assertThat(table.output())
+        .hasLineCount(4)
+        .contains("waiting behind transaction " + transactionId);
+    assertThat(table.errorOutput()).contains("first 3 rows");
+    assertThat(runJson("message", "get", transactionId).get("body").asString())
+        .isEqualTo("created");
+    assertThat(
+            runJson("transaction", "list", "--producer-group", topic, "--blocking")
+                .findValuesAsString("waiting_count"))
+        .containsExactly("1");
+    assertThat(runJson("timer", "list", "--topic", topic).findValues("timer_handle"))
+        .containsExactly(results.get(3).get("timer_handle"));
+    assertThat(
+            runJson("timer", "count", "--from", "+8m", "--to", "+11m").findValuesAsString("count"))
+        .containsExactly("1");
+
+    runJson("transaction", "rollback", transactionId, "--force");
+    runCommand("", "message", "get", transactionId).assertError(1, "rolled back");
+    runCommand("", "message", "get", "17").assertError(1, "message id '17'");
+    runCommand("", "message", "find", "--from", "yesterday").assertError(2, "time 'yesterday'");
+    runCommand("", "message", "find", "--limit", "0").assertError(2, "--limit is 0");
+  }
+
+  @Test
+  void deadLettersResetsAndDeletesASubscription() {
+    String secondId =
+        produceLines(formatLine("small", "").repeat(3)).get(1).get("message_id").asString();
+    String group = "group-" + topic;
+    runJson("consume", topic, "--group", group, "--count", "1");
+    assertThat(getLag(group)).isEqualTo(2);
+
+    runCommand("n\n", "dead-letter", "add", group, secondId).assertError(1, "not confirmed");
+    runJson("dead-letter", "add", group, secondId, "--force");
+    assertThat(getLag(group)).isEqualTo(1);
+    assertThat(runJson("dead-letter", "list", group).findValuesAsString("original_message_id"))
+        .containsExactly(secondId);
+    runCommand("", "dead-letter", "redeliver", group).assertError(2, "--all");
+    runCommand("y\n", "dead-letter", "discard", group, secondId)
+        .assertError(1, "not a dead letter");
+    runJson("dead-letter", "redeliver", group, "--all", "--force");
+    assertThat(getLag(group)).isEqualTo(2);
+
+    runJson("consumer-group", "reset", group, "--topic", topic, "--to-latest", "--dry-run");
+    runCommand("n\n", "consumer-group", "reset", group, "--topic", topic, "--to-latest")
+        .assertError(1, "skipping 2");
+    runCommand(
+            "", "consumer-group", "reset", group, "--topic", topic, "--to-latest", "--queue", "9")
+        .assertError(1, "no queues [9]");
+    assertThat(getLag(group)).isEqualTo(2);
+    runJson("consumer-group", "reset", group, "--topic", topic, "--to-time", "-1h", "--force");
+    assertThat(getLag(group)).isEqualTo(3);
+
+    assertThat(runCommand("", "consumer-group", "list").output()).contains(group);
+    runJson("consumer-group", "delete", group, "--force");
+    runCommand("", "consumer-group", "describe", group).assertError(1, "does not exist");
+  }
+
+  private long getLag(String group) {
+    return runJson("consumer-group", "describe", group).at("/subscriptions/0/lag").asLong();
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.node.NodeStatus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Administers topics and transactions, and inspects the cluster. It is thread-safe and needs no
@@ -69,10 +70,31 @@ public interface AdminClient {
 
   CompletableFuture<NodeStatus> getNodeStatusAsync(int nodeId);
 
-  /** Returns the open transactions of all broker groups, oldest first. */
-  List<OpenTransaction> listTransactions();
+  /** Returns the operations on consumer groups: lag, blocked keys, resets and deletion. */
+  ConsumerGroupAdmin getConsumerGroups();
 
-  CompletableFuture<List<OpenTransaction>> listTransactionsAsync();
+  /** Returns the searches for messages and timers. */
+  MessageAdmin getMessages();
+
+  DeadLetterAdmin getDeadLetters();
+
+  /** Returns the open transactions of all broker groups, oldest first. */
+  default List<OpenTransaction> listTransactions() {
+    return listTransactions(transaction -> true, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Returns the oldest {@code maxCount} open transactions that pass {@code filter}, which must not
+   * block.
+   */
+  List<OpenTransaction> listTransactions(Predicate<OpenTransaction> filter, int maxCount);
+
+  default CompletableFuture<List<OpenTransaction>> listTransactionsAsync() {
+    return listTransactionsAsync(transaction -> true, Integer.MAX_VALUE);
+  }
+
+  CompletableFuture<List<OpenTransaction>> listTransactionsAsync(
+      Predicate<OpenTransaction> filter, int maxCount);
 
   /** Has the same effect as {@link Transaction#commit}. */
   void commitTransaction(String transactionId);

@@ -1,12 +1,14 @@
 package io.pomelo.client;
 
 /**
- * A transaction that has no decision.
+ * A transaction that has no decision. A check names the topic and key of its first message. A
+ * listing names those that it blocks, if any, and prefers the key with the most waiting messages.
  *
- * @param topic the topic of its first message; empty if that topic was deleted
- * @param key the key of its first message. Several transactions may share it.
+ * @param topic empty if the topic was deleted
+ * @param key several transactions may share it
  * @param preparedAtMs when the broker stored it, in epoch milliseconds
  * @param checkCount the number of checks that the current leader has sent
+ * @param waitingCount the messages that wait behind it; 0 in a check
  */
 public record OpenTransaction(
     String transactionId,
@@ -15,4 +17,5 @@ public record OpenTransaction(
     String key,
     int messageCount,
     long preparedAtMs,
-    int checkCount) {}
+    int checkCount,
+    int waitingCount) {}

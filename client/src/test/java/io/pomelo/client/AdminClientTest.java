@@ -133,7 +133,7 @@ class AdminClientTest {
                       ? List.of()
                       : List.of(
                           new TransactionDescription(
-                              position, "checkout", "orders", "key", 1, position, 0))));
+                              position, "checkout", "orders", "key", 1, position, 0, 0))));
         });
 
     assertThat(cluster.awaitResult(admin.listTransactionsAsync()))

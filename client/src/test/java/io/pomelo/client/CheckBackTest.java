@@ -75,7 +75,7 @@ class CheckBackTest {
   void ignoresChecksOfOtherProducerGroups() {
     assertThat(
             pushChecks(
-                List.of(new TransactionDescription(1, "other", "orders", "COMMITTED", 1, 0, 1))))
+                List.of(new TransactionDescription(1, "other", "orders", "COMMITTED", 1, 0, 1, 0))))
         .isEmpty();
   }
 
@@ -113,7 +113,8 @@ class CheckBackTest {
       cluster.awaitResult(
           producer.prepareAsync(FakeCluster.createMessage(FakeCluster.findKey(0, 0), "created")));
       long position = group.records.get(group.records.size() - 1).position();
-      transactions.add(new TransactionDescription(position, "checkout", "orders", answer, 1, 0, 1));
+      transactions.add(
+          new TransactionDescription(position, "checkout", "orders", answer, 1, 0, 1, 0));
     }
     return transactions;
   }

@@ -21,6 +21,22 @@ import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.consumer.StreamQueue;
 import io.pomelo.protocol.consumer.UpdateStreamRequest;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.inspection.BlockingMessage;
+import io.pomelo.protocol.inspection.ChangeProgressRequest;
+import io.pomelo.protocol.inspection.ChangeProgressRequest.Action;
+import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
+import io.pomelo.protocol.inspection.CountTimersRequest;
+import io.pomelo.protocol.inspection.Cursor;
+import io.pomelo.protocol.inspection.FindMessagesRequest;
+import io.pomelo.protocol.inspection.FindMessagesRequest.Source;
+import io.pomelo.protocol.inspection.HandlerFailure;
+import io.pomelo.protocol.inspection.ListSubscriptionsRequest;
+import io.pomelo.protocol.inspection.LocateMessageRequest;
+import io.pomelo.protocol.inspection.MessageFilter;
+import io.pomelo.protocol.inspection.ReportFailuresRequest;
+import io.pomelo.protocol.inspection.SubscriptionId;
+import io.pomelo.protocol.inspection.SubscriptionPageRequest;
+import io.pomelo.protocol.inspection.TopicFailures;
 import io.pomelo.protocol.metadata.AlterTopicRequest;
 import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
@@ -40,6 +56,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -62,6 +79,8 @@ class RequestFuzzTest {
           createProducerScript(state),
           createDecisionScript(state),
           createGroupScript(state),
+          createSearchScript(state),
+          createSubscriptionScript(state),
           createStreamScript(state));
     }
   }
@@ -149,6 +168,53 @@ class RequestFuzzTest {
                         0, 1, new QueueProgress(0, List.of(new OffsetRange(1, 2))), true)))),
         createStep(RequestScript.ADVANCE_SECOND),
         createStep(FrameType.LEAVE_GROUP, new LeaveGroupRequest(membershipId)));
+  }
+
+  private static byte[] createSearchScript(RequestScript state) {
+    MessageFilter filter =
+        new MessageFilter(
+            state.topic.topicId(), KeyHash.NO_KEY, MessageFilter.ANY, 0, Long.MAX_VALUE);
+    Function<Source, Encodable> createSearch =
+        source ->
+            createStep(
+                FrameType.FIND_MESSAGES,
+                new FindMessagesRequest(source, 0, filter, Cursor.START, 2, 3));
+    return encodeSteps(
+        createStep(RequestScript.EVICT_CACHE),
+        createSearch.apply(Source.TRANSACTIONS),
+        createSearch.apply(Source.TIMERS),
+        createSearch.apply(Source.QUEUE),
+        createStep(FrameType.LOCATE_MESSAGE, new LocateMessageRequest(state.timerPosition)),
+        createStep(FrameType.COUNT_TIMERS, new CountTimersRequest(0, Long.MAX_VALUE, Cursor.START)),
+        createStep(RequestScript.APPLY_COMMANDS));
+  }
+
+  private static byte[] createSubscriptionScript(RequestScript state) {
+    SubscriptionId subscription = new SubscriptionId("stock", state.topic.topicId());
+    BlockingMessage blocking =
+        new BlockingMessage(0, 1, 0, 0, "order", new HandlerFailure(1, 0, "failed"));
+    Function<Action, Encodable> createChange =
+        action ->
+            createStep(
+                FrameType.CHANGE_PROGRESS,
+                new ChangeProgressRequest(
+                    subscription, true, action, List.of(new QueueOffset(0, 0))));
+    return encodeSteps(
+        createStep(
+            FrameType.REPORT_FAILURES,
+            new ReportFailuresRequest(
+                state.member.getMembershipId(),
+                List.of(new TopicFailures(subscription.topicId(), 1, List.of(blocking))))),
+        createChange.apply(Action.ACKNOWLEDGE),
+        createChange.apply(Action.REDELIVER),
+        createChange.apply(Action.RESET),
+        createStep(RequestScript.APPLY_COMMANDS),
+        createStep(FrameType.LIST_SUBSCRIPTIONS, new ListSubscriptionsRequest("", Cursor.START)),
+        createStep(
+            FrameType.LIST_QUEUE_PROGRESS, new SubscriptionPageRequest(subscription, Cursor.START)),
+        createStep(FrameType.LIST_MEMBERS, new SubscriptionPageRequest(subscription, Cursor.START)),
+        createStep(FrameType.LEAVE_GROUP, new LeaveGroupRequest(state.member.getMembershipId())),
+        createStep(FrameType.DELETE_SUBSCRIPTION, subscription));
   }
 
   private static byte[] createStreamScript(RequestScript state) {

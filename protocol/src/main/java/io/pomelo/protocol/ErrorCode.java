@@ -68,7 +68,11 @@ public enum ErrorCode {
   STALE_EPOCH(121),
   /** The subscription differs from that of the group's other members. */
   SUBSCRIPTION_CONFLICT(122),
-  STREAM_NOT_FOUND(123);
+  STREAM_NOT_FOUND(123),
+  SUBSCRIPTION_NOT_FOUND(124),
+
+  /** No half, waiting, scheduled or visible message has the id. */
+  MESSAGE_NOT_FOUND(180);
 
   private static final Map<Integer, ErrorCode> BY_CODE =
       Arrays.stream(values()).collect(Collectors.toMap(ErrorCode::getCode, Function.identity()));

@@ -12,9 +12,11 @@ import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueListener;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.frame.ClientConnection;
+import io.pomelo.protocol.inspection.GroupDelivery;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import java.util.List;
 import java.util.Optional;
 
 /** Connects consumer groups, delivery streams and fetches to the broker's events. */
@@ -45,7 +47,17 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
     return groups.findSlowestSubscription(queueId);
   }
 
-  /** Returns a replicated number that increases whenever a subscription is created. */
+  /**
+   * Returns each subscription's progress for the message at {@code offset} and {@code position}.
+   */
+  public List<GroupDelivery> listDeliveries(int queueId, long offset, long position) {
+    return coordinator.listDeliveries(queueId, offset, position);
+  }
+
+  /**
+   * Returns a replicated number that increases whenever a subscription is created, deleted or moved
+   * back.
+   */
   public long getSubscriptionVersion() {
     return groups.getSubscriptionVersion();
   }

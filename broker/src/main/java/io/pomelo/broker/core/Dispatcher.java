@@ -50,6 +50,19 @@ public final class Dispatcher {
     }
   }
 
+  /** Like {@link #registerRequestHandler}, for a request that followers redirect to the leader. */
+  public <T> void registerLeaderHandler(
+      FrameType type, Function<ByteBuf, T> decoder, BiConsumer<Request, T> handler) {
+    registerRequestHandler(
+        type,
+        decoder,
+        (request, body) -> {
+          if (proposer.checkLeadership(request)) {
+            handler.accept(request, body);
+          }
+        });
+  }
+
   public void registerCommandHandler(int commandType, CommandHandler handler) {
     if (commandHandlers.put(commandType, handler) != null) {
       throw new IllegalStateException("command type " + commandType + " has two handlers");

@@ -84,11 +84,17 @@ public final class VisibilityTimeline implements Encodable {
 
   /** Returns a visible position below which every message became visible before {@code timeMs}. */
   public long findPositionByTime(long timeMs) {
-    int index = 0;
-    while (index < spans.size() && spans.get(index).latestTimestampMs < timeMs) {
-      index++;
-    }
+    int index = countSpansBefore(timeMs);
     return index == 0 ? 0 : getStartPosition(index);
+  }
+
+  /**
+   * Returns a log position from which every command has a timestamp of at least {@code timeMs}, or
+   * Long.MAX_VALUE.
+   */
+  public long findPositionAfterTime(long timeMs) {
+    int index = countSpansBefore(timeMs);
+    return index == spans.size() ? Long.MAX_VALUE : getStartPosition(index + 1);
   }
 
   /**
@@ -100,6 +106,14 @@ public final class VisibilityTimeline implements Encodable {
       index--;
     }
     return getStartPosition(index);
+  }
+
+  private int countSpansBefore(long timeMs) {
+    int count = 0;
+    while (count < spans.size() && spans.get(count).latestTimestampMs < timeMs) {
+      count++;
+    }
+    return count;
   }
 
   private long getStartPosition(int index) {

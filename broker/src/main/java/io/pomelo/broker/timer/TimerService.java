@@ -5,14 +5,17 @@ import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.inspection.TimerCount;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.compaction.ReferenceScan;
 import io.pomelo.storage.queue.QueueStoreContext;
 import io.pomelo.storage.repair.RepairableStore;
 import io.pomelo.storage.schedule.ScheduleStore;
+import io.pomelo.storage.schedule.TimerQuery;
 import io.pomelo.storage.schedule.TimerSink;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -112,6 +115,16 @@ public final class TimerService implements BrokerComponent {
    */
   public ReferenceScan scanReferences(long endPosition) {
     return store.scanReferences(endPosition);
+  }
+
+  /** See {@link ScheduleStore#searchTimers}. */
+  public void searchTimers(TimerQuery query, TimerQuery.Listener listener) {
+    store.searchTimers(query, listener);
+  }
+
+  /** See {@link ScheduleStore#countTimers}. */
+  public List<TimerCount> countTimers(long fromMs, long toMs, int maxCount) {
+    return store.countTimers(fromMs, toMs, maxCount);
   }
 
   public RepairableStore getRepairableStore() {

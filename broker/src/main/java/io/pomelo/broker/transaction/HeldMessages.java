@@ -31,16 +31,18 @@ final class HeldMessages {
   private static final int STATE = 6;
   private static final int NEXT_IN_TRANSACTION = 7;
   private static final int NEXT_IN_FIFO = 8;
+  private static final int TRANSACTION_POSITION = 9;
 
   /** The value of NEXT_IN_FIFO for a message that is in no FIFO. */
   private static final int NOT_IN_FIFO = -2;
 
-  private final RowPool rows = new RowPool(NEXT_IN_FIFO + 1);
+  private final RowPool rows = new RowPool(TRANSACTION_POSITION + 1);
 
   /** Adds an undecided reference to the record at {@code index}, stored at log {@code position}. */
   int addMessage(ByteBuf buffer, int index, long position) {
     int message = allocateMessage();
     rows.set(message, POSITION, position);
+    rows.set(message, TRANSACTION_POSITION, position);
     rows.set(message, SIZE, MessageRecord.getSize(buffer, index));
     rows.set(message, QUEUE_ID, MessageRecord.getQueueId(buffer, index));
     rows.set(message, TAG_HASH, Integer.toUnsignedLong(MessageRecord.getTagHash(buffer, index)));
@@ -55,6 +57,7 @@ final class HeldMessages {
     for (int column = 0; column < STATE; column++) {
       rows.set(message, column, Wire.readVarLong(source));
     }
+    rows.set(message, TRANSACTION_POSITION, getPosition(message));
     return message;
   }
 
@@ -130,6 +133,17 @@ final class HeldMessages {
 
   void setNextInTransaction(int message, int next) {
     rows.set(message, NEXT_IN_TRANSACTION, next);
+    rows.set(next, TRANSACTION_POSITION, getTransactionPosition(message));
+  }
+
+  /** Returns the position of the transaction of an undecided message. */
+  long getTransactionPosition(int message) {
+    return rows.get(message, TRANSACTION_POSITION);
+  }
+
+  /** Returns a number above the row of every message. */
+  int getRowLimit() {
+    return rows.getCapacity();
   }
 
   boolean isInFifo(int message) {
@@ -151,7 +165,7 @@ final class HeldMessages {
   private int allocateMessage() {
     int message = rows.allocateRow();
     setState(message, State.UNDECIDED);
-    setNextInTransaction(message, RowPool.NO_ROW);
+    rows.set(message, NEXT_IN_TRANSACTION, RowPool.NO_ROW);
     setNextInFifo(message, NOT_IN_FIFO);
     return message;
   }

@@ -45,6 +45,18 @@ final class KeyFifos implements Encodable {
     return fifo == NO_ROW ? 0 : fifos.getInt(fifo, LENGTH);
   }
 
+  /** Returns the first message of the FIFO that contains {@code message}. */
+  int getHead(int message) {
+    return fifos.getInt(findFifo(getOrderKey(message)), HEAD);
+  }
+
+  /** Returns the number of messages behind {@code message} if it heads a FIFO, and otherwise 0. */
+  int countSuccessors(int message) {
+    return messages.isInFifo(message) && getHead(message) == message
+        ? getLength(getOrderKey(message)) - 1
+        : 0;
+  }
+
   /** Appends a message. A decided message may only join an existing FIFO. */
   void appendMessage(int message) {
     long orderKey = getOrderKey(message);

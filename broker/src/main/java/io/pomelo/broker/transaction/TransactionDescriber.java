@@ -60,9 +60,13 @@ final class TransactionDescriber {
     }
 
     void addTransaction(int transaction) {
-      int message = transactions.getFirstMessage(transaction);
-      long position = messages.getPosition(message);
-      positions[getSize()] = position;
+      addTransaction(transaction, transactions.getFirstMessage(transaction), 0);
+    }
+
+    /** Describes a transaction by the topic and key of {@code message}, which is one of its own. */
+    void addTransaction(int transaction, int message, int waitingCount) {
+      long position = transactions.getPosition(transaction);
+      positions[getSize()] = messages.getPosition(message);
       sizes[getSize()] = messages.getSize(message);
       byteCount += messages.getSize(message);
       TopicMetadata topic = queues.findTopic(messages.getQueueId(message));
@@ -79,7 +83,8 @@ final class TransactionDescriber {
                   key,
                   messageCount,
                   preparedAtMs,
-                  checkCount));
+                  checkCount,
+                  waitingCount));
     }
 
     void readDescriptions(java.util.function.Consumer<TransactionList> callback) {

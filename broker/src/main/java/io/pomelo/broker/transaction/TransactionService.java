@@ -81,9 +81,9 @@ public final class TransactionService implements BrokerComponent {
         DecideTransactionsRequest::decode,
         (request, decisions) ->
             context.proposer().proposeRequest(request, DECIDE_TRANSACTIONS, decisions));
-    dispatcher.registerRequestHandler(
+    dispatcher.registerLeaderHandler(
         FrameType.GRANT_CHECK_CREDITS, GrantCheckCreditsRequest::decode, this::handleGrantCredits);
-    dispatcher.registerRequestHandler(
+    dispatcher.registerLeaderHandler(
         FrameType.LIST_TRANSACTIONS, ListTransactionsRequest::decode, this::handleList);
     dispatcher.registerCommandHandler(DECIDE_TRANSACTIONS, this::applyDecisions);
     dispatcher.registerCommandHandler(RELEASE_MESSAGES, _ -> applyRelease());
@@ -133,6 +133,16 @@ public final class TransactionService implements BrokerComponent {
     if (checker != null) {
       checker.onSessionDisconnected(sessionId);
     }
+  }
+
+  /** Returns a scan of the held messages from {@code firstRow}, which is not negative. */
+  public HeldMessageScan scanHeldMessages(long firstRow) {
+    return new HeldMessageScan(messages, fifos, firstRow);
+  }
+
+  /** Returns whether the transaction at {@code position} is remembered as rolled back. */
+  public boolean wasRolledBack(long position) {
+    return history.containsDecision(position, false);
   }
 
   public int getOpenCount() {
@@ -236,24 +246,36 @@ public final class TransactionService implements BrokerComponent {
   }
 
   private void handleGrantCredits(Request request, GrantCheckCreditsRequest grant) {
-    if (context.proposer().checkLeadership(request)) {
-      Objects.requireNonNull(checker)
-          .setCredits(grant.producerGroup(), request.connection(), grant.credits());
-      request.sendResponse(Encodable.EMPTY);
-    }
+    Objects.requireNonNull(checker)
+        .setCredits(grant.producerGroup(), request.connection(), grant.credits());
+    request.sendResponse(Encodable.EMPTY);
   }
 
   private void handleList(Request request, ListTransactionsRequest page) {
 
-    if (context.proposer().checkLeadership(request)) {
-      TransactionDescriber.Batch batch = describer.newBatch();
-      for (int transaction = transactions.findTransactionAfter(page.afterPosition());
-          transaction != NO_ROW && !batch.isFull();
-          transaction = transactions.getNext(transaction)) {
-        batch.addTransaction(transaction);
-      }
-      batch.readDescriptions(request::sendResponse);
+    TransactionDescriber.Batch batch = describer.newBatch();
+    for (int transaction = transactions.findTransactionAfter(page.afterPosition());
+        transaction != NO_ROW && !batch.isFull();
+        transaction = transactions.getNext(transaction)) {
+      addWithBlockedKey(batch, transaction);
     }
+    batch.readDescriptions(request::sendResponse);
+  }
+
+  private void addWithBlockedKey(TransactionDescriber.Batch batch, int transaction) {
+    int blocking = transactions.getFirstMessage(transaction);
+    int waitingCount = 0;
+    for (int message = blocking;
+        message != NO_ROW;
+        message = messages.getNextInTransaction(message)) {
+      waitingCount += fifos.countSuccessors(message);
+      if (messages.isInFifo(message)
+          && (!messages.isInFifo(blocking)
+              || fifos.countSuccessors(message) > fifos.countSuccessors(blocking))) {
+        blocking = message;
+      }
+    }
+    batch.addTransaction(transaction, blocking, waitingCount);
   }
 
   private boolean applyDecisions(Command command) {

@@ -40,7 +40,7 @@ class TransactionCheckerTest {
     assertThat(takeChecks())
         .containsExactly(
             new TransactionDescription(
-                position, "checkout", "orders", "order-1", 1, preparedAtMs, 1));
+                position, "checkout", "orders", "order-1", 1, preparedAtMs, 1, 0));
     fixture.advanceMs(7000);
     assertThat(takeChecks())
         .extracting(TransactionDescription::checkCount)

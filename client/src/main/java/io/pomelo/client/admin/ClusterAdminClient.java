@@ -1,12 +1,18 @@
 package io.pomelo.client.admin;
 
 import io.pomelo.client.AdminClient;
+import io.pomelo.client.ConsumerGroupAdmin;
+import io.pomelo.client.DeadLetterAdmin;
+import io.pomelo.client.MessageAdmin;
 import io.pomelo.client.OpenTransaction;
 import io.pomelo.client.TopicSettings;
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.Callback;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.cluster.RequestException;
+import io.pomelo.client.inspection.ClusterConsumerGroupAdmin;
+import io.pomelo.client.inspection.ClusterDeadLetterAdmin;
+import io.pomelo.client.inspection.ClusterMessageAdmin;
 import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.client.transaction.TransactionDecider;
 import io.pomelo.client.transaction.TransactionListing;
@@ -28,6 +34,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -122,13 +129,30 @@ public final class ClusterAdminClient implements AdminClient {
   }
 
   @Override
-  public List<OpenTransaction> listTransactions() {
-    return runBlocking(this::listTransactionsAsync);
+  public ConsumerGroupAdmin getConsumerGroups() {
+    return new ClusterConsumerGroupAdmin(cluster);
   }
 
   @Override
-  public CompletableFuture<List<OpenTransaction>> listTransactionsAsync() {
-    return cluster.submitOperation(callback -> new TransactionListing(cluster, callback).start());
+  public MessageAdmin getMessages() {
+    return new ClusterMessageAdmin(cluster);
+  }
+
+  @Override
+  public DeadLetterAdmin getDeadLetters() {
+    return new ClusterDeadLetterAdmin(cluster);
+  }
+
+  @Override
+  public List<OpenTransaction> listTransactions(Predicate<OpenTransaction> filter, int maxCount) {
+    return runBlocking(() -> listTransactionsAsync(filter, maxCount));
+  }
+
+  @Override
+  public CompletableFuture<List<OpenTransaction>> listTransactionsAsync(
+      Predicate<OpenTransaction> filter, int maxCount) {
+    return cluster.submitOperation(
+        callback -> new TransactionListing(cluster, filter, maxCount, callback).start());
   }
 
   @Override

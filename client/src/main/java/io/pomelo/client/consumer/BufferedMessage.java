@@ -122,6 +122,10 @@ final class BufferedMessage implements ReceivedMessage {
         + ")";
   }
 
+  long getPosition() {
+    return position;
+  }
+
   int getSize() {
     return record.capacity();
   }

@@ -77,7 +77,7 @@ public final class ConsumerFactory {
       return CompletableFuture.completedFuture(topics);
     }
     String name = TopicNames.getRetryTopic(options.consumerGroup());
-    return FailureHandler.createMissingTopic(cluster, name)
+    return FailureTopics.createMissingTopic(cluster, name)
         .thenCompose(created -> loadMetadata(metadata -> metadata.findTopic(name) != null))
         .thenApply(
             metadata -> {

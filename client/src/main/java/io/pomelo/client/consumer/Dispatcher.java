@@ -5,6 +5,7 @@ import io.pomelo.client.StopConsumingException;
 import io.pomelo.client.consumer.KeyFifo.State;
 import io.pomelo.protocol.consumer.DeliveryEntries;
 import io.pomelo.protocol.record.MessageRecord;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +32,7 @@ final class Dispatcher {
   private final Deadline lease;
   private final Refetcher refetcher;
   private final Runnable budgetListener;
+  private final BlockedKeys blockedKeys = new BlockedKeys();
 
   /** Stopped queues with running handlers. A newer grant of such a queue waits for them. */
   private final Map<Integer, OwnedQueue> stoppingQueues = new HashMap<>();
@@ -51,6 +53,10 @@ final class Dispatcher {
     this.lease = lease;
     this.refetcher = new Refetcher(context, replicas, budget, membershipId, this::advanceFifo);
     this.budgetListener = budgetListener;
+  }
+
+  BlockedKeys getBlockedKeys() {
+    return blockedKeys;
   }
 
   PrefetchBudget getBudget() {
@@ -192,7 +198,7 @@ final class Dispatcher {
     fifo.setFailureCount(fifo.getFailureCount() + 1);
     dropSuccessors(fifo);
     if (!failureHandler.isForwarded(message)) {
-      scheduleRetry(fifo);
+      scheduleRetry(fifo, failure);
       return;
     }
     failureHandler.forwardMessage(
@@ -202,7 +208,7 @@ final class Dispatcher {
           if (isStored || fifo.getQueue().isStopped()) {
             onTaskCompleted(fifo, isStored ? 1 : 0, null);
           } else {
-            scheduleRetry(fifo);
+            scheduleRetry(fifo, failure);
           }
           context.handlerPool().exchangeTasks();
         });
@@ -218,21 +224,37 @@ final class Dispatcher {
     appendMessage(fifo, failedMessage);
   }
 
-  private void scheduleRetry(KeyFifo fifo) {
+  private void scheduleRetry(KeyFifo fifo, Throwable failure) {
     BufferedMessage message = fifo.getFirstMessage();
     if (message.getSize() > MAX_BLOCKED_KEY_BYTES) {
       fifo.addDroppedOffset(removeFirstMessage(fifo).getOffset());
       budget.addReservedBytes(fifo.setReservedBytes(MAX_BLOCKED_KEY_BYTES));
     }
     fifo.setState(State.WAITING);
+    BlockedKeys.Entry blocked =
+        blockedKeys.recordFailure(
+            fifo.getQueue(), message, failure, context.getClock().getWallTimeMs());
+    blocked.startWaiting(() -> resumeBlockedFifo(fifo, blocked));
     context
         .getRuntime()
         .schedule(
-            context.options().retryPolicy().getDelayAfter(message.getAttempt()),
-            () -> {
-              advanceFifo(fifo);
-              context.handlerPool().exchangeTasks();
-            });
+            blocked.isSkipped()
+                ? Duration.ZERO
+                : context.options().retryPolicy().getDelayAfter(message.getAttempt()),
+            blocked::endWaiting);
+  }
+
+  private void resumeBlockedFifo(KeyFifo fifo, BlockedKeys.Entry blocked) {
+    if (blocked.isSkipped() && !fifo.getQueue().isStopped()) {
+      // A large message was dropped instead, and is not refetched once it is acknowledged.
+      if (fifo.getMessageCount() > 0) {
+        removeFirstMessage(fifo);
+      }
+      fifo.getQueue().acknowledgeOffset(blocked.getOffset());
+      fifo.setFailureCount(0);
+    }
+    advanceFifo(fifo);
+    context.handlerPool().exchangeTasks();
   }
 
   private void appendMessage(KeyFifo fifo, BufferedMessage message) {

@@ -4,17 +4,10 @@ import io.pomelo.client.Message;
 import io.pomelo.client.Producer;
 import io.pomelo.client.ProducerOptions;
 import io.pomelo.client.ReceivedMessage;
-import io.pomelo.client.TopicSettings;
-import io.pomelo.client.admin.ClusterAdminClient;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.producer.BatchingProducer;
-import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.PomeloException;
-import io.pomelo.protocol.metadata.ClusterMetadata;
-import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.TopicNames;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -39,21 +32,6 @@ final class FailureHandler {
     this.options = options;
     this.nextLogLine = new Deadline(cluster.getRuntime().getClock());
     this.nextForwardingLogLine = new Deadline(cluster.getRuntime().getClock());
-  }
-
-  /** Creates the topic {@code name} unless it exists. */
-  static CompletableFuture<?> createMissingTopic(ClusterClient cluster, String name) {
-    return cluster
-        .<ClusterMetadata>submitOperation(
-            callback ->
-                cluster
-                    .getMetadataCache()
-                    .loadTopics(List.of(name), cluster.getRequestTimeout(), callback))
-        .thenCompose(
-            metadata ->
-                metadata.findTopic(name) != null
-                    ? CompletableFuture.completedFuture(false)
-                    : createTopic(cluster, name));
   }
 
   /** Logs one failure per interval, because an outage of a database fails every handler call. */
@@ -109,23 +87,12 @@ final class FailureHandler {
     }
   }
 
-  private static CompletableFuture<Boolean> createTopic(ClusterClient cluster, String name) {
-    return new ClusterAdminClient(cluster)
-        .createTopicAsync(name, CreateTopicRequest.DEFAULT_QUEUE_COUNT, TopicSettings.NONE)
-        .thenApply(topic -> true)
-        .exceptionallyCompose(
-            failure ->
-                failure.getCause() instanceof PomeloException e
-                        && e.getErrorCode() == ErrorCode.TOPIC_EXISTS
-                    ? CompletableFuture.completedFuture(false)
-                    : CompletableFuture.failedFuture(failure));
-  }
-
   /** Concurrent dead letters share one attempt. */
   private CompletableFuture<?> createDeadLetterTopic() {
     if (deadLetterTopicCreation == null || deadLetterTopicCreation.isDone()) {
       deadLetterTopicCreation =
-          createMissingTopic(cluster, TopicNames.getDeadLetterTopic(options.consumerGroup()));
+          FailureTopics.createMissingTopic(
+              cluster, TopicNames.getDeadLetterTopic(options.consumerGroup()));
     }
     return deadLetterTopicCreation;
   }

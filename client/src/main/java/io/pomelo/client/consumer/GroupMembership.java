@@ -27,6 +27,7 @@ final class GroupMembership {
   private final long membershipId;
   private final DeliveryStream stream;
   private final ProgressCommitter committer;
+  private final FailureReporter failureReporter;
   private int version;
 
   GroupMembership(
@@ -43,6 +44,8 @@ final class GroupMembership {
     this.stream =
         new DeliveryStream(context, replicas, queues, dispatcher.getBudget(), membershipId);
     this.committer = new ProgressCommitter(context, leader, queues, membershipId);
+    this.failureReporter =
+        new FailureReporter(context, leader, dispatcher.getBlockedKeys(), membershipId);
   }
 
   long getMembershipId() {
@@ -60,6 +63,12 @@ final class GroupMembership {
   void poll() {
     stream.poll();
     committer.poll();
+    failureReporter.poll();
+    List<OwnedQueue> advancedQueues = queues.takeAdvancedQueues();
+    if (!advancedQueues.isEmpty()) {
+      stream.updateQueues(
+          advancedQueues.stream().map(OwnedQueue::getQueueId).toList(), advancedQueues);
+    }
   }
 
   /** Processes the grants and revocations that are newer than the known version. */

@@ -1,6 +1,7 @@
 package io.pomelo.client.consumer;
 
 import io.pomelo.client.ReceivedMessage;
+import io.pomelo.protocol.inspection.HandlerFailure;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -10,9 +11,15 @@ import org.jspecify.annotations.Nullable;
  * What a copy in a retry or dead-letter topic records about the original message, as properties.
  *
  * @param failureCount the failed handler calls before the copy was made
+ * @param failure the start of the last exception's description
  */
-record MessageOrigin(
-    String topic, String messageId, long createdAtMs, long deliverAtMs, int failureCount) {
+public record MessageOrigin(
+    String topic,
+    String messageId,
+    long createdAtMs,
+    long deliverAtMs,
+    int failureCount,
+    String failure) {
   private static final String PREFIX = "pomelo.origin.";
   private static final String TOPIC = PREFIX + "topic";
   private static final String MESSAGE_ID = PREFIX + "message_id";
@@ -20,24 +27,24 @@ record MessageOrigin(
   private static final String DELIVER_AT = PREFIX + "deliver_at_ms";
   private static final String FAILURE_COUNT = PREFIX + "failure_count";
   private static final String FAILURE = PREFIX + "failure";
-  private static final int MAX_FAILURE_LENGTH = 256;
 
   /** Returns null for a message that an application sent to the retry topic itself. */
-  static @Nullable MessageOrigin fromProperties(Map<String, String> properties) {
+  public static @Nullable MessageOrigin fromProperties(Map<String, String> properties) {
     try {
       return new MessageOrigin(
           properties.getOrDefault(TOPIC, ""),
           properties.getOrDefault(MESSAGE_ID, ""),
           Long.parseLong(properties.getOrDefault(CREATED_AT, "")),
           Long.parseLong(properties.getOrDefault(DELIVER_AT, "")),
-          Integer.parseInt(properties.getOrDefault(FAILURE_COUNT, "")));
+          Integer.parseInt(properties.getOrDefault(FAILURE_COUNT, "")),
+          properties.getOrDefault(FAILURE, ""));
     } catch (NumberFormatException e) {
       return null;
     }
   }
 
   /** Returns the entries of {@code properties} that the original message had. */
-  static Map<String, String> removeOriginProperties(Map<String, String> properties) {
+  public static Map<String, String> removeOriginProperties(Map<String, String> properties) {
     Map<String, String> remaining = new LinkedHashMap<>(properties);
     remaining.keySet().removeIf(name -> name.startsWith(PREFIX));
     return Collections.unmodifiableMap(remaining);
@@ -45,15 +52,31 @@ record MessageOrigin(
 
   /** Returns the properties for a copy of {@code message}, whose handler threw {@code failure}. */
   static Map<String, String> addOriginProperties(ReceivedMessage message, Throwable failure) {
+    return new MessageOrigin(
+            message.getTopic(),
+            message.getMessageId(),
+            message.getCreatedAtMs(),
+            message.getDeliverAtMs(),
+            message.getAttempt(),
+            describeFailure(failure))
+        .addToProperties(message.getProperties());
+  }
+
+  static String describeFailure(Throwable failure) {
     String description = failure.toString();
-    Map<String, String> properties = new LinkedHashMap<>(message.getProperties());
-    properties.put(TOPIC, message.getTopic());
-    properties.put(MESSAGE_ID, message.getMessageId());
-    properties.put(CREATED_AT, Long.toString(message.getCreatedAtMs()));
-    properties.put(DELIVER_AT, Long.toString(message.getDeliverAtMs()));
-    properties.put(FAILURE_COUNT, Integer.toString(message.getAttempt()));
-    properties.put(
-        FAILURE, description.substring(0, Math.min(description.length(), MAX_FAILURE_LENGTH)));
+    return description.substring(
+        0, Math.min(description.length(), HandlerFailure.MAX_ERROR_LENGTH));
+  }
+
+  /** Returns the original's properties, followed by this origin's. */
+  public Map<String, String> addToProperties(Map<String, String> originalProperties) {
+    Map<String, String> properties = new LinkedHashMap<>(originalProperties);
+    properties.put(TOPIC, topic);
+    properties.put(MESSAGE_ID, messageId);
+    properties.put(CREATED_AT, Long.toString(createdAtMs));
+    properties.put(DELIVER_AT, Long.toString(deliverAtMs));
+    properties.put(FAILURE_COUNT, Integer.toString(failureCount));
+    properties.put(FAILURE, failure);
     return properties;
   }
 }

@@ -10,9 +10,13 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One grant of a queue to this consumer, and the progress made under it. */
 final class OwnedQueue {
+  /** A longer range that the grant acknowledges is skipped by repositioning the delivery stream. */
+  private static final int MAX_STREAMED_RANGE = 16_384;
+
   private final OwnedQueues owner;
   private final SubscribedTopic topic;
   private final int queueIndex;
@@ -26,6 +30,11 @@ final class OwnedQueue {
   private int grantRangeIndex;
   private int runningTaskCount;
   private boolean progressChanged;
+
+  /**
+   * An earlier grant in this membership, which a reset replaced while its handlers were running.
+   */
+  private @Nullable OwnedQueue replacedQueue;
 
   /** Read by handler threads before each handler call. */
   private volatile boolean stopped;
@@ -74,7 +83,7 @@ final class OwnedQueue {
     }
     nextOffset = entries.getEndOffset();
     if (!entries.isRecord()
-        || isAcknowledgedInGrant(offset)
+        || trySkipAcknowledged(offset)
         || !topic.matchesTag(buffer, entries.getRecordIndex())) {
       markProgressChanged();
       return false;
@@ -84,12 +93,19 @@ final class OwnedQueue {
   }
 
   /** Returns whether an earlier owner acknowledged {@code offset}. Offsets must not decrease. */
-  private boolean isAcknowledgedInGrant(long offset) {
+  private boolean trySkipAcknowledged(long offset) {
     List<OffsetRange> ranges = grant.progress().ranges();
     while (grantRangeIndex < ranges.size() && ranges.get(grantRangeIndex).endOffset() <= offset) {
       grantRangeIndex++;
     }
-    return grantRangeIndex < ranges.size() && ranges.get(grantRangeIndex).startOffset() <= offset;
+    if (grantRangeIndex == ranges.size() || offset < ranges.get(grantRangeIndex).startOffset()) {
+      return false;
+    }
+    if (ranges.get(grantRangeIndex).endOffset() - offset > MAX_STREAMED_RANGE) {
+      nextOffset = ranges.get(grantRangeIndex).endOffset();
+      owner.onOffsetAdvanced(this);
+    }
+    return true;
   }
 
   boolean isPending(long offset) {
@@ -121,7 +137,14 @@ final class OwnedQueue {
 
   /** Returns whether the progress is final: no handler call is running or can start. */
   boolean isReleasable() {
-    return stopped && !hasRunningTasks();
+    return stopped
+        && !hasRunningTasks()
+        && (replacedQueue == null || !replacedQueue.hasRunningTasks());
+  }
+
+  /** Keeps this grant from being released while a handler call of {@code replaced} is running. */
+  void awaitHandlersOf(OwnedQueue replaced) {
+    replacedQueue = replaced.hasRunningTasks() ? replaced : replaced.replacedQueue;
   }
 
   KeyFifo getOrCreateFifo(long fifoKey) {

@@ -4,8 +4,10 @@ import io.pomelo.client.cluster.MessageId;
 import io.pomelo.protocol.consumer.QueueGrant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,7 @@ final class OwnedQueues {
   private final int groupId;
   private final Map<Integer, OwnedQueue> queuesById = new HashMap<>();
   private List<OwnedQueue> changedQueues = new ArrayList<>();
+  private final Set<OwnedQueue> advancedQueues = new LinkedHashSet<>();
   private volatile int queueCount;
 
   OwnedQueues(ConsumerContext context, int groupId) {
@@ -39,7 +42,10 @@ final class OwnedQueues {
   /** Adds a queue, and replaces an earlier grant of it. */
   OwnedQueue addQueue(SubscribedTopic topic, QueueGrant grant) {
     OwnedQueue queue = new OwnedQueue(this, topic, grant);
-    queuesById.put(grant.queueId(), queue);
+    OwnedQueue replaced = queuesById.put(grant.queueId(), queue);
+    if (replaced != null) {
+      queue.awaitHandlersOf(replaced);
+    }
     queueCount = queuesById.size();
     return queue;
   }
@@ -65,6 +71,17 @@ final class OwnedQueues {
     return queuesById.values().stream()
         .filter(queue -> queue.getTopic().metadata().topicId() == topicId)
         .toList();
+  }
+
+  /** Notes that {@code queue} has moved its next offset far ahead of the delivery stream. */
+  void onOffsetAdvanced(OwnedQueue queue) {
+    advancedQueues.add(queue);
+  }
+
+  List<OwnedQueue> takeAdvancedQueues() {
+    List<OwnedQueue> queues = advancedQueues.stream().filter(this::containsQueue).toList();
+    advancedQueues.clear();
+    return queues;
   }
 
   void onProgressChanged(OwnedQueue queue) {

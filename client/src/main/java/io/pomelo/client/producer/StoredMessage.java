@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * hyphens. The broker cancels without reading the timer, so only the checksum keeps an altered
  * handle from being reported as cancelled while its timer fires.
  */
-record StoredMessage(MessageId id, long deliverAtMs) implements SendResult {
+public record StoredMessage(MessageId id, long deliverAtMs) implements SendResult {
   private static final Pattern TIMER_HANDLE = Pattern.compile("(.+)-(\\d{1,18})-\\p{XDigit}{8}");
 
   /**

@@ -15,16 +15,25 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Predicate;
 
-/** Reads all pages of open transactions from the broker groups, in parallel, on the event loop. */
+/** Reads the oldest open transactions from the broker groups, in parallel, on the event loop. */
 public final class TransactionListing {
   private final ClusterClient cluster;
+  private final Predicate<OpenTransaction> filter;
+  private final int maxCount;
   private final Callback<List<OpenTransaction>> callback;
   private final List<OpenTransaction> transactions = new ArrayList<>();
   private int remainingGroupCount;
   private boolean failed;
 
-  public TransactionListing(ClusterClient cluster, Callback<List<OpenTransaction>> callback) {
+  public TransactionListing(
+      ClusterClient cluster,
+      Predicate<OpenTransaction> filter,
+      int maxCount,
+      Callback<List<OpenTransaction>> callback) {
+    this.filter = filter;
+    this.maxCount = Math.max(0, maxCount);
     this.cluster = cluster;
     this.callback = callback;
   }
@@ -44,15 +53,16 @@ public final class TransactionListing {
         description.key(),
         description.messageCount(),
         description.preparedAtMs(),
-        description.checkCount());
+        description.checkCount(),
+        description.waitingCount());
   }
 
   private void readGroups(ClusterMetadata metadata) {
     remainingGroupCount = metadata.getGroups().size();
-    metadata.getGroups().forEach(group -> readPage(group.groupId(), 0));
+    metadata.getGroups().forEach(group -> readPage(group.groupId(), 0, maxCount));
   }
 
-  private void readPage(int groupId, long afterPosition) {
+  private void readPage(int groupId, long afterPosition, int remainingCount) {
     Call<TransactionList> call =
         new Call<>(
             FrameType.LIST_TRANSACTIONS,
@@ -63,21 +73,27 @@ public final class TransactionListing {
         .sendWithRetries(
             call,
             cluster.getRequestTimeout(),
-            Callback.of(page -> handlePage(groupId, page.transactions()), this::reportFailure));
+            Callback.of(
+                page -> handlePage(groupId, page.transactions(), remainingCount),
+                this::reportFailure));
   }
 
-  private void handlePage(int groupId, List<TransactionDescription> page) {
+  private void handlePage(int groupId, List<TransactionDescription> page, int remainingCount) {
     UUID clusterId = cluster.getMetadataCache().getMetadata().getClusterId();
-    for (TransactionDescription description : page) {
-      transactions.add(
-          toOpenTransaction(
-              new MessageId(clusterId, groupId, description.position()), description));
-    }
-    if (!page.isEmpty()) {
-      readPage(groupId, page.get(page.size() - 1).position());
+    List<OpenTransaction> matches =
+        page.stream()
+            .map(
+                description ->
+                    toOpenTransaction(
+                        new MessageId(clusterId, groupId, description.position()), description))
+            .filter(filter)
+            .toList();
+    transactions.addAll(matches);
+    if (!page.isEmpty() && matches.size() < remainingCount) {
+      readPage(groupId, page.get(page.size() - 1).position(), remainingCount - matches.size());
     } else if (--remainingGroupCount == 0) {
       transactions.sort(Comparator.comparingLong(OpenTransaction::preparedAtMs));
-      callback.onResponse(List.copyOf(transactions));
+      callback.onResponse(transactions.stream().limit(maxCount).toList());
     }
   }
 

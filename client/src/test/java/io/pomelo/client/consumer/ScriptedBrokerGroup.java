@@ -28,6 +28,7 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Frames;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.frame.RequestHandler;
+import io.pomelo.protocol.inspection.ReportFailuresResponse;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.protocol.metadata.NodeMetadata;
@@ -271,6 +272,7 @@ final class ScriptedBrokerGroup {
             case JOIN_GROUP -> joinGroup();
             case HEARTBEAT -> describeAssignment(HeartbeatRequest.decode(body).membershipId());
             case COMMIT_PROGRESS -> commitProgress(CommitProgressRequest.decode(body));
+            case REPORT_FAILURES -> new ReportFailuresResponse(List.of());
             case FETCH -> fetchEntries(FetchRequest.decode(body));
             case DESCRIBE_QUEUES ->
                 new DescribeQueuesResponse(

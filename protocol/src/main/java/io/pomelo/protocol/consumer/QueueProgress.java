@@ -5,8 +5,10 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.Wire;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SortedSet;
 
 /**
  * The acknowledged offsets of one queue.
@@ -43,6 +45,44 @@ public record QueueProgress(long watermark, List<OffsetRange> ranges) implements
       }
     }
     return new QueueProgress(mergedWatermark, merged);
+  }
+
+  /** Returns whether {@code offset} is acknowledged. */
+  public boolean containsOffset(long offset) {
+    int index =
+        Collections.binarySearch(
+            ranges,
+            new OffsetRange(offset, offset),
+            Comparator.comparingLong(OffsetRange::startOffset));
+    int floorIndex = index >= 0 ? index : -index - 2;
+    return offset < (floorIndex < 0 ? watermark : ranges.get(floorIndex).endOffset());
+  }
+
+  /**
+   * Returns this progress with {@code offsets} acknowledged, as far as the limit on ranges allows.
+   */
+  public QueueProgress withOffsets(SortedSet<Long> offsets) {
+    return mergeWith(
+        new QueueProgress(
+            0, offsets.stream().map(offset -> new OffsetRange(offset, offset + 1)).toList()));
+  }
+
+  /** Returns this progress with {@code offsets}, of which there is at least one, unacknowledged. */
+  public QueueProgress withoutOffsets(SortedSet<Long> offsets) {
+    List<OffsetRange> acknowledged = new ArrayList<>(ranges);
+    acknowledged.add(0, new OffsetRange(0, watermark));
+    List<OffsetRange> remaining = new ArrayList<>();
+    for (OffsetRange range : acknowledged) {
+      long startOffset = range.startOffset();
+      for (long offset : offsets.subSet(startOffset, range.endOffset())) {
+        remaining.add(new OffsetRange(startOffset, offset));
+        startOffset = offset + 1;
+      }
+      remaining.add(new OffsetRange(startOffset, range.endOffset()));
+    }
+    remaining.removeIf(
+        range -> range.startOffset() == 0 || range.startOffset() == range.endOffset());
+    return new QueueProgress(Math.min(watermark, offsets.first()), remaining);
   }
 
   @Override

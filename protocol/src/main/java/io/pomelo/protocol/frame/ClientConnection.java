@@ -14,4 +14,9 @@ public interface ClientConnection {
   boolean isWritable();
 
   boolean isOpen();
+
+  /** Returns the client's HOST:PORT for display, or an empty string if it has none. */
+  default String getRemoteAddress() {
+    return "";
+  }
 }

@@ -5,12 +5,14 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
 
 /**
- * An open transaction.
+ * An open transaction, described by its first message or, in a listing, by the one that blocks the
+ * most others.
  *
- * @param topic the topic of its first message; empty if that topic was deleted
- * @param key the key of its first message; empty if it has none or the record is unreadable
+ * @param topic empty if the topic was deleted
+ * @param key empty if the message has none or the record is unreadable
  * @param preparedAtMs the leader's time when it stored the half messages
  * @param checkCount the number of checks that the current leader has sent
+ * @param waitingCount the messages behind it in the FIFOs that it heads; 0 in a check
  */
 public record TransactionDescription(
     long position,
@@ -19,7 +21,8 @@ public record TransactionDescription(
     String key,
     int messageCount,
     long preparedAtMs,
-    int checkCount)
+    int checkCount,
+    int waitingCount)
     implements Encodable {
   public static TransactionDescription decode(ByteBuf source) {
     return new TransactionDescription(
@@ -29,6 +32,7 @@ public record TransactionDescription(
         Wire.readString(source),
         Wire.readVarInt(source),
         source.readLong(),
+        Wire.readVarInt(source),
         Wire.readVarInt(source));
   }
 
@@ -41,5 +45,6 @@ public record TransactionDescription(
     Wire.writeVarInt(target, messageCount);
     target.writeLong(preparedAtMs);
     Wire.writeVarInt(target, checkCount);
+    Wire.writeVarInt(target, waitingCount);
   }
 }

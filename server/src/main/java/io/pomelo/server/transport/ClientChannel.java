@@ -4,8 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.netty.util.NetUtil;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.frame.ClientConnection;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -56,6 +58,13 @@ final class ClientChannel implements ClientConnection {
   @Override
   public ByteBufAllocator getAllocator() {
     return channel.alloc();
+  }
+
+  @Override
+  public String getRemoteAddress() {
+    return channel.remoteAddress() instanceof InetSocketAddress address
+        ? NetUtil.toSocketAddressString(address)
+        : "";
   }
 
   @Override

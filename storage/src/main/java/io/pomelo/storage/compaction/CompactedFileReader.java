@@ -56,6 +56,28 @@ final class CompactedFileReader {
   }
 
   /**
+   * Returns the record at {@code position}, whose size the caller does not know.
+   *
+   * @throws LogRangeException if the file does not hold it
+   */
+  static ByteBuf readRecord(FileSystem fileSystem, Path path, CompactedFile file, long position)
+      throws IOException {
+    try (FileHandle handle = fileSystem.open(path, OpenMode.READ)) {
+      PositionMap directory =
+          CompactedFile.DIRECTORY_FORMAT.readValue(
+              handle, path, file.directoryOffset(), PositionMap::decode);
+      long pageOffset = directory.getOffset(Math.max(0, directory.findFloorIndex(position)));
+      PositionMap page =
+          CompactedFile.PAGE_FORMAT.readValue(handle, path, pageOffset, PositionMap::decode);
+      int size = page.getSize(Math.max(0, page.findFloorIndex(position)));
+      ByteBuf record = Unpooled.wrappedBuffer(new byte[size]);
+      new CompactedFileReader(handle, path)
+          .copyFromPage(pageOffset, List.of(new RecordRequest(position, size, 0)), record);
+      return record;
+    }
+  }
+
+  /**
    * Verifies about a mebibyte of pages, from the one at {@code position}. The result's cursor is
    * the next page's position.
    */

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,6 +65,29 @@ final class ReadThroughReader implements RecordReader {
       totalBytes = Math.addExact(totalBytes, sizes[i]);
     }
     read.readInto(allocator.directBuffer(totalBytes).writerIndex(totalBytes), callback);
+  }
+
+  @Override
+  public void readHeader(long position, ReadCallback callback) {
+    CompactedFile file = position < store.getBoundary() ? store.findFile(position) : null;
+    if (file == null) {
+      log.readHeader(position, callback);
+      return;
+    }
+    Runnable unpinFile = store.pinFiles(Set.of(file));
+    executors.executeIo(
+        executors.coldRead(),
+        () -> {
+          try {
+            ByteBuf record =
+                CompactedFileReader.readRecord(
+                    fileSystem, store.resolveFile(file.fileId()), file, position);
+            executors.replica().execute(() -> callback.onRead(record));
+          } catch (IOException e) {
+            executors.replica().execute(() -> callback.onFailure(e));
+          }
+        },
+        unpinFile);
   }
 
   @Override

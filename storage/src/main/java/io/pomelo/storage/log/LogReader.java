@@ -3,6 +3,7 @@ package io.pomelo.storage.log;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.file.Blocks;
@@ -99,6 +100,23 @@ final class LogReader implements RecordReader {
       new PendingRead(read.getStartPosition(), read.getEndPosition(), content, callback)
           .start(target -> read.copyRecords(allocator, target));
     }
+  }
+
+  @Override
+  public void readHeader(long position, ReadCallback callback) {
+    int size = MessageRecord.HEADER_SIZE;
+    ByteBuf header = allocator.directBuffer(size);
+    if (cache.copyBytes(position, size, header)) {
+      executors.replica().execute(() -> callback.onRead(header));
+      return;
+    }
+    new PendingRead(position, position + size, header, callback)
+        .start(
+            target -> {
+              try (SegmentCursor cursor = new SegmentCursor(files)) {
+                cursor.readBytes(position, size, size, target);
+              }
+            });
   }
 
   @Override

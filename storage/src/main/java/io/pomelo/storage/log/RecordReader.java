@@ -19,6 +19,13 @@ public interface RecordReader {
   void readRecords(long[] positions, int[] sizes, int count, ReadCallback callback);
 
   /**
+   * Passes at least a record header's worth of bytes at {@code position} to {@code callback}. They
+   * are unverified, so a position that is not a record's, such as a mistyped one, reports no
+   * damage.
+   */
+  void readHeader(long position, ReadCallback callback);
+
+  /**
    * Loads the records into the page cache for a later {@link #readRecords}, then runs {@code
    * onComplete} on the replica thread. Failures are left for that read to report.
    */

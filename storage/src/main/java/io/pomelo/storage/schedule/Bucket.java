@@ -58,6 +58,10 @@ final class Bucket implements Encodable {
     return startMs;
   }
 
+  long getEndMs() {
+    return startMs + (isCoarse ? COARSE_WIDTH_MS : FINE_WIDTH_MS);
+  }
+
   boolean isCoarse() {
     return isCoarse;
   }

@@ -114,6 +114,18 @@ final class BucketTable implements Encodable {
     return coarseBuckets.get(Bucket.computeStartMs(dueMs, COARSE_WIDTH_MS));
   }
 
+  /**
+   * Returns the first pending bucket that ends after {@code dueMs}. A coarse one hides its parts.
+   */
+  @Nullable Bucket findPendingBucketFrom(long dueMs) {
+    Long coarseStartMs = coarseBuckets.ceilingKey(Bucket.computeStartMs(dueMs, COARSE_WIDTH_MS));
+    Long fineStartMs = pendingFineBuckets.ceilingKey(Bucket.computeStartMs(dueMs, FINE_WIDTH_MS));
+    if (coarseStartMs != null && (fineStartMs == null || coarseStartMs <= fineStartMs)) {
+      return coarseBuckets.get(coarseStartMs);
+    }
+    return fineStartMs == null ? null : pendingFineBuckets.get(fineStartMs);
+  }
+
   /** Returns the start of the earliest coarse bucket, or Long.MAX_VALUE. */
   long getFirstCoarseStartMs() {
     return coarseBuckets.isEmpty() ? Long.MAX_VALUE : coarseBuckets.firstKey();

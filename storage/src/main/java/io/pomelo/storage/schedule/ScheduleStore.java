@@ -2,6 +2,7 @@ package io.pomelo.storage.schedule;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.pomelo.protocol.inspection.TimerCount;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.compaction.ReferenceScan;
@@ -97,6 +98,22 @@ public final class ScheduleStore {
         List.of(
             () -> new BucketScan(queues, table, /* isCoarse= */ true, endPosition),
             () -> new BucketScan(queues, table, /* isCoarse= */ false, endPosition)));
+  }
+
+  /** Starts a search that changes no state. {@code listener} may run before this call returns. */
+  public void searchTimers(TimerQuery query, TimerQuery.Listener listener) {
+    new TimerSearch(queues, table, query, listener).searchFrom(query.fromMs());
+  }
+
+  /** Returns the sizes of the first {@code maxCount} pending buckets that overlap a time range. */
+  public List<TimerCount> countTimers(long fromMs, long toMs, int maxCount) {
+    List<TimerCount> counts = new ArrayList<>();
+    for (Bucket bucket = table.findPendingBucketFrom(toDueMs(fromMs));
+        bucket != null && bucket.getStartMs() < toMs && counts.size() < maxCount;
+        bucket = table.findPendingBucketFrom(bucket.getEndMs())) {
+      counts.add(new TimerCount(bucket.getStartMs(), bucket.getEndMs(), bucket.getPendingCount()));
+    }
+    return counts;
   }
 
   public RepairableStore getRepairableStore() {

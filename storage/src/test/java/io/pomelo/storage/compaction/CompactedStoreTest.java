@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.file.CrashInjector;
+import io.pomelo.storage.log.LogRangeException;
+import io.pomelo.storage.log.ReadCallback;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -35,6 +37,42 @@ class CompactedStoreTest {
     fixture.assertReadable(fixture.liveRecords);
     assertThat(fixture.listFiles()).hasSize(3);
     assertThat(fixture.fileSystem.getOpenHandleCount()).isZero();
+  }
+
+  @Test
+  void headerIsReadByPositionAloneAndAWrongPositionIsNoDamage() {
+    fixture.appendRecords(300, 2000, 20_000);
+    fixture.appendRecords(1, 10, 16 << 20);
+    fixture.compactLog();
+    assertThat(fixture.log).isEmpty();
+
+    fixture.liveRecords.forEach(
+        (position, record) -> {
+          assertThat(readHeader(position).join()).isEqualTo(record);
+          assertThat(readHeader(position + 1).exceptionNow()).isInstanceOf(LogRangeException.class);
+        });
+  }
+
+  private CompletableFuture<ByteBuf> readHeader(long position) {
+    CompletableFuture<ByteBuf> result = new CompletableFuture<>();
+    fixture
+        .store
+        .getRecordReader()
+        .readHeader(
+            position,
+            new ReadCallback() {
+              @Override
+              public void onRead(ByteBuf content) {
+                result.complete(content);
+              }
+
+              @Override
+              public void onFailure(IOException failure) {
+                result.completeExceptionally(failure);
+              }
+            });
+    fixture.executors.runAll();
+    return result;
   }
 
   @Test

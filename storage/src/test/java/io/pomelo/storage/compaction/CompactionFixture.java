@@ -203,6 +203,11 @@ final class CompactionFixture implements RecordReader {
   }
 
   @Override
+  public void readHeader(long position, ReadCallback callback) {
+    callback.onRead(log.get(position).copy());
+  }
+
+  @Override
   public void prefetchRecords(long[] positions, int[] sizes, int count, Runnable onComplete) {
     executors.replica.execute(onComplete);
   }

@@ -18,6 +18,11 @@ final class PrefetchRecorder implements RecordReader {
   }
 
   @Override
+  public void readHeader(long position, ReadCallback callback) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public void prefetchRecords(long[] recordPositions, int[] sizes, int count, Runnable onComplete) {
     Arrays.stream(recordPositions, 0, count).forEach(positions::add);
     replicaExecutor.execute(onComplete);

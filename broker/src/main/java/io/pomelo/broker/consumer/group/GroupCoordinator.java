@@ -13,8 +13,10 @@ import io.pomelo.protocol.consumer.JoinGroupRequest;
 import io.pomelo.protocol.consumer.LeaveGroupRequest;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.inspection.GroupDelivery;
 import io.pomelo.raft.machine.Proposer;
 import io.pomelo.raft.machine.ReplicatedLog;
+import java.util.List;
 import org.agrona.collections.LongHashSet;
 
 /**
@@ -31,6 +33,7 @@ public final class GroupCoordinator {
   private final Proposer proposer;
   private final GroupState state;
   private final LeaseTable leases;
+  private final GroupInspector inspector;
 
   /** Members whose removal this leader has proposed. They must not be given another lease. */
   private final LongHashSet expiredMembershipIds = new LongHashSet();
@@ -53,6 +56,13 @@ public final class GroupCoordinator {
     dispatcher.registerCommandHandler(JOIN_COMMAND, this::applyJoin);
     dispatcher.registerCommandHandler(COMMIT_COMMAND, this::applyCommit);
     dispatcher.registerCommandHandler(REMOVE_MEMBER_COMMAND, this::applyRemoval);
+    FailureReports reports = new FailureReports(context.clock());
+    inspector = new GroupInspector(dispatcher, state, leases, reports);
+    new SubscriptionEditor(proposer, state, reports).registerHandlers(dispatcher);
+  }
+
+  public List<GroupDelivery> listDeliveries(int queueId, long offset, long position) {
+    return inspector.listDeliveries(queueId, offset, position);
   }
 
   public void poll() {

@@ -1,6 +1,7 @@
 package io.pomelo.broker.consumer.group;
 
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.Arrays;
 import java.util.Collection;
@@ -103,6 +104,16 @@ final class GroupDirectory {
     return topic == null ? null : group.findSubscription(topic.getTopicId());
   }
 
+  @Nullable Subscription findSubscription(SubscriptionId id) {
+    ConsumerGroup group = findGroup(id.consumerGroup());
+    return group == null ? null : group.findSubscription(id.topicId());
+  }
+
+  /** Returns a view of the subscribed topics from {@code firstTopicId}, by id. */
+  Collection<TopicQueues> listTopicsFrom(int firstTopicId) {
+    return topicsById.tailMap(firstTopicId).values();
+  }
+
   /** Returns the slot of a queue that has a subscription. */
   int getSlot(int queueId) {
     return slotsByQueueId[queueId];
@@ -120,6 +131,16 @@ final class GroupDirectory {
     subscribedQueueCount += subscription.getQueues().getSlotCount();
   }
 
+  /** Removes a subscription that has no members. */
+  void removeSubscription(Subscription subscription) {
+    TopicQueues topic = subscription.getQueues();
+    topic.getSubscriptions().remove(subscription);
+    detachFromGroup(subscription);
+    if (topic.getSubscriptions().isEmpty()) {
+      removeTopic(topic.getTopicId());
+    }
+  }
+
   /** Removes and returns the subscriptions of a topic. */
   List<Subscription> removeTopic(int topicId) {
     TopicQueues topic = topicsById.remove(topicId);
@@ -129,14 +150,16 @@ final class GroupDirectory {
     for (int slot = 0; slot < topic.getSlotCount(); slot++) {
       topicsByQueueId[topic.getQueueId(slot)] = null;
     }
-    for (Subscription subscription : topic.getSubscriptions()) {
-      subscription.getMembers().forEach(member -> member.getSubscriptions().remove(subscription));
-      subscription.getGroup().removeSubscription(subscription);
-      removeGroupIfEmpty(subscription.getGroup());
-      subscriptionCount--;
-      subscribedQueueCount -= topic.getSlotCount();
-    }
+    topic.getSubscriptions().forEach(this::detachFromGroup);
     return topic.getSubscriptions();
+  }
+
+  private void detachFromGroup(Subscription subscription) {
+    subscription.getMembers().forEach(member -> member.getSubscriptions().remove(subscription));
+    subscription.getGroup().removeSubscription(subscription);
+    removeGroupIfEmpty(subscription.getGroup());
+    subscriptionCount--;
+    subscribedQueueCount -= subscription.getQueues().getSlotCount();
   }
 
   private TopicQueues indexQueues(int topicId) {

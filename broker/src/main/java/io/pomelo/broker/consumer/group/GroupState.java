@@ -10,6 +10,7 @@ import io.pomelo.protocol.consumer.JoinGroupRequest;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.consumer.TopicSubscription;
+import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.index.QueueIndexStore;
@@ -142,6 +143,47 @@ public final class GroupState {
     return directory.getMembers();
   }
 
+  GroupDirectory getDirectory() {
+    return directory;
+  }
+
+  QueueIndexStore getIndexStore() {
+    return indexStore;
+  }
+
+  /** Creates a subscription without members, or throws what would refuse a join that creates it. */
+  Subscription addSubscription(SubscriptionId id) {
+    checkJoin(
+        new JoinGroupRequest(
+            id.consumerGroup(),
+            0,
+            0,
+            StartPosition.EARLIEST,
+            List.of(new TopicSubscription(id.topicId(), List.of()))));
+    return createSubscription(
+        directory.getOrAddGroup(id.consumerGroup()), id.topicId(), StartPosition.EARLIEST);
+  }
+
+  /**
+   * Grants the owned ones among {@code slots} to their owners again. A revocation stays in force.
+   */
+  void renewGrants(Subscription subscription, Collection<Integer> slots) {
+    OwnershipTable ownership = subscription.getOwnership();
+    for (int slot : slots) {
+      Member owner = ownership.findOwner(slot);
+      if (owner != null) {
+        boolean isRevoked = ownership.isRevoked(slot);
+        endGrant(subscription, slot);
+        assigner.markChanged(owner);
+        ownership.grantQueue(slot, owner, owner.getVersion());
+        if (isRevoked) {
+          ownership.revokeQueue(slot);
+        }
+      }
+    }
+    publishChanges();
+  }
+
   /** Throws a {@link PomeloException} if {@code request} must not be applied. */
   void checkJoin(JoinGroupRequest request) {
     joinValidator.checkJoin(request);
@@ -228,7 +270,7 @@ public final class GroupState {
     return subscription;
   }
 
-  private @Nullable Subscription findGrantedSubscription(Member member, int queueId, int epoch) {
+  @Nullable Subscription findGrantedSubscription(Member member, int queueId, int epoch) {
     Subscription subscription = directory.findSubscription(member.getGroup(), queueId);
     if (subscription == null) {
       return null;

@@ -45,6 +45,12 @@ final class LeaseTable implements AssignmentListener {
         membershipId, new Lease(clock.getMonotonicNanos() + EXPIRY_NANOS, connection));
   }
 
+  /** Returns the address from which the member last renewed its lease, or an empty string. */
+  String getAddress(long membershipId) {
+    ClientConnection connection = findConnection(membershipId);
+    return connection == null ? "" : connection.getRemoteAddress();
+  }
+
   void clearLeases() {
     leasesByMembershipId.clear();
   }
@@ -67,8 +73,7 @@ final class LeaseTable implements AssignmentListener {
 
   @Override
   public void onAssignmentChanged(long membershipId) {
-    Lease lease = leasesByMembershipId.get(membershipId);
-    ClientConnection connection = lease == null ? null : lease.connection();
+    ClientConnection connection = findConnection(membershipId);
     if (connection != null && connection.isWritable()) {
       connection.send(
           Frames.encodeFrame(
@@ -82,5 +87,10 @@ final class LeaseTable implements AssignmentListener {
   @Override
   public void onMembershipEnded(long membershipId) {
     leasesByMembershipId.remove(membershipId);
+  }
+
+  private @Nullable ClientConnection findConnection(long membershipId) {
+    Lease lease = leasesByMembershipId.get(membershipId);
+    return lease == null ? null : lease.connection();
   }
 }

@@ -54,6 +54,21 @@ final class ProgressTable implements Encodable {
     return new QueueProgress(watermarks[slot], rangesBySlot.getOrDefault(slot, List.of()));
   }
 
+  boolean isAcknowledged(int slot, long offset) {
+    return getProgress(slot).containsOffset(offset);
+  }
+
+  /**
+   * Counts the unacknowledged offsets from {@code startOffset} to the queue's {@code endOffset}.
+   */
+  long countUnacknowledged(int slot, long startOffset, long endOffset) {
+    long count = endOffset - Math.max(startOffset, watermarks[slot]);
+    for (OffsetRange range : rangesBySlot.getOrDefault(slot, List.of())) {
+      count -= Math.max(0, range.endOffset() - Math.max(startOffset, range.startOffset()));
+    }
+    return count;
+  }
+
   int getRangeCount() {
     return rangeCount;
   }
@@ -73,7 +88,7 @@ final class ProgressTable implements Encodable {
     setProgress(slot, merged.watermark(), List.copyOf(merged.ranges().subList(0, keptCount)));
   }
 
-  private void setProgress(int slot, long watermark, List<OffsetRange> ranges) {
+  void setProgress(int slot, long watermark, List<OffsetRange> ranges) {
     watermarks[slot] = watermark;
     List<OffsetRange> previous =
         ranges.isEmpty() ? rangesBySlot.remove(slot) : rangesBySlot.put(slot, ranges);

@@ -1,6 +1,7 @@
 package io.pomelo.broker.consumer.group;
 
 import io.pomelo.protocol.consumer.OffsetRange;
+import io.pomelo.protocol.consumer.QueueProgress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -81,6 +82,11 @@ final class Subscription {
 
   void setTagFilter(TagFilter tagFilter) {
     this.tagFilter = tagFilter;
+  }
+
+  void setProgress(int slot, QueueProgress replacement) {
+    group.addRangeCount(replacement.ranges().size() - progress.getProgress(slot).ranges().size());
+    progress.setProgress(slot, replacement.watermark(), replacement.ranges());
   }
 
   void mergeProgress(int slot, long watermark, List<OffsetRange> ranges) {

@@ -1,0 +1,204 @@
+package io.pomelo.broker.consumer.group;
+
+import io.pomelo.broker.core.Dispatcher;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.inspection.BlockingMessage;
+import io.pomelo.protocol.inspection.Cursor;
+import io.pomelo.protocol.inspection.FoundMessage;
+import io.pomelo.protocol.inspection.GroupDelivery;
+import io.pomelo.protocol.inspection.ListSubscriptionsRequest;
+import io.pomelo.protocol.inspection.MemberStatus;
+import io.pomelo.protocol.inspection.Page;
+import io.pomelo.protocol.inspection.QueueStatus;
+import io.pomelo.protocol.inspection.ReportFailuresRequest;
+import io.pomelo.protocol.inspection.ReportFailuresResponse;
+import io.pomelo.protocol.inspection.SubscriptionPageRequest;
+import io.pomelo.protocol.inspection.SubscriptionStatus;
+import io.pomelo.protocol.inspection.TopicFailures;
+import io.pomelo.storage.index.QueueIndexStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+
+/** Answers operators' questions about subscriptions, and collects the members' blocked keys. */
+final class GroupInspector {
+  /** A page of subscriptions ends once this many queues and members have been summed. */
+  private static final int MAX_PAGE_COST = 16_384;
+
+  private static final int SUBSCRIPTION_COST = 16;
+  private static final int MAX_PAGE_QUEUES = 4096;
+  private static final int MAX_PAGE_MESSAGES = 512;
+
+  private final GroupState state;
+  private final GroupDirectory directory;
+  private final QueueIndexStore indexStore;
+  private final LeaseTable leases;
+  private final FailureReports reports;
+
+  GroupInspector(
+      Dispatcher dispatcher, GroupState state, LeaseTable leases, FailureReports reports) {
+    this.state = state;
+    directory = state.getDirectory();
+    indexStore = state.getIndexStore();
+    this.leases = leases;
+    this.reports = reports;
+    dispatcher.registerLeaderHandler(
+        FrameType.REPORT_FAILURES, ReportFailuresRequest::decode, this::handleReport);
+    dispatcher.registerLeaderHandler(
+        FrameType.LIST_SUBSCRIPTIONS,
+        ListSubscriptionsRequest::decode,
+        (request, list) -> request.sendResponse(listSubscriptions(list)));
+    registerListing(dispatcher, FrameType.LIST_QUEUE_PROGRESS, this::listQueues);
+    registerListing(dispatcher, FrameType.LIST_MEMBERS, this::listMembers);
+  }
+
+  List<GroupDelivery> listDeliveries(int queueId, long offset, long position) {
+    TopicQueues topic = directory.findTopicOfQueue(queueId);
+    if (topic == null) {
+      return List.of();
+    }
+    int slot = directory.getSlot(queueId);
+    return topic.getSubscriptions().stream()
+        .limit(FoundMessage.MAX_DELIVERIES)
+        .map(
+            subscription -> {
+              boolean isAcknowledged = subscription.getProgress().isAcknowledged(slot, offset);
+              Member owner = subscription.getOwnership().findOwner(slot);
+              return new GroupDelivery(
+                  subscription.getGroup().getName(),
+                  isAcknowledged,
+                  isAcknowledged || owner == null ? null : reports.findFailure(owner, position));
+            })
+        .toList();
+  }
+
+  private void registerListing(
+      Dispatcher dispatcher, FrameType type, BiFunction<Subscription, Integer, Page<?>> listing) {
+    dispatcher.registerLeaderHandler(
+        type,
+        SubscriptionPageRequest::decode,
+        (request, page) -> {
+          Subscription subscription = directory.findSubscription(page.subscription());
+          request.sendResponse(
+              subscription == null
+                  ? new Page<>(List.of(), null)
+                  : listing.apply(
+                      subscription, Math.clamp(page.cursor().major(), 0, Integer.MAX_VALUE)));
+        });
+  }
+
+  private void handleReport(Request request, ReportFailuresRequest report) {
+    Member member = directory.findMember(report.membershipId());
+    if (member == null) {
+      throw new PomeloException(
+          ErrorCode.UNKNOWN_MEMBER, GroupState.describeUnknownMember(report.membershipId()));
+    }
+    reports.replaceReport(report);
+    request.sendResponse(
+        new ReportFailuresResponse(
+            report.topics().stream()
+                .flatMap(topic -> topic.messages().stream())
+                .filter(message -> isAcknowledged(member, message))
+                .map(BlockingMessage::position)
+                .toList()));
+  }
+
+  /** The epoch keeps a deposed leader, which has missed a reset, from having a message skipped. */
+  private boolean isAcknowledged(Member member, BlockingMessage message) {
+    Subscription subscription =
+        state.findGrantedSubscription(member, message.queueId(), message.epoch());
+    return subscription != null
+        && subscription
+            .getProgress()
+            .isAcknowledged(directory.getSlot(message.queueId()), message.offset());
+  }
+
+  /** The cursor is a topic id and an index in that topic's subscriptions. */
+  private Page<SubscriptionStatus> listSubscriptions(ListSubscriptionsRequest list) {
+    List<SubscriptionStatus> statuses = new ArrayList<>();
+    Cursor cursor = list.cursor();
+    int cost = 0;
+    for (TopicQueues topic :
+        directory.listTopicsFrom(Math.clamp(cursor.major(), 0, Integer.MAX_VALUE))) {
+      List<Subscription> subscriptions = topic.getSubscriptions();
+      int index =
+          topic.getTopicId() == cursor.major()
+              ? Math.clamp(cursor.minor(), 0, subscriptions.size())
+              : 0;
+      for (; index < subscriptions.size(); index++) {
+        if (cost++ >= MAX_PAGE_COST) {
+          return new Page<>(statuses, new Cursor(topic.getTopicId(), index));
+        }
+        Subscription subscription = subscriptions.get(index);
+        if (list.consumerGroup().isEmpty()
+            || list.consumerGroup().equals(subscription.getGroup().getName())) {
+          statuses.add(summarizeSubscription(subscription));
+          cost += SUBSCRIPTION_COST + topic.getSlotCount() + subscription.getMembers().size();
+        }
+      }
+    }
+    return new Page<>(statuses, null);
+  }
+
+  private SubscriptionStatus summarizeSubscription(Subscription subscription) {
+    int topicId = subscription.getQueues().getTopicId();
+    return new SubscriptionStatus(
+        subscription.getGroup().getName(),
+        topicId,
+        subscription.getMembers().size(),
+        IntStream.range(0, subscription.getQueues().getSlotCount())
+            .mapToLong(slot -> computeLag(subscription, slot))
+            .sum(),
+        subscription.getMembers().stream()
+            .mapToLong(member -> reports.getFailures(member, topicId).blockedKeyCount())
+            .sum());
+  }
+
+  private long computeLag(Subscription subscription, int slot) {
+    int queueId = subscription.getQueues().getQueueId(slot);
+    return subscription
+        .getProgress()
+        .countUnacknowledged(
+            slot, indexStore.getStartOffset(queueId), indexStore.getEndOffset(queueId));
+  }
+
+  private Page<QueueStatus> listQueues(Subscription subscription, int firstSlot) {
+    List<QueueStatus> statuses = new ArrayList<>();
+    for (int slot = firstSlot; slot < subscription.getQueues().getSlotCount(); slot++) {
+      if (statuses.size() == MAX_PAGE_QUEUES) {
+        return new Page<>(statuses, new Cursor(slot, 0));
+      }
+      int queueId = subscription.getQueues().getQueueId(slot);
+      Member owner = subscription.getOwnership().findOwner(slot);
+      statuses.add(
+          new QueueStatus(
+              queueId,
+              subscription.getProgress().getWatermark(slot),
+              indexStore.getEndOffset(queueId),
+              computeLag(subscription, slot),
+              owner == null ? null : owner.getMemberId()));
+    }
+    return new Page<>(statuses, null);
+  }
+
+  private Page<MemberStatus> listMembers(Subscription subscription, int firstRank) {
+    List<MemberStatus> statuses = new ArrayList<>();
+    int messageCount = 0;
+    for (int rank = firstRank; rank < subscription.getMembers().size(); rank++) {
+      if (messageCount >= MAX_PAGE_MESSAGES) {
+        return new Page<>(statuses, new Cursor(rank, 0));
+      }
+      Member member = subscription.getMembers().get(rank);
+      TopicFailures failures = reports.getFailures(member, subscription.getQueues().getTopicId());
+      statuses.add(
+          new MemberStatus(
+              member.getMemberId(), leases.getAddress(member.getMembershipId()), failures));
+      messageCount += failures.messages().size();
+    }
+    return new Page<>(statuses, null);
+  }
+}

@@ -1,0 +1,190 @@
+package io.pomelo.broker.consumer.group;
+
+import io.pomelo.broker.core.Command;
+import io.pomelo.broker.core.Dispatcher;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.consumer.QueueProgress;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.inspection.ChangeProgressRequest;
+import io.pomelo.protocol.inspection.ChangeProgressRequest.Action;
+import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
+import io.pomelo.protocol.inspection.SubscriptionId;
+import io.pomelo.raft.machine.Proposer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Applies operators' changes to subscriptions. A queue whose progress changes is granted to its
+ * owner again, at a new epoch, which restarts the owner there and invalidates its commits in
+ * flight.
+ */
+final class SubscriptionEditor {
+  /** The body is a boolean, whether grants are renewed, and a ChangeProgressRequest. */
+  private static final int CHANGE_PROGRESS_COMMAND = 72;
+
+  /** The body is a SubscriptionId. */
+  private static final int DELETE_SUBSCRIPTION_COMMAND = 73;
+
+  private final Proposer proposer;
+  private final GroupState state;
+  private final GroupDirectory directory;
+  private final FailureReports reports;
+
+  SubscriptionEditor(Proposer proposer, GroupState state, FailureReports reports) {
+    this.proposer = proposer;
+    this.state = state;
+    this.reports = reports;
+    directory = state.getDirectory();
+  }
+
+  void registerHandlers(Dispatcher dispatcher) {
+    dispatcher.registerRequestHandler(
+        FrameType.CHANGE_PROGRESS, ChangeProgressRequest::decode, this::handleChange);
+    dispatcher.registerRequestHandler(
+        FrameType.DELETE_SUBSCRIPTION,
+        SubscriptionId::decode,
+        (request, id) -> proposer.proposeRequest(request, DELETE_SUBSCRIPTION_COMMAND, id));
+    dispatcher.registerCommandHandler(CHANGE_PROGRESS_COMMAND, this::applyChange);
+    dispatcher.registerCommandHandler(DELETE_SUBSCRIPTION_COMMAND, this::applyDeletion);
+  }
+
+  private void handleChange(Request request, ChangeProgressRequest change) {
+    // An owner that reports the message as blocking learns of its acknowledgement from the next
+    // response. That avoids the duplicates of other keys that a new grant causes.
+    boolean renewsGrants =
+        change.action() != Action.ACKNOWLEDGE
+            || !change.offsets().stream()
+                .allMatch(target -> isReportedByOwner(change.subscription(), target));
+    proposer.proposeRequest(
+        request, CHANGE_PROGRESS_COMMAND, body -> change.encode(body.writeBoolean(renewsGrants)));
+  }
+
+  private boolean isReportedByOwner(SubscriptionId id, QueueOffset target) {
+    Subscription subscription = directory.findSubscription(id);
+    Member owner =
+        subscription == null || !containsQueue(subscription, target.queueId())
+            ? null
+            : subscription.getOwnership().findOwner(directory.getSlot(target.queueId()));
+    return owner != null
+        && reports.getFailures(owner, id.topicId()).messages().stream()
+            .anyMatch(
+                message ->
+                    message.queueId() == target.queueId() && message.offset() == target.offset());
+  }
+
+  private boolean applyChange(Command command) {
+    boolean renewsGrants = command.body().readBoolean();
+    ChangeProgressRequest change = ChangeProgressRequest.decode(command.body());
+    Subscription subscription;
+    Map<Integer, QueueProgress> progressBySlot = new LinkedHashMap<>();
+    try {
+      subscription = getSubscription(change);
+      Map<Integer, NavigableSet<Long>> offsetsBySlot = new TreeMap<>();
+      for (QueueOffset target : change.offsets()) {
+        checkOffset(subscription, change.action(), target);
+        offsetsBySlot
+            .computeIfAbsent(directory.getSlot(target.queueId()), _ -> new TreeSet<>())
+            .add(target.offset());
+      }
+      offsetsBySlot.forEach(
+          (slot, offsets) ->
+              progressBySlot.put(
+                  slot, computeProgress(subscription, slot, change.action(), offsets)));
+    } catch (PomeloException refusal) {
+      command.sendError(refusal.getErrorCode(), refusal.getMessage());
+      return true;
+    }
+    progressBySlot.forEach(subscription::setProgress);
+    if (change.action() != Action.ACKNOWLEDGE) {
+      // An expiry that was computed from the earlier watermarks must not take effect.
+      directory.incrementSubscriptionVersion();
+    }
+    if (renewsGrants) {
+      state.renewGrants(subscription, progressBySlot.keySet());
+    }
+    command.sendResponse(Encodable.EMPTY);
+    return true;
+  }
+
+  private Subscription getSubscription(ChangeProgressRequest change) {
+    SubscriptionId id = change.subscription();
+    Subscription subscription = directory.findSubscription(id);
+    if (subscription == null && !change.createsSubscription()) {
+      throw new PomeloException(
+          ErrorCode.SUBSCRIPTION_NOT_FOUND,
+          "consumer group '%s' has no subscription to the topic with id %d"
+              .formatted(id.consumerGroup(), id.topicId()));
+    }
+    return subscription == null ? state.addSubscription(id) : subscription;
+  }
+
+  private boolean containsQueue(Subscription subscription, int queueId) {
+    return subscription.getQueues().equals(directory.findTopicOfQueue(queueId));
+  }
+
+  private void checkOffset(Subscription subscription, Action action, QueueOffset target) {
+    if (!containsQueue(subscription, target.queueId())) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT,
+          "queue id " + target.queueId() + " does not belong to the subscription");
+    }
+    long maxOffset =
+        state.getIndexStore().getEndOffset(target.queueId()) - (action == Action.RESET ? 0 : 1);
+    if (target.offset() < 0 || target.offset() > maxOffset) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT,
+          "offset %d of queue id %d is not between 0 and %d"
+              .formatted(target.offset(), target.queueId(), maxOffset));
+    }
+  }
+
+  private static QueueProgress computeProgress(
+      Subscription subscription, int slot, Action action, NavigableSet<Long> offsets) {
+    if (action == Action.RESET) {
+      return new QueueProgress(offsets.first(), List.of());
+    }
+    QueueProgress stored = subscription.getProgress().getProgress(slot);
+    QueueProgress changed =
+        action == Action.ACKNOWLEDGE ? stored.withOffsets(offsets) : stored.withoutOffsets(offsets);
+    // At the limit, the highest ranges are dropped, which would undo acknowledgements.
+    boolean fitsQueue =
+        action == Action.ACKNOWLEDGE
+            ? changed.containsOffset(offsets.last())
+            : changed.ranges().size() < QueueProgress.MAX_RANGE_COUNT;
+    boolean fitsGroup =
+        changed.ranges().size() <= stored.ranges().size()
+            || subscription.getGroup().getFreeRangeCount() >= ChangeProgressRequest.MAX_OFFSETS;
+    if (!fitsQueue || !fitsGroup) {
+      throw new PomeloException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the progress has no space for another acknowledged range at offset %d; resolve the queue's message at offset %d first"
+              .formatted(offsets.last(), stored.watermark()));
+    }
+    return changed;
+  }
+
+  private boolean applyDeletion(Command command) {
+    SubscriptionId id = SubscriptionId.decode(command.body());
+    Subscription subscription = directory.findSubscription(id);
+    if (subscription != null && !subscription.getMembers().isEmpty()) {
+      command.sendError(
+          ErrorCode.SUBSCRIPTION_CONFLICT,
+          "consumer group '%s' still has %d members; stop them first"
+              .formatted(id.consumerGroup(), subscription.getMembers().size()));
+      return true;
+    }
+    if (subscription != null) {
+      directory.removeSubscription(subscription);
+      directory.incrementSubscriptionVersion();
+    }
+    command.sendResponse(Encodable.EMPTY);
+    return true;
+  }
+}

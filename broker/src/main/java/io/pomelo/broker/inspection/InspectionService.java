@@ -1,0 +1,204 @@
+package io.pomelo.broker.inspection;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.consumer.ConsumerService;
+import io.pomelo.broker.core.BrokerComponent;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.core.Dispatcher;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.broker.timer.TimerService;
+import io.pomelo.broker.transaction.HeldMessageScan;
+import io.pomelo.broker.transaction.TransactionService;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.inspection.CountTimersRequest;
+import io.pomelo.protocol.inspection.Cursor;
+import io.pomelo.protocol.inspection.FindMessagesRequest;
+import io.pomelo.protocol.inspection.FoundMessage;
+import io.pomelo.protocol.inspection.LocateMessageRequest;
+import io.pomelo.protocol.inspection.MessageFilter;
+import io.pomelo.protocol.inspection.MessageLocation;
+import io.pomelo.protocol.inspection.MessageState;
+import io.pomelo.protocol.inspection.Page;
+import io.pomelo.protocol.inspection.TimerCount;
+import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.storage.log.LogRangeException;
+import io.pomelo.storage.log.ReadCallback;
+import io.pomelo.storage.schedule.TimerQuery;
+import java.io.IOException;
+import java.util.List;
+
+/** Serves FIND_MESSAGES, LOCATE_MESSAGE and COUNT_TIMERS on the leader. */
+public final class InspectionService implements BrokerComponent {
+  /** Bounds the memory of searches, and their share of the replica thread and the cold readers. */
+  static final int MAX_ACTIVE_REQUESTS = 16;
+
+  private static final int MAX_TIMER_COUNTS = 2048;
+
+  private final BrokerContext context;
+  private final QueueTable queues;
+  private final TimerService timers;
+  private final TransactionService transactions;
+  private final ConsumerService consumers;
+  private int activeRequestCount;
+
+  public InspectionService(
+      BrokerContext context,
+      QueueTable queues,
+      TimerService timers,
+      TransactionService transactions,
+      ConsumerService consumers) {
+    this.context = context;
+    this.queues = queues;
+    this.timers = timers;
+    this.transactions = transactions;
+    this.consumers = consumers;
+    Dispatcher dispatcher = context.dispatcher();
+    dispatcher.registerLeaderHandler(
+        FrameType.FIND_MESSAGES, FindMessagesRequest::decode, this::handleFind);
+    dispatcher.registerLeaderHandler(
+        FrameType.LOCATE_MESSAGE, LocateMessageRequest::decode, this::handleLocate);
+    dispatcher.registerLeaderHandler(
+        FrameType.COUNT_TIMERS, CountTimersRequest::decode, this::handleCount);
+  }
+
+  private void admitRequest() {
+    if (activeRequestCount == MAX_ACTIVE_REQUESTS) {
+      throw new PomeloException(
+          ErrorCode.OVERLOADED,
+          "the leader has reached the limit of " + MAX_ACTIVE_REQUESTS + " concurrent searches");
+    }
+    activeRequestCount++;
+  }
+
+  private void handleFind(Request request, FindMessagesRequest find) {
+    admitRequest();
+    ResultPage page =
+        new ResultPage(
+            request, find, context.recordReader(), consumers, () -> activeRequestCount--);
+    switch (find.source()) {
+      case TRANSACTIONS -> searchTransactions(find, page);
+      case TIMERS -> searchTimers(find, page);
+      case QUEUE -> new QueueSearch(queues, find, page).start();
+    }
+  }
+
+  private void searchTransactions(FindMessagesRequest find, ResultPage page) {
+    MessageFilter filter = find.filter();
+    HeldMessageScan scan = transactions.scanHeldMessages(find.cursor().major());
+    while (!page.isFull() && scan.nextMessage()) {
+      if (filter.matchesReference(scan.getPosition(), scan.getKeyHash())
+          && filter.matchesTopic(queues.findTopic(scan.getQueueId()))) {
+        page.addCandidate(
+            new Candidate(
+                new Cursor(scan.getRow(), 0),
+                scan.isHalf() ? MessageState.HALF : MessageState.WAITING,
+                scan.getPosition(),
+                scan.getSize(),
+                FoundMessage.NONE,
+                scan.findAwaitedTransaction()));
+      }
+    }
+    page.sendPage(scan.isComplete() ? null : new Cursor(scan.getRow() + 1L, 0));
+  }
+
+  private void searchTimers(FindMessagesRequest find, ResultPage page) {
+    MessageFilter filter = find.filter();
+    Cursor start =
+        find.cursor().major() < filter.fromMs() ? new Cursor(filter.fromMs(), 0) : find.cursor();
+    timers.searchTimers(
+        new TimerQuery(
+            start.major(),
+            start.minor(),
+            filter.toMs(),
+            (queueId, position, keyHash) ->
+                filter.matchesReference(position, keyHash)
+                    && filter.matchesTopic(queues.findTopic(queueId)),
+            page.getMaxCount()),
+        new TimerQuery.Listener() {
+          @Override
+          public void onMatches(List<TimerQuery.Match> matches, long nextMs, long nextPosition) {
+            for (TimerQuery.Match match : matches) {
+              Cursor cursor = new Cursor(match.dueMs(), match.position());
+              if (page.isFull()) {
+                page.sendPage(cursor);
+                return;
+              }
+              page.addCandidate(
+                  new Candidate(
+                      cursor,
+                      match.isCancelled() ? MessageState.CANCELLED : MessageState.SCHEDULED,
+                      match.position(),
+                      match.size(),
+                      FoundMessage.NONE,
+                      FoundMessage.NONE));
+            }
+            page.sendPage(nextMs < filter.toMs() ? new Cursor(nextMs, nextPosition) : null);
+          }
+
+          @Override
+          public void onFailure(IOException failure) {
+            page.sendFailure(failure);
+          }
+        });
+  }
+
+  private void handleLocate(Request request, LocateMessageRequest locate) {
+    long position = locate.position();
+    if (transactions.wasRolledBack(position)) {
+      throw new PomeloException(ErrorCode.MESSAGE_NOT_FOUND, "its transaction was rolled back");
+    }
+    if (position < 0
+        || position > context.dispatcher().getCommandPosition() + Limits.MAX_COMMAND_BYTES) {
+      throw new PomeloException(
+          ErrorCode.MESSAGE_NOT_FOUND, "position " + position + " is outside the log");
+    }
+    admitRequest();
+    context
+        .recordReader()
+        .readHeader(
+            position,
+            new ReadCallback() {
+              @Override
+              public void onRead(ByteBuf header) {
+                activeRequestCount--;
+                MessageLocation location =
+                    new MessageLocation(
+                        MessageRecord.getQueueId(header, 0),
+                        MessageRecord.getDeliverAtMs(header, 0));
+                header.release();
+                if (queues.findTopic(location.queueId()) == null) {
+                  request.sendError(
+                      ErrorCode.MESSAGE_NOT_FOUND, "the id is wrong, or its topic was deleted");
+                } else {
+                  request.sendResponse(location);
+                }
+              }
+
+              @Override
+              public void onFailure(IOException failure) {
+                activeRequestCount--;
+                if (failure instanceof LogRangeException) {
+                  request.sendError(
+                      ErrorCode.MESSAGE_NOT_FOUND, "the id is wrong, or the message has expired");
+                } else {
+                  request.sendError(
+                      ErrorCode.STORAGE_FAILURE, String.valueOf(failure.getMessage()));
+                }
+              }
+            });
+  }
+
+  private void handleCount(Request request, CountTimersRequest count) {
+    List<TimerCount> counts =
+        timers.countTimers(
+            Math.max(count.fromMs(), count.cursor().major()), count.toMs(), MAX_TIMER_COUNTS);
+    request.sendResponse(
+        new Page<>(
+            counts,
+            counts.size() < MAX_TIMER_COUNTS ? null : new Cursor(counts.getLast().endMs(), 0)));
+  }
+}

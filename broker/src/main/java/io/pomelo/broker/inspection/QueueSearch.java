@@ -1,0 +1,166 @@
+package io.pomelo.broker.inspection;
+
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.broker.queue.VisibilityTimeline;
+import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.inspection.Cursor;
+import io.pomelo.protocol.inspection.FindMessagesRequest;
+import io.pomelo.protocol.inspection.FoundMessage;
+import io.pomelo.protocol.inspection.MessageFilter;
+import io.pomelo.protocol.inspection.MessageState;
+import io.pomelo.storage.index.IndexEntries;
+import io.pomelo.storage.index.QueueIndexStore;
+import java.io.IOException;
+import java.time.Duration;
+
+/**
+ * Searches one queue's index. The timeline converts the filter to a range of visible positions,
+ * which ascend in the index, so a binary search finds where the scan starts.
+ */
+final class QueueSearch {
+  private static final int MIN_BATCH_ENTRIES = 128;
+  private static final int MAX_BATCH_ENTRIES = 16_384;
+  private static final int MAX_SCANNED_ENTRIES = 1 << 20;
+
+  /** A record is assumed to be stored within this time of its creation, retries included. */
+  private static final long MAX_SEND_MS = Duration.ofMinutes(1).toMillis();
+
+  private final QueueTable queues;
+  private final FindMessagesRequest find;
+  private final ResultPage page;
+  private final long endOffset;
+
+  // Visible positions. Below the second, a message can still be earlier than the time range.
+  private final long visibleStart;
+  private final long uncertainEnd;
+  private final long visibleEnd;
+
+  /** No matching record is at or above this position. */
+  private final long recordEnd;
+
+  private int scannedEntryCount;
+
+  QueueSearch(QueueTable queues, FindMessagesRequest find, ResultPage page) {
+    this.queues = queues;
+    this.find = find;
+    this.page = page;
+    endOffset = isQueuePresent() ? queues.getIndexStore().getEndOffset(find.queueId()) : 0;
+    MessageFilter filter = find.filter();
+    VisibilityTimeline timeline = queues.getTimeline();
+    if (filter.position() == MessageFilter.ANY) {
+      visibleStart = timeline.findPositionByTime(filter.fromMs());
+      uncertainEnd = filter.fromMs() == 0 ? 0 : timeline.findPositionAfterTime(filter.fromMs());
+      recordEnd =
+          filter.toMs() > Long.MAX_VALUE - MAX_SEND_MS
+              ? Long.MAX_VALUE
+              : timeline.findPositionAfterTime(filter.toMs() + MAX_SEND_MS);
+    } else {
+      // A plain message becomes visible at the start of the command that contains its record.
+      visibleStart = filter.position() - Limits.MAX_COMMAND_BYTES;
+      uncertainEnd = 0;
+      recordEnd = filter.position() + 1;
+    }
+    visibleEnd = timeline.findPositionByRecord(recordEnd);
+  }
+
+  void start() {
+    long startOffset = Math.min(find.cursor().major(), endOffset);
+    narrowRange(startOffset, startOffset > 0 ? startOffset : endOffset);
+  }
+
+  /** The scan's first entry has an offset from {@code lowOffset} to {@code highOffset}. */
+  private void narrowRange(long lowOffset, long highOffset) {
+    if (highOffset - lowOffset < MIN_BATCH_ENTRIES) {
+      scanFrom(lowOffset);
+      return;
+    }
+    long middle = (lowOffset + highOffset) >>> 1;
+    readEntries(
+        middle,
+        1,
+        entries -> {
+          if (isBeforeStart(entries.getVisiblePosition(0))) {
+            narrowRange(entries.getEndOffset(), highOffset);
+          } else {
+            narrowRange(lowOffset, middle);
+          }
+        });
+  }
+
+  private void scanFrom(long offset) {
+    if (offset >= endOffset) {
+      page.sendPage(null);
+    } else if (page.isFull() || scannedEntryCount >= MAX_SCANNED_ENTRIES) {
+      page.sendPage(new Cursor(offset, 0));
+    } else {
+      int batchSize = Math.clamp(scannedEntryCount, MIN_BATCH_ENTRIES, MAX_BATCH_ENTRIES);
+      readEntries(offset, (int) Math.min(endOffset - offset, batchSize), this::scanEntries);
+    }
+  }
+
+  private void scanEntries(IndexEntries entries) {
+    scannedEntryCount += entries.getCount();
+    int index = 0;
+    for (; index < entries.getCount() && !page.isFull(); index++) {
+      long visiblePosition = entries.getVisiblePosition(index);
+      long position = entries.getPosition(index);
+      if (visiblePosition >= visibleEnd) {
+        page.sendPage(null);
+        return;
+      }
+      if (find.filter().matchesReference(position, entries.getKeyHash(index))
+          && position < recordEnd
+          && !isBeforeStart(visiblePosition)) {
+        long offset = entries.getFirstOffset() + index;
+        Candidate candidate =
+            new Candidate(
+                new Cursor(offset, 0),
+                MessageState.VISIBLE,
+                position,
+                entries.getSize(index),
+                offset,
+                FoundMessage.NONE);
+        if (visiblePosition < uncertainEnd) {
+          page.addUncountedCandidate(candidate);
+        } else {
+          page.addCandidate(candidate);
+        }
+      }
+    }
+    scanFrom(entries.getFirstOffset() + index);
+  }
+
+  private boolean isBeforeStart(long visiblePosition) {
+    return visiblePosition < Math.max(visibleStart, queues.getExpiredPosition(find.queueId()));
+  }
+
+  private boolean isQueuePresent() {
+    return find.filter().matchesTopic(queues.findTopic(find.queueId()));
+  }
+
+  /** Passes at least one entry to {@code consumer}, or ends the search. */
+  private void readEntries(
+      long offset, int maxCount, java.util.function.Consumer<IndexEntries> consumer) {
+    queues
+        .getIndexStore()
+        .readEntries(
+            find.queueId(),
+            offset,
+            maxCount,
+            new QueueIndexStore.ReadCallback() {
+              @Override
+              public void onEntries(IndexEntries entries) {
+                if (entries.getCount() > 0 && isQueuePresent()) {
+                  consumer.accept(entries);
+                } else {
+                  page.sendPage(null);
+                }
+              }
+
+              @Override
+              public void onFailure(IOException failure) {
+                page.sendFailure(failure);
+              }
+            });
+  }
+}

@@ -1,0 +1,151 @@
+package io.pomelo.broker.inspection;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.pomelo.broker.consumer.ConsumerService;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.inspection.Cursor;
+import io.pomelo.protocol.inspection.FindMessagesRequest;
+import io.pomelo.protocol.inspection.FoundMessage;
+import io.pomelo.protocol.inspection.MessageFilter;
+import io.pomelo.protocol.inspection.MessageState;
+import io.pomelo.protocol.inspection.Page;
+import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.storage.log.LogRangeException;
+import io.pomelo.storage.log.ReadCallback;
+import io.pomelo.storage.log.RecordReader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the candidates of one FIND_MESSAGES request, reads their records and answers it. */
+final class ResultPage {
+  private static final int MAX_CANDIDATES = 1024;
+
+  /** Applies to the records that are read, and separately to the deliveries in the response. */
+  private static final int MAX_BYTES = 1 << 20;
+
+  private static final int ESTIMATED_DELIVERY_BYTES = 256;
+
+  private final Request request;
+  private final FindMessagesRequest find;
+  private final RecordReader recordReader;
+  private final ConsumerService consumers;
+  private final Runnable completionListener;
+  private final List<Candidate> candidates = new ArrayList<>();
+  private int expectedCount;
+  private int recordBytes;
+
+  ResultPage(
+      Request request,
+      FindMessagesRequest find,
+      RecordReader recordReader,
+      ConsumerService consumers,
+      Runnable completionListener) {
+    this.request = request;
+    this.find = find;
+    this.recordReader = recordReader;
+    this.consumers = consumers;
+    this.completionListener = completionListener;
+  }
+
+  int getMaxCount() {
+    return Math.clamp(find.maxCount(), 1, MAX_CANDIDATES);
+  }
+
+  boolean isFull() {
+    return expectedCount >= getMaxCount()
+        || candidates.size() == MAX_CANDIDATES
+        || recordBytes >= MAX_BYTES;
+  }
+
+  void addCandidate(Candidate candidate) {
+    addUncountedCandidate(candidate);
+    expectedCount++;
+  }
+
+  /**
+   * Adds a candidate whose time may well be too early, so it does not count toward the page size.
+   */
+  void addUncountedCandidate(Candidate candidate) {
+    candidates.add(candidate);
+    recordBytes += candidate.size();
+  }
+
+  /**
+   * Answers the request. {@code next} follows all candidates, and is null at the end of the source.
+   */
+  void sendPage(@Nullable Cursor next) {
+    if (candidates.isEmpty()) {
+      sendResponse(new Page<>(List.of(), next));
+      return;
+    }
+    recordReader.readRecords(
+        candidates.stream().mapToLong(Candidate::position).toArray(),
+        candidates.stream().mapToInt(Candidate::size).toArray(),
+        candidates.size(),
+        new ReadCallback() {
+          @Override
+          public void onRead(ByteBuf records) {
+            try {
+              sendResponse(selectMessages(records, next));
+            } finally {
+              records.release();
+            }
+          }
+
+          @Override
+          public void onFailure(IOException failure) {
+            sendFailure(failure);
+          }
+        });
+  }
+
+  void sendFailure(IOException failure) {
+    completionListener.run();
+    // A record that expired during the search is no candidate when the client retries.
+    request.sendError(
+        failure instanceof LogRangeException
+            ? ErrorCode.REPLICA_UNAVAILABLE
+            : ErrorCode.STORAGE_FAILURE,
+        String.valueOf(failure.getMessage()));
+  }
+
+  private void sendResponse(Page<FoundMessage> page) {
+    completionListener.run();
+    request.sendResponse(page);
+  }
+
+  private Page<FoundMessage> selectMessages(ByteBuf records, @Nullable Cursor next) {
+    List<FoundMessage> messages = new ArrayList<>();
+    int deliveryBytes = 0;
+    int index = records.readerIndex();
+    for (Candidate candidate : candidates) {
+      if (messages.size() == getMaxCount() || deliveryBytes >= MAX_BYTES) {
+        return new Page<>(messages, candidate.cursor());
+      }
+      if (find.filter().matchesTime(MessageFilter.getTimeMs(records, index))) {
+        messages.add(describeMessage(candidate, records, index));
+        deliveryBytes += messages.getLast().deliveries().size() * ESTIMATED_DELIVERY_BYTES;
+      }
+      index += candidate.size();
+    }
+    return new Page<>(messages, next);
+  }
+
+  private FoundMessage describeMessage(Candidate candidate, ByteBuf records, int index) {
+    int omittedBytes =
+        Math.max(0, MessageRecord.getBodyLength(records, index) - find.maxBodyBytes());
+    return new FoundMessage(
+        candidate.state(),
+        candidate.position(),
+        candidate.offset(),
+        candidate.transactionPosition(),
+        candidate.state() == MessageState.VISIBLE
+            ? consumers.listDeliveries(find.queueId(), candidate.offset(), candidate.position())
+            : List.of(),
+        ByteBufUtil.getBytes(records, index, candidate.size() - omittedBytes));
+  }
+}

@@ -1,0 +1,134 @@
+package io.pomelo.cli.inspect;
+
+import io.pomelo.cli.ClientOptions;
+import io.pomelo.cli.ForceOption;
+import io.pomelo.cli.OutputOption;
+import io.pomelo.client.ConsumerGroupAdmin;
+import io.pomelo.client.PomeloClient;
+import io.pomelo.client.ResetPlan;
+import io.pomelo.client.ResetTarget;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code pomelo consumer-group reset}. */
+@Command(
+    name = "reset",
+    description =
+        "Replay or skip messages by moving a subscription's offsets. Its consumers may keep running.")
+final class ResetCommand implements Callable<Integer> {
+  static final class TargetOptions {
+    @Option(names = "--to-earliest", description = "Replay all retained messages.")
+    boolean isEarliest;
+
+    @Option(names = "--to-latest", description = "Skip all visible messages.")
+    boolean isLatest;
+
+    @Option(
+        names = "--to-offset",
+        paramLabel = "N",
+        description = "Continue at this offset, or at the nearest one that a queue has.")
+    @Nullable Long offset;
+
+    @Option(
+        names = "--to-time",
+        paramLabel = "TIME",
+        converter = TimeConverter.class,
+        description = "Continue at the first message since TIME: " + TimeConverter.FORMS + ".")
+    @Nullable Long timeMs;
+
+    ResetTarget toTarget() {
+      if (timeMs != null) {
+        return new ResetTarget.Time(timeMs);
+      }
+      if (offset != null) {
+        return new ResetTarget.Offset(offset);
+      }
+      return isLatest ? ResetTarget.toLatest() : ResetTarget.toEarliest();
+    }
+  }
+
+  record Summary(
+      String consumerGroup, String topic, int queueCount, long replayedCount, long skippedCount) {
+    Summary(ResetPlan plan) {
+      this(
+          plan.consumerGroup(),
+          plan.topic().name(),
+          plan.queues().size(),
+          plan.queues().stream()
+              .mapToLong(queue -> Math.max(0, queue.committedOffset() - queue.newOffset()))
+              .sum(),
+          plan.queues().stream()
+              .mapToLong(queue -> Math.max(0, queue.newOffset() - queue.committedOffset()))
+              .sum());
+    }
+  }
+
+  @Parameters(paramLabel = "GROUP")
+  private String consumerGroup = "";
+
+  @Option(
+      names = "--topic",
+      required = true,
+      paramLabel = "NAME",
+      description = "The topic of the subscription.")
+  private String topic = "";
+
+  @Option(
+      names = "--queue",
+      paramLabel = "N",
+      split = ",",
+      description = "Only these queues (default: all).")
+  private Set<Integer> queueIndexes = new TreeSet<>();
+
+  @ArgGroup(multiplicity = "1")
+  private @Nullable TargetOptions target;
+
+  @Option(names = "--dry-run", description = "Show each queue's new offset, and change nothing.")
+  private boolean isDryRun;
+
+  @Mixin private final ForceOption force = new ForceOption();
+  @Mixin private final ClientOptions clientOptions = new ClientOptions();
+  @Mixin private final OutputOption output = new OutputOption();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (PomeloClient client = clientOptions.openClient()) {
+      ConsumerGroupAdmin groups = client.newAdminClient().getConsumerGroups();
+      ResetPlan plan =
+          output.awaitResult(
+              "Finding the new offsets",
+              groups.planResetAsync(
+                  consumerGroup, topic, Objects.requireNonNull(target).toTarget()));
+      if (!queueIndexes.isEmpty()) {
+        plan = plan.selectQueues(queueIndexes);
+      }
+      if (isDryRun) {
+        output.printRows("queues", plan.queues());
+        return ExitCode.OK;
+      }
+      Summary summary = new Summary(plan);
+      force.requireConfirmation(
+          "Reset '%s' in %d queues of '%s', replaying %d messages and skipping %d?"
+              .formatted(
+                  consumerGroup,
+                  summary.queueCount(),
+                  topic,
+                  summary.replayedCount(),
+                  summary.skippedCount()));
+      output.printObject(
+          output.awaitResult(
+              "Committing the new offsets", groups.applyResetAsync(plan).thenApply(_ -> summary)));
+      return ExitCode.OK;
+    }
+  }
+}

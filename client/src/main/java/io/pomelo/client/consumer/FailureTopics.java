@@ -1,0 +1,43 @@
+package io.pomelo.client.consumer;
+
+import io.pomelo.client.TopicSettings;
+import io.pomelo.client.admin.ClusterAdminClient;
+import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.CreateTopicRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Creates retry and dead-letter topics when they are first needed. */
+public final class FailureTopics {
+  private FailureTopics() {}
+
+  /** Creates the topic {@code name} unless it exists. */
+  public static CompletableFuture<?> createMissingTopic(ClusterClient cluster, String name) {
+    return cluster
+        .<ClusterMetadata>submitOperation(
+            callback ->
+                cluster
+                    .getMetadataCache()
+                    .loadTopics(List.of(name), cluster.getRequestTimeout(), callback))
+        .thenCompose(
+            metadata ->
+                metadata.findTopic(name) != null
+                    ? CompletableFuture.completedFuture(false)
+                    : createTopic(cluster, name));
+  }
+
+  private static CompletableFuture<Boolean> createTopic(ClusterClient cluster, String name) {
+    return new ClusterAdminClient(cluster)
+        .createTopicAsync(name, CreateTopicRequest.DEFAULT_QUEUE_COUNT, TopicSettings.NONE)
+        .thenApply(topic -> true)
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof PomeloException e
+                        && e.getErrorCode() == ErrorCode.TOPIC_EXISTS
+                    ? CompletableFuture.completedFuture(false)
+                    : CompletableFuture.failedFuture(failure));
+  }
+}

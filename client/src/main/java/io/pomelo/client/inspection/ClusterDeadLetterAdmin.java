@@ -1,0 +1,316 @@
+package io.pomelo.client.inspection;
+
+import io.pomelo.client.DeadLetter;
+import io.pomelo.client.DeadLetterAdmin;
+import io.pomelo.client.Message;
+import io.pomelo.client.MessageDetails;
+import io.pomelo.client.MessageQuery;
+import io.pomelo.client.Producer;
+import io.pomelo.client.ProducerOptions;
+import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.client.consumer.FailureTopics;
+import io.pomelo.client.consumer.MessageOrigin;
+import io.pomelo.client.producer.BatchingProducer;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.inspection.ChangeProgressRequest;
+import io.pomelo.protocol.inspection.ChangeProgressRequest.Action;
+import io.pomelo.protocol.inspection.FindMessagesRequest;
+import io.pomelo.protocol.inspection.GroupDelivery;
+import io.pomelo.protocol.inspection.HandlerFailure;
+import io.pomelo.protocol.inspection.MessageState;
+import io.pomelo.protocol.inspection.SubscriptionId;
+import io.pomelo.protocol.metadata.QueueMetadata;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.metadata.TopicNames;
+import java.util.EnumSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves messages between a subscription and its dead-letter topic. Each operation stores its effect
+ * before it acknowledges its input, so an interruption can duplicate a message but not lose one.
+ */
+public final class ClusterDeadLetterAdmin implements DeadLetterAdmin {
+  /** Bounds the bodies in memory during republishing. */
+  private static final int REPUBLISH_BATCH_SIZE = 4;
+
+  private final ClusterClient cluster;
+  private final LeaderRequests requests;
+  private final ClusterMessageAdmin messages;
+
+  public ClusterDeadLetterAdmin(ClusterClient cluster) {
+    this.cluster = cluster;
+    requests = new LeaderRequests(cluster);
+    messages = new ClusterMessageAdmin(cluster);
+  }
+
+  @Override
+  public List<DeadLetter> listDeadLetters(String consumerGroup, MessageQuery query, int maxCount) {
+    return requests.runBlocking(() -> listDeadLettersAsync(consumerGroup, query, maxCount));
+  }
+
+  @Override
+  public CompletableFuture<List<DeadLetter>> listDeadLettersAsync(
+      String consumerGroup, MessageQuery query, int maxCount) {
+    String topic = TopicNames.getDeadLetterTopic(consumerGroup);
+    Predicate<MessageDetails> isListed =
+        copy ->
+            !findDelivery(copy, RESOLVING_GROUP).map(GroupDelivery::acknowledged).orElse(false)
+                && (query.topic().isEmpty() || query.topic().equals(toDeadLetter(copy).topic()));
+    return requests
+        .loadView()
+        .thenCompose(
+            view ->
+                view.getMetadata().findTopic(topic) == null
+                    // This fails for a group that does not exist.
+                    ? new ClusterConsumerGroupAdmin(cluster)
+                        .listSubscriptionsAsync(consumerGroup)
+                        .thenApply(subscriptions -> List.<DeadLetter>of())
+                    : messages
+                        .createSearch(
+                            query.withTopic(topic),
+                            EnumSet.of(FindMessagesRequest.Source.QUEUE),
+                            isListed)
+                        .readPageAsync(maxCount)
+                        .thenApply(
+                            copies ->
+                                copies.stream()
+                                    .map(ClusterDeadLetterAdmin::toDeadLetter)
+                                    .toList()));
+  }
+
+  @Override
+  public String addDeadLetter(String consumerGroup, String messageId) {
+    return requests.runBlocking(() -> addDeadLetterAsync(consumerGroup, messageId));
+  }
+
+  @Override
+  public CompletableFuture<String> addDeadLetterAsync(String consumerGroup, String messageId) {
+    return requests
+        .loadView()
+        .thenCompose(
+            view ->
+                messages
+                    .readMessage(view, messageId, Limits.MAX_BODY_BYTES)
+                    .thenCompose(
+                        original -> {
+                          Message copy = createDeadLetter(consumerGroup, original);
+                          return FailureTopics.createMissingTopic(cluster, copy.getTopic())
+                              .thenCompose(
+                                  created -> useProducer(producer -> producer.sendAsync(copy)))
+                              .thenCompose(
+                                  result ->
+                                      changeProgress(
+                                              view,
+                                              consumerGroup,
+                                              Action.ACKNOWLEDGE,
+                                              List.of(original))
+                                          .thenApply(changed -> result.getMessageId()));
+                        }));
+  }
+
+  @Override
+  public void resolveDeadLetters(
+      String consumerGroup, List<String> deadLetterIds, Resolution resolution) {
+    requests.runBlocking(() -> resolveDeadLettersAsync(consumerGroup, deadLetterIds, resolution));
+  }
+
+  @Override
+  public CompletableFuture<Void> resolveDeadLettersAsync(
+      String consumerGroup, List<String> deadLetterIds, Resolution resolution) {
+    Iterator<List<String>> batches =
+        LeaderRequests.partitionList(
+                deadLetterIds.stream().distinct().toList(),
+                resolution == Resolution.REPUBLISH
+                    ? REPUBLISH_BATCH_SIZE
+                    : ChangeProgressRequest.MAX_OFFSETS)
+            .iterator();
+    return requests
+        .loadView()
+        .thenCompose(
+            view ->
+                useProducer(
+                    producer ->
+                        AsyncLoop.repeatStep(
+                            () ->
+                                batches.hasNext()
+                                    ? resolveBatch(
+                                            view,
+                                            producer,
+                                            consumerGroup,
+                                            batches.next(),
+                                            resolution)
+                                        .thenApply(resolved -> true)
+                                    : CompletableFuture.completedFuture(false))));
+  }
+
+  private CompletableFuture<Void> resolveBatch(
+      ClusterView view,
+      Producer producer,
+      String consumerGroup,
+      List<String> ids,
+      Resolution resolution) {
+    int maxBodyBytes = resolution == Resolution.REPUBLISH ? Limits.MAX_BODY_BYTES : 0;
+    return LeaderRequests.mapEach(ids, id -> messages.readMessage(view, id, maxBodyBytes))
+        .thenCompose(
+            copies -> {
+              copies.forEach(copy -> checkDeadLetter(consumerGroup, copy));
+              List<DeadLetter> letters =
+                  copies.stream().map(ClusterDeadLetterAdmin::toDeadLetter).toList();
+              CompletableFuture<?> delivered =
+                  switch (resolution) {
+                    case REDELIVER ->
+                        LeaderRequests.mapEach(
+                                letters,
+                                letter -> messages.readMessage(view, letter.originalMessageId(), 0))
+                            .thenCompose(
+                                originals ->
+                                    changeProgress(
+                                        view, consumerGroup, Action.REDELIVER, originals));
+                    case REPUBLISH ->
+                        CompletableFuture.allOf(
+                            letters.stream()
+                                .map(
+                                    letter ->
+                                        producer.sendAsync(
+                                            copyMessage(
+                                                letter.copy(),
+                                                letter.topic(),
+                                                MessageOrigin.removeOriginProperties(
+                                                    letter.copy().properties()))))
+                                .toArray(CompletableFuture<?>[]::new));
+                    case DISCARD -> CompletableFuture.completedFuture(true);
+                  };
+              return delivered.thenCompose(
+                  result -> changeProgress(view, RESOLVING_GROUP, Action.ACKNOWLEDGE, copies));
+            });
+  }
+
+  private CompletableFuture<Void> changeProgress(
+      ClusterView view, String consumerGroup, Action action, List<MessageDetails> targets) {
+    return LeaderRequests.runForEach(
+        List.copyOf(
+            targets.stream().collect(Collectors.groupingBy(MessageDetails::topic)).entrySet()),
+        entry -> {
+          TopicMetadata topic = view.getMetadata().getTopic(entry.getKey());
+          List<QueueMetadata> queues = topic.listQueues();
+          return requests.changeProgress(
+              new SubscriptionId(consumerGroup, topic.topicId()),
+              action,
+              entry.getValue().stream()
+                  .map(
+                      message ->
+                          Map.entry(
+                              ClusterView.getQueueByIndex(queues, message.queue()),
+                              getOffset(message)))
+                  .toList());
+        });
+  }
+
+  private <T extends @Nullable Object> CompletableFuture<T> useProducer(
+      Function<Producer, CompletableFuture<T>> operation) {
+    Producer producer =
+        new BatchingProducer(
+            cluster,
+            ProducerOptions.DEFAULT
+                .withBlockWhenFull(false)
+                .withSendTimeout(cluster.getRequestTimeout()));
+    return operation
+        .apply(producer)
+        .whenComplete(
+            (result, failure) -> {
+              var unused = producer.closeAsync();
+            });
+  }
+
+  private static Message createDeadLetter(String consumerGroup, MessageDetails original) {
+    checkVisible(original);
+    GroupDelivery delivery =
+        findDelivery(original, consumerGroup)
+            .orElseThrow(
+                () ->
+                    ClusterConsumerGroupAdmin.newNoSubscriptionException(
+                        consumerGroup, original.topic()));
+    if (delivery.acknowledged()) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT,
+          "consumer group '%s' has already acknowledged message %s"
+              .formatted(consumerGroup, original.messageId()));
+    }
+    HandlerFailure failure =
+        Objects.requireNonNullElse(
+            delivery.failure(), new HandlerFailure(0, 0, "dead-lettered by an operator"));
+    MessageOrigin origin =
+        new MessageOrigin(
+            original.topic(),
+            original.messageId(),
+            original.createdAtMs(),
+            original.deliverAtMs(),
+            failure.attemptCount(),
+            failure.error());
+    return copyMessage(
+        original,
+        TopicNames.getDeadLetterTopic(consumerGroup),
+        origin.addToProperties(original.properties()));
+  }
+
+  private static Message copyMessage(
+      MessageDetails message, String topic, Map<String, String> properties) {
+    return Message.builder(topic)
+        .key(message.key())
+        .tag(message.tag())
+        .properties(properties)
+        .body(message.body())
+        .build();
+  }
+
+  /** A message that an application sent to the topic itself has empty origin fields. */
+  private static DeadLetter toDeadLetter(MessageDetails copy) {
+    MessageOrigin origin = MessageOrigin.fromProperties(copy.properties());
+    return origin == null
+        ? new DeadLetter(copy, "", "", 0, "")
+        : new DeadLetter(
+            copy, origin.topic(), origin.messageId(), origin.failureCount(), origin.failure());
+  }
+
+  private static Optional<GroupDelivery> findDelivery(
+      MessageDetails message, String consumerGroup) {
+    return message.deliveries().stream()
+        .filter(delivery -> delivery.consumerGroup().equals(consumerGroup))
+        .findFirst();
+  }
+
+  private static long getOffset(MessageDetails message) {
+    checkVisible(message);
+    return Objects.requireNonNull(message.offset());
+  }
+
+  private static void checkVisible(MessageDetails message) {
+    if (message.state() != MessageState.VISIBLE) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT,
+          "message %s is %s, not visible"
+              .formatted(message.messageId(), message.state().name().toLowerCase(Locale.ROOT)));
+    }
+  }
+
+  private static void checkDeadLetter(String consumerGroup, MessageDetails message) {
+    if (!message.topic().equals(TopicNames.getDeadLetterTopic(consumerGroup))) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT,
+          "message %s is in topic '%s', so it is not a dead letter of consumer group '%s'"
+              .formatted(message.messageId(), message.topic(), consumerGroup));
+    }
+  }
+}

@@ -1,0 +1,328 @@
+package io.pomelo.client.inspection;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.pomelo.client.MessageAdmin;
+import io.pomelo.client.MessageDetails;
+import io.pomelo.client.MessageQuery;
+import io.pomelo.client.MessageSearch;
+import io.pomelo.client.cluster.Call;
+import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.client.cluster.MessageId;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.consumer.QueueDescription;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.inspection.CountTimersRequest;
+import io.pomelo.protocol.inspection.Cursor;
+import io.pomelo.protocol.inspection.FindMessagesRequest;
+import io.pomelo.protocol.inspection.FindMessagesRequest.Source;
+import io.pomelo.protocol.inspection.LocateMessageRequest;
+import io.pomelo.protocol.inspection.MessageFilter;
+import io.pomelo.protocol.inspection.MessageLocation;
+import io.pomelo.protocol.inspection.TimerCount;
+import io.pomelo.protocol.metadata.QueueMetadata;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** Translates searches by name, key and id into searches of the broker groups' sources. */
+public final class ClusterMessageAdmin implements MessageAdmin {
+  private final LeaderRequests requests;
+
+  public ClusterMessageAdmin(ClusterClient cluster) {
+    requests = new LeaderRequests(cluster);
+  }
+
+  @Override
+  public MessageDetails getMessage(String messageId) {
+    return requests.runBlocking(() -> getMessageAsync(messageId));
+  }
+
+  @Override
+  public CompletableFuture<MessageDetails> getMessageAsync(String messageId) {
+    return requests
+        .loadView()
+        .thenCompose(view -> readMessage(view, messageId, Limits.MAX_BODY_BYTES));
+  }
+
+  @Override
+  public MessageSearch findMessages(MessageQuery query) {
+    return createSearch(query, EnumSet.allOf(Source.class), message -> true);
+  }
+
+  @Override
+  public MessageSearch findTimers(MessageQuery query) {
+    return createSearch(query, EnumSet.of(Source.TIMERS), message -> true);
+  }
+
+  @Override
+  public List<TimerCount> countTimers(long fromMs, long toMs, Duration interval) {
+    return requests.runBlocking(() -> countTimersAsync(fromMs, toMs, interval));
+  }
+
+  @Override
+  public CompletableFuture<List<TimerCount>> countTimersAsync(
+      long fromMs, long toMs, Duration interval) {
+    if (interval.toSeconds() < 1 || interval.toNanosPart() != 0) {
+      throw new IllegalArgumentException(
+          "interval is "
+              + interval.toMillis()
+              + " ms, but must be a positive number of whole seconds");
+    }
+    return requests
+        .loadView()
+        .thenCompose(
+            view ->
+                LeaderRequests.flatMapEach(
+                    view.listAllGroupIds(),
+                    groupId ->
+                        requests.readAllPages(
+                            groupId,
+                            FrameType.COUNT_TIMERS,
+                            cursor -> new CountTimersRequest(fromMs, toMs, cursor),
+                            TimerCount::decode)))
+        .thenApply(counts -> mergeCounts(counts, interval.toMillis()));
+  }
+
+  @Override
+  public long findOffsetByTime(String topic, int queue, long timeMs) {
+    return requests.runBlocking(() -> findOffsetByTimeAsync(topic, queue, timeMs));
+  }
+
+  @Override
+  public CompletableFuture<Long> findOffsetByTimeAsync(
+      String topicName, int queueIndex, long timeMs) {
+    return requests
+        .loadView()
+        .thenCompose(
+            view -> {
+              TopicMetadata topic = view.getMetadata().getTopic(topicName);
+              QueueMetadata queue = ClusterView.getQueueByIndex(topic.listQueues(), queueIndex);
+              return requests
+                  .describeQueues(queue.groupId(), topic, "")
+                  .thenApply(
+                      queues ->
+                          queues.stream()
+                              .filter(other -> other.queueId() == queue.queueId())
+                              .findFirst()
+                              .orElseThrow())
+                  .thenCompose(
+                      description -> searchOffset(view, queue.groupId(), description, timeMs));
+            });
+  }
+
+  /** {@code queue} is described before the search, so no later message is below its end offset. */
+  CompletableFuture<Long> searchOffset(
+      ClusterView view, int groupId, QueueDescription queue, long timeMs) {
+    if (queue.startOffset() == queue.endOffset()) {
+      return CompletableFuture.completedFuture(queue.endOffset());
+    }
+    MessageFilter filter =
+        new MessageFilter(
+            MessageFilter.ANY, KeyHash.NO_KEY, MessageFilter.ANY, timeMs, Long.MAX_VALUE);
+    return createReader(view, groupId, Source.QUEUE, queue.queueId(), filter, 0)
+        .readFirstMessage()
+        .thenApply(first -> first.map(MessageDetails::offset).orElse(queue.endOffset()));
+  }
+
+  CompletableFuture<MessageDetails> readMessage(
+      ClusterView view, String messageId, int maxBodyBytes) {
+    MessageId id = MessageId.tryParse(messageId.strip());
+    if (id == null) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT,
+          "message id '" + messageId + "' does not have the form CLUSTER-GROUP-POSITION");
+    }
+    if (!id.belongsTo(view.getMetadata())) {
+      throw newNotFoundException(id, "the id belongs to another cluster");
+    }
+    return requests
+        .sendRequest(
+            id.groupId(),
+            new Call<>(
+                FrameType.LOCATE_MESSAGE,
+                new LocateMessageRequest(id.position()),
+                MessageLocation::decode))
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    failure instanceof PomeloException e
+                            && e.getErrorCode() == ErrorCode.MESSAGE_NOT_FOUND
+                        ? newNotFoundException(id, e.getMessage())
+                        : failure))
+        .thenCompose(location -> searchLocation(view, id, location, maxBodyBytes))
+        .thenApply(
+            found ->
+                found.orElseThrow(
+                    () ->
+                        newNotFoundException(
+                            id,
+                            "it has expired, was cancelled or rolled back, or the id is wrong")));
+  }
+
+  MessageSearch createSearch(
+      MessageQuery query, Set<Source> sources, Predicate<MessageDetails> condition) {
+    return new MergingSearch(
+        requests,
+        () -> requests.loadView().thenCompose(view -> createReaders(view, query, sources)),
+        condition.and(message -> query.key().isEmpty() || query.key().equals(message.key())));
+  }
+
+  private CompletableFuture<Optional<MessageDetails>> searchLocation(
+      ClusterView view, MessageId id, MessageLocation location, int maxBodyBytes) {
+    // The due time limits the search to one bucket, and to the queue's entries since then.
+    boolean isDelayed = location.deliverAtMs() > 0 && location.deliverAtMs() < Long.MAX_VALUE;
+    MessageFilter filter =
+        new MessageFilter(
+            MessageFilter.ANY,
+            KeyHash.NO_KEY,
+            id.position(),
+            isDelayed ? location.deliverAtMs() : 0,
+            isDelayed ? location.deliverAtMs() + 1 : Long.MAX_VALUE);
+    CompletableFuture<Optional<MessageDetails>> result =
+        CompletableFuture.completedFuture(Optional.empty());
+    for (Source source : Source.values()) {
+      if (isDelayed || source != Source.TIMERS) {
+        result =
+            result.thenCompose(
+                found ->
+                    found.isPresent()
+                        ? CompletableFuture.completedFuture(found)
+                        : createReader(
+                                view,
+                                id.groupId(),
+                                source,
+                                location.queueId(),
+                                filter,
+                                maxBodyBytes)
+                            .readFirstMessage());
+      }
+    }
+    return result;
+  }
+
+  private CompletableFuture<List<SourceReader>> createReaders(
+      ClusterView view, MessageQuery query, Set<Source> sources) {
+    List<TopicMetadata> topics =
+        query.topic().isEmpty()
+            ? view.getMetadata().listTopics()
+            : List.of(view.getMetadata().getTopic(query.topic()));
+    MessageFilter filter =
+        new MessageFilter(
+            query.topic().isEmpty() ? MessageFilter.ANY : topics.get(0).topicId(),
+            KeyHash.hashKey(query.key().getBytes(UTF_8)),
+            MessageFilter.ANY,
+            query.fromMs(),
+            query.toMs());
+    return LeaderRequests.flatMapEach(
+            sources.contains(Source.QUEUE) ? topics : List.<TopicMetadata>of(),
+            topic -> selectQueues(view, topic, filter.keyHash()))
+        .thenApply(
+            queues -> {
+              List<SourceReader> readers = new ArrayList<>();
+              for (Source source : sources) {
+                if (source == Source.QUEUE) {
+                  queues.forEach(
+                      queue ->
+                          readers.add(
+                              createReader(
+                                  view,
+                                  queue.groupId(),
+                                  source,
+                                  queue.queueId(),
+                                  filter,
+                                  query.maxBodyBytes())));
+                } else {
+                  view.listAllGroupIds()
+                      .forEach(
+                          groupId ->
+                              readers.add(
+                                  createReader(
+                                      view, groupId, source, 0, filter, query.maxBodyBytes())));
+                }
+              }
+              return readers;
+            });
+  }
+
+  /**
+   * Returns the queues whose hash range contains the key or, without a key, all that are not empty.
+   */
+  private CompletableFuture<List<QueueMetadata>> selectQueues(
+      ClusterView view, TopicMetadata topic, long keyHash) {
+    if (keyHash != KeyHash.NO_KEY) {
+      return CompletableFuture.completedFuture(
+          topic.listQueues().stream()
+              .filter(queue -> queue.hashRange().contains(KeyHash.getRoutingHash(keyHash)))
+              .toList());
+    }
+    return LeaderRequests.flatMapEach(
+        ClusterView.listGroupIds(topic),
+        groupId ->
+            requests
+                .describeQueues(groupId, topic, "")
+                .thenApply(
+                    queues ->
+                        queues.stream()
+                            .filter(queue -> queue.startOffset() < queue.endOffset())
+                            .flatMap(queue -> view.findQueue(groupId, queue.queueId()).stream())
+                            .map(ClusterView.TopicQueue::queue)
+                            .toList()));
+  }
+
+  private SourceReader createReader(
+      ClusterView view,
+      int groupId,
+      Source source,
+      int queueId,
+      MessageFilter filter,
+      int maxBodyBytes) {
+    return new SourceReader(
+        requests,
+        view,
+        groupId,
+        new FindMessagesRequest(source, queueId, filter, Cursor.START, 0, maxBodyBytes));
+  }
+
+  /**
+   * Adds each count to the interval in which it starts. A count that starts inside another one,
+   * from a group with coarser buckets, joins that one's interval, so that the results do not
+   * overlap.
+   */
+  static List<TimerCount> mergeCounts(List<TimerCount> counts, long intervalMs) {
+    Deque<TimerCount> merged = new ArrayDeque<>();
+    for (TimerCount count :
+        counts.stream().sorted(Comparator.comparingLong(TimerCount::startMs)).toList()) {
+      long previousEndMs = merged.isEmpty() ? 0 : merged.getLast().endMs();
+      long alignedStartMs = count.startMs() - count.startMs() % intervalMs;
+      TimerCount target =
+          count.startMs() < previousEndMs
+              ? merged.removeLast()
+              : new TimerCount(
+                  Math.max(previousEndMs, alignedStartMs), alignedStartMs + intervalMs, 0);
+      merged.add(
+          new TimerCount(
+              target.startMs(),
+              Math.max(target.endMs(), count.endMs()),
+              target.count() + count.count()));
+    }
+    return List.copyOf(merged);
+  }
+
+  private static PomeloException newNotFoundException(MessageId id, String reason) {
+    return new PomeloException(
+        ErrorCode.MESSAGE_NOT_FOUND, "message " + id + " was not found: " + reason);
+  }
+}

@@ -1,0 +1,157 @@
+package io.pomelo.client.inspection;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.client.DeadLetterAdmin;
+import io.pomelo.client.cluster.Call;
+import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.client.runtime.ClientFuture;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.consumer.DescribeQueuesRequest;
+import io.pomelo.protocol.consumer.DescribeQueuesResponse;
+import io.pomelo.protocol.consumer.QueueDescription;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.inspection.ChangeProgressRequest;
+import io.pomelo.protocol.inspection.ChangeProgressRequest.Action;
+import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
+import io.pomelo.protocol.inspection.Cursor;
+import io.pomelo.protocol.inspection.SubscriptionId;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.QueueMetadata;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Sends idempotent requests to the leaders of broker groups, with limited concurrency. */
+final class LeaderRequests {
+  /** Leaves part of a leader's limit on concurrent searches to other clients. */
+  private static final int MAX_CONCURRENCY = 12;
+
+  private final ClusterClient cluster;
+
+  LeaderRequests(ClusterClient cluster) {
+    this.cluster = cluster;
+  }
+
+  <T extends @Nullable Object> T runBlocking(Supplier<CompletableFuture<T>> operation) {
+    return ClientFuture.runBlocking(cluster.getRuntime(), operation);
+  }
+
+  CompletableFuture<ClusterView> loadView() {
+    return cluster
+        .<ClusterMetadata>submitOperation(
+            callback ->
+                cluster.getMetadataCache().loadLatest(cluster.getRequestTimeout(), callback))
+        .thenApply(ClusterView::new);
+  }
+
+  <T> CompletableFuture<T> sendRequest(int groupId, Call<T> call) {
+    return cluster.submitOperation(
+        callback ->
+            cluster
+                .getGroupLeader(groupId)
+                .sendWithRetries(call, cluster.getRequestTimeout(), callback));
+  }
+
+  /** Returns the items of all pages. */
+  <T extends Encodable> CompletableFuture<List<T>> readAllPages(
+      int groupId,
+      FrameType type,
+      Function<Cursor, Encodable> requestFactory,
+      Function<ByteBuf, T> itemDecoder) {
+    return new PageReader<>(this, groupId, type, requestFactory, itemDecoder)
+        .readItems(Integer.MAX_VALUE);
+  }
+
+  CompletableFuture<List<QueueDescription>> describeQueues(
+      int groupId, TopicMetadata topic, String consumerGroup) {
+    return sendRequest(
+            groupId,
+            new Call<>(
+                FrameType.DESCRIBE_QUEUES,
+                new DescribeQueuesRequest(topic.topicId(), topic.layoutVersion(), consumerGroup),
+                DescribeQueuesResponse::decode))
+        .thenApply(DescribeQueuesResponse::queues);
+  }
+
+  /** Applies {@code action} at the given offsets, in as many requests as their number needs. */
+  CompletableFuture<Void> changeProgress(
+      SubscriptionId subscription, Action action, List<Map.Entry<QueueMetadata, Long>> offsets) {
+    Map<Integer, List<QueueOffset>> offsetsByGroupId = new TreeMap<>();
+    offsets.forEach(
+        entry ->
+            offsetsByGroupId
+                .computeIfAbsent(entry.getKey().groupId(), groupId -> new ArrayList<>())
+                .add(new QueueOffset(entry.getKey().queueId(), entry.getValue())));
+    boolean createsSubscription =
+        subscription.consumerGroup().equals(DeadLetterAdmin.RESOLVING_GROUP);
+    return runForEach(
+        List.copyOf(offsetsByGroupId.entrySet()),
+        group ->
+            runForEach(
+                partitionList(group.getValue(), ChangeProgressRequest.MAX_OFFSETS),
+                part ->
+                    sendRequest(
+                        group.getKey(),
+                        Call.withEmptyResponse(
+                            FrameType.CHANGE_PROGRESS,
+                            new ChangeProgressRequest(
+                                subscription, createsSubscription, action, part)))));
+  }
+
+  static <T> List<List<T>> partitionList(List<T> elements, int partSize) {
+    return IntStream.iterate(0, start -> start < elements.size(), start -> start + partSize)
+        .mapToObj(start -> elements.subList(start, Math.min(elements.size(), start + partSize)))
+        .toList();
+  }
+
+  /**
+   * Returns the operations' results in the order of {@code inputs}. None starts after a failure.
+   */
+  static <T, R> CompletableFuture<List<R>> mapEach(
+      List<T> inputs, Function<T, CompletableFuture<R>> operation) {
+    AtomicReferenceArray<R> results = new AtomicReferenceArray<>(inputs.size());
+    AtomicInteger nextIndex = new AtomicInteger();
+    Supplier<CompletableFuture<Boolean>> step =
+        () -> {
+          int index = nextIndex.getAndIncrement();
+          return index >= inputs.size()
+              ? CompletableFuture.completedFuture(false)
+              : operation
+                  .apply(inputs.get(index))
+                  .thenApply(
+                      result -> {
+                        results.set(index, result);
+                        return true;
+                      });
+        };
+    return CompletableFuture.allOf(
+            IntStream.range(0, Math.min(MAX_CONCURRENCY, inputs.size()))
+                .mapToObj(
+                    worker ->
+                        AsyncLoop.repeatStep(step)
+                            .whenComplete((result, failure) -> nextIndex.set(inputs.size())))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(completed -> IntStream.range(0, inputs.size()).mapToObj(results::get).toList());
+  }
+
+  static <T, R> CompletableFuture<List<R>> flatMapEach(
+      List<T> inputs, Function<T, CompletableFuture<List<R>>> operation) {
+    return mapEach(inputs, operation)
+        .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
+  }
+
+  static <T> CompletableFuture<Void> runForEach(
+      List<T> inputs, Function<T, CompletableFuture<?>> operation) {
+    return mapEach(inputs, input -> operation.apply(input).thenApply(result -> true))
+        .thenAccept(results -> {});
+  }
+}

@@ -1,0 +1,56 @@
+package io.pomelo.client.inspection;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.client.cluster.Call;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.inspection.Cursor;
+import io.pomelo.protocol.inspection.Page;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Follows the cursors of one paged result in one broker group. */
+final class PageReader<T extends Encodable> {
+  private final LeaderRequests requests;
+  private final int groupId;
+  private final Function<Cursor, Call<Page<T>>> callFactory;
+  private @Nullable Cursor cursor = Cursor.START;
+
+  PageReader(
+      LeaderRequests requests,
+      int groupId,
+      FrameType type,
+      Function<Cursor, Encodable> requestFactory,
+      Function<ByteBuf, T> itemDecoder) {
+    this.requests = requests;
+    this.groupId = groupId;
+    callFactory =
+        start ->
+            new Call<>(
+                type, requestFactory.apply(start), response -> Page.decode(response, itemDecoder));
+  }
+
+  boolean hasMorePages() {
+    return cursor != null;
+  }
+
+  /** Reads at least one page, and continues up to {@code minCount} items or the last page. */
+  CompletableFuture<List<T>> readItems(int minCount) {
+    List<T> items = new ArrayList<>();
+    return AsyncLoop.repeatStep(
+            () ->
+                requests
+                    .sendRequest(groupId, callFactory.apply(Objects.requireNonNull(cursor)))
+                    .thenApply(
+                        page -> {
+                          items.addAll(page.items());
+                          cursor = page.next();
+                          return hasMorePages() && items.size() < minCount;
+                        }))
+        .thenApply(completed -> items);
+  }
+}

@@ -1,0 +1,133 @@
+package io.pomelo.client.inspection;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.pomelo.client.MessageDetails;
+import io.pomelo.client.producer.StoredMessage;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.inspection.FindMessagesRequest;
+import io.pomelo.protocol.inspection.FindMessagesRequest.Source;
+import io.pomelo.protocol.inspection.FoundMessage;
+import io.pomelo.protocol.inspection.MessageFilter;
+import io.pomelo.protocol.record.MessageRecord;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Buffers the results of a search in one source of one broker group. */
+final class SourceReader {
+  private static final int MAX_PAGE_SIZE = 1024;
+
+  private final ClusterView view;
+  private final int groupId;
+  private final Source source;
+  private final PageReader<FoundMessage> pages;
+  private final ArrayDeque<MessageDetails> buffer = new ArrayDeque<>(1);
+  private int pageSize;
+
+  /** Ignores the cursor and the page size of {@code template}. */
+  SourceReader(
+      LeaderRequests requests, ClusterView view, int groupId, FindMessagesRequest template) {
+    this.view = view;
+    this.groupId = groupId;
+    source = template.source();
+    pages =
+        new PageReader<>(
+            requests,
+            groupId,
+            FrameType.FIND_MESSAGES,
+            cursor ->
+                new FindMessagesRequest(
+                    template.source(),
+                    template.queueId(),
+                    template.filter(),
+                    cursor,
+                    pageSize,
+                    template.maxBodyBytes()),
+            FoundMessage::decode);
+  }
+
+  int getGroupId() {
+    return groupId;
+  }
+
+  Source getSource() {
+    return source;
+  }
+
+  boolean hasMorePages() {
+    return pages.hasMorePages();
+  }
+
+  /** Returns the mutable list of messages that have been read. */
+  Deque<MessageDetails> getBuffer() {
+    return buffer;
+  }
+
+  /**
+   * Reads until a message is found or the source ends. Each call at least doubles the page size.
+   */
+  CompletableFuture<Void> fillBuffer(int minPageSize) {
+    // Held messages arrive in no order, so as many as a page can hold are sorted together.
+    boolean needsSorting = source == Source.TRANSACTIONS;
+    pageSize =
+        needsSorting ? MAX_PAGE_SIZE : Math.min(MAX_PAGE_SIZE, Math.max(minPageSize, 2 * pageSize));
+    return pages
+        .readItems(needsSorting ? pageSize : 1)
+        .thenAccept(
+            found -> {
+              List<MessageDetails> messages = new ArrayList<>();
+              if (needsSorting) {
+                found.sort(
+                    Comparator.comparingLong(SourceReader::getTimeMs)
+                        .thenComparingLong(FoundMessage::position));
+              }
+              found.forEach(message -> describeMessage(message).ifPresent(messages::add));
+              buffer.addAll(messages);
+            });
+  }
+
+  /** Returns the source's first message, if it has one. */
+  CompletableFuture<Optional<MessageDetails>> readFirstMessage() {
+    return fillBuffer(1).thenApply(filled -> Optional.ofNullable(buffer.peek()));
+  }
+
+  private static long getTimeMs(FoundMessage found) {
+    return MessageFilter.getTimeMs(Unpooled.wrappedBuffer(found.recordPrefix()), 0);
+  }
+
+  private Optional<MessageDetails> describeMessage(FoundMessage found) {
+    byte[] bytes = found.recordPrefix();
+    ByteBuf record = Unpooled.wrappedBuffer(bytes);
+    StoredMessage stored =
+        new StoredMessage(
+            view.toMessageId(groupId, found.position()), MessageRecord.getDeliverAtMs(record, 0));
+    return view.findQueue(groupId, MessageRecord.getQueueId(record, 0))
+        .map(
+            location ->
+                new MessageDetails(
+                    stored.getMessageId(),
+                    found.state(),
+                    location.topic().name(),
+                    location.queue().index(),
+                    found.offset() == FoundMessage.NONE ? null : found.offset(),
+                    found.transactionPosition() == FoundMessage.NONE
+                        ? null
+                        : view.toMessageId(groupId, found.transactionPosition()).toString(),
+                    stored.getTimerHandle().orElse(null),
+                    found.deliveries(),
+                    MessageRecord.getCreatedAtMs(record, 0),
+                    stored.getDeliverAtMs(),
+                    MessageRecord.getKey(record, 0),
+                    MessageRecord.getTag(record, 0),
+                    MessageRecord.getProperties(record, 0),
+                    MessageRecord.getBodyLength(record, 0),
+                    Arrays.copyOfRange(
+                        bytes, MessageRecord.getBodyIndex(record, 0), bytes.length)));
+  }
+}

@@ -1,0 +1,46 @@
+package io.pomelo.protocol.inspection;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+
+/**
+ * FIND_MESSAGES: searches one source. The response is a {@link Page} of {@link FoundMessage}s.
+ *
+ * @param queueId the queue to search if {@code source} is QUEUE; otherwise ignored
+ * @param maxCount the page size; the broker may use less
+ * @param maxBodyBytes longer bodies are truncated
+ */
+public record FindMessagesRequest(
+    Source source, int queueId, MessageFilter filter, Cursor cursor, int maxCount, int maxBodyBytes)
+    implements Encodable {
+  /** Where a message is referenced. It moves through the sources in this order only. */
+  public enum Source {
+    /** Half messages and the messages that wait behind them, in no particular order. */
+    TRANSACTIONS,
+    /** Pending timers, by due time and then by position. */
+    TIMERS,
+    /** The visible messages of one queue, by offset. */
+    QUEUE
+  }
+
+  public static FindMessagesRequest decode(ByteBuf buffer) {
+    return new FindMessagesRequest(
+        EnumCodec.readConstant(buffer, Source.class),
+        Wire.readVarInt(buffer),
+        MessageFilter.decode(buffer),
+        Cursor.decode(buffer),
+        Wire.readVarInt(buffer),
+        Wire.readVarInt(buffer));
+  }
+
+  @Override
+  public void encode(ByteBuf target) {
+    EnumCodec.writeConstant(target, source);
+    Wire.writeVarInt(target, queueId);
+    filter.encode(target);
+    cursor.encode(target);
+    Wire.writeVarInt(target, maxCount);
+    Wire.writeVarInt(target, maxBodyBytes);
+  }
+}

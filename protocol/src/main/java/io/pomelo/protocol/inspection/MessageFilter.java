@@ -1,0 +1,78 @@
+package io.pomelo.protocol.inspection;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.record.MessageRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The conditions that a message must all meet.
+ *
+ * @param topicId or {@link #ANY}
+ * @param keyHash or {@link KeyHash#NO_KEY} for all keys. The client must still compare keys.
+ * @param position the log position of the record, or {@link #ANY}
+ * @param fromMs the earliest {@linkplain #getTimeMs time}
+ * @param toMs the exclusive end of the time range
+ */
+public record MessageFilter(int topicId, long keyHash, long position, long fromMs, long toMs)
+    implements Encodable {
+  public static final int ANY = -1;
+
+  public MessageFilter {
+    if (position < ANY || fromMs < 0 || toMs < 0) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT,
+          "position %d, fromMs %d and toMs %d must not be negative"
+              .formatted(position, fromMs, toMs));
+    }
+  }
+
+  /**
+   * Returns the due time of the record at {@code index} if it is delayed, or else its creation
+   * time.
+   */
+  public static long getTimeMs(ByteBuf buffer, int index) {
+    long deliverAtMs = MessageRecord.getDeliverAtMs(buffer, index);
+    return deliverAtMs == MessageRecord.NOT_DELAYED
+        ? Math.max(0, MessageRecord.getCreatedAtMs(buffer, index))
+        : deliverAtMs;
+  }
+
+  public static MessageFilter decode(ByteBuf source) {
+    return new MessageFilter(
+        source.readInt(),
+        source.readLong(),
+        source.readLong(),
+        source.readLong(),
+        source.readLong());
+  }
+
+  /** Checks the fields that a reference has: the position, and the low 32 bits of the key hash. */
+  public boolean matchesReference(long recordPosition, int shortKeyHash) {
+    return (keyHash == KeyHash.NO_KEY || (int) keyHash == shortKeyHash)
+        && (position == ANY || position == recordPosition);
+  }
+
+  /** Returns false for a null {@code topic}, which stands for a deleted one. */
+  public boolean matchesTopic(@Nullable TopicMetadata topic) {
+    return topic != null && (topicId == ANY || topicId == topic.topicId());
+  }
+
+  public boolean matchesTime(long timeMs) {
+    return timeMs >= fromMs && timeMs < toMs;
+  }
+
+  @Override
+  public void encode(ByteBuf target) {
+    target
+        .writeInt(topicId)
+        .writeLong(keyHash)
+        .writeLong(position)
+        .writeLong(fromMs)
+        .writeLong(toMs);
+  }
+}
