@@ -16,6 +16,9 @@ final class Applier implements ReadCallback {
   private static final int BETWEEN_ENTRIES = -1;
   private static final long READ_RETRY_INTERVAL_MS = 50;
 
+  /** One poll's work. A commit crosses four polls, so it waits for this much four times. */
+  private static final int SLICE_BYTES = 128 << 10;
+
   private final RaftNode node;
   private final StateMachine machine;
   private final Checkpointer checkpointer;
@@ -27,8 +30,10 @@ final class Applier implements ReadCallback {
   /** What was committed when {@code entries} was requested. Later ones may have been replaced. */
   private long validEndPosition;
 
-  /** The offset in {@code entries} of the command that the machine was not ready for. */
+  /** The offset in {@code entries} of the next command of a partly applied entry. */
   private int commandOffset = BETWEEN_ENTRIES;
+
+  private int remainingSliceBytes;
 
   private long readRetryTimeMs;
   private boolean isReading;
@@ -45,9 +50,9 @@ final class Applier implements ReadCallback {
     return applied.endPosition();
   }
 
-  /** Applies about {@code batchBytes}, and asks for another poll if more is ready. */
+  /** Applies about {@link #SLICE_BYTES}, and asks for another poll if more is ready. */
   void applyEntries() {
-    long sliceEndPosition = applied.endPosition() + node.options.batchBytes();
+    remainingSliceBytes = Math.min(SLICE_BYTES, node.options.batchBytes());
     while (true) {
       if (commandOffset == BETWEEN_ENTRIES) {
         checkpointer.checkpointIfDue(applied);
@@ -56,14 +61,15 @@ final class Applier implements ReadCallback {
       if (buffer == null) {
         return;
       }
-      if (applied.endPosition() >= sliceEndPosition) {
+      if (remainingSliceBytes <= 0) {
         node.environment.executors().replica().execute(() -> {});
         return;
       }
-      if (!applyCommands(buffer)) {
+      if (applyCommands(buffer)) {
+        finishEntry(buffer);
+      } else if (remainingSliceBytes > 0) {
         return;
       }
-      finishEntry(buffer);
     }
   }
 
@@ -86,8 +92,13 @@ final class Applier implements ReadCallback {
     if (commandOffset == BETWEEN_ENTRIES) {
       commandOffset = EntryPayload.getFirstCommandOffset(buffer, entryOffset);
     }
-    commandOffset = EntryPayload.applyCommands(machine, buffer, entryOffset, commandOffset);
-    return commandOffset == entryOffset + LogEntry.getSize(buffer, entryOffset);
+    int firstOffset = commandOffset;
+    int entryEndOffset = entryOffset + LogEntry.getSize(buffer, entryOffset);
+    int sliceEndOffset = Math.min(entryEndOffset, firstOffset + remainingSliceBytes);
+    commandOffset =
+        EntryPayload.applyCommands(machine, buffer, entryOffset, firstOffset, sliceEndOffset);
+    remainingSliceBytes -= LogEntry.HEADER_SIZE + commandOffset - firstOffset;
+    return commandOffset == entryEndOffset;
   }
 
   private void finishEntry(ByteBuf buffer) {

@@ -31,12 +31,22 @@ final class EntryPayload {
     return bodyOffset;
   }
 
-  /**
-   * Applies the commands of an entry from {@code firstOffset} on. Returns the offset of the command
-   * that {@code machine} is not ready for, or else that of the entry's end.
-   */
+  /** Applies the remaining commands of an entry, as the other overload specifies. */
   static int applyCommands(StateMachine machine, ByteBuf buffer, int entryOffset, int firstOffset) {
-    int endOffset = entryOffset + LogEntry.getSize(buffer, entryOffset);
+    return applyCommands(
+        machine,
+        buffer,
+        entryOffset,
+        firstOffset,
+        entryOffset + LogEntry.getSize(buffer, entryOffset));
+  }
+
+  /**
+   * Applies the commands of an entry that start from {@code firstOffset} and before {@code
+   * endOffset}, until {@code machine} is not ready. Returns the offset after the last applied one.
+   */
+  static int applyCommands(
+      StateMachine machine, ByteBuf buffer, int entryOffset, int firstOffset, int endOffset) {
     long entryPosition = LogEntry.getPosition(buffer, entryOffset);
     long timestampMs = LogEntry.getTimestampMs(buffer, entryOffset);
     int commandOffset = firstOffset;

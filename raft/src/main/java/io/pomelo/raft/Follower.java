@@ -148,7 +148,7 @@ final class Follower implements RoleState {
   }
 
   @Override
-  public void poll() {
+  public void replicateLog() {
     boolean isUncounted = node.isRebuilding() && !isSnapshotBlockedByCommit();
     if (node.isRebuilding() && !isUncounted && log.getLast().isNewerThan(node.getVotingPoint())) {
       node.persistentState.setPointBeforeRebuild(log.getLast());
@@ -174,6 +174,11 @@ final class Follower implements RoleState {
               log.isDiskFull(),
               conflictHint));
     }
+  }
+
+  @Override
+  public void poll() {
+    replicateLog();
     if (node.getTimeMs() >= electionDeadlineMs) {
       if (node.canCampaign()) {
         node.startPreVote();

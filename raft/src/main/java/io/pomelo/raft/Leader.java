@@ -97,13 +97,18 @@ final class Leader implements RoleState {
   }
 
   @Override
-  public void poll() {
-    quorum.completeConfirmations();
+  public void replicateLog() {
     // Proposals accumulate for exactly as long as the previous write takes.
     if (!log.isWriting()) {
       sealOpenEntry();
     }
     quorum.getReplicators().forEach(Replicator::sendRequests);
+  }
+
+  @Override
+  public void poll() {
+    quorum.completeConfirmations();
+    replicateLog();
     node.setCatchUpPosition(quorum.computeCatchUpPosition());
     if (node.getTimeMs() >= nextMaintenanceTimeMs) {
       nextMaintenanceTimeMs = node.getTimeMs() + Timeouts.HEARTBEAT_INTERVAL_MS;

@@ -132,6 +132,9 @@ final class RaftNode {
     if (role instanceof Leader leader) {
       leader.advanceCommitPosition();
     }
+    // The disk and the peers start their work before this thread applies and delivers.
+    role.replicateLog();
+    log.poll();
   }
 
   /** Ends a poll: handles timeouts, and submits the messages and log writes of the whole poll. */

@@ -8,6 +8,9 @@ sealed interface RoleState permits Follower, Candidate, Leader {
   /** Acts on timeouts and finished disk writes, and sends what is pending. */
   void poll();
 
+  /** Sends the entries or the response that a commit waits for. It never changes the role. */
+  default void replicateLog() {}
+
   default int getLeaderId() {
     return RaftNode.NO_NODE;
   }

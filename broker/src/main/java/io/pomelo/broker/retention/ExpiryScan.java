@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ExpiryScan {
   private static final Logger LOGGER = LoggerFactory.getLogger(ExpiryScan.class);
-  private static final int QUEUES_PER_POLL = 1024;
+  private static final int QUEUES_PER_POLL = 128;
   private static final int MAX_READS_IN_FLIGHT = 8;
 
   private final QueueTable queues;
@@ -57,13 +57,16 @@ final class ExpiryScan {
   }
 
   /** Scans a bounded number of queues, and returns whether the pass is complete. */
-  boolean advance() {
+  boolean advance(Runnable pollRequest) {
     int end = Math.min(positions.length, nextQueueId + QUEUES_PER_POLL);
     for (; nextQueueId < end && readsInFlight < MAX_READS_IN_FLIGHT; nextQueueId++) {
       TopicMetadata topic = queues.findTopic(nextQueueId);
       if (topic != null) {
         scanQueue(nextQueueId, topic);
       }
+    }
+    if (nextQueueId < positions.length && readsInFlight < MAX_READS_IN_FLIGHT) {
+      pollRequest.run();
     }
     return nextQueueId == positions.length && readsInFlight == 0;
   }

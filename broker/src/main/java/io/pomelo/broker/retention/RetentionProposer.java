@@ -69,7 +69,7 @@ final class RetentionProposer {
       sizeScan = null;
       sizeScanEndNanos = nowNanos;
     }
-    if (expiryScan != null && expiryScan.advance()) {
+    if (expiryScan != null && expiryScan.advance(context::requestPoll)) {
       expiryScan
           .getResult()
           .ifPresent(

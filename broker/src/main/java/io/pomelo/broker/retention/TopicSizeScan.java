@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 final class TopicSizeScan {
   private static final Logger LOGGER = LoggerFactory.getLogger(TopicSizeScan.class);
 
-  private static final int STEPS_PER_POLL = 2048;
+  private static final int STEPS_PER_POLL = 128;
 
   // The default quota is a part of what the other topics' backlogs leave of a share of the disk
   // budget.

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
@@ -30,14 +31,16 @@ public final class QueueIndexStore {
     void onFailure(IOException failure);
   }
 
-  private static final int MAX_DISCARDS_PER_POLL = 256;
+  private static final int MAX_DISCARDS_PER_POLL = 32;
 
   private final QueueStore queues;
+  private final Executor replicaThread;
   private final BitSet queueIdsToDiscard = new BitSet();
   private long[] expiredPositions = {};
   private int nextDiscardQueueId;
 
-  private QueueIndexStore(QueueStore queues) {
+  private QueueIndexStore(QueueStore queues, Executor replicaThread) {
+    this.replicaThread = replicaThread;
     this.queues = queues;
   }
 
@@ -45,7 +48,8 @@ public final class QueueIndexStore {
   public static QueueIndexStore open(
       QueueStoreContext context, long memoryBudgetBytes, Checkpoint checkpoint) throws IOException {
     return new QueueIndexStore(
-        QueueStore.open(context, QueueKind.INDEX, memoryBudgetBytes, checkpoint));
+        QueueStore.open(context, QueueKind.INDEX, memoryBudgetBytes, checkpoint),
+        context.executors().replica());
   }
 
   public RepairableStore getRepairableStore() {
@@ -161,5 +165,7 @@ public final class QueueIndexStore {
         queueIdsToDiscard.clear(queueId);
       }
     }
+    // A poll follows each task.
+    replicaThread.execute(() -> {});
   }
 }

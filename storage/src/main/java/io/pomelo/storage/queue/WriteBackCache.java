@@ -74,8 +74,11 @@ final class WriteBackCache {
     long offset = catalog.allocateOffset(queueId);
     pool.storeEntry(tails.extendTail(queueId, offset), scratchEntry, 0);
     journal.appendEntry(queueId, scratchEntry, 0);
-    if (Long.bitCount(catalog.getUnwrittenCount(queueId)) == 1) {
-      updateScheduler(queueId);
+    long unwrittenCount = catalog.getUnwrittenCount(queueId);
+    if (unwrittenCount == 1) {
+      scheduler.markDirty(queueId, unwrittenCount, journal.getEndOffset() - 1);
+    } else if (Long.bitCount(unwrittenCount) == 1) {
+      scheduler.setUnwrittenCount(queueId, unwrittenCount);
     }
     return offset;
   }

@@ -1,16 +1,12 @@
 package io.pomelo.storage.queue;
 
-import java.util.Comparator;
-import java.util.LinkedHashSet;
-import java.util.NavigableMap;
-import java.util.NavigableSet;
+import static io.pomelo.storage.queue.MinimumTree.NO_VALUE;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.IntHashSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the queue to write next. Each write costs a sync, so it prefers the largest tail, except
@@ -19,25 +15,24 @@ import org.jspecify.annotations.Nullable;
 final class WriteScheduler {
   static final int NO_QUEUE = -1;
 
-  /**
-   * A queue with unwritten entries.
-   *
-   * @param sizeClass the base-2 logarithm of their count
-   * @param journalOffset the journal offset of the oldest, which is unique to the queue
-   */
-  private record DirtyQueue(int queueId, int sizeClass, long journalOffset) {}
+  /** A size class is the bit length of a queue's count of unwritten entries. */
+  private static final int CLEAN = 0;
 
   private final QueueLimits limits;
-  private final Int2ObjectHashMap<DirtyQueue> queuesById = new Int2ObjectHashMap<>();
-  private final NavigableSet<DirtyQueue> queuesByAge =
-      new TreeSet<>(Comparator.comparingLong(DirtyQueue::journalOffset));
-  private final NavigableMap<Integer, Set<DirtyQueue>> queuesBySizeClass =
-      new TreeMap<>(Comparator.reverseOrder());
-  private final IntHashSet writingQueueIds = new IntHashSet();
+
+  /** The journal offset of the oldest unwritten entry of each queue that is not being written. */
+  private final MinimumTree idleJournalOffsets = new MinimumTree();
+
+  /** The same for the queues that are being written. */
+  private final Map<Integer, Long> writingJournalOffsets = new HashMap<>();
+
+  private final BitSet[] queueIdsBySizeClass = new BitSet[Long.SIZE];
+  private byte[] sizeClasses = {};
 
   /** The journal end offset from which the next write may be made because of age. */
   private long nextAgedWriteOffset;
 
+  private int dirtyQueueCount;
   private int peakDirtyQueueCount;
 
   /** Entries below this journal offset are written whatever their age. */
@@ -45,34 +40,42 @@ final class WriteScheduler {
 
   WriteScheduler(QueueLimits limits) {
     this.limits = limits;
+    Arrays.setAll(queueIdsBySizeClass, _ -> new BitSet());
   }
 
-  /** Records a queue's unwritten entries. Growth needs reporting only at powers of two. */
+  /** Records a queue's unwritten entries. */
   void markDirty(int queueId, long unwrittenCount, long oldestJournalOffset) {
-    DirtyQueue queue = new DirtyQueue(queueId, getSizeClass(unwrittenCount), oldestJournalOffset);
-    DirtyQueue previous = queuesById.get(queueId);
-    if (previous != null && previous.journalOffset() == oldestJournalOffset) {
-      removeFromSizeClass(previous);
-    } else {
-      markClean(queueId);
-      queuesByAge.add(queue);
-    }
-    queuesById.put(queueId, queue);
-    peakDirtyQueueCount = Math.max(peakDirtyQueueCount, queuesById.size());
-    queuesBySizeClass.computeIfAbsent(queue.sizeClass(), _ -> new LinkedHashSet<>()).add(queue);
+    setUnwrittenCount(queueId, unwrittenCount);
+    setJournalOffset(queueId, oldestJournalOffset);
   }
 
   void markClean(int queueId) {
-    DirtyQueue queue = queuesById.remove(queueId);
-    if (queue != null) {
-      queuesByAge.remove(queue);
-      removeFromSizeClass(queue);
+    markDirty(queueId, 0, NO_VALUE);
+  }
+
+  /** Records the growth of a dirty queue, which needs reporting only at powers of two. */
+  void setUnwrittenCount(int queueId, long unwrittenCount) {
+    if (queueId >= sizeClasses.length) {
+      sizeClasses = Arrays.copyOf(sizeClasses, 2 * queueId + 1);
+    }
+    if (sizeClasses[queueId] != CLEAN) {
+      queueIdsBySizeClass[sizeClasses[queueId]].clear(queueId);
+      dirtyQueueCount--;
+    }
+    sizeClasses[queueId] = getSizeClass(unwrittenCount);
+    if (sizeClasses[queueId] != CLEAN) {
+      queueIdsBySizeClass[sizeClasses[queueId]].set(queueId);
+      peakDirtyQueueCount = Math.max(peakDirtyQueueCount, ++dirtyQueueCount);
     }
   }
 
   /** Returns the journal offset of the oldest unwritten entry, or Long.MAX_VALUE. */
   long getOldestJournalOffset() {
-    return queuesByAge.isEmpty() ? Long.MAX_VALUE : queuesByAge.first().journalOffset();
+    long oldestOffset = idleJournalOffsets.getMinimum();
+    for (long offset : writingJournalOffsets.values()) {
+      oldestOffset = Math.min(oldestOffset, offset);
+    }
+    return oldestOffset;
   }
 
   void forceWritesBefore(long journalOffset) {
@@ -84,71 +87,68 @@ final class WriteScheduler {
   }
 
   boolean isWriting(int queueId) {
-    return writingQueueIds.contains(queueId);
+    return !writingJournalOffsets.isEmpty() && writingJournalOffsets.containsKey(queueId);
   }
 
   /** Returns a queue that the caller must write now, or {@link #NO_QUEUE}. */
   int startWrite(long journalEndOffset, boolean needsMemory) {
-
-    DirtyQueue queue = hasForcedWrites() ? findForcedQueue() : takeAgedQueue(journalEndOffset);
-    if (queue == null) {
-      queue = findLargestQueue(needsMemory ? 0 : getSizeClass(limits.getMaxWriteEntries()));
+    boolean isOldestDue =
+        hasForcedWrites()
+            ? idleJournalOffsets.getMinimum() < forcedJournalOffset
+            : takeAgedWrite(journalEndOffset);
+    int queueId =
+        isOldestDue
+            ? idleJournalOffsets.findMinimumId()
+            : findLargestQueue(getSizeClass(needsMemory ? 1 : limits.getMaxWriteEntries()));
+    if (queueId != NO_QUEUE) {
+      writingJournalOffsets.put(queueId, idleJournalOffsets.getValue(queueId));
+      idleJournalOffsets.setValue(queueId, NO_VALUE);
     }
-    if (queue == null) {
-      return NO_QUEUE;
-    }
-    writingQueueIds.add(queue.queueId());
-    return queue.queueId();
+    return queueId;
   }
 
   void finishWrite(int queueId) {
-    writingQueueIds.remove(queueId);
+    idleJournalOffsets.setValue(
+        queueId, Objects.requireNonNull(writingJournalOffsets.remove(queueId)));
   }
 
-  private @Nullable DirtyQueue findForcedQueue() {
-    DirtyQueue oldest = findIdleQueue(queuesByAge);
-    return oldest != null && oldest.journalOffset() < forcedJournalOffset ? oldest : null;
-  }
-
-  private @Nullable DirtyQueue takeAgedQueue(long journalEndOffset) {
-    long maxAge = limits.getMaxJournalEntries();
-    DirtyQueue oldest = journalEndOffset < nextAgedWriteOffset ? null : findIdleQueue(queuesByAge);
-    if (oldest == null) {
-      return null;
+  private void setJournalOffset(int queueId, long journalOffset) {
+    if (isWriting(queueId)) {
+      writingJournalOffsets.put(queueId, journalOffset);
+    } else {
+      idleJournalOffsets.setValue(queueId, journalOffset);
     }
-    nextAgedWriteOffset = Math.max(nextAgedWriteOffset, oldest.journalOffset() + maxAge);
+  }
+
+  /** Returns whether the oldest idle queue must be written now because of its age. */
+  private boolean takeAgedWrite(long journalEndOffset) {
+    long oldestOffset = idleJournalOffsets.getMinimum();
+    if (journalEndOffset < nextAgedWriteOffset || oldestOffset == NO_VALUE) {
+      return false;
+    }
+    long maxAge = limits.getMaxJournalEntries();
+    nextAgedWriteOffset = Math.max(nextAgedWriteOffset, oldestOffset + maxAge);
     if (journalEndOffset < nextAgedWriteOffset) {
-      return null;
+      return false;
     }
     // Queues that became active together also age together; this spreads out their syncs.
     nextAgedWriteOffset += maxAge / 4 / peakDirtyQueueCount;
-    return oldest;
+    return true;
   }
 
-  private @Nullable DirtyQueue findLargestQueue(int minSizeClass) {
-    for (Set<DirtyQueue> queues : queuesBySizeClass.headMap(minSizeClass, true).values()) {
-      DirtyQueue queue = findIdleQueue(queues);
-      if (queue != null) {
-        return queue;
+  private int findLargestQueue(int minSizeClass) {
+    for (int sizeClass = Long.SIZE - 1; sizeClass >= minSizeClass; sizeClass--) {
+      BitSet queueIds = queueIdsBySizeClass[sizeClass];
+      for (int id = queueIds.nextSetBit(0); id >= 0; id = queueIds.nextSetBit(id + 1)) {
+        if (!isWriting(id)) {
+          return id;
+        }
       }
     }
-    return null;
+    return NO_QUEUE;
   }
 
-  private @Nullable DirtyQueue findIdleQueue(Set<DirtyQueue> queues) {
-    for (DirtyQueue queue : queues) {
-      if (!isWriting(queue.queueId())) {
-        return queue;
-      }
-    }
-    return null;
-  }
-
-  private void removeFromSizeClass(DirtyQueue queue) {
-    Objects.requireNonNull(queuesBySizeClass.get(queue.sizeClass())).remove(queue);
-  }
-
-  private static int getSizeClass(long entryCount) {
-    return Long.SIZE - 1 - Long.numberOfLeadingZeros(entryCount);
+  private static byte getSizeClass(long entryCount) {
+    return (byte) (Long.SIZE - Long.numberOfLeadingZeros(entryCount));
   }
 }

@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The open streams of a replica, and the round-robin order of those that have work. */
 final class StreamTable {
-  /** Bounds the delay that delivery adds to replication, at about a millisecond of copying. */
-  private static final int POLL_BYTES = 4 << 20;
+  /**
+   * Bounds the delay that delivery adds to replication, at a fraction of a millisecond of copying.
+   */
+  private static final int POLL_BYTES = 1 << 20;
 
   private final CursorIndex cursorIndex = new CursorIndex();
   private final Map<Long, DeliveryStream> streamsByMembershipId = new LinkedHashMap<>();
