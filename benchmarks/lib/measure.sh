@@ -13,6 +13,8 @@ fi
 
 # Options for every generator, which replace a case's options of the same name.
 user_options=()
+# Gets RESULT, and prints further figures for the summary line.
+extra_figures_command=true
 # Measurements whose generator failed. A sweep continues after one.
 failure_count=0
 work_directory=
@@ -146,5 +148,5 @@ print_summary() {
   fi
   echo "$1: $figures; $(awk -F, -f "$benchmark_directory/lib/summarize-nodes.awk" \
     -v from_ms="$(read_field "$2" measured_from_ms)" -v duration_s="$(read_field "$2" duration_s)" \
-    "$result.csv"); $verdict"
+    "$result.csv"); $("$extra_figures_command" "$2")$verdict"
 }

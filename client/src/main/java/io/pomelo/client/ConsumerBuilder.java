@@ -43,6 +43,14 @@ public interface ConsumerBuilder {
   /** Starts a new subscription at the end of its queues instead of at their earliest message. */
   ConsumerBuilder startAtLatest();
 
+  /**
+   * Reads from each broker group's leader while it is reachable. A message then arrives one network
+   * hop earlier than from a follower. Followers are the default, because the leader's network and
+   * replica thread also carry all sends. Use it for a consumer with little traffic and strict
+   * latency needs; see journal/delivery-source.md.
+   */
+  ConsumerBuilder readFromLeader();
+
   /** Limits the number of concurrent handler calls. The default is 256. */
   ConsumerBuilder concurrency(int concurrency);
 

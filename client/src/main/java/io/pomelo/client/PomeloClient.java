@@ -88,6 +88,7 @@ public final class PomeloClient implements AutoCloseable {
   public static final class Builder {
     private List<ServerAddress> servers = List.of();
     private Duration requestTimeout = Timeouts.DEFAULT;
+    private boolean compression;
     private Supplier<ClientRuntime> runtimeFactory = NettyRuntime::new;
 
     private Builder() {}
@@ -120,6 +121,16 @@ public final class PomeloClient implements AutoCloseable {
       return this;
     }
 
+    /**
+     * Compresses this client's batches and deliveries on the network with LZ4. It is off by
+     * default, because it costs CPU time at both ends. Turn it on for compressible bodies, such as
+     * JSON, where the network is the limit; see journal/compression.md.
+     */
+    public Builder compression(boolean isEnabled) {
+      this.compression = isEnabled;
+      return this;
+    }
+
     /** Replaces the client's threads, clock and sockets, for simulation. The client closes it. */
     public Builder runtime(ClientRuntime runtime) {
       runtimeFactory = () -> runtime;
@@ -131,7 +142,11 @@ public final class PomeloClient implements AutoCloseable {
       if (servers.isEmpty()) {
         throw new IllegalArgumentException("servers must contain at least one HOST:PORT address");
       }
-      return new PomeloClient(new ClusterClient(runtimeFactory.get(), servers, requestTimeout));
+      ClientRuntime runtime = runtimeFactory.get();
+      if (compression) {
+        runtime.enableCompression();
+      }
+      return new PomeloClient(new ClusterClient(runtime, servers, requestTimeout));
     }
   }
 }

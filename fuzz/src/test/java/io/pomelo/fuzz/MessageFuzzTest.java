@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.compression.Lz4Codec;
 import io.pomelo.protocol.consumer.DeliveryEntries;
 import io.pomelo.protocol.producer.ProduceBatch;
 import io.pomelo.protocol.record.MessageRecord;
@@ -16,6 +19,7 @@ import io.pomelo.raft.message.PeerMessage;
 import io.pomelo.raft.message.SnapshotMessage;
 import io.pomelo.storage.checkpoint.CheckpointFile;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -96,6 +100,28 @@ class MessageFuzzTest {
             .startsWithRaw(STATE_DIRECTORY)
             .isNotEqualTo(STATE_DIRECTORY);
         assertThat(file.length()).isNotNegative();
+      }
+    }
+  }
+
+  static Stream<byte[]> listCompressedBodies() {
+    ByteBuf content = Unpooled.copiedBuffer("order-1 paid, order-2 created, ".repeat(6), UTF_8);
+    return Stream.of(
+        Codec.encodeValue(target -> Lz4Codec.getJavaCodec().tryCompress(content, target)));
+  }
+
+  @MethodSource("listCompressedBodies")
+  @FuzzTest
+  void decompressBody(byte[] input) {
+    UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(false);
+    ByteBuf source = Unpooled.wrappedBuffer(input);
+    for (Lz4Codec codec : List.of(Lz4Codec.getJavaCodec(), Lz4Codec.getFastestCodec())) {
+      try {
+        ByteBuf content = codec.decompress(allocator, Unpooled.EMPTY_BUFFER, source, 1 << 20);
+        assertThat(content.readableBytes()).isEqualTo(source.getInt(0));
+        content.release();
+      } catch (PomeloException e) {
+        assertThat(allocator.metric().usedHeapMemory()).isZero();
       }
     }
   }

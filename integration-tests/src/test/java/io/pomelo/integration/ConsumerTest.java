@@ -74,6 +74,33 @@ class ConsumerTest {
   }
 
   @Test
+  void exchangesMessagesBetweenCompressingAndPlainClients() {
+    admin.createTopic("compressed");
+    byte[] randomBody = new byte[100_000];
+    new Random(1).nextBytes(randomBody);
+    List<byte[]> bodies =
+        List.of(new byte[Limits.MAX_BODY_BYTES], randomBody, new byte[1000], new byte[1]);
+    Queue<ReceivedMessage> receivedPlain = new ConcurrentLinkedQueue<>();
+
+    try (PomeloClient compressing =
+        PomeloClient.builder().servers(cluster.getServers()).compression(true).build()) {
+      Producer sender = compressing.newProducer();
+      bodies.forEach(
+          body -> sender.send(Message.builder("compressed").key("order-1").body(body).build()));
+      compressing
+          .newConsumer("compressing")
+          .topics("compressed")
+          .readFromLeader()
+          .start(received::add);
+      client.newConsumer("plain").topics("compressed").start(receivedPlain::add);
+      waitUntil(() -> received.size() + receivedPlain.size() >= 2 * bodies.size());
+    }
+
+    assertThat(received).map(ReceivedMessage::getBody).containsExactlyElementsOf(bodies);
+    assertThat(receivedPlain).map(ReceivedMessage::getBody).containsExactlyElementsOf(bodies);
+  }
+
+  @Test
   void deliversAllFieldsAndTheLargestBody() {
     admin.createTopic("fields");
     byte[] body = new byte[Limits.MAX_BODY_BYTES];

@@ -51,6 +51,7 @@ public final class OfflineReplica implements AutoCloseable {
   }
 
   private final CommitLog log;
+  private final Path logDirectory;
   private final Path stateDirectory;
   private final CallerExecutors executors;
   private final Findings findings;
@@ -58,8 +59,13 @@ public final class OfflineReplica implements AutoCloseable {
   private long verifiedBytes;
 
   private OfflineReplica(
-      CommitLog log, Path stateDirectory, CallerExecutors executors, Findings findings) {
+      CommitLog log,
+      Path logDirectory,
+      Path stateDirectory,
+      CallerExecutors executors,
+      Findings findings) {
     this.log = log;
+    this.logDirectory = logDirectory;
     this.stateDirectory = stateDirectory;
     this.executors = executors;
     this.findings = findings;
@@ -96,7 +102,7 @@ public final class OfflineReplica implements AutoCloseable {
             executors.getExecutors(),
             ByteBufAllocator.DEFAULT,
             clock);
-    return new OfflineReplica(log, stateDirectory, executors, findings);
+    return new OfflineReplica(log, logDirectory, stateDirectory, executors, findings);
   }
 
   public CommitLog getLog() {
@@ -121,7 +127,10 @@ public final class OfflineReplica implements AutoCloseable {
       throws IOException {
     verifyTarget(log.getRepairableStore());
     LogPoint lostPoint = log.getLostPoint();
-    if (lostPoint != null) {
+    // On the read-only file system, recovery could not complete a write from the marker's copy.
+    if (lostPoint != null
+        && !LogMetadata.hasEmbeddedEntries(
+            logDirectory, fileSystem, log.getEndPosition(), lostPoint)) {
       findings.addFinding(
           Invariant.I4,
           log.newCorruptionException(

@@ -69,7 +69,7 @@ public final class Node implements AutoCloseable {
                 this::createTransport,
                 new NodeConnections(replicaThread, this::getTopology)));
     clientListener = new ClientListener(config.budgets(), config.io(), replicaThread, router);
-    peerNetwork = new PeerNetwork(config.nodeId(), replicaThread, router);
+    peerNetwork = new PeerNetwork(config.nodeId(), config.io(), replicaThread, router);
   }
 
   /**

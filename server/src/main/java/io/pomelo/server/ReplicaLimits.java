@@ -46,7 +46,11 @@ public record ReplicaLimits(
     int maxRecycledSegments = (int) (checkpointIntervalBytes / segmentSize);
     return new ReplicaOptions(
         new LogOptions(
-            segmentSize, budgets.getLogCacheBytes(), maxRecycledSegments, io.directLogWrites()),
+            segmentSize,
+            budgets.getLogCacheBytes(),
+            maxRecycledSegments,
+            io.directLogWrites(),
+            io.concurrentMarkers()),
         checkpointIntervalBytes,
         /* catchUpRetentionBytes= */ budgets.diskBytes() / 10,
         // The broker refuses sends with less than a tenth free, so leadership moves before that.

@@ -71,6 +71,11 @@ final class ClientProcess implements ClientRuntime, Clock {
   }
 
   @Override
+  public void enableCompression() {
+    runtime.enableCompression();
+  }
+
+  @Override
   public Connection connect(ServerAddress address, Connection.Listener listener) {
     boolean crashed = crashNanos.isPresent();
     CrashableConnection connection =

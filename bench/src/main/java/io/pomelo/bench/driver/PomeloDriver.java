@@ -3,6 +3,7 @@ package io.pomelo.bench.driver;
 import io.pomelo.bench.checker.Delivery;
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.Consumer;
+import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.EventLoops;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
@@ -44,6 +45,7 @@ public class PomeloDriver implements BrokerDriver {
   private final AdminClient admin;
   private final NodeProbe probe;
   private final UnaryOperator<PomeloClient.Builder> clientOptions;
+  private final UnaryOperator<ConsumerBuilder> consumerOptions;
 
   /** {@code servers} is {@code HOST:PORT[,HOST:PORT...]}. */
   public PomeloDriver(String servers) {
@@ -51,30 +53,48 @@ public class PomeloDriver implements BrokerDriver {
         servers,
         new ClientThreads(Runtime.getRuntime().availableProcessors()),
         PomeloClient.builder().servers(servers).build(),
+        UnaryOperator.identity(),
         UnaryOperator.identity());
   }
 
   /** Takes over the connection and the settings of {@code other}. */
   protected PomeloDriver(PomeloDriver other) {
-    this(other.servers, other.threads, other.adminConnection, other.clientOptions);
+    this(
+        other.servers,
+        other.threads,
+        other.adminConnection,
+        other.clientOptions,
+        other.consumerOptions);
   }
 
   private PomeloDriver(
       String servers,
       ClientThreads threads,
       PomeloClient adminConnection,
-      UnaryOperator<PomeloClient.Builder> clientOptions) {
+      UnaryOperator<PomeloClient.Builder> clientOptions,
+      UnaryOperator<ConsumerBuilder> consumerOptions) {
     this.servers = servers;
     this.threads = threads;
     this.adminConnection = adminConnection;
     this.admin = adminConnection.newAdminClient();
     this.probe = new NodeProbe(admin);
     this.clientOptions = clientOptions;
+    this.consumerOptions = consumerOptions;
   }
 
   /** Returns a view of this driver that applies {@code options} to each client that it opens. */
   public PomeloDriver withClientOptions(UnaryOperator<PomeloClient.Builder> options) {
-    return new PomeloDriver(servers, threads, adminConnection, options);
+    return new PomeloDriver(
+        servers,
+        threads,
+        adminConnection,
+        client -> options.apply(clientOptions.apply(client)),
+        consumerOptions);
+  }
+
+  /** Returns a view of this driver that applies {@code options} to each consumer that it starts. */
+  public PomeloDriver withConsumerOptions(UnaryOperator<ConsumerBuilder> options) {
+    return new PomeloDriver(servers, threads, adminConnection, clientOptions, options);
   }
 
   @Override
@@ -138,8 +158,8 @@ public class PomeloDriver implements BrokerDriver {
         client ->
             new PomeloMember(
                 client,
-                client
-                    .newConsumer(consumerGroup)
+                consumerOptions
+                    .apply(client.newConsumer(consumerGroup))
                     .topics(topics)
                     .ordered()
                     .concurrency(HANDLER_CONCURRENCY)

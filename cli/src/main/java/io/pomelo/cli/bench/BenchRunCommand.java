@@ -128,6 +128,14 @@ public class BenchRunCommand implements Callable<Integer> {
 
   @Mixin private final LimitsOption limitsOption = new LimitsOption();
 
+  @Option(names = "--compression", description = "Compress the frames of Pomelo clients with LZ4.")
+  private boolean compression;
+
+  @Option(
+      names = "--read-from-leader",
+      description = "Make Pomelo consumers read from leaders instead of followers.")
+  private boolean readFromLeader;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     RunOptions options = createOptions();
@@ -144,7 +152,9 @@ public class BenchRunCommand implements Callable<Integer> {
 
   /** Connects to {@code servers}, the value of {@code --server}. */
   protected BrokerDriver openDriver(String servers) {
-    return new PomeloDriver(servers);
+    return new PomeloDriver(servers)
+        .withClientOptions(client -> client.compression(compression))
+        .withConsumerOptions(consumer -> readFromLeader ? consumer.readFromLeader() : consumer);
   }
 
   /** Adds the search's fields to those of an ordinary report, so that one script reads both. */

@@ -159,9 +159,10 @@ final class ReportText {
   }
 
   static String formatLatency(Percentiles percentiles, ToDoubleFunction<Percentiles> statistic) {
+    double latencyMs = statistic.applyAsDouble(percentiles);
     return percentiles.count() == 0
         ? "-"
-        : String.format(Locale.ROOT, "%.1f ms", statistic.applyAsDouble(percentiles));
+        : String.format(Locale.ROOT, latencyMs < 2 ? "%.2f ms" : "%.1f ms", latencyMs);
   }
 
   /** Returns the main figures on one line, which scripts find by its prefix. */
@@ -170,11 +171,16 @@ final class ReportText {
     parts.add(
         String.format(
             Locale.ROOT,
-            "%s messages/s; ack p50 %s, p99 %s, p99.9 %s; delivery p99 %s; %,d failed sends; %,d violations",
+            "%s messages/s; ack p50 %s, p99 %s, p99.9 %s, worst window p99 %.1f ms; delivery p50 %s, p99 %s; %,d failed sends; %,d violations",
             formatRate(report.sustainedPerS()),
             formatLatency(report.sendAckMs(), Percentiles::p50),
             formatLatency(report.sendAckMs(), Percentiles::p99),
             formatLatency(report.sendAckMs(), Percentiles::p999),
+            report.windows().stream()
+                .mapToDouble(window -> window.sendAckMs().p99())
+                .max()
+                .orElse(0),
+            formatLatency(report.deliveryMs(), Percentiles::p50),
             formatLatency(report.deliveryMs(), Percentiles::p99),
             report.failedSendCount(),
             report.violationCount()));

@@ -19,6 +19,7 @@ record ConsumerOptions(
     Map<String, List<String>> tagsByTopic,
     Ordering ordering,
     StartPosition startPosition,
+    boolean readFromLeader,
     int concurrency,
     Executor executor,
     int prefetchBytes,

@@ -39,6 +39,7 @@ final class DefaultConsumerBuilder implements ConsumerBuilder {
   private final Map<String, List<String>> tagsByTopic = new TreeMap<>();
   private Ordering ordering = Ordering.BY_KEY;
   private StartPosition startPosition = StartPosition.EARLIEST;
+  private boolean readFromLeader;
   private int concurrency = 256;
   private Executor executor;
   private int prefetchBytes = 32 << 20;
@@ -94,6 +95,12 @@ final class DefaultConsumerBuilder implements ConsumerBuilder {
   @Override
   public ConsumerBuilder startAtLatest() {
     startPosition = StartPosition.LATEST;
+    return this;
+  }
+
+  @Override
+  public ConsumerBuilder readFromLeader() {
+    readFromLeader = true;
     return this;
   }
 
@@ -167,6 +174,7 @@ final class DefaultConsumerBuilder implements ConsumerBuilder {
             new TreeMap<>(tagsByTopic),
             ordering,
             startPosition,
+            readFromLeader,
             concurrency,
             executor,
             prefetchBytes,

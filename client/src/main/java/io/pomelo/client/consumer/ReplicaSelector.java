@@ -18,8 +18,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Chooses the replica of one broker group to read from. Followers come first, because the leader's
- * network already carries replication. A replica that has failed is avoided for a while.
+ * Chooses the replica of one broker group to read from. By default followers come first, because
+ * the leader's network already carries replication. A replica that has failed is avoided for a
+ * while.
  */
 final class ReplicaSelector {
   static final int NO_NODE = -1;
@@ -28,6 +29,7 @@ final class ReplicaSelector {
   private final ClusterClient cluster;
   private final Clock clock;
   private final int groupId;
+  private final boolean prefersLeader;
 
   /** The time of each avoided node's last failure, oldest first. */
   private final Map<Integer, Long> failureTimesNanos = new LinkedHashMap<>();
@@ -39,6 +41,7 @@ final class ReplicaSelector {
     this.cluster = context.cluster();
     this.clock = context.getClock();
     this.groupId = groupId;
+    this.prefersLeader = context.options().readFromLeader();
     this.followerNumber = context.memberId();
   }
 
@@ -48,8 +51,8 @@ final class ReplicaSelector {
   }
 
   /**
-   * Returns a usable follower, else the leader, else the node whose failure is the oldest; or
-   * {@link #NO_NODE} if all are in {@code excludedIds}.
+   * Returns a usable replica of the preferred role, else one of the other role, else the node whose
+   * failure is the oldest; or {@link #NO_NODE} if all are in {@code excludedIds}.
    */
   int selectNode(Set<Integer> excludedIds) {
     long nowNanos = clock.getMonotonicNanos();
@@ -62,7 +65,7 @@ final class ReplicaSelector {
                 nodeId -> !failureTimesNanos.containsKey(nodeId) && !excludedIds.contains(nodeId))
             .toList();
     List<Integer> followerIds = usableIds.stream().filter(nodeId -> nodeId != leaderId).toList();
-    if (!followerIds.isEmpty()) {
+    if (!followerIds.isEmpty() && !(prefersLeader && usableIds.contains(leaderId))) {
       return followerIds.get(Math.floorMod(followerNumber, followerIds.size()));
     }
     if (!usableIds.isEmpty()) {

@@ -35,6 +35,9 @@ public interface ClientRuntime extends Executor {
    */
   Connection connect(ServerAddress address, Connection.Listener listener);
 
+  /** Compresses the frames of later connections. A runtime without real sockets ignores it. */
+  default void enableCompression() {}
+
   /** Closes all connections and stops the threads, without waiting. */
   void close();
 }

@@ -12,6 +12,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.compression.Lz4Codec;
 import io.pomelo.protocol.frame.Frames;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -32,6 +33,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private final ClientRuntime runtime;
   private final EventLoop eventLoop;
   private final Listener listener;
+  private final boolean compression;
   private final Consumer<Connection> closeListener;
   private final ArrayDeque<ByteBuf> unwrittenFrames = new ArrayDeque<>();
   private @Nullable Channel channel;
@@ -42,8 +44,10 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
       ClientRuntime runtime,
       EventLoop eventLoop,
       Listener listener,
-      Consumer<Connection> closeListener) {
+      Consumer<Connection> closeListener,
+      boolean compression) {
     this.runtime = runtime;
+    this.compression = compression;
     this.closeListener = closeListener;
     this.eventLoop = eventLoop;
     this.listener = listener;
@@ -87,6 +91,9 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     channel = context.channel();
+    if (compression) {
+      context.pipeline().addLast(new FrameCompressor(Lz4Codec.getJavaCodec()));
+    }
     connected = true;
     listener.onConnected();
     writeFrames();
@@ -99,8 +106,21 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     } else if (stream.readableBytes() >= Frames.HEADER_SIZE) {
       int frameSize = Frames.getValidatedSize(stream);
       if (stream.readableBytes() >= frameSize) {
-        listener.onFrame(stream.readSlice(frameSize));
+        handleFrame(context, stream.readSlice(frameSize));
       }
+    }
+  }
+
+  private void handleFrame(ChannelHandlerContext context, ByteBuf frame) {
+    if (!Frames.hasFlag(frame, Frames.FLAG_COMPRESSED)) {
+      listener.onFrame(frame);
+      return;
+    }
+    ByteBuf original = Frames.decompressFrame(context.alloc(), Lz4Codec.getJavaCodec(), frame);
+    try {
+      listener.onFrame(original);
+    } finally {
+      original.release();
     }
   }
 

@@ -41,6 +41,8 @@ public final class NettyRuntime implements ClientRuntime {
   /** Owned by the event loop. */
   private boolean closed;
 
+  private volatile boolean compression;
+
   /** Creates a runtime with a thread of its own. */
   public NettyRuntime() {
     this(createEventLoops(1));
@@ -117,9 +119,14 @@ public final class NettyRuntime implements ClientRuntime {
   }
 
   @Override
+  public void enableCompression() {
+    compression = true;
+  }
+
+  @Override
   public Connection connect(ServerAddress address, Connection.Listener listener) {
     NettyConnection connection =
-        new NettyConnection(this, eventLoop, listener, openConnections::remove);
+        new NettyConnection(this, eventLoop, listener, openConnections::remove, compression);
     if (!blockingExecutor.isShutdown()) {
       openConnections.add(connection);
       connection.resolveAndConnect(address);

@@ -114,6 +114,21 @@ class GroupMemberTest {
   }
 
   @Test
+  void leaderReaderUsesAFollowerOnlyWhileTheLeaderIsSilent() {
+    fixture.startConsumer(fixture.newBuilder().readFromLeader(), message -> {});
+    assertThat(brokers.listStreamingNodes()).containsExactly(LEADER_ID);
+
+    brokers.pauseNode(LEADER_ID);
+    fixture.appendMessages("a1");
+    fixture.advanceMs(1000);
+    assertThat(fixture.listHandledBodies()).containsExactly("a1");
+
+    brokers.resumeNode(LEADER_ID);
+    fixture.advanceMs(7000);
+    assertThat(brokers.listStreamingNodes()).containsExactly(LEADER_ID);
+  }
+
+  @Test
   void silentLeaderDoesNotDelayTheReturnToAFollower() {
     fixture.startConsumer(message -> {});
     brokers.pauseNode(LEADER_ID);

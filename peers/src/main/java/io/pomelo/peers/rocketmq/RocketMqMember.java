@@ -23,10 +23,12 @@ final class RocketMqMember implements GroupMember {
   private static final long RETRY_DELAY_MS = 10;
   private static final long CLOSE_TIMEOUT_MS = 10_000;
 
-  /** Each pull commits its queue's offset anyway, and the periodic commit is a request per queue. */
-private static final int OFFSET_COMMIT_INTERVAL_MS = 60_000;
+  /**
+   * Each pull commits its queue's offset anyway, and the periodic commit is a request per queue.
+   */
+  private static final int OFFSET_COMMIT_INTERVAL_MS = 60_000;
 
-private final DefaultMQPushConsumer consumer;
+  private final DefaultMQPushConsumer consumer;
   private final List<String> brokerNames;
   private final DeliveryHandler handler;
 
@@ -46,7 +48,7 @@ private final DefaultMQPushConsumer consumer;
     consumer.setAllocateMessageQueueStrategy(new RotatedAllocation());
     consumer.setConsumeFromWhere(ConsumeFromWhere.CONSUME_FROM_FIRST_OFFSET);
     consumer.setPersistConsumerOffsetInterval(OFFSET_COMMIT_INTERVAL_MS);
-consumer.setPullBatchSize(PULL_BATCH_SIZE);
+    consumer.setPullBatchSize(PULL_BATCH_SIZE);
     consumer.setPullInterval(options.pullInterval.toMillis());
     consumer.setConsumeThreadMin(options.consumerThreadCount);
     consumer.setConsumeThreadMax(options.consumerThreadCount);

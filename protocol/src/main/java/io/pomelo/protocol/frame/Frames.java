@@ -7,6 +7,7 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.compression.Lz4Codec;
 
 /**
  * Encodes frames and reads their headers. Accessors take a buffer whose reader index is at the
@@ -16,7 +17,7 @@ import io.pomelo.protocol.Wire;
  *  0  i32  length of the rest of the frame
  *  4  u8   protocol version
  *  5  u8   frame type
- *  6  u16  error code; the body of an error is an {@link ErrorResponse}
+ *  6  u16  flags in the two high bits, then the error code; the body of an error is an {@link ErrorResponse}
  *  8  i32  request id, echoed by the response; 0 when there is no response
  * 12       body
  * </pre>
@@ -29,6 +30,14 @@ public final class Frames {
   /** The request id of one-way frames and pushes. */
   public static final int NO_REQUEST_ID = 0;
 
+  /** The body is in the format of {@link Lz4Codec}. */
+  public static final int FLAG_COMPRESSED = 0x8000;
+
+  /** The sender asks for compression of the later frames that it receives on this connection. */
+  public static final int FLAG_ACCEPTS_COMPRESSION = 0x4000;
+
+  private static final int ERROR_CODE_MASK = 0x3fff;
+  private static final int MAX_BODY_BYTES = Limits.MAX_FRAME_BYTES - HEADER_SIZE;
   private static final int VERSION_OFFSET = 4;
   private static final int TYPE_OFFSET = 5;
   private static final int ERROR_CODE_OFFSET = 6;
@@ -103,7 +112,36 @@ public final class Frames {
   }
 
   public static ErrorCode getErrorCode(ByteBuf frame) {
-    return ErrorCode.fromCode(frame.getUnsignedShort(frame.readerIndex() + ERROR_CODE_OFFSET));
+    return ErrorCode.fromCode(getFlagsAndErrorCode(frame) & ERROR_CODE_MASK);
+  }
+
+  public static boolean hasFlag(ByteBuf frame, int flag) {
+    return (getFlagsAndErrorCode(frame) & flag) != 0;
+  }
+
+  public static void addFlag(ByteBuf frame, int flag) {
+    frame.setShort(frame.readerIndex() + ERROR_CODE_OFFSET, getFlagsAndErrorCode(frame) | flag);
+  }
+
+  private static int getFlagsAndErrorCode(ByteBuf frame) {
+    return frame.getUnsignedShort(frame.readerIndex() + ERROR_CODE_OFFSET);
+  }
+
+  /** Returns the validated size that the body of a compressed frame expands to. */
+  public static int getDecompressedBodySize(ByteBuf frame) {
+    return Lz4Codec.getOriginalSize(getBody(frame), MAX_BODY_BYTES);
+  }
+
+  /**
+   * Returns the original of a compressed frame, without flags. The caller owns it.
+   *
+   * @throws PomeloException if the body is invalid
+   */
+  public static ByteBuf decompressFrame(ByteBufAllocator allocator, Lz4Codec codec, ByteBuf frame) {
+    ByteBuf header = frame.slice(frame.readerIndex(), HEADER_SIZE);
+    ByteBuf original = codec.decompress(allocator, header, getBody(frame), MAX_BODY_BYTES);
+    endFrame(original);
+    return original.setShort(ERROR_CODE_OFFSET, getFlagsAndErrorCode(frame) & ERROR_CODE_MASK);
   }
 
   public static int getRequestId(ByteBuf frame) {

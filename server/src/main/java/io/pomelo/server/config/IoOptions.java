@@ -19,15 +19,26 @@ import java.util.stream.Collectors;
  *     cores are spare and the median latency matters; see journal/sockets-and-spinning.md
  * @param spinTime how long such a thread polls
  * @param directLogWrites see {@link io.pomelo.storage.log.LogOptions#directIo}
+ * @param concurrentMarkers see {@link io.pomelo.storage.log.LogOptions#concurrentMarkers}
+ * @param peerCompression reduces replication traffic if bodies are compressible. It is off because
+ *     it takes time on the replica thread. Turn it on where the network between nodes is the limit;
+ *     see journal/compression.md
  */
 public record IoOptions(
     boolean useIoUring,
     Set<ThreadRole> spinningThreads,
     Duration spinTime,
-    boolean directLogWrites) {
+    boolean directLogWrites,
+    boolean concurrentMarkers,
+    boolean peerCompression) {
   public static final IoOptions DEFAULT =
       new IoOptions(
-          /* useIoUring= */ false, Set.of(), Duration.ofMillis(1), /* directLogWrites= */ true);
+          /* useIoUring= */ false,
+          Set.of(),
+          Duration.ofMillis(1),
+          /* directLogWrites= */ true,
+          /* concurrentMarkers= */ false,
+          /* peerCompression= */ false);
 
   /** Half the replica thread's poll interval, so that an idle node's polls never start a spin. */
   private static final Duration MAX_SPIN_TIME = Duration.ofMillis(5);
@@ -55,7 +66,14 @@ public record IoOptions(
         settings.parseValue(Setting.SPIN_TIME, IoOptions::parseSpinTime).orElse(DEFAULT.spinTime),
         settings
             .parseValue(Setting.LOG_WRITE_MODE, text -> parseChoice(text, "direct", "buffered"))
-            .orElse(DEFAULT.directLogWrites));
+            .orElse(DEFAULT.directLogWrites),
+        settings
+            .parseValue(
+                Setting.MARKER_WRITE_MODE, text -> parseChoice(text, "concurrent", "sequential"))
+            .orElse(DEFAULT.concurrentMarkers),
+        settings
+            .parseValue(Setting.PEER_COMPRESSION, text -> parseChoice(text, "lz4", "none"))
+            .orElse(DEFAULT.peerCompression));
   }
 
   void describeValues(Map<String, Object> values) {
@@ -63,6 +81,8 @@ public record IoOptions(
     values.put("spin_threads", spinningThreads.isEmpty() ? "none" : formatRoles(spinningThreads));
     values.put("spin_time", Units.formatDuration(spinTime));
     values.put("log_write_mode", directLogWrites ? "direct" : "buffered");
+    values.put("marker_write_mode", concurrentMarkers ? "concurrent" : "sequential");
+    values.put("peer_compression", peerCompression ? "lz4" : "none");
   }
 
   private static boolean parseChoice(String text, String trueName, String falseName) {

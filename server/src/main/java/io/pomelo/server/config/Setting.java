@@ -24,6 +24,10 @@ public enum Setting {
       "The threads that poll before they block: any of network,replica,log (default: none)."),
   SPIN_TIME("DURATION", "How long the spin-threads poll before they block (default: 1ms)."),
   LOG_WRITE_MODE("direct|buffered", "Whether log writes bypass the page cache (default: direct)."),
+  MARKER_WRITE_MODE(
+      "sequential|concurrent",
+      "Whether a small batch and its marker are synced concurrently (default: sequential)."),
+  PEER_COMPRESSION("none|lz4", "Compression of the entries sent to followers (default: none)."),
   SCRUB_RATE("SIZE", "The bytes per second that the background scrub verifies (default: 8MiB)."),
   SCRUB_INTERVAL("DURATION", "The pause between two passes of the scrub (default: 1h).");
 

@@ -24,11 +24,13 @@ public enum PeerFrameType {
   /** The sender's bootstrap plan. */
   PLAN,
   /** A string that says why the connection is about to be closed. */
-  REJECTION;
+  REJECTION,
+  /** A BROKER_MESSAGE in the format of {@link PeerCompressor}. */
+  COMPRESSED_BROKER_MESSAGE;
 
   private static final List<PeerFrameType> TYPES = List.of(values());
   private static final int HEADER_SIZE = Integer.BYTES + 1;
-  private static final int MAX_PAYLOAD_BYTES = 16 << 20;
+  static final int MAX_PAYLOAD_BYTES = 16 << 20;
 
   /** Returns a decoder whose frames start at the type. */
   static ChannelHandler createFrameDecoder() {

@@ -5,12 +5,14 @@ import io.netty.channel.Channel;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.server.config.HostPort;
+import io.pomelo.server.config.IoOptions;
 import io.pomelo.server.config.Setting;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries Raft messages between nodes, on the replica thread. Each node connects on demand to those
@@ -24,10 +26,13 @@ public final class PeerNetwork {
   private final ReplicaThread replicaThread;
   private final PeerHandler handler;
   private final Int2ObjectHashMap<PeerSender> senders = new Int2ObjectHashMap<>();
+  private final @Nullable PeerCompressor compressor;
   private long topologyVersion;
 
-  public PeerNetwork(int nodeId, ReplicaThread replicaThread, PeerHandler handler) {
+  public PeerNetwork(
+      int nodeId, IoOptions options, ReplicaThread replicaThread, PeerHandler handler) {
     this.nodeId = nodeId;
+    this.compressor = options.peerCompression() ? new PeerCompressor() : null;
     this.replicaThread = replicaThread;
     this.handler = handler;
   }
@@ -66,7 +71,16 @@ public final class PeerNetwork {
       sender = new PeerSender(nodeId, target, replicaThread, handler);
       senders.put(targetNodeId, sender);
     }
-    sender.sendMessage(type, message);
+    ByteBuf compressed =
+        compressor != null && type == PeerFrameType.BROKER_MESSAGE
+            ? compressor.tryCompress(message)
+            : null;
+    if (compressed == null) {
+      sender.sendMessage(type, message);
+    } else {
+      message.release();
+      sender.sendMessage(PeerFrameType.COMPRESSED_BROKER_MESSAGE, compressed);
+    }
   }
 
   private void closeOutdatedSenders(Topology topology) {

@@ -50,10 +50,13 @@ final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
       return;
     }
     switch (type) {
-      case BROKER_MESSAGE, CONTROLLER_MESSAGE -> {
-        if (isBootstrappedInto(source.clusterId())) {
-          hasDeliveredMessage = true;
-          callHandler(context, () -> handler.handlePeerMessage(type, source.sourceNodeId(), frame));
+      case BROKER_MESSAGE, CONTROLLER_MESSAGE -> deliverMessage(context, source, type, frame);
+      case COMPRESSED_BROKER_MESSAGE -> {
+        ByteBuf message = PeerCompressor.decompressMessage(frame);
+        try {
+          deliverMessage(context, source, PeerFrameType.BROKER_MESSAGE, message);
+        } finally {
+          message.release();
         }
       }
       case PLAN -> {
@@ -61,6 +64,14 @@ final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
         callHandler(context, () -> handler.acceptPlan(plan));
       }
       default -> throw Wire.newMalformedException("unexpected peer frame " + type);
+    }
+  }
+
+  private void deliverMessage(
+      ChannelHandlerContext context, PeerHello source, PeerFrameType type, ByteBuf message) {
+    if (isBootstrappedInto(source.clusterId())) {
+      hasDeliveredMessage = true;
+      callHandler(context, () -> handler.handlePeerMessage(type, source.sourceNodeId(), message));
     }
   }
 

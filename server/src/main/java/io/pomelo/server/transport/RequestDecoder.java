@@ -3,8 +3,10 @@ package io.pomelo.server.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.pomelo.client.runtime.FrameCompressor;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.compression.Lz4Codec;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Frames;
 import io.pomelo.protocol.producer.ProduceBatch;
@@ -71,31 +73,60 @@ final class RequestDecoder extends ByteToMessageDecoder {
       return;
     }
     try {
-      decodeFrame(input, frameSize);
+      decodeFrame(context, input, frameSize);
     } catch (PomeloException e) {
       refuseFrame(input, frameSize, e);
     }
   }
 
-  private void decodeFrame(ByteBuf input, int frameSize) {
+  private void decodeFrame(ChannelHandlerContext context, ByteBuf input, int frameSize) {
     FrameType type = Frames.getType(input);
     if (input.readableBytes() < frameSize) {
       setPartialFrameBytes(input.readableBytes() > SMALL_FRAME_BYTES ? input.readableBytes() : 0);
       if (partialFrameBytes > 0 && partialFrameBudget.isExceeded()) {
-        throw new PomeloException(
-            ErrorCode.OVERLOADED,
-            "the node has no buffer space for a frame of " + frameSize + " bytes");
+        throw newOverloadException(frameSize);
       }
       return;
     }
     setPartialFrameBytes(0);
-    ByteBuf body =
-        input.slice(input.readerIndex() + Frames.HEADER_SIZE, frameSize - Frames.HEADER_SIZE);
+    ByteBuf frame = input.slice(input.readerIndex(), frameSize);
+    if (Frames.hasFlag(frame, Frames.FLAG_ACCEPTS_COMPRESSION)
+        && context.pipeline().get(FrameCompressor.class) == null) {
+      context.pipeline().addLast(new FrameCompressor(Lz4Codec.getFastestCodec()));
+    }
+    if (Frames.hasFlag(frame, Frames.FLAG_COMPRESSED)) {
+      submitCompressedFrame(context, type, frame);
+    } else {
+      submitFrame(type, frame);
+    }
+    input.skipBytes(frameSize);
+  }
+
+  private void submitCompressedFrame(ChannelHandlerContext context, FrameType type, ByteBuf frame) {
+    int bodySize = Frames.getDecompressedBodySize(frame);
+    if (bodySize > SMALL_FRAME_BYTES && queue.isBudgetExceeded()) {
+      throw newOverloadException(Frames.HEADER_SIZE + bodySize);
+    }
+    ByteBuf original = Frames.decompressFrame(context.alloc(), Lz4Codec.getFastestCodec(), frame);
+    try {
+      submitFrame(type, original);
+    } finally {
+      original.release();
+    }
+  }
+
+  private void submitFrame(FrameType type, ByteBuf frame) {
+    ByteBuf body = Frames.getBody(frame);
     if (type == FrameType.PRODUCE) {
       ProduceBatch.validate(body);
     }
-    queue.addRequest(type, Frames.getRequestId(input), body.retain());
-    input.skipBytes(frameSize);
+    queue.addRequest(type, Frames.getRequestId(frame), body.retain());
+  }
+
+  private static PomeloException newOverloadException(int frameSize) {
+    return new PomeloException(
+        ErrorCode.OVERLOADED,
+        "the node has no buffer space for a frame of " + frameSize + " bytes");
   }
 
   /** Answers the frame at the reader index, and discards its bytes as they arrive. */

@@ -50,6 +50,10 @@ final class RequestQueue {
     this.handler = handler;
   }
 
+  boolean isBudgetExceeded() {
+    return requestBudget.isExceeded();
+  }
+
   /** Takes ownership of {@code body}. */
   void addRequest(FrameType type, int requestId, ByteBuf body) {
     batchBytes += body.readableBytes() + REQUEST_OVERHEAD_BYTES;

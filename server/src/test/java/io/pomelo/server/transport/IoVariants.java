@@ -20,6 +20,7 @@ final class IoVariants {
                     .set(Setting.NODE_ID, 0)
                     .set(Setting.DATA_DIRECTORY, "data")
                     .set(Setting.SOCKET_TRANSPORT, "io_uring")
+                    .set(Setting.PEER_COMPRESSION, "lz4")
                     .set(Setting.SPIN_THREADS, "network,replica"))
             .io());
   }

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.pomelo.client.runtime.FrameCompressor;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.compression.Lz4Codec;
 import io.pomelo.protocol.frame.ClientConnection;
+import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Frames;
 import io.pomelo.protocol.frame.Request;
@@ -66,6 +69,65 @@ class RequestDecoderTest {
 
     assertThat(stalledChannel.isOpen()).isFalse();
     assertThat(handledRequestIds).containsExactly(3, 4);
+  }
+
+  @Test
+  void chargesACompressedFrameAtItsOriginalSize() {
+    EmbeddedChannel firstChannel = openChannel();
+    EmbeddedChannel secondChannel = openChannel();
+
+    firstChannel.writeInbound(compressFrame(encodeFrame(1, BUDGET_BYTES)));
+    secondChannel.writeInbound(
+        compressFrame(encodeFrame(2, 1 << 20)), compressFrame(encodeFrame(3, 1000)));
+
+    assertThat(firstChannel.config().isAutoRead()).isFalse();
+    runReplicaTasks();
+    assertThat(handledRequestIds).containsExactly(1, 3);
+    ByteBuf response = secondChannel.readOutbound();
+    assertThat(Frames.getRequestId(response)).isEqualTo(2);
+    assertThat(Frames.getErrorCode(response)).isEqualTo(ErrorCode.OVERLOADED);
+    response.release();
+  }
+
+  @Test
+  void answersAnInvalidCompressedBodyAndContinues() {
+    EmbeddedChannel channel = openChannel();
+    ByteBuf invalidFrame = encodeFrame(1, 100);
+    Frames.addFlag(invalidFrame, Frames.FLAG_COMPRESSED);
+
+    channel.writeInbound(invalidFrame, encodeFrame(2, 10));
+    runReplicaTasks();
+
+    assertThat(handledRequestIds).containsExactly(2);
+    ByteBuf response = channel.readOutbound();
+    assertThat(ErrorResponse.decode(Frames.getBody(response)).message())
+        .contains("decompressed size 0");
+    response.release();
+  }
+
+  @Test
+  void compressesResponsesOnlyAfterTheClientHasAskedForIt() {
+    EmbeddedChannel channel = openChannel();
+    channel.writeInbound(encodeFrame(1, 10));
+    channel.writeOutbound(encodeFrame(1, 10_000));
+    channel.writeInbound(compressFrame(encodeFrame(2, 10)));
+    channel.writeOutbound(encodeFrame(2, 10_000));
+    runReplicaTasks();
+
+    assertThat(channel.<ByteBuf>readOutbound()).isEqualTo(encodeFrame(1, 10_000));
+    ByteBuf response = channel.readOutbound();
+    assertThat(response.readableBytes()).isLessThan(2000);
+    assertThat(
+            Frames.decompressFrame(
+                new UnpooledByteBufAllocator(false), Lz4Codec.getJavaCodec(), response))
+        .isEqualTo(encodeFrame(2, 10_000));
+    response.release();
+  }
+
+  private static ByteBuf compressFrame(ByteBuf frame) {
+    EmbeddedChannel client = new EmbeddedChannel(new FrameCompressor(Lz4Codec.getJavaCodec()));
+    client.writeOutbound(frame);
+    return client.readOutbound();
   }
 
   private void writeInTwoParts(EmbeddedChannel channel, ByteBuf frame) {

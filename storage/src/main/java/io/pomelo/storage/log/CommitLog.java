@@ -35,6 +35,7 @@ public final class CommitLog implements LogRetention, AutoCloseable {
   private final WritePipeline pipeline;
   private final SegmentFiles files;
   private final LogRepair repair;
+  private final boolean concurrentMarkers;
 
   /** Callbacks that wait for the manifest of the current write epoch. */
   private final List<Runnable> resetCallbacks = new ArrayList<>();
@@ -58,6 +59,7 @@ public final class CommitLog implements LogRetention, AutoCloseable {
       throws IOException {
     this.files = recovered.files();
     this.clock = clock;
+    this.concurrentMarkers = options.concurrentMarkers();
     this.durableManifest = recovered.manifest();
     this.writeEpoch = durableManifest.marker().writeEpoch();
     this.durable = durableManifest.marker().point();
@@ -379,7 +381,10 @@ public final class CommitLog implements LogRetention, AutoCloseable {
     // Recovery keeps the entries after damage only if the manifest reaches their term.
     isManifestOutdated |= getLast().term() != submitted.term();
     pipeline.submitEntries(
-        cache.getAllEntries(submitted.endPosition()), new SyncMarker(writeEpoch, getLast()));
+        cache.getAllEntries(submitted.endPosition()),
+        new SyncMarker(writeEpoch, getLast()),
+        // Recovery needs disk space to restore embedded entries.
+        concurrentMarkers && !isDiskFull());
     submitted = getLast();
   }
 

@@ -52,7 +52,7 @@ final class DiskReserve {
   /** Appends at most the aligned buffer {@code zeros}. */
   void extendFile(ByteBuffer zeros) throws IOException {
     int length = (int) Math.min(zeros.capacity(), fullBytes - size);
-    try (FileHandle handle = files.fileSystem().open(file, files.writeMode())) {
+    try (FileHandle handle = files.fileSystem().open(file, OpenMode.DIRECT_WRITE)) {
       handle.writeFully(zeros.clear().limit(length), size);
       handle.sync();
     }

@@ -24,6 +24,17 @@ public final class LogMetadata {
   }
 
   /**
+   * Returns whether a marker embeds the entries from {@code position} to {@code end}, which
+   * recovery then restores.
+   */
+  public static boolean hasEmbeddedEntries(
+      Path directory, FileSystem fileSystem, long position, LogPoint end) throws IOException {
+    return SyncMarkerFile.readIntactPayloads(directory, fileSystem).stream()
+        .anyMatch(
+            payload -> payload.marker().point().equals(end) && payload.embedsEntriesFrom(position));
+  }
+
+  /**
    * Lets a log without an intact sync marker open. It then ends at its last intact entry, and may
    * lack acknowledged ones, so {@code recordLoss} runs first. That includes a log that does not
    * exist.

@@ -9,11 +9,20 @@ import io.pomelo.storage.file.Blocks;
  * @param tailCacheBytes the off-heap budget for the newest entries; entries that are not durable
  *     yet stay in memory even beyond it
  * @param maxRecycledSegments how many segments of a deleted prefix are kept for reuse
- * @param directIo whether writes bypass the page cache. Buffered writes are slower, but leave
- *     entries that are older than the tail cache in memory: see journal/commit-log.md
+ * @param directIo whether writes of entries bypass the page cache. Buffered writes have a higher
+ *     tail latency, but leave entries that are older than the tail cache in memory. They suit
+ *     machines with spare memory and lagging consumers: see journal/commit-log.md
+ * @param concurrentMarkers whether the marker of a small batch embeds it, so that both are synced
+ *     at the same time. That saves the latency of one sync at low rates, and is as safe. Batches
+ *     under load are too large for it, so it is off. Turn it on for few synchronous senders: see
+ *     journal/sync-marker.md
  */
 public record LogOptions(
-    long segmentSize, long tailCacheBytes, int maxRecycledSegments, boolean directIo) {
+    long segmentSize,
+    long tailCacheBytes,
+    int maxRecycledSegments,
+    boolean directIo,
+    boolean concurrentMarkers) {
   public static final LogOptions DEFAULT = new LogOptions(64 << 20, 256 << 20, 8, true);
 
   public LogOptions {
@@ -28,5 +37,15 @@ public record LogOptions(
       throw new IllegalArgumentException(
           "maxRecycledSegments " + maxRecycledSegments + " is negative");
     }
+  }
+
+  public LogOptions(
+      long segmentSize, long tailCacheBytes, int maxRecycledSegments, boolean directIo) {
+    this(
+        segmentSize, tailCacheBytes, maxRecycledSegments, directIo, /* concurrentMarkers= */ false);
+  }
+
+  public LogOptions withConcurrentMarkers(boolean isEnabled) {
+    return new LogOptions(segmentSize, tailCacheBytes, maxRecycledSegments, directIo, isEnabled);
   }
 }

@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
  * the entries after the checkpoint; older bytes are verified when they are read.
  *
  * <ul>
+ *   <li>Entries that the marker {@linkplain MarkerPayload embeds} are written again first.
  *   <li>Damage below the sync marker is corruption. The log keeps everything up to its last intact
  *       entry, for {@link LogRepair}. If that is not the marker's entry, the marker becomes the
  *       {@linkplain CommitLog#getLostPoint lost point}.
@@ -93,6 +94,7 @@ final class LogRecovery {
       }
       LogRecovery recovery =
           new LogRecovery(files, oldManifest, markerFile.recover(oldManifest.marker()));
+      markerFile.getLastPayload().restoreEntries(files);
       LogManifest manifest = recovery.findEnd(checkpointPoint, allocator);
       manifestFile.write(manifest);
       return new RecoveredLog(files, markerFile, manifestFile, manifest, recovery.firstDamage);

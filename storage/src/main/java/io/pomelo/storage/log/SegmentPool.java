@@ -3,6 +3,7 @@ package io.pomelo.storage.log;
 import io.pomelo.storage.file.Blocks;
 import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.FileSystem;
+import io.pomelo.storage.file.OpenMode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -151,7 +152,8 @@ final class SegmentPool implements Closeable {
 
   private FileHandle openSpare() throws IOException {
     if (spareHandle == null) {
-      spareHandle = fileSystem.open(spareFile, files.writeMode());
+      // Zeros are never read, so they bypass the page cache even if entries do not.
+      spareHandle = fileSystem.open(spareFile, OpenMode.DIRECT_WRITE);
     }
     return spareHandle;
   }

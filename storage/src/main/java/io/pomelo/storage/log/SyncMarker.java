@@ -8,6 +8,8 @@ record SyncMarker(int writeEpoch, LogPoint point) implements Encodable {
   /** Covers no entry, and precedes the first write epoch. */
   static final SyncMarker VOID = new SyncMarker(0, LogPoint.ORIGIN);
 
+  static final int ENCODED_SIZE = 32;
+
   static SyncMarker decode(ByteBuf source) {
     return new SyncMarker(source.readInt(), LogPoint.decode(source));
   }

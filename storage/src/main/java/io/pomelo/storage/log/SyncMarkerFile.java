@@ -33,11 +33,11 @@ final class SyncMarkerFile implements Closeable {
   static final int COPY_OFFSET = Blocks.SIZE / 2;
 
   private final Path file;
-  private final OpenMode writeMode;
+
   private final ByteBuffer block = Blocks.allocateAligned(Blocks.SIZE);
   private final FileSystem fileSystem;
   private FileHandle handle;
-  private SyncMarker lastMarker = SyncMarker.VOID;
+  private MarkerPayload lastPayload = new MarkerPayload(SyncMarker.VOID);
   private int nextSlot;
 
   /**
@@ -46,8 +46,7 @@ final class SyncMarkerFile implements Closeable {
   SyncMarkerFile(SegmentFiles files) throws IOException {
     this.fileSystem = files.fileSystem();
     this.file = files.directory().resolve(FILE_NAME);
-    this.writeMode = files.writeMode();
-    this.handle = fileSystem.open(file, writeMode);
+    this.handle = fileSystem.open(file, OpenMode.DIRECT_WRITE);
   }
 
   static List<CorruptionException> findDamagedSlots(Path directory, FileSystem fileSystem)
@@ -61,6 +60,23 @@ final class SyncMarkerFile implements Closeable {
     return failures;
   }
 
+  /** Returns the intact copies in both slots. */
+  static List<MarkerPayload> readIntactPayloads(Path directory, FileSystem fileSystem)
+      throws IOException {
+    Path file = directory.resolve(FILE_NAME);
+    List<MarkerPayload> payloads = new ArrayList<>();
+    try (FileHandle reader = fileSystem.open(file, OpenMode.READ)) {
+      for (int offset = 0; offset < SLOT_COUNT * Blocks.SIZE; offset += COPY_OFFSET) {
+        try {
+          payloads.add(FORMAT.readValue(reader, file, offset, MarkerPayload::readFrom));
+        } catch (CorruptionException e) {
+          // findDamagedSlots reports it.
+        }
+      }
+    }
+    return payloads;
+  }
+
   /**
    * Makes one slot intact. The other stays unreadable, so recovery keeps all entries that validate.
    */
@@ -70,8 +86,12 @@ final class SyncMarkerFile implements Closeable {
 
   /** Durably creates the file with {@code marker} in both slots. */
   void initialize(SyncMarker marker) throws IOException {
+    writeAllSlots(new MarkerPayload(marker));
+  }
+
+  private void writeAllSlots(MarkerPayload payload) throws IOException {
     for (int slot = 0; slot < SLOT_COUNT; slot++) {
-      writeMarker(marker);
+      writeMarker(payload);
     }
     fileSystem.syncDirectory(Objects.requireNonNull(file.getParent()));
   }
@@ -90,7 +110,7 @@ final class SyncMarkerFile implements Closeable {
   Recovered recover(SyncMarker manifestMarker) throws IOException {
     // After a process kill, an unsynced slot could otherwise be torn together with the next one.
     handle.sync();
-    SyncMarker latest = manifestMarker;
+    MarkerPayload latest = new MarkerPayload(manifestMarker);
     boolean isExact = true;
     try (FileHandle reader = fileSystem.open(file, OpenMode.READ)) {
       for (int slot = 0; slot < SLOT_COUNT; slot++) {
@@ -115,40 +135,46 @@ final class SyncMarkerFile implements Closeable {
         }
       }
     }
-    lastMarker = latest;
-    return new Recovered(latest, isExact);
+    lastPayload = latest;
+    return new Recovered(latest.marker(), isExact);
+  }
+
+  /** Returns the payload that was last recovered or written. */
+  MarkerPayload getLastPayload() {
+    return lastPayload;
   }
 
   /** Returns the marker at {@code offset} if it extends {@code latest}, and otherwise that. */
-  private SyncMarker readLatestMarker(
-      FileHandle reader, long offset, SyncMarker latest, SyncMarker manifestMarker)
+  private MarkerPayload readLatestMarker(
+      FileHandle reader, long offset, MarkerPayload latest, SyncMarker manifestMarker)
       throws IOException {
-    SyncMarker marker = FORMAT.readValue(reader, file, offset, SyncMarker::decode);
-    if (!marker.isExtensionOf(latest)) {
+    MarkerPayload payload = FORMAT.readValue(reader, file, offset, MarkerPayload::readFrom);
+    SyncMarker marker = payload.marker();
+    if (!marker.isExtensionOf(latest.marker())) {
       return latest;
     }
     if (!marker.point().canFollow(manifestMarker.point())) {
       throw new CorruptionException(
           file, offset, marker + " cannot follow the manifest's " + manifestMarker);
     }
-    return marker;
+    return payload;
   }
 
   /** Repairs any damage. It opens the file again, in case that was deleted. */
   void rewriteSlots() throws IOException {
-    FileHandle reopened = fileSystem.open(file, writeMode);
+    FileHandle reopened = fileSystem.open(file, OpenMode.DIRECT_WRITE);
     handle.close();
     handle = reopened;
-    initialize(lastMarker);
+    writeAllSlots(lastPayload);
   }
 
-  void writeMarker(SyncMarker marker) throws IOException {
-    ByteBuffer encoded = FORMAT.encode(marker).nioBuffer();
+  void writeMarker(MarkerPayload payload) throws IOException {
+    ByteBuffer encoded = FORMAT.encode(payload::writeTo).nioBuffer();
     block.clear().put(encoded.duplicate()).position(COPY_OFFSET).put(encoded).clear();
     handle.writeFully(block, (long) nextSlot * Blocks.SIZE);
     handle.sync();
     nextSlot = (nextSlot + 1) % SLOT_COUNT;
-    lastMarker = marker;
+    lastPayload = payload;
   }
 
   @Override

@@ -17,14 +17,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes entries durable in two overlapping stages. The log writer writes and syncs everything that
  * was submitted during its previous sync; the marker writer then syncs a marker for it, while the
- * log writer continues with the next group.
+ * log writer continues with the next group. A marker that {@linkplain MarkerPayload embeds} all
+ * unsynced entries is written at the same time as they are. Entries are durable when both stages
+ * have covered them.
  *
  * <p>A stage that lacks disk space is repeated, with all of its writes. Any other failure stops all
  * stages: a sync that is retried can succeed although the data is lost.
  */
 final class WritePipeline implements Closeable {
   /** Consecutive entries that end at the point of {@code marker}. It owns its buffers. */
-  private record Batch(List<ByteBuf> buffers, SyncMarker marker) {
+  private record Batch(List<ByteBuf> buffers, SyncMarker marker, boolean isMarkerSubmitted) {
     void release() {
       buffers.forEach(ByteBuf::release);
     }
@@ -39,11 +41,13 @@ final class WritePipeline implements Closeable {
   private final MirroredFile manifestFile;
   private final Consumer<SyncMarker> onDurable;
   private final Queue<Batch> batches = new ConcurrentLinkedQueue<>();
-  private final AtomicReference<@Nullable SyncMarker> unwrittenMarker = new AtomicReference<>();
+  private final AtomicReference<@Nullable MarkerPayload> unwrittenMarker = new AtomicReference<>();
   private volatile boolean isStopped;
 
-  /** Belongs to the replica thread. */
+  // Owned by the replica thread.
   private int unsyncedBatchCount;
+  private SyncMarker syncedEntriesEnd = SyncMarker.VOID;
+  private SyncMarker syncedMarker = SyncMarker.VOID;
 
   /** Takes ownership of the files. {@code onDurable} runs on the replica thread. */
   WritePipeline(
@@ -63,9 +67,17 @@ final class WritePipeline implements Closeable {
   }
 
   /** Takes ownership of {@code buffers}, whose entries end at the point of {@code marker}. */
-  void submitEntries(List<ByteBuf> buffers, SyncMarker marker) {
+  void submitEntries(List<ByteBuf> buffers, SyncMarker marker, boolean mayEmbedEntries) {
+    // Without unsynced batches, the log writer has submitted all of its markers.
+    MarkerPayload payload =
+        mayEmbedEntries && unsyncedBatchCount == 0
+            ? MarkerPayload.tryEmbedEntries(marker, buffers)
+            : null;
+    if (payload != null) {
+      submitMarker(payload);
+    }
     unsyncedBatchCount++;
-    batches.add(new Batch(buffers, marker));
+    batches.add(new Batch(buffers, marker, payload != null));
     executeStage(entryWrites, segmentWriter, this::writeGroup);
   }
 
@@ -134,18 +146,43 @@ final class WritePipeline implements Closeable {
       segmentWriter.rewind();
       throw e;
     }
-    unwrittenMarker.set(group.getLast().marker());
-    executeStage(markerWrites, markerFile, this::writeMarker);
-    executors.replica().execute(() -> unsyncedBatchCount -= group.size());
+    Batch last = group.getLast();
+    if (!last.isMarkerSubmitted()) {
+      submitMarker(new MarkerPayload(last.marker()));
+    }
+    executors.replica().execute(() -> completeEntrySync(last.marker(), group.size()));
     group.forEach(_ -> batches.remove().release());
   }
 
+  private void submitMarker(MarkerPayload payload) {
+    unwrittenMarker.set(payload);
+    executeStage(markerWrites, markerFile, this::writeMarker);
+  }
+
   private void writeMarker() throws IOException {
-    SyncMarker marker = unwrittenMarker.get();
-    if (marker != null) {
-      markerFile.writeMarker(marker);
-      unwrittenMarker.compareAndSet(marker, null);
-      executors.replica().execute(() -> onDurable.accept(marker));
+    MarkerPayload payload = unwrittenMarker.get();
+    if (payload != null) {
+      markerFile.writeMarker(payload);
+      unwrittenMarker.compareAndSet(payload, null);
+      executors.replica().execute(() -> completeMarkerSync(payload.marker()));
+    }
+  }
+
+  private void completeEntrySync(SyncMarker end, int batchCount) {
+    unsyncedBatchCount -= batchCount;
+    syncedEntriesEnd = end;
+    reportDurablePoint();
+  }
+
+  private void completeMarkerSync(SyncMarker marker) {
+    syncedMarker = marker;
+    reportDurablePoint();
+  }
+
+  private void reportDurablePoint() {
+    if (syncedMarker.writeEpoch() == syncedEntriesEnd.writeEpoch()) {
+      onDurable.accept(
+          syncedMarker.isExtensionOf(syncedEntriesEnd) ? syncedEntriesEnd : syncedMarker);
     }
   }
 

@@ -7,10 +7,17 @@ import java.io.IOException;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class CommitLogCrashTest {
+  @Parameter private boolean concurrentMarkers;
+
   /** {@code -Dpomelo.seedCount=N} runs more seeds. */
   static LongStream getSeeds() {
     return LongStream.range(0, Long.getLong("pomelo.seedCount", 8));
@@ -22,7 +29,7 @@ class CommitLogCrashTest {
     int operationCount = 0;
     CrashInjector injector;
     do {
-      LogWorkload workload = new LogWorkload(seed);
+      LogWorkload workload = new LogWorkload(seed, concurrentMarkers);
       injector = new CrashInjector(operationCount++);
       runUntilCrash(workload, injector);
       workload.fixture.fileSystem.simulatePowerLoss(new SplittableRandom(seed + operationCount));
@@ -36,7 +43,7 @@ class CommitLogCrashTest {
   @MethodSource("getSeeds")
   void survivesRepeatedKillsAndPowerLosses(long seed) throws IOException {
     RandomGenerator random = new SplittableRandom(~seed);
-    LogWorkload workload = new LogWorkload(seed);
+    LogWorkload workload = new LogWorkload(seed, concurrentMarkers);
     for (int crash = 0; crash < 300; crash++) {
       // A low count crashes during recovery itself.
       runUntilCrash(workload, new CrashInjector(random.nextInt(random.nextBoolean() ? 60 : 200)));

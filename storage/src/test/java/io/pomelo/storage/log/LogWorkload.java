@@ -39,7 +39,9 @@ final class LogWorkload {
     }
   }
 
-  LogWorkload(long seed) {
+  /** With {@code concurrentMarkers}, most entries are small enough for a marker to embed them. */
+  LogWorkload(long seed, boolean concurrentMarkers) {
+    fixture.options = fixture.options.withConcurrentMarkers(concurrentMarkers);
     this.random = new SplittableRandom(seed);
   }
 
@@ -108,7 +110,8 @@ final class LogWorkload {
    */
   private void appendEntry() {
     RandomGenerator sizes = new SplittableRandom(term << 32 | points.getLast().index());
-    int maxSize = sizes.nextInt(12) == 0 ? 3 * LogFixture.SEGMENT_SIZE : 2 * Blocks.SIZE;
+    int usualMaxSize = fixture.options.concurrentMarkers() ? Blocks.SIZE / 4 : 2 * Blocks.SIZE;
+    int maxSize = sizes.nextInt(12) == 0 ? 3 * LogFixture.SEGMENT_SIZE : usualMaxSize;
     points.add(fixture.appendEntry(term, sizes.nextInt(maxSize)));
   }
 

@@ -28,7 +28,8 @@ class SyncMarkerFileTest {
 
   @Test
   void syncsAMarkerThatAKilledProcessLeftUnsynced() throws IOException {
-    new CrashInjector(1).runUntilCrash(fileSystem, () -> markerFile.writeMarker(LATER));
+    new CrashInjector(1)
+        .runUntilCrash(fileSystem, () -> markerFile.writeMarker(new MarkerPayload(LATER)));
     fileSystem.simulateProcessKill();
     assertThat(reopenFile().marker()).isEqualTo(LATER);
 
@@ -43,14 +44,14 @@ class SyncMarkerFileTest {
     fileSystem.flipBit(LogFixture.MARKER_FILE, damagedOffset);
     assertThat(reopenFile().isExact()).isFalse();
 
-    markerFile.writeMarker(LATER);
+    markerFile.writeMarker(new MarkerPayload(LATER));
 
     assertThat(reopenFile()).isEqualTo(new SyncMarkerFile.Recovered(LATER, true));
   }
 
   @Test
   void recoversTheNewestMarkerFromItsCopy() throws IOException {
-    markerFile.writeMarker(LATER);
+    markerFile.writeMarker(new MarkerPayload(LATER));
     fileSystem.flipBit(LogFixture.MARKER_FILE, 20);
     assertThat(reopenFile()).isEqualTo(new SyncMarkerFile.Recovered(LATER, false));
 
