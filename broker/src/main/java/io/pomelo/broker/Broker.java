@@ -1,5 +1,7 @@
 package io.pomelo.broker;
 
+import io.pomelo.storage.queue.QueueStoreContext;
+import io.pomelo.storage.staging.TimerBodyStore;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.consumer.ConsumerService;
 import io.pomelo.broker.core.BrokerComponent;
@@ -44,6 +46,7 @@ public final class Broker implements StateMachine, RequestHandler {
   private final TransactionService transactions;
   private final ConsumerService consumers;
   private final CompactedStore compacted;
+private final TimerBodyStore timerBodies;
   private final LiveRecords liveRecords;
   private final DiskUsage diskUsage;
   private final CompactionService compaction;
@@ -69,8 +72,8 @@ public final class Broker implements StateMachine, RequestHandler {
             environment.fileSystem(),
             environment.executors(),
             environment.allocator());
-    BrokerContext context =
-        new BrokerContext(
+    timerBodies = new TimerBodyStore(new QueueStoreContext(environment.fileSystem(), environment.executors(), directory), environment.options().getStagingLimits(), environment.allocator(), compacted.getRecordReader());
+BrokerContext context = new BrokerContext(
             environment.groupId(),
             environment.options(),
             environment.clock(),
@@ -79,13 +82,12 @@ public final class Broker implements StateMachine, RequestHandler {
             environment.fileSystem(),
             environment.executors(),
             directory,
-            log,
-            compacted.getRecordReader(),
+            log, timerBodies.getRecordReader(),
             logRetention,
             proposer,
             dispatcher);
     queues = new QueueTable(context, checkpoint, environment.initialMetadata());
-    timers = new TimerService(context, checkpoint, queues);
+    timers = new TimerService(context, checkpoint, queues, timerBodies);
     transactions = new TransactionService(context, checkpoint, queues, timers);
     consumers = new ConsumerService(context, checkpoint, queues);
     SessionTable sessions = new SessionTable(context, checkpoint, transactions);
@@ -161,7 +163,8 @@ public final class Broker implements StateMachine, RequestHandler {
 
   @Override
   public void poll() {
-    components.forEach(BrokerComponent::poll);
+    timerBodies.setFileEnabled(!isShortOfSpace());
+components.forEach(BrokerComponent::poll);
   }
 
   @Override

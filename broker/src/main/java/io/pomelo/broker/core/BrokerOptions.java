@@ -1,18 +1,27 @@
 package io.pomelo.broker.core;
 
+import io.pomelo.storage.staging.StagingLimits;
 /**
  * Local budgets. They bound caches and admission, and never affect replicated state.
  *
  * @param memoryBudgetBytes the whole node's budget, of which the broker uses the shares below
  * @param diskBudgetBytes for the log, the indexes and the schedule queues together
+ * @param copiesTimerBodies see {@link StagingLimits#isCopyEnabled}
  */
-public record BrokerOptions(long memoryBudgetBytes, long diskBudgetBytes) {
+public record BrokerOptions(long memoryBudgetBytes, long diskBudgetBytes, boolean copiesTimerBodies) {
+  public BrokerOptions(long memoryBudgetBytes, long diskBudgetBytes) {
+    this(memoryBudgetBytes, diskBudgetBytes, /* copiesTimerBodies= */ true);
+  }
+
+  public StagingLimits getStagingLimits() {
+    return new StagingLimits(memoryBudgetBytes / 32 * 7, diskBudgetBytes / 16, copiesTimerBodies);
+  }
   /**
    * Returns the off-heap budget of index tails. Their journal takes three times as much disk, so
    * the disk budget bounds it too.
    */
   public long getIndexMemoryBytes() {
-    return Math.min(memoryBudgetBytes / 4, diskBudgetBytes / 24);
+    return Math.min(memoryBudgetBytes / 8, diskBudgetBytes / 24);
   }
 
   /** Returns the same as {@link #getIndexMemoryBytes} for schedule queues. */

@@ -1,5 +1,6 @@
 package io.pomelo.broker.timer;
 
+import io.pomelo.storage.staging.TimerBodyStore;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
@@ -33,8 +34,7 @@ public final class TimerService implements BrokerComponent {
   private @Nullable TimerProposer timerProposer;
 
   /** Restores the timers of {@code checkpoint}, and registers their handlers. This call blocks. */
-  public TimerService(BrokerContext context, Checkpoint checkpoint, QueueTable queueTable)
-      throws IOException {
+  public TimerService(BrokerContext context, Checkpoint checkpoint, QueueTable queueTable, TimerBodyStore bodies) throws IOException {
     this.context = context;
     this.queueTable = queueTable;
     store =
@@ -42,7 +42,7 @@ public final class TimerService implements BrokerComponent {
             new QueueStoreContext(context.fileSystem(), context.executors(), context.directory()),
             context.options().getTimerMemoryBytes(),
             checkpoint,
-            context.recordReader());
+            bodies);
     heldTimers = new HeldTimers(checkpoint);
     new CancellationHandler(context.proposer(), store, heldTimers)
         .registerHandlers(context.dispatcher());

@@ -1,5 +1,6 @@
 package io.pomelo.storage.compaction;
 
+import io.pomelo.storage.log.PartialRead;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -118,23 +119,16 @@ final class ReadThroughReader implements RecordReader {
   /** One request, divided between the log and the compacted files. The log is read first. */
   private final class SplitRead {
     private final Map<CompactedFile, List<RecordRequest>> requestsByFile = new LinkedHashMap<>();
-    private final long[] logPositions;
-    private final int[] logSizes;
-    private final int[] logTargetOffsets;
-    private int logCount;
+    private final PartialRead logRead;
 
     SplitRead(int capacity) {
-      logPositions = new long[capacity];
-      logSizes = new int[capacity];
-      logTargetOffsets = new int[capacity];
+      logRead = new PartialRead(capacity);
     }
 
     /** Returns false if neither the log nor a file can hold the record. */
     boolean tryAddRecord(long position, int size, int targetOffset) {
       if (position >= store.getBoundary()) {
-        logPositions[logCount] = position;
-        logSizes[logCount] = size;
-        logTargetOffsets[logCount++] = targetOffset;
+        logRead.addRecord(position, size, targetOffset);
         return true;
       }
       CompactedFile file = store.findFile(position);
@@ -149,17 +143,7 @@ final class ReadThroughReader implements RecordReader {
     /** Takes ownership of {@code content}. */
     void readInto(ByteBuf content, ReadCallback callback) {
       Runnable unpinFiles = store.pinFiles(requestsByFile.keySet());
-      log.readRecords(
-          logPositions,
-          logSizes,
-          logCount,
-          new ReadCallback() {
-            @Override
-            public void onRead(ByteBuf logRecords) {
-              for (int i = 0; i < logCount; i++) {
-                content.setBytes(logTargetOffsets[i], logRecords, logSizes[i]);
-              }
-              logRecords.release();
+      logRead.readInto(log, content, new ReadCallback() { @Override public void onRead(ByteBuf content) {
               executors.executeIo(
                   executors.coldRead(),
                   () -> {
@@ -179,8 +163,7 @@ final class ReadThroughReader implements RecordReader {
                               () -> {
                                 if (e instanceof CorruptionException corruption) {
                                   store.reportDamage(corruption);
-                                }
-                                onFailure(e);
+                                } content.release(); onFailure(e);
                               });
                     }
                   });
@@ -189,7 +172,6 @@ final class ReadThroughReader implements RecordReader {
             @Override
             public void onFailure(IOException failure) {
               unpinFiles.run();
-              content.release();
               callback.onFailure(failure);
             }
           });
@@ -205,7 +187,7 @@ final class ReadThroughReader implements RecordReader {
               LOGGER.debug("Prefetch from compacted files failed: {}", e.getMessage());
             }
           },
-          () -> log.prefetchRecords(logPositions, logSizes, logCount, onComplete));
+          () -> logRead.prefetchRecords(log, onComplete));
     }
 
     private void copyFromFiles(ByteBuf target) throws IOException {

@@ -31,6 +31,9 @@ public final class LocalFileSystem implements FileSystem {
 
   private final AtomicBoolean hasReportedFallback = new AtomicBoolean();
 
+  /** The latest directory whose block size suited direct I/O. Finding it reads the mount table. */
+  private volatile @Nullable Path directIoDirectory;
+
   @Override
   public FileHandle open(Path file, OpenMode mode) throws IOException {
     try {
@@ -54,8 +57,9 @@ public final class LocalFileSystem implements FileSystem {
     String reason;
     try {
       // The JDK rejects direct I/O that is not aligned to the block size of the file store.
-      long blockSize = Files.getFileStore(file.toAbsolutePath().resolveSibling(".")).getBlockSize();
-      if (Blocks.SIZE % blockSize == 0) {
+Path directory = file.toAbsolutePath().resolveSibling(".");
+long blockSize = directory.equals(directIoDirectory) ? Blocks.SIZE : Files.getFileStore(directory).getBlockSize(); if (Blocks.SIZE % blockSize == 0) {
+directIoDirectory = directory;
         return FileChannel.open(file, READ, WRITE, CREATE, loadDirectOption());
       }
       reason = "block size is " + blockSize;

@@ -1,61 +1,102 @@
 package io.pomelo.storage.schedule;
 
-import io.pomelo.storage.log.RecordReader;
 import io.pomelo.storage.queue.EntryBatch;
+import org.agrona.collections.LongArrayQueue;
 import io.pomelo.storage.queue.QueueStore;
+import io.pomelo.storage.staging.TimerBodyStore;
 import java.util.function.LongPredicate;
 
-/** Loads the message bodies of one approaching bucket into the page cache, in log order. */
+/**
+ * Brings the message bodies of one approaching bucket into memory: first the staged copies, then
+ * the others in log order. Log reads are spread over the available time, because a burst of them
+ * would delay log syncs.
+ */
 final class BodyPrefetcher {
+  private static final int EVENTS_PER_STEP = 4096;
+
   /** Small, so that one request occupies a cold-read thread only briefly. */
-  private static final int BATCH_EVENTS = 512;
+  private static final int BODIES_PER_READ = 256;
 
-  private static final int MAX_IN_FLIGHT_BATCHES = 2;
+  private static final int MAX_IN_FLIGHT_READS = 2;
 
-  private final RecordReader recordReader;
+  /** Pacing aims to finish this long before the bucket's start. */
+  private static final long RESERVE_MS = 1000;
+
+  /** The share of the time until then over which reads are spread. */
+  private static final double PACED_SHARE = 0.75;
+
+  private final Bucket bucket;
+  private final TimerBodyStore bodies;
   private final LongPredicate isCancelled;
   private final EventReader eventReader;
+
+  /** The position and size of each body that awaits its read. */
+  private final LongArrayQueue missingBodies = new LongArrayQueue();
+
+  private final long startMs;
+  private final double bodiesPerMs;
+  private long allowedBodyCount;
+  private long requestedBodyCount;
   private int inFlightCount;
 
-  BodyPrefetcher(
-      QueueStore queues, Bucket bucket, RecordReader recordReader, LongPredicate isCancelled) {
-    this.recordReader = recordReader;
+  BodyPrefetcher(QueueStore queues, Bucket bucket, TimerBodyStore bodies, LongPredicate isCancelled, long nowMs) {
+    this.bucket = bucket;
+    this.bodies = bodies;
     this.isCancelled = isCancelled;
-    eventReader =
-        new EventReader(
-            queues, bucket.getQueueId(), bucket.getReplayOffset(), this::prefetchBodies);
+    eventReader = new EventReader(queues, bucket.getQueueId(), bucket.getReplayOffset(), this::collectMissingBodies);
+    startMs = nowMs;
+    bodiesPerMs = (double) countUncopiedBodies(bucket, bodies) / Math.max(1, PACED_SHARE * (double) (bucket.getStartMs() - RESERVE_MS - nowMs));
   }
 
-  /** Starts the next batch if the limit allows. Each completed batch starts another. */
-  void startNextBatch() {
-    if (inFlightCount < MAX_IN_FLIGHT_BATCHES) {
-      eventReader.readUntil(eventReader.getOffset() + BATCH_EVENTS);
+  static long countUncopiedBodies(Bucket bucket, TimerBodyStore bodies) {
+    return Math.max(0, bucket.getPendingCount() - bodies.countCopiedBodies(bucket.getStartMs()));
+  }
+
+  /** Does a bounded amount of the work that is due at {@code nowMs}. */
+  void advancePrefetch(long nowMs) {
+    if (bodies.advanceLoad(bucket.getStartMs())) {
+      allowedBodyCount = nowMs >= bucket.getStartMs() - RESERVE_MS ? Long.MAX_VALUE : (long) (bodiesPerMs * (double) Math.max(0, nowMs - startMs));
+      startReads();
     }
   }
 
   void close() {
     eventReader.close();
+    missingBodies.clear();
   }
 
-  private void prefetchBodies(EntryBatch events) {
-    long[] positions = new long[events.getCount()];
-    int[] sizes = new int[events.getCount()];
-    int count = 0;
+  private void startReads() {
+    if (missingBodies.size() / 2 < MAX_IN_FLIGHT_READS * BODIES_PER_READ) {
+      eventReader.readUntil(eventReader.getOffset() + EVENTS_PER_STEP);
+    }
+    while (!missingBodies.isEmpty() && inFlightCount < MAX_IN_FLIGHT_READS && requestedBodyCount <= allowedBodyCount) {
+      readBodies(Math.min(missingBodies.size() / 2, BODIES_PER_READ));
+    }
+  }
+
+  private void collectMissingBodies(EntryBatch events) {
     for (int i = 0; i < events.getCount(); i++) {
-      if (ScheduleEvents.getKind(events.getAttribute(i)) == ScheduleEvents.SCHEDULE
-          && !isCancelled.test(events.getPosition(i))) {
-        positions[count] = events.getPosition(i);
-        sizes[count++] = events.getSize(i);
+      long position = events.getPosition(i);
+      if (ScheduleEvents.getKind(events.getAttribute(i)) == ScheduleEvents.SCHEDULE && !bodies.containsBody(position) && !isCancelled.test(position)) {
+        missingBodies.addLong(position);
+        missingBodies.addLong(events.getSize(i));
       }
     }
+  }
+
+  private void readBodies(int count) {
+    long[] positions = new long[count];
+    int[] sizes = new int[count];
+    for (int i = 0; i < count; i++) {
+      positions[i] = missingBodies.pollLong();
+      sizes[i] = (int) missingBodies.pollLong();
+    }
+    requestedBodyCount += count;
     inFlightCount++;
-    recordReader.prefetchRecords(
-        positions,
-        sizes,
-        count,
+    bodies.readBodies(bucket.getStartMs(), positions, sizes,
         () -> {
           inFlightCount--;
-          startNextBatch();
+          startReads();
         });
   }
 }

@@ -1,6 +1,6 @@
 package io.pomelo.storage.schedule;
 
-import io.pomelo.storage.log.RecordReader;
+import io.pomelo.storage.staging.TimerBodyStore;
 import io.pomelo.storage.queue.QueueStore;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -13,18 +13,24 @@ import java.util.function.Predicate;
  * Loads the fine buckets that are about to fire, and prefetches their bodies. It is local state.
  */
 final class BucketCache {
-  /** The most buckets that are prepared at once, and so the most that one command can fire. */
+  /** The most buckets that are loaded at once, and so the most that one command can fire. */
   static final int MAX_BUCKETS = 64;
 
   private static final long MIN_LEAD_MS = 3000;
-  private static final long MAX_LEAD_MS = 50_000;
+  private static final long MAX_LEAD_MS = 180_000;
+
+  /** The most buckets that can be within that lead. */
+  private static final int MAX_NEAR_BUCKETS = (int) (MAX_LEAD_MS / Bucket.FINE_WIDTH_MS);
+
+  /** The lead for each step of loading staged bodies: two polls of an idle replica, plus slack. */
+  private static final long LEAD_MS_PER_LOAD_STEP = 25;
 
   /** The prefetch rate that the lead time assumes: one random disk read for each body. */
   private static final long PREFETCHED_TIMERS_PER_MS = 5;
 
   private final QueueStore queues;
   private final BucketTable table;
-  private final RecordReader recordReader;
+  private final TimerBodyStore bodies;
   private final long maxTimerCount;
   private final Map<Bucket, LoadedBucket> loadedBuckets = new LinkedHashMap<>();
   private final Map<Bucket, BodyPrefetcher> prefetchers = new LinkedHashMap<>();
@@ -33,10 +39,10 @@ final class BucketCache {
   private long firingTimeMs;
 
   /** Loads no further bucket once the earlier ones hold {@code maxTimerCount} timers. */
-  BucketCache(QueueStore queues, BucketTable table, RecordReader recordReader, long maxTimerCount) {
+  BucketCache(QueueStore queues, BucketTable table, TimerBodyStore bodies, long maxTimerCount) {
     this.queues = queues;
     this.table = table;
-    this.recordReader = recordReader;
+    this.bodies = bodies;
     this.maxTimerCount = maxTimerCount;
   }
 
@@ -51,12 +57,8 @@ final class BucketCache {
     List<Bucket> nearBuckets = new ArrayList<>();
     List<Bucket> residentBuckets = new ArrayList<>();
     long timerCount = 0;
-    for (Bucket bucket : table.listFirableBuckets(MAX_BUCKETS)) {
-      long leadMs =
-          Math.min(MIN_LEAD_MS + bucket.getPendingCount() / PREFETCHED_TIMERS_PER_MS, MAX_LEAD_MS);
-      if (bucket.getStartMs() - leadMs <= nowMs || loadedBuckets.containsKey(bucket)) {
-        nearBuckets.add(bucket);
-        if (timerCount < maxTimerCount) {
+    for (Bucket bucket : table.listFirableBuckets(MAX_NEAR_BUCKETS)) {
+      if (isNear(bucket, nowMs)) { nearBuckets.add(bucket); if (timerCount < maxTimerCount && residentBuckets.size() < MAX_BUCKETS) {
           residentBuckets.add(bucket);
           timerCount += bucket.getPendingCount();
         }
@@ -67,7 +69,7 @@ final class BucketCache {
     for (Bucket bucket : nearBuckets) {
       // Loading comes first, because it tells which bodies are cancelled.
       if (!residentBuckets.contains(bucket) || loadBucket(bucket).tryCatchUp()) {
-        prefetchers.computeIfAbsent(bucket, this::createPrefetcher).startNextBatch();
+        prefetchers.computeIfAbsent(bucket, _ -> createPrefetcher(bucket, nowMs)).advancePrefetch(nowMs);
       }
     }
   }
@@ -75,6 +77,7 @@ final class BucketCache {
   void evictBucket(Bucket evicted) {
     retainBuckets(loadedBuckets, bucket -> !bucket.equals(evicted), LoadedBucket::close);
     retainBuckets(prefetchers, bucket -> !bucket.equals(evicted), BodyPrefetcher::close);
+bodies.onSecondFired(evicted.getStartMs());
   }
 
   void close() {
@@ -85,15 +88,20 @@ final class BucketCache {
     return loadedBuckets.computeIfAbsent(bucket, _ -> new LoadedBucket(queues, bucket));
   }
 
-  private BodyPrefetcher createPrefetcher(Bucket bucket) {
+  private boolean isNear(Bucket bucket, long nowMs) {
+    long leadMs = MIN_LEAD_MS + BodyPrefetcher.countUncopiedBodies(bucket, bodies) / PREFETCHED_TIMERS_PER_MS
+        + bodies.countLoadSteps(bucket.getStartMs()) * LEAD_MS_PER_LOAD_STEP;
+    return bucket.getStartMs() - Math.min(leadMs, MAX_LEAD_MS) <= nowMs || loadedBuckets.containsKey(bucket) || prefetchers.containsKey(bucket);
+  }
+
+private BodyPrefetcher createPrefetcher(Bucket bucket, long nowMs) {
     return new BodyPrefetcher(
         queues,
         bucket,
-        recordReader,
+        bodies,
         position -> {
           LoadedBucket loaded = loadedBuckets.get(bucket);
-          return loaded != null && loaded.isCancelled(position);
-        });
+          return loaded != null && loaded.isCancelled(position); }, nowMs);
   }
 
   private static <T> void retainBuckets(

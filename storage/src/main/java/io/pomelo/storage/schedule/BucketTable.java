@@ -140,7 +140,8 @@ final class BucketTable implements Encodable {
         .toList();
   }
 
-  void appendSchedule(
+  /** Adds a timer, and returns its bucket. */
+Bucket appendSchedule(
       long dueMs,
       long nowMs,
       int targetQueueId,
@@ -153,8 +154,8 @@ final class BucketTable implements Encodable {
       bucket = createBucket(dueMs, needsCoarseBucket(dueMs, nowMs));
     }
     addTimer(bucket, dueMs, targetQueueId, position, size, tagHash, keyHash);
-    pendingCount++;
-    lowestPosition = Math.min(lowestPosition, position);
+    pendingCount++; lowestPosition = Math.min(lowestPosition, position);
+return bucket;
   }
 
   void appendCancel(long dueMs, long position) {

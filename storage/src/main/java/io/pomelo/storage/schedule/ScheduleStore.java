@@ -1,5 +1,6 @@
 package io.pomelo.storage.schedule;
 
+import io.pomelo.storage.staging.TimerBodyStore;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.inspection.TimerCount;
@@ -40,13 +41,14 @@ public final class ScheduleStore {
   private final QueueStore queues;
   private final BucketTable table;
   private final BucketCache cache;
+private final TimerBodyStore bodies;
   private final OutcomeResolver outcomeResolver;
   private @Nullable SplitStep nextSplitStep;
 
-  private ScheduleStore(QueueStore queues, BucketTable table, BucketCache cache) {
+  private ScheduleStore(QueueStore queues, BucketTable table, BucketCache cache, TimerBodyStore bodies) {
     this.queues = queues;
     this.table = table;
-    this.cache = cache;
+    this.cache = cache; this.bodies = bodies;
     outcomeResolver = new OutcomeResolver(queues, table);
   }
 
@@ -55,12 +57,13 @@ public final class ScheduleStore {
    *
    * @param memoryBudgetBytes for off-heap tails and on-heap buckets. A bucket is loaded whole, so
    *     the budget can be exceeded by the timers of one second.
+   * @param bodies belongs to the store, which closes it
    */
   public static ScheduleStore open(
       QueueStoreContext context,
       long memoryBudgetBytes,
       Checkpoint checkpoint,
-      RecordReader recordReader)
+      TimerBodyStore bodies)
       throws IOException {
     long tailBytes = Math.min(memoryBudgetBytes / 4, MAX_TAIL_BYTES);
     QueueStore queues = QueueStore.open(context, QueueKind.SCHEDULE, tailBytes, checkpoint);
@@ -71,7 +74,7 @@ public final class ScheduleStore {
     long maxTimerCount =
         Math.max(MAX_FIRE_COUNT, (memoryBudgetBytes - tailBytes) / LOADED_TIMER_BYTES);
     return new ScheduleStore(
-        queues, table, new BucketCache(queues, table, recordReader, maxTimerCount));
+        queues, table, new BucketCache(queues, table, bodies, maxTimerCount), bodies);
   }
 
   /** Returns whether the next command may be applied. */
@@ -145,7 +148,7 @@ public final class ScheduleStore {
   }
 
   public long getDiskBytes() {
-    return queues.getDiskBytes();
+    return queues.getDiskBytes() + bodies.getDiskBytes();
   }
 
   public long getRetiredDiskBytes() {
@@ -177,8 +180,9 @@ public final class ScheduleStore {
       int size,
       int tagHash,
       int keyHash) {
-    table.appendSchedule(
-        toDueMs(deliverAtMs), commandTimestampMs, queueId, position, size, tagHash, keyHash);
+    long dueMs = toDueMs(deliverAtMs);
+Bucket bucket = table.appendSchedule(dueMs, commandTimestampMs, queueId, position, size, tagHash, keyHash);
+bodies.copyBody(Bucket.computeStartMs(dueMs, Bucket.FINE_WIDTH_MS), dueMs - commandTimestampMs, bucket.countTimersInSecond(dueMs), position, size);
   }
 
   /** Keeps a timer from firing if it is pending, and has no effect otherwise. It reads nothing. */
@@ -283,7 +287,8 @@ public final class ScheduleStore {
    * milliseconds.
    */
   public void advanceReads(long wallTimeMs) {
-    cache.prepareBuckets(wallTimeMs);
+    bodies.releaseFiredBodies(wallTimeMs);
+cache.prepareBuckets(wallTimeMs);
     outcomeResolver.advanceScans();
   }
 
@@ -295,7 +300,7 @@ public final class ScheduleStore {
   }
 
   public void close() {
-    cache.close();
+    cache.close(); bodies.close();
     queues.close();
   }
 

@@ -1,5 +1,10 @@
 package io.pomelo.storage.schedule;
 
+import java.io.IOException;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.pomelo.storage.queue.QueueStoreContext;
+import io.pomelo.storage.staging.StagingLimits;
+import io.pomelo.storage.staging.TimerBodyStore;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.log.RecordReader;
@@ -14,7 +19,11 @@ final class PrefetchRecorder implements RecordReader {
   private final Executor replicaExecutor;
 
   PrefetchRecorder(Executor replicaExecutor) {
-    this.replicaExecutor = replicaExecutor;
+    this.replicaExecutor = replicaExecutor; }
+
+  /** Returns a store without memory, which therefore prefetches every body through this reader. */
+  TimerBodyStore createBodyStore(QueueStoreContext context) throws IOException {
+    return new TimerBodyStore(context, StagingLimits.NONE, UnpooledByteBufAllocator.DEFAULT, this);
   }
 
   @Override

@@ -173,12 +173,16 @@ final class ScheduleStoreTest {
   }
 
   @Test
-  void largeBucketsArePrefetchedEarlierEvenIfOnlyOneFitsInMemory() {
+  void largeBucketsArePrefetchedEarlierAndGraduallyEvenIfOnlyOneFitsInMemory() {
     scheduleTimers(NOW_MS + 29_000, 150_000);
     scheduleTimers(NOW_MS + 30_000, 150_000);
 
     advanceReads(NOW_MS);
-    assertThat(prefetches.positions).hasSize(300_000);
+    advanceReads(NOW_MS + 10_000);
+assertThat(prefetches.positions).hasSizeBetween(100_000, 200_000);
+
+advanceReads(NOW_MS + 25_000);
+assertThat(prefetches.positions).hasSize(300_000);
   }
 
   @Test
@@ -287,6 +291,6 @@ final class ScheduleStoreTest {
   }
 
   private void openStore(Checkpoint checkpoint) throws IOException {
-    store = ScheduleStore.open(environment.getContext(), 1 << 20, checkpoint, prefetches);
+    store = ScheduleStore.open(environment.getContext(), 1 << 20, checkpoint, prefetches.createBodyStore(environment.getContext()));
   }
 }

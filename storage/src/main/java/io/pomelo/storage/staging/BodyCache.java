@@ -1,0 +1,114 @@
+package io.pomelo.storage.staging;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+
+/** Allocates pages within the memory budget, and finds the records of indexed ones by position. */
+final class BodyCache {
+  /** A prime, and large enough that no rehash of millions of positions stalls the thread. */
+  private static final int SHARD_COUNT = 1021;
+
+  private static final long NO_ADDRESS = -1;
+
+  private final StagingLimits limits;
+  private final ByteBufAllocator allocator;
+  private final Int2ObjectHashMap<BodyPage> indexedPages = new Int2ObjectHashMap<>();
+
+  /** Maps a log position to an address, which is a page id followed by an offset. */
+  private final @Nullable Long2LongHashMap[] shards = new Long2LongHashMap[SHARD_COUNT];
+
+  private long indexedRecordCount;
+  private int allocatedPageCount;
+  private int nextPageId;
+
+  BodyCache(StagingLimits limits, ByteBufAllocator allocator) {
+    this.limits = limits;
+    this.allocator = allocator;
+  }
+
+  long getMemoryBytes() {
+    return (long) allocatedPageCount * limits.getPageSize();
+  }
+
+  int getUnindexedPageCount() {
+    return allocatedPageCount - indexedPages.size();
+  }
+
+  /** Returns whether the pages or the index use at least {@code share} of their limit. */
+  boolean hasReachedShare(double share) {
+    return allocatedPageCount >= limits.getMaxPageCount() * share
+        || indexedRecordCount >= limits.getMaxIndexedRecords() * share;
+  }
+
+  /** Returns an empty page, or null if the budget is exhausted. */
+  @Nullable BodyPage allocatePage() {
+    if (hasReachedShare(1)) {
+      return null;
+    }
+    allocatedPageCount++;
+    int pageSize = limits.getPageSize();
+    return new BodyPage(nextPageId++, allocator.directBuffer(pageSize, pageSize));
+  }
+
+  /** Appends a record, which the index includes if it includes {@code page}. */
+  boolean appendRecord(BodyPage page, long position, int size, RecordSource source) {
+    int offset = page.appendRecord(position, size, source);
+    if (offset >= 0 && page.isIndexed) {
+      indexRecord(page, position, offset);
+    }
+    return offset >= 0;
+  }
+
+  void indexPage(BodyPage page) {
+    page.isIndexed = true;
+    indexedPages.put(page.getPageId(), page);
+    page.visitRecords((position, offset) -> indexRecord(page, position, offset));
+  }
+
+  void releasePage(BodyPage page) {
+    if (page.isIndexed) {
+      indexedPages.remove(page.getPageId());
+      indexedRecordCount -= page.getRecordCount();
+      page.visitRecords((position, _) -> getShard(position).remove(position));
+    }
+    allocatedPageCount--;
+    page.getBuffer().release();
+  }
+
+  boolean containsRecord(long position) {
+    return findAddress(position) != NO_ADDRESS;
+  }
+
+  boolean copyRecord(long position, int size, ByteBuf target) {
+    long address = findAddress(position);
+    if (address == NO_ADDRESS) {
+      return false;
+    }
+    BodyPage page = Objects.requireNonNull(indexedPages.get((int) (address >>> Integer.SIZE)));
+    target.writeBytes(page.getBuffer(), (int) address, size);
+    return true;
+  }
+
+  private long findAddress(long position) {
+    return indexedRecordCount == 0 ? NO_ADDRESS : getShard(position).get(position);
+  }
+
+  private void indexRecord(BodyPage page, long position, int offset) {
+    getShard(position).put(position, ((long) page.getPageId() << Integer.SIZE) | offset);
+    indexedRecordCount++;
+  }
+
+  private Long2LongHashMap getShard(long position) {
+    int shardIndex = Math.floorMod(position, SHARD_COUNT);
+    Long2LongHashMap shard = shards[shardIndex];
+    if (shard == null) {
+      shard = new Long2LongHashMap(NO_ADDRESS);
+      shards[shardIndex] = shard;
+    }
+    return shard;
+  }
+}
