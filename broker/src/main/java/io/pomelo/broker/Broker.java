@@ -1,7 +1,5 @@
 package io.pomelo.broker;
 
-import io.pomelo.storage.queue.QueueStoreContext;
-import io.pomelo.storage.staging.TimerBodyStore;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.consumer.ConsumerService;
 import io.pomelo.broker.core.BrokerComponent;
@@ -32,7 +30,9 @@ import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.compaction.CompactedStore;
 import io.pomelo.storage.log.LogRetention;
 import io.pomelo.storage.log.RecordReader;
+import io.pomelo.storage.queue.QueueStoreContext;
 import io.pomelo.storage.repair.RepairableStore;
+import io.pomelo.storage.staging.TimerBodyStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -46,7 +46,7 @@ public final class Broker implements StateMachine, RequestHandler {
   private final TransactionService transactions;
   private final ConsumerService consumers;
   private final CompactedStore compacted;
-private final TimerBodyStore timerBodies;
+  private final TimerBodyStore timerBodies;
   private final LiveRecords liveRecords;
   private final DiskUsage diskUsage;
   private final CompactionService compaction;
@@ -72,8 +72,14 @@ private final TimerBodyStore timerBodies;
             environment.fileSystem(),
             environment.executors(),
             environment.allocator());
-    timerBodies = new TimerBodyStore(new QueueStoreContext(environment.fileSystem(), environment.executors(), directory), environment.options().getStagingLimits(), environment.allocator(), compacted.getRecordReader());
-BrokerContext context = new BrokerContext(
+    timerBodies =
+        new TimerBodyStore(
+            new QueueStoreContext(environment.fileSystem(), environment.executors(), directory),
+            environment.options().getStagingLimits(),
+            environment.allocator(),
+            compacted.getRecordReader());
+    BrokerContext context =
+        new BrokerContext(
             environment.groupId(),
             environment.options(),
             environment.clock(),
@@ -82,7 +88,8 @@ BrokerContext context = new BrokerContext(
             environment.fileSystem(),
             environment.executors(),
             directory,
-            log, timerBodies.getRecordReader(),
+            log,
+            timerBodies.getRecordReader(),
             logRetention,
             proposer,
             dispatcher);
@@ -164,7 +171,7 @@ BrokerContext context = new BrokerContext(
   @Override
   public void poll() {
     timerBodies.setFileEnabled(!isShortOfSpace());
-components.forEach(BrokerComponent::poll);
+    components.forEach(BrokerComponent::poll);
   }
 
   @Override

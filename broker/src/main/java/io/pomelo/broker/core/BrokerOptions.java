@@ -1,6 +1,7 @@
 package io.pomelo.broker.core;
 
 import io.pomelo.storage.staging.StagingLimits;
+
 /**
  * Local budgets. They bound caches and admission, and never affect replicated state.
  *
@@ -8,7 +9,8 @@ import io.pomelo.storage.staging.StagingLimits;
  * @param diskBudgetBytes for the log, the indexes and the schedule queues together
  * @param copiesTimerBodies see {@link StagingLimits#isCopyEnabled}
  */
-public record BrokerOptions(long memoryBudgetBytes, long diskBudgetBytes, boolean copiesTimerBodies) {
+public record BrokerOptions(
+    long memoryBudgetBytes, long diskBudgetBytes, boolean copiesTimerBodies) {
   public BrokerOptions(long memoryBudgetBytes, long diskBudgetBytes) {
     this(memoryBudgetBytes, diskBudgetBytes, /* copiesTimerBodies= */ true);
   }
@@ -16,6 +18,7 @@ public record BrokerOptions(long memoryBudgetBytes, long diskBudgetBytes, boolea
   public StagingLimits getStagingLimits() {
     return new StagingLimits(memoryBudgetBytes / 32 * 7, diskBudgetBytes / 16, copiesTimerBodies);
   }
+
   /**
    * Returns the off-heap budget of index tails. Their journal takes three times as much disk, so
    * the disk budget bounds it too.

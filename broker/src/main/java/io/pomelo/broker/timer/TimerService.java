@@ -1,6 +1,5 @@
 package io.pomelo.broker.timer;
 
-import io.pomelo.storage.staging.TimerBodyStore;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
@@ -15,6 +14,7 @@ import io.pomelo.storage.repair.RepairableStore;
 import io.pomelo.storage.schedule.ScheduleStore;
 import io.pomelo.storage.schedule.TimerQuery;
 import io.pomelo.storage.schedule.TimerSink;
+import io.pomelo.storage.staging.TimerBodyStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -34,7 +34,9 @@ public final class TimerService implements BrokerComponent {
   private @Nullable TimerProposer timerProposer;
 
   /** Restores the timers of {@code checkpoint}, and registers their handlers. This call blocks. */
-  public TimerService(BrokerContext context, Checkpoint checkpoint, QueueTable queueTable, TimerBodyStore bodies) throws IOException {
+  public TimerService(
+      BrokerContext context, Checkpoint checkpoint, QueueTable queueTable, TimerBodyStore bodies)
+      throws IOException {
     this.context = context;
     this.queueTable = queueTable;
     store =

@@ -13,7 +13,7 @@ import java.util.List;
  * queues behind more than one chunk. Methods block.
  */
 final class CheckpointWriter {
-  static final int CHUNK_SIZE = 1 << 20;
+  static final int CHUNK_SIZE = 256 << 10;
 
   private final CheckpointDirectory directory;
   private final List<CheckpointFile> files = new ArrayList<>();

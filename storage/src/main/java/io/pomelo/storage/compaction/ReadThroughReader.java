@@ -1,6 +1,5 @@
 package io.pomelo.storage.compaction;
 
-import io.pomelo.storage.log.PartialRead;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -8,6 +7,7 @@ import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.compaction.CompactedFileReader.RecordRequest;
 import io.pomelo.storage.file.FileSystem;
+import io.pomelo.storage.log.PartialRead;
 import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.log.RecordReader;
 import java.io.IOException;
@@ -143,7 +143,12 @@ final class ReadThroughReader implements RecordReader {
     /** Takes ownership of {@code content}. */
     void readInto(ByteBuf content, ReadCallback callback) {
       Runnable unpinFiles = store.pinFiles(requestsByFile.keySet());
-      logRead.readInto(log, content, new ReadCallback() { @Override public void onRead(ByteBuf content) {
+      logRead.readInto(
+          log,
+          content,
+          new ReadCallback() {
+            @Override
+            public void onRead(ByteBuf content) {
               executors.executeIo(
                   executors.coldRead(),
                   () -> {
@@ -163,7 +168,9 @@ final class ReadThroughReader implements RecordReader {
                               () -> {
                                 if (e instanceof CorruptionException corruption) {
                                   store.reportDamage(corruption);
-                                } content.release(); onFailure(e);
+                                }
+                                content.release();
+                                onFailure(e);
                               });
                     }
                   });

@@ -36,10 +36,13 @@ public final class LocalFileSystem implements FileSystem {
 
   @Override
   public FileHandle open(Path file, OpenMode mode) throws IOException {
+    if (mode == OpenMode.BACKGROUND_READ && CLibrary.IS_LINUX) {
+      return BackgroundReadHandle.open(file);
+    }
     try {
       FileChannel channel =
           switch (mode) {
-            case READ -> FileChannel.open(file, READ);
+            case READ, BACKGROUND_READ -> FileChannel.open(file, READ);
             case WRITE -> FileChannel.open(file, READ, WRITE, CREATE);
             case DIRECT_WRITE -> openDirect(file);
           };
@@ -57,9 +60,13 @@ public final class LocalFileSystem implements FileSystem {
     String reason;
     try {
       // The JDK rejects direct I/O that is not aligned to the block size of the file store.
-Path directory = file.toAbsolutePath().resolveSibling(".");
-long blockSize = directory.equals(directIoDirectory) ? Blocks.SIZE : Files.getFileStore(directory).getBlockSize(); if (Blocks.SIZE % blockSize == 0) {
-directIoDirectory = directory;
+      Path directory = file.toAbsolutePath().resolveSibling(".");
+      long blockSize =
+          directory.equals(directIoDirectory)
+              ? Blocks.SIZE
+              : Files.getFileStore(directory).getBlockSize();
+      if (Blocks.SIZE % blockSize == 0) {
+        directIoDirectory = directory;
         return FileChannel.open(file, READ, WRITE, CREATE, loadDirectOption());
       }
       reason = "block size is " + blockSize;

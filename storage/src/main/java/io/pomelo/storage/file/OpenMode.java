@@ -5,6 +5,9 @@ public enum OpenMode {
   /** For reading. The file must exist. */
   READ,
 
+  /** As {@link #READ}, but without read-ahead and in small requests, so that syncs do not wait. */
+  BACKGROUND_READ,
+
   /** For reading and writing. A missing file is created; an existing one keeps its content. */
   WRITE,
 
@@ -12,5 +15,9 @@ public enum OpenMode {
    * As {@link #WRITE}, but bypasses the page cache if the file system supports that. Offsets,
    * lengths and buffer addresses must be multiples of {@link Blocks#SIZE}.
    */
-  DIRECT_WRITE
+  DIRECT_WRITE;
+
+  public boolean isReadOnly() {
+    return this == READ || this == BACKGROUND_READ;
+  }
 }

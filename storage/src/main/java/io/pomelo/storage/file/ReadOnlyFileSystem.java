@@ -16,7 +16,7 @@ public record ReadOnlyFileSystem(FileSystem source) implements FileSystem {
   @Override
   public FileHandle open(Path file, OpenMode mode) throws IOException {
     return new ReadOnlyHandle(
-        mode == OpenMode.READ || source.exists(file) ? source.open(file, OpenMode.READ) : null);
+        mode.isReadOnly() || source.exists(file) ? source.open(file, OpenMode.READ) : null);
   }
 
   @Override

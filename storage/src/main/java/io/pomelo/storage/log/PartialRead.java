@@ -31,7 +31,10 @@ public final class PartialRead {
    * callback}. A failure releases it.
    */
   public void readInto(RecordReader reader, ByteBuf content, ReadCallback callback) {
-    reader.readRecords(positions, sizes, count,
+    reader.readRecords(
+        positions,
+        sizes,
+        count,
         new ReadCallback() {
           @Override
           public void onRead(ByteBuf records) {

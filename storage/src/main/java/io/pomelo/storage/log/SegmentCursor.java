@@ -53,7 +53,7 @@ final class SegmentCursor implements Closeable {
   private FileHandle openSegment(long segment) throws IOException {
     if (handle == null || openSegment != segment) {
       close();
-      handle = files.fileSystem().open(files.getFile(segment), OpenMode.READ);
+      handle = files.fileSystem().open(files.getFile(segment), OpenMode.BACKGROUND_READ);
       openSegment = segment;
     }
     return handle;

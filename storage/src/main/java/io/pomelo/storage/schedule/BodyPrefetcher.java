@@ -1,10 +1,10 @@
 package io.pomelo.storage.schedule;
 
 import io.pomelo.storage.queue.EntryBatch;
-import org.agrona.collections.LongArrayQueue;
 import io.pomelo.storage.queue.QueueStore;
 import io.pomelo.storage.staging.TimerBodyStore;
 import java.util.function.LongPredicate;
+import org.agrona.collections.LongArrayQueue;
 
 /**
  * Brings the message bodies of one approaching bucket into memory: first the staged copies, then
@@ -39,13 +39,22 @@ final class BodyPrefetcher {
   private long requestedBodyCount;
   private int inFlightCount;
 
-  BodyPrefetcher(QueueStore queues, Bucket bucket, TimerBodyStore bodies, LongPredicate isCancelled, long nowMs) {
+  BodyPrefetcher(
+      QueueStore queues,
+      Bucket bucket,
+      TimerBodyStore bodies,
+      LongPredicate isCancelled,
+      long nowMs) {
     this.bucket = bucket;
     this.bodies = bodies;
     this.isCancelled = isCancelled;
-    eventReader = new EventReader(queues, bucket.getQueueId(), bucket.getReplayOffset(), this::collectMissingBodies);
+    eventReader =
+        new EventReader(
+            queues, bucket.getQueueId(), bucket.getReplayOffset(), this::collectMissingBodies);
     startMs = nowMs;
-    bodiesPerMs = (double) countUncopiedBodies(bucket, bodies) / Math.max(1, PACED_SHARE * (double) (bucket.getStartMs() - RESERVE_MS - nowMs));
+    bodiesPerMs =
+        (double) countUncopiedBodies(bucket, bodies)
+            / Math.max(1, PACED_SHARE * (double) (bucket.getStartMs() - RESERVE_MS - nowMs));
   }
 
   static long countUncopiedBodies(Bucket bucket, TimerBodyStore bodies) {
@@ -55,7 +64,10 @@ final class BodyPrefetcher {
   /** Does a bounded amount of the work that is due at {@code nowMs}. */
   void advancePrefetch(long nowMs) {
     if (bodies.advanceLoad(bucket.getStartMs())) {
-      allowedBodyCount = nowMs >= bucket.getStartMs() - RESERVE_MS ? Long.MAX_VALUE : (long) (bodiesPerMs * (double) Math.max(0, nowMs - startMs));
+      allowedBodyCount =
+          nowMs >= bucket.getStartMs() - RESERVE_MS
+              ? Long.MAX_VALUE
+              : (long) (bodiesPerMs * (double) Math.max(0, nowMs - startMs));
       startReads();
     }
   }
@@ -69,7 +81,9 @@ final class BodyPrefetcher {
     if (missingBodies.size() / 2 < MAX_IN_FLIGHT_READS * BODIES_PER_READ) {
       eventReader.readUntil(eventReader.getOffset() + EVENTS_PER_STEP);
     }
-    while (!missingBodies.isEmpty() && inFlightCount < MAX_IN_FLIGHT_READS && requestedBodyCount <= allowedBodyCount) {
+    while (!missingBodies.isEmpty()
+        && inFlightCount < MAX_IN_FLIGHT_READS
+        && requestedBodyCount <= allowedBodyCount) {
       readBodies(Math.min(missingBodies.size() / 2, BODIES_PER_READ));
     }
   }
@@ -77,7 +91,9 @@ final class BodyPrefetcher {
   private void collectMissingBodies(EntryBatch events) {
     for (int i = 0; i < events.getCount(); i++) {
       long position = events.getPosition(i);
-      if (ScheduleEvents.getKind(events.getAttribute(i)) == ScheduleEvents.SCHEDULE && !bodies.containsBody(position) && !isCancelled.test(position)) {
+      if (ScheduleEvents.getKind(events.getAttribute(i)) == ScheduleEvents.SCHEDULE
+          && !bodies.containsBody(position)
+          && !isCancelled.test(position)) {
         missingBodies.addLong(position);
         missingBodies.addLong(events.getSize(i));
       }
@@ -93,7 +109,10 @@ final class BodyPrefetcher {
     }
     requestedBodyCount += count;
     inFlightCount++;
-    bodies.readBodies(bucket.getStartMs(), positions, sizes,
+    bodies.readBodies(
+        bucket.getStartMs(),
+        positions,
+        sizes,
         () -> {
           inFlightCount--;
           startReads();

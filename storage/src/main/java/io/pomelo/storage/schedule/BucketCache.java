@@ -1,7 +1,7 @@
 package io.pomelo.storage.schedule;
 
-import io.pomelo.storage.staging.TimerBodyStore;
 import io.pomelo.storage.queue.QueueStore;
+import io.pomelo.storage.staging.TimerBodyStore;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,7 +58,9 @@ final class BucketCache {
     List<Bucket> residentBuckets = new ArrayList<>();
     long timerCount = 0;
     for (Bucket bucket : table.listFirableBuckets(MAX_NEAR_BUCKETS)) {
-      if (isNear(bucket, nowMs)) { nearBuckets.add(bucket); if (timerCount < maxTimerCount && residentBuckets.size() < MAX_BUCKETS) {
+      if (isNear(bucket, nowMs)) {
+        nearBuckets.add(bucket);
+        if (timerCount < maxTimerCount && residentBuckets.size() < MAX_BUCKETS) {
           residentBuckets.add(bucket);
           timerCount += bucket.getPendingCount();
         }
@@ -69,7 +71,9 @@ final class BucketCache {
     for (Bucket bucket : nearBuckets) {
       // Loading comes first, because it tells which bodies are cancelled.
       if (!residentBuckets.contains(bucket) || loadBucket(bucket).tryCatchUp()) {
-        prefetchers.computeIfAbsent(bucket, _ -> createPrefetcher(bucket, nowMs)).advancePrefetch(nowMs);
+        prefetchers
+            .computeIfAbsent(bucket, _ -> createPrefetcher(bucket, nowMs))
+            .advancePrefetch(nowMs);
       }
     }
   }
@@ -77,7 +81,7 @@ final class BucketCache {
   void evictBucket(Bucket evicted) {
     retainBuckets(loadedBuckets, bucket -> !bucket.equals(evicted), LoadedBucket::close);
     retainBuckets(prefetchers, bucket -> !bucket.equals(evicted), BodyPrefetcher::close);
-bodies.onSecondFired(evicted.getStartMs());
+    bodies.onSecondFired(evicted.getStartMs());
   }
 
   void close() {
@@ -89,19 +93,25 @@ bodies.onSecondFired(evicted.getStartMs());
   }
 
   private boolean isNear(Bucket bucket, long nowMs) {
-    long leadMs = MIN_LEAD_MS + BodyPrefetcher.countUncopiedBodies(bucket, bodies) / PREFETCHED_TIMERS_PER_MS
-        + bodies.countLoadSteps(bucket.getStartMs()) * LEAD_MS_PER_LOAD_STEP;
-    return bucket.getStartMs() - Math.min(leadMs, MAX_LEAD_MS) <= nowMs || loadedBuckets.containsKey(bucket) || prefetchers.containsKey(bucket);
+    long leadMs =
+        MIN_LEAD_MS
+            + BodyPrefetcher.countUncopiedBodies(bucket, bodies) / PREFETCHED_TIMERS_PER_MS
+            + bodies.countLoadSteps(bucket.getStartMs()) * LEAD_MS_PER_LOAD_STEP;
+    return bucket.getStartMs() - Math.min(leadMs, MAX_LEAD_MS) <= nowMs
+        || loadedBuckets.containsKey(bucket)
+        || prefetchers.containsKey(bucket);
   }
 
-private BodyPrefetcher createPrefetcher(Bucket bucket, long nowMs) {
+  private BodyPrefetcher createPrefetcher(Bucket bucket, long nowMs) {
     return new BodyPrefetcher(
         queues,
         bucket,
         bodies,
         position -> {
           LoadedBucket loaded = loadedBuckets.get(bucket);
-          return loaded != null && loaded.isCancelled(position); }, nowMs);
+          return loaded != null && loaded.isCancelled(position);
+        },
+        nowMs);
   }
 
   private static <T> void retainBuckets(

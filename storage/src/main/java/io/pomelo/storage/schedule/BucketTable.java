@@ -141,7 +141,7 @@ final class BucketTable implements Encodable {
   }
 
   /** Adds a timer, and returns its bucket. */
-Bucket appendSchedule(
+  Bucket appendSchedule(
       long dueMs,
       long nowMs,
       int targetQueueId,
@@ -154,8 +154,9 @@ Bucket appendSchedule(
       bucket = createBucket(dueMs, needsCoarseBucket(dueMs, nowMs));
     }
     addTimer(bucket, dueMs, targetQueueId, position, size, tagHash, keyHash);
-    pendingCount++; lowestPosition = Math.min(lowestPosition, position);
-return bucket;
+    pendingCount++;
+    lowestPosition = Math.min(lowestPosition, position);
+    return bucket;
   }
 
   void appendCancel(long dueMs, long position) {

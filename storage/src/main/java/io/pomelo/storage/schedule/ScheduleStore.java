@@ -1,17 +1,16 @@
 package io.pomelo.storage.schedule;
 
-import io.pomelo.storage.staging.TimerBodyStore;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.inspection.TimerCount;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.compaction.ReferenceScan;
-import io.pomelo.storage.log.RecordReader;
 import io.pomelo.storage.queue.QueueKind;
 import io.pomelo.storage.queue.QueueStore;
 import io.pomelo.storage.queue.QueueStoreContext;
 import io.pomelo.storage.repair.RepairableStore;
+import io.pomelo.storage.staging.TimerBodyStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,14 +40,16 @@ public final class ScheduleStore {
   private final QueueStore queues;
   private final BucketTable table;
   private final BucketCache cache;
-private final TimerBodyStore bodies;
+  private final TimerBodyStore bodies;
   private final OutcomeResolver outcomeResolver;
   private @Nullable SplitStep nextSplitStep;
 
-  private ScheduleStore(QueueStore queues, BucketTable table, BucketCache cache, TimerBodyStore bodies) {
+  private ScheduleStore(
+      QueueStore queues, BucketTable table, BucketCache cache, TimerBodyStore bodies) {
     this.queues = queues;
     this.table = table;
-    this.cache = cache; this.bodies = bodies;
+    this.cache = cache;
+    this.bodies = bodies;
     outcomeResolver = new OutcomeResolver(queues, table);
   }
 
@@ -181,8 +182,14 @@ private final TimerBodyStore bodies;
       int tagHash,
       int keyHash) {
     long dueMs = toDueMs(deliverAtMs);
-Bucket bucket = table.appendSchedule(dueMs, commandTimestampMs, queueId, position, size, tagHash, keyHash);
-bodies.copyBody(Bucket.computeStartMs(dueMs, Bucket.FINE_WIDTH_MS), dueMs - commandTimestampMs, bucket.countTimersInSecond(dueMs), position, size);
+    Bucket bucket =
+        table.appendSchedule(dueMs, commandTimestampMs, queueId, position, size, tagHash, keyHash);
+    bodies.copyBody(
+        Bucket.computeStartMs(dueMs, Bucket.FINE_WIDTH_MS),
+        dueMs - commandTimestampMs,
+        bucket.countTimersInSecond(dueMs),
+        position,
+        size);
   }
 
   /** Keeps a timer from firing if it is pending, and has no effect otherwise. It reads nothing. */
@@ -288,7 +295,7 @@ bodies.copyBody(Bucket.computeStartMs(dueMs, Bucket.FINE_WIDTH_MS), dueMs - comm
    */
   public void advanceReads(long wallTimeMs) {
     bodies.releaseFiredBodies(wallTimeMs);
-cache.prepareBuckets(wallTimeMs);
+    cache.prepareBuckets(wallTimeMs);
     outcomeResolver.advanceScans();
   }
 
@@ -300,7 +307,8 @@ cache.prepareBuckets(wallTimeMs);
   }
 
   public void close() {
-    cache.close(); bodies.close();
+    cache.close();
+    bodies.close();
     queues.close();
   }
 

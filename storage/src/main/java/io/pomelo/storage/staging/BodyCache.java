@@ -2,10 +2,10 @@ package io.pomelo.storage.staging;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 
 /** Allocates pages within the memory budget, and finds the records of indexed ones by position. */
 final class BodyCache {

@@ -1,11 +1,11 @@
 package io.pomelo.storage.staging;
 
-import java.util.Arrays;
 import io.netty.buffer.ByteBuf;
-import java.io.IOException;
 import io.pomelo.storage.log.PartialRead;
 import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.log.RecordReader;
+import java.io.IOException;
+import java.util.Arrays;
 
 /**
  * Copies some bodies of an approaching second from the log into its pages, one bounded read at a
@@ -58,7 +58,11 @@ final class BodyLoad implements ReadCallback {
       readBytes += sizes[endIndex++];
     }
     if (endIndex > startIndex) {
-      log.readRecords(Arrays.copyOfRange(positions, startIndex, endIndex), Arrays.copyOfRange(sizes, startIndex, endIndex), endIndex - startIndex, this);
+      log.readRecords(
+          Arrays.copyOfRange(positions, startIndex, endIndex),
+          Arrays.copyOfRange(sizes, startIndex, endIndex),
+          endIndex - startIndex,
+          this);
     } else if (prefetch.isEmpty()) {
       onComplete.run();
     } else {

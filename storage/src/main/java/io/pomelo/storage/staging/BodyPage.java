@@ -1,8 +1,8 @@
 package io.pomelo.storage.staging;
 
 import io.netty.buffer.ByteBuf;
-import java.nio.ByteBuffer;
 import io.pomelo.protocol.record.MessageRecord;
+import java.nio.ByteBuffer;
 
 /** Records of one due second, each preceded by its log position, in a buffer of fixed size. */
 final class BodyPage {

@@ -1,14 +1,15 @@
 package io.pomelo.storage.staging;
 
-import java.util.Arrays;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.pomelo.storage.log.PartialRead;
 import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.log.RecordReader;
+import java.util.Arrays;
 
 /** Reads records from a {@link BodyCache} if possible, and otherwise from the log. */
-record CacheFirstReader(BodyCache cache, RecordReader log, ByteBufAllocator allocator) implements RecordReader {
+record CacheFirstReader(BodyCache cache, RecordReader log, ByteBufAllocator allocator)
+    implements RecordReader {
   @Override
   public boolean copyCached(long position, int size, ByteBuf target) {
     return log.copyCached(position, size, target) || cache.copyRecord(position, size, target);
@@ -20,7 +21,8 @@ record CacheFirstReader(BodyCache cache, RecordReader log, ByteBufAllocator allo
       log.readRecords(positions, sizes, count, callback);
       return;
     }
-    ByteBuf content = allocator.directBuffer(Arrays.stream(sizes, 0, count).reduce(0, Math::addExact));
+    ByteBuf content =
+        allocator.directBuffer(Arrays.stream(sizes, 0, count).reduce(0, Math::addExact));
     PartialRead logRead = new PartialRead(count);
     for (int i = 0; i < count; i++) {
       if (!cache.copyRecord(positions[i], sizes[i], content)) {

@@ -3,8 +3,8 @@ package io.pomelo.storage.staging;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The copied bodies of one due second. They are not indexed, and may be in the staging file, until

@@ -1,23 +1,23 @@
 package io.pomelo.storage.staging;
 
+import io.pomelo.protocol.Checksums;
+import io.pomelo.storage.CorruptionException;
+import io.pomelo.storage.StorageExecutors;
+import io.pomelo.storage.file.Blocks;
+import io.pomelo.storage.file.FileHandle;
+import io.pomelo.storage.file.FileSystem;
+import io.pomelo.storage.file.OpenMode;
+import io.pomelo.storage.queue.QueueStoreContext;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import io.pomelo.storage.file.Blocks;
-import java.nio.ByteBuffer;
-import io.pomelo.protocol.Checksums;
-import io.pomelo.storage.CorruptionException;
-import io.pomelo.storage.file.FileHandle;
-import io.pomelo.storage.file.FileSystem;
-import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.pomelo.storage.file.OpenMode;
-import java.nio.file.Path;
-import io.pomelo.storage.queue.QueueStoreContext;
-import io.pomelo.storage.StorageExecutors;
-import java.util.function.Consumer;
 
 /**
  * Swaps pages out to the slots of one file. The file is never synced and is deleted at start-up.
@@ -88,7 +88,9 @@ final class StagingFile {
     usedSlotCount++;
     searchStartIndex = index + 1;
     fileSlotCount = Math.max(fileSlotCount, index + 1);
-    Slot slot = new Slot(index, page.getBuffer().writerIndex(), page.getRecordCount(), computeChecksum(page));
+    Slot slot =
+        new Slot(
+            index, page.getBuffer().writerIndex(), page.getRecordCount(), computeChecksum(page));
     waitingWrites.add(new Transfer(slot, page));
     if (!isWriting) {
       submitWrites();
@@ -115,7 +117,9 @@ final class StagingFile {
             if (computeChecksum(pages.get(i)) == slot.checksum()) {
               intactPages.add(pages.get(i));
             } else {
-              reportFailure(new CorruptionException(path, getFileOffset(slot.index()), "the page does not match its checksum"));
+              reportFailure(
+                  new CorruptionException(
+                      path, getFileOffset(slot.index()), "the page does not match its checksum"));
             }
           }
         },

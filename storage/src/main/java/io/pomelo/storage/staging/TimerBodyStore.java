@@ -1,14 +1,14 @@
 package io.pomelo.storage.staging;
 
-import java.util.ArrayDeque;
 import io.netty.buffer.ByteBufAllocator;
+import io.pomelo.storage.log.RecordReader;
+import io.pomelo.storage.queue.QueueStoreContext;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
-import org.agrona.collections.Long2ObjectHashMap;
 import java.util.Objects;
-import io.pomelo.storage.queue.QueueStoreContext;
-import io.pomelo.storage.log.RecordReader;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * Has the bodies of timers in memory when they fire. A body gets there in one of three ways, in
@@ -57,7 +57,9 @@ public final class TimerBodyStore {
   private boolean isFileEnabled = true;
 
   /** Starts empty. {@code log} supplies the bodies. */
-  public TimerBodyStore(QueueStoreContext context, StagingLimits limits, ByteBufAllocator allocator, RecordReader log) throws IOException {
+  public TimerBodyStore(
+      QueueStoreContext context, StagingLimits limits, ByteBufAllocator allocator, RecordReader log)
+      throws IOException {
     this.limits = limits;
     this.log = log;
     tailCache = log::copyCached;
@@ -101,8 +103,10 @@ public final class TimerBodyStore {
     StagedSecond second = pendingSeconds.get(secondMs);
     boolean isResident =
         (second != null && second.isLoadStarted())
-            || (delayMs < RESIDENT_HORIZON_MS && cache.getUnindexedPageCount() < limits.getMaxPageCount() / 2);
-    if (!isResident && !isAdmittedToFile(timerCount - (second == null ? 0 : second.getRecordCount()))) {
+            || (delayMs < RESIDENT_HORIZON_MS
+                && cache.getUnindexedPageCount() < limits.getMaxPageCount() / 2);
+    if (!isResident
+        && !isAdmittedToFile(timerCount - (second == null ? 0 : second.getRecordCount()))) {
       return;
     }
     if (second == null) {
@@ -156,7 +160,8 @@ public final class TimerBodyStore {
           @Override
           public void storeRecord(long position, int size, RecordSource source) {
             boolean isPending = second.equals(pendingSeconds.get(secondMs));
-            if (isPending && (second.hasSpaceFor(size) || second.startPage(/* isResident= */ true))) {
+            if (isPending
+                && (second.hasSpaceFor(size) || second.startPage(/* isResident= */ true))) {
               second.appendRecord(position, size, source);
             }
           }
@@ -177,10 +182,13 @@ public final class TimerBodyStore {
   /** Releases a bounded number of fired bodies. Call it every few milliseconds. */
   public void releaseFiredBodies(long wallTimeMs) {
     latestPollMs = wallTimeMs;
-    long retentionMs = cache.hasReachedShare(SHORTAGE_SHARE) ? MIN_FIRED_RETENTION_MS : FIRED_RETENTION_MS;
+    long retentionMs =
+        cache.hasReachedShare(SHORTAGE_SHARE) ? MIN_FIRED_RETENTION_MS : FIRED_RETENTION_MS;
     long remainingCount = StagedSecond.RECORDS_PER_STEP;
     // The difference is negative after a backward clock step.
-    while (remainingCount > 0 && !firedSeconds.isEmpty() && Math.abs(wallTimeMs - firedSeconds.getFirst().firedAtMs()) >= retentionMs) {
+    while (remainingCount > 0
+        && !firedSeconds.isEmpty()
+        && Math.abs(wallTimeMs - firedSeconds.getFirst().firedAtMs()) >= retentionMs) {
       StagedSecond oldest = firedSeconds.getFirst().second();
       remainingCount -= oldest.releasePages(remainingCount);
       if (!oldest.hasPages()) {
@@ -208,7 +216,9 @@ public final class TimerBodyStore {
    */
   private boolean isAdmittedToFile(long uncopiedCount) {
     double usedShare = file.getUsedShare();
-    long threshold = (long) (limits.getPageSize() / THRESHOLD_RECORD_BYTES) << (int) (usedShare * THRESHOLD_DOUBLINGS);
+    long threshold =
+        (long) (limits.getPageSize() / THRESHOLD_RECORD_BYTES)
+            << (int) (usedShare * THRESHOLD_DOUBLINGS);
     return isFileEnabled && usedShare < 1 && uncopiedCount > threshold;
   }
 

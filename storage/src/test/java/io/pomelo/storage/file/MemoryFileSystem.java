@@ -144,7 +144,7 @@ public final class MemoryFileSystem implements FileSystem {
   @Override
   public synchronized FileHandle open(Path file, OpenMode mode) throws IOException {
     faultInjector.beforeOperation(Operation.OPEN, file);
-    if (mode != OpenMode.READ && !files.containsKey(file)) {
+    if (!mode.isReadOnly() && !files.containsKey(file)) {
       checkDirectory(file.getParent());
       MemoryFile created = new MemoryFile(nextInode++);
       files.put(file, created);
@@ -347,7 +347,7 @@ public final class MemoryFileSystem implements FileSystem {
     }
 
     private void beginModification(Operation operation) throws IOException {
-      if (mode == OpenMode.READ) {
+      if (mode.isReadOnly()) {
         throw new NonWritableChannelException();
       }
       beginOperation(operation);

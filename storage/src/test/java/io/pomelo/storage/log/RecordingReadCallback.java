@@ -5,8 +5,8 @@ import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 
 /** Keeps the result of one read. */
-final class RecordingReadCallback implements ReadCallback {
-  byte[] content;
+public final class RecordingReadCallback implements ReadCallback {
+  public byte[] content;
   IOException failure;
 
   @Override

@@ -1,13 +1,13 @@
 package io.pomelo.storage.schedule;
 
-import java.io.IOException;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.pomelo.storage.log.ReadCallback;
+import io.pomelo.storage.log.RecordReader;
 import io.pomelo.storage.queue.QueueStoreContext;
 import io.pomelo.storage.staging.StagingLimits;
 import io.pomelo.storage.staging.TimerBodyStore;
-import io.netty.buffer.ByteBuf;
-import io.pomelo.storage.log.ReadCallback;
-import io.pomelo.storage.log.RecordReader;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,7 +19,8 @@ final class PrefetchRecorder implements RecordReader {
   private final Executor replicaExecutor;
 
   PrefetchRecorder(Executor replicaExecutor) {
-    this.replicaExecutor = replicaExecutor; }
+    this.replicaExecutor = replicaExecutor;
+  }
 
   /** Returns a store without memory, which therefore prefetches every body through this reader. */
   TimerBodyStore createBodyStore(QueueStoreContext context) throws IOException {

@@ -86,7 +86,8 @@ final class ScheduleCrashTest {
               environment.getContext(),
               4 * memoryBudgetBytes,
               checkpoint,
-              new PrefetchRecorder(environment.executors.replica).createBodyStore(environment.getContext()));
+              new PrefetchRecorder(environment.executors.replica)
+                  .createBodyStore(environment.getContext()));
       if (commandCount > 0) {
         assertThat(readState()).isEqualTo(states.get(commandCount - 1));
       }

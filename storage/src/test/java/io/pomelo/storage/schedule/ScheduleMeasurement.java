@@ -38,7 +38,12 @@ final class ScheduleMeasurement {
     this.budgetBytes = budgetBytes;
     // There is no log here, so prefetching stops at its first request, which never completes.
     prefetches = new PrefetchRecorder(_ -> {});
-    store = ScheduleStore.open(environment.getContext(), budgetBytes, Checkpoint.EMPTY, prefetches.createBodyStore(environment.getContext()));
+    store =
+        ScheduleStore.open(
+            environment.getContext(),
+            budgetBytes,
+            Checkpoint.EMPTY,
+            prefetches.createBodyStore(environment.getContext()));
   }
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
@@ -83,7 +88,12 @@ final class ScheduleMeasurement {
     Checkpoint checkpoint = environment.publishFinalCheckpoint(store::captureCheckpoint);
     store.close();
     long startNanos = System.nanoTime();
-    store = ScheduleStore.open(environment.getContext(), budgetBytes, checkpoint, prefetches.createBodyStore(environment.getContext()));
+    store =
+        ScheduleStore.open(
+            environment.getContext(),
+            budgetBytes,
+            checkpoint,
+            prefetches.createBodyStore(environment.getContext()));
     System.out.printf(
         "recovered %d timers in %.0f ms%n", store.getPendingCount(), getMillisSince(startNanos));
   }

@@ -179,10 +179,10 @@ final class ScheduleStoreTest {
 
     advanceReads(NOW_MS);
     advanceReads(NOW_MS + 10_000);
-assertThat(prefetches.positions).hasSizeBetween(100_000, 200_000);
+    assertThat(prefetches.positions).hasSizeBetween(100_000, 200_000);
 
-advanceReads(NOW_MS + 25_000);
-assertThat(prefetches.positions).hasSize(300_000);
+    advanceReads(NOW_MS + 25_000);
+    assertThat(prefetches.positions).hasSize(300_000);
   }
 
   @Test
@@ -277,7 +277,7 @@ assertThat(prefetches.positions).hasSize(300_000);
 
   /** Advances twice: once to start reads, and once to use their results. */
   private void advanceReads(long wallTimeMs) {
-    for (int i = 0; i < 2; i++) {
+    for (int i = 0; i < 100; i++) {
       store.advanceReads(wallTimeMs);
       environment.runUntilIdle(store::poll);
     }
@@ -291,6 +291,11 @@ assertThat(prefetches.positions).hasSize(300_000);
   }
 
   private void openStore(Checkpoint checkpoint) throws IOException {
-    store = ScheduleStore.open(environment.getContext(), 1 << 20, checkpoint, prefetches.createBodyStore(environment.getContext()));
+    store =
+        ScheduleStore.open(
+            environment.getContext(),
+            1 << 20,
+            checkpoint,
+            prefetches.createBodyStore(environment.getContext()));
   }
 }

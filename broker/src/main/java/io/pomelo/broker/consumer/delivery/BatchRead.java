@@ -2,97 +2,146 @@ package io.pomelo.broker.consumer.delivery;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.consumer.DeliveryEntries;
 import io.pomelo.storage.index.IndexEntries;
-import io.pomelo.storage.index.QueueIndexStore;
 import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.log.RecordReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One asynchronous read for several cursors. It loads their index entries, selects records up to a
- * byte limit, and loads those with one call. Its cursors must not move until it completes.
+ * One asynchronous read of records, which are selected from the index entries of any number of
+ * cursors. It holds one of the {@link ReadScheduler}'s slots until {@link #release}.
  */
-final class BatchRead {
+final class BatchRead implements QueueCursor.EntryVisitor {
   /** The selection ends with the record that reaches this size. */
   static final int MAX_BYTES = 512 << 10;
 
   static final int MAX_ENTRY_COUNT = 4096;
 
-  /** Receives one outcome, on the replica thread. */
+  /** Receives one outcome, on the replica thread, and must then release the read. */
   interface Listener {
-    /** Reports success. {@link #writeEntries} may be called once, during this call. */
     void onLoaded(BatchRead read);
 
     /** Reports that an index entry or record is unreadable. No cursor has moved. */
-    void onFailed(String message);
+    void onFailed(BatchRead read, String message);
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(BatchRead.class);
 
-  /** The part of the read that belongs to one cursor. */
-  private static final class Part {
-    final QueueCursor cursor;
-    final int maxEntryCount;
-    @Nullable IndexEntries entries;
+  /** The size of an item that is a gap. Its position is the gap's end offset. */
+  private static final int GAP = 0;
 
-    /** Fixed at selection, so that the scan that writes the entries selects the same records. */
-    long expiredPosition;
-
-    int recordBytes;
-
-    Part(QueueCursor cursor, int maxEntryCount) {
-      this.cursor = cursor;
-      this.maxEntryCount = maxEntryCount;
-    }
-
-    long scanEntries(QueueCursor.EntryVisitor visitor) {
-      return cursor.scanEntries(Objects.requireNonNull(entries), expiredPosition, visitor);
-    }
-  }
-
-  private final QueueTable queueTable;
   private final RecordReader recordReader;
-  private final Listener listener;
-  private final Runnable onFinished;
-  private final RecordSelection selection;
-  private final List<Part> parts = new ArrayList<>();
-  private int finishedPartCount;
-  private @Nullable IOException indexFailure;
+  private final LogReadAhead readAhead;
+  private final int maxBytes;
+  private final Runnable onReleased;
+
+  // The selected items.
+  private final List<QueueCursor> cursors = new ArrayList<>();
+  private final LongArrayList offsets = new LongArrayList();
+  private final LongArrayList positions = new LongArrayList();
+  private final IntArrayList sizes = new IntArrayList();
+
+  private int recordCount;
+  private int recordBytes;
+  private long scannedEntryCount;
   private ByteBuf records = Unpooled.EMPTY_BUFFER;
 
-  BatchRead(
-      QueueTable queueTable,
-      RecordReader recordReader,
-      RecordSelection selection,
-      Listener listener,
-      Runnable onFinished) {
-    this.queueTable = queueTable;
+  BatchRead(RecordReader recordReader, LogReadAhead readAhead, int maxBytes, Runnable onReleased) {
     this.recordReader = recordReader;
-    this.listener = listener;
-    this.onFinished = onFinished;
-    this.selection = selection;
+    this.readAhead = readAhead;
+    this.maxBytes = Math.clamp(maxBytes, 1, MAX_BYTES);
+    this.onReleased = onReleased;
   }
 
-  /** Adds a cursor that is below the end of its queue. Earlier cursors get the byte limit first. */
-  void addCursor(QueueCursor cursor, int maxEntryCount) {
-    parts.add(new Part(cursor, maxEntryCount));
+  /** Logs a failed read of index entries or records, and returns the message for the client. */
+  static String reportFailure(IOException failure) {
+    LOGGER.warn("Cannot read messages for a consumer: {}", failure.toString());
+    return "the replica cannot read the messages: " + failure.getMessage();
   }
 
-  void start() {
-    parts.forEach(this::loadEntries);
+  boolean isFull() {
+    return recordBytes >= maxBytes || scannedEntryCount >= MAX_ENTRY_COUNT;
+  }
+
+  int getRecordBytes() {
+    return recordBytes;
   }
 
   /** Returns an upper bound of the bytes that {@link #writeEntries} appends. */
   int getEncodedSize() {
-    return selection.getEncodedSize();
+    return recordBytes
+        + recordCount * DeliveryEntries.RECORD_PREFIX_SIZE
+        + (sizes.size() - recordCount) * DeliveryEntries.GAP_SIZE;
+  }
+
+  /** Selects from a range of {@code entries}, and returns the first offset that it has not. */
+  long selectEntries(
+      QueueCursor cursor,
+      IndexEntries entries,
+      long startOffset,
+      long endOffset,
+      long expiredPosition) {
+    long nextOffset = cursor.scanEntries(entries, startOffset, endOffset, expiredPosition, this);
+    scannedEntryCount += nextOffset - startOffset;
+    while (cursors.size() < sizes.size()) {
+      cursors.add(cursor);
+    }
+    return nextOffset;
+  }
+
+  @Override
+  public boolean visitRecord(long offset, long position, int size, long visiblePosition) {
+    if (recordBytes >= maxBytes) {
+      return false;
+    }
+    // A record that a later command published, as with a timer, is not evidence of a backlog.
+    if (visiblePosition <= position) {
+      readAhead.countAccess(position);
+    }
+    addItem(offset, position, size);
+    recordCount++;
+    recordBytes += size;
+    return true;
+  }
+
+  @Override
+  public void visitGap(int queueId, long startOffset, long endOffset) {
+    addItem(startOffset, endOffset, GAP);
+  }
+
+  /** Reads the selected records. {@code listener} is called after this call has returned. */
+  void loadRecords(Listener listener) {
+    long[] recordPositions = new long[recordCount];
+    int[] recordSizes = new int[recordCount];
+    for (int item = 0, count = 0; count < recordCount; item++) {
+      if (sizes.getInt(item) != GAP) {
+        recordPositions[count] = positions.getLong(item);
+        recordSizes[count++] = sizes.getInt(item);
+      }
+    }
+    recordReader.readRecords(
+        recordPositions,
+        recordSizes,
+        recordCount,
+        new ReadCallback() {
+          @Override
+          public void onRead(ByteBuf content) {
+            records = content;
+            listener.onLoaded(BatchRead.this);
+          }
+
+          @Override
+          public void onFailure(IOException failure) {
+            listener.onFailed(BatchRead.this, reportFailure(failure));
+          }
+        });
   }
 
   /**
@@ -100,106 +149,33 @@ final class BatchRead {
    */
   int writeEntries(ByteBuf frame) {
     int writtenBytes = 0;
-    for (Part part : parts) {
-      ByteBuf partRecords = records.readSlice(part.recordBytes);
-      if (!part.cursor.isClosed()) {
-        part.cursor.setOffset(part.scanEntries(new EntryCopier(partRecords, frame)));
-        writtenBytes += part.recordBytes;
+    for (int item = 0; item < sizes.size(); item++) {
+      QueueCursor cursor = cursors.get(item);
+      int size = sizes.getInt(item);
+      if (cursor.isClosed()) {
+        records.skipBytes(size);
+      } else if (size == GAP) {
+        DeliveryEntries.writeGap(
+            frame, cursor.getQueueId(), offsets.getLong(item), positions.getLong(item));
+        cursor.setOffset(positions.getLong(item));
+      } else {
+        DeliveryEntries.writeRecordPrefix(frame, offsets.getLong(item), positions.getLong(item));
+        frame.writeBytes(records, size);
+        cursor.setOffset(offsets.getLong(item) + 1);
+        writtenBytes += size;
       }
     }
     return writtenBytes;
   }
 
-  private void loadEntries(Part part) {
-    queueTable
-        .getIndexStore()
-        .readEntries(
-            part.cursor.getQueueId(),
-            part.cursor.getOffset(),
-            part.maxEntryCount,
-            new QueueIndexStore.ReadCallback() {
-              @Override
-              public void onEntries(IndexEntries entries) {
-                part.entries = entries;
-                finishPart();
-              }
-
-              @Override
-              public void onFailure(IOException failure) {
-                indexFailure = failure;
-                finishPart();
-              }
-            });
+  void release() {
+    records.release();
+    onReleased.run();
   }
 
-  private void finishPart() {
-    if (++finishedPartCount < parts.size()) {
-      return;
-    }
-    if (indexFailure != null) {
-      reportStorageFailure(indexFailure);
-      return;
-    }
-    for (Part part : parts) {
-      int previousBytes = selection.getRecordBytes();
-      part.expiredPosition = queueTable.getExpiredPosition(part.cursor.getQueueId());
-      part.scanEntries(selection);
-      part.recordBytes = selection.getRecordBytes() - previousBytes;
-    }
-    if (selection.getRecordBytes() == 0) {
-      reportRecords(Unpooled.EMPTY_BUFFER);
-    } else {
-      loadRecords();
-    }
-  }
-
-  private void loadRecords() {
-    selection.readRecords(
-        recordReader,
-        new ReadCallback() {
-          @Override
-          public void onRead(ByteBuf content) {
-            reportRecords(content);
-          }
-
-          @Override
-          public void onFailure(IOException failure) {
-            reportStorageFailure(failure);
-          }
-        });
-  }
-
-  private void reportRecords(ByteBuf content) {
-    records = content;
-    try {
-      listener.onLoaded(this);
-    } finally {
-      content.release();
-    }
-    onFinished.run();
-  }
-
-  private void reportStorageFailure(IOException failure) {
-    LOGGER.warn("Cannot read messages for a consumer: {}", failure.toString());
-    listener.onFailed("the replica cannot read the messages: " + failure.getMessage());
-    onFinished.run();
-  }
-
-  /** Writes entries until it has used all of {@code records}. */
-  private record EntryCopier(ByteBuf records, ByteBuf frame) implements QueueCursor.EntryVisitor {
-    @Override
-    public boolean visitRecord(long offset, long position, int size, long visiblePosition) {
-      if (!records.isReadable()) {
-        return false;
-      }
-      DeliveryEntries.writeRecordPrefix(frame, offset, position);
-      frame.writeBytes(records, size);
-      return true;
-    }
-
-    @Override
-    public void visitGap(int queueId, long startOffset, long endOffset) {
-      DeliveryEntries.writeGap(frame, queueId, startOffset, endOffset);
-    }
+  private void addItem(long offset, long position, int size) {
+    offsets.addLong(offset);
+    positions.addLong(position);
+    sizes.addInt(size);
   }
 }

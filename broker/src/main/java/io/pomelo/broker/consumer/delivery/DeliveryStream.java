@@ -127,6 +127,7 @@ final class DeliveryStream {
   void close() {
     isClosed = true;
     cursorsByQueueId.values().forEach(this::closeCursor);
+    coldReader.removeClosedCursors();
     table.removeStream(this);
   }
 

@@ -17,7 +17,9 @@ import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.index.QueueIndexStore;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -77,12 +79,14 @@ public final class FetchService {
               + " unanswered fetches");
     }
     pendingFetchCounts.merge(request.connection(), 1, Integer::sum);
-    readScheduler
-        .submitRead(request.connection(), fetch.maxBytes(), new PendingFetch(request))
-        .addCursor(
-            new QueueCursor(
-                fetch.queueId(), fetch.startOffset(), endOffset, tagFilter, fetch.keyHash()),
-            (int) Math.min(endOffset - fetch.startOffset(), BatchRead.MAX_ENTRY_COUNT));
+    QueueCursor cursor =
+        new QueueCursor(
+            fetch.queueId(), fetch.startOffset(), endOffset, tagFilter, fetch.keyHash());
+    int entryCount = (int) Math.min(endOffset - fetch.startOffset(), BatchRead.MAX_ENTRY_COUNT);
+    readScheduler.submitRead(
+        request.connection(),
+        fetch.maxBytes(),
+        read -> new PendingFetch(request).startRead(read, cursor, entryCount));
   }
 
   private TagFilter getGrantFilter(FetchRequest fetch) {
@@ -132,14 +136,40 @@ public final class FetchService {
       this.request = request;
     }
 
+    void startRead(BatchRead read, QueueCursor cursor, int entryCount) {
+      indexStore.readEntries(
+          cursor.getQueueId(),
+          cursor.getOffset(),
+          entryCount,
+          new QueueIndexStore.ReadCallback() {
+            @Override
+            public void onEntries(IndexEntries entries) {
+              read.selectEntries(
+                  cursor,
+                  entries,
+                  cursor.getOffset(),
+                  entries.getEndOffset(),
+                  queueTable.getExpiredPosition(cursor.getQueueId()));
+              read.loadRecords(PendingFetch.this);
+            }
+
+            @Override
+            public void onFailure(IOException failure) {
+              onFailed(read, BatchRead.reportFailure(failure));
+            }
+          });
+    }
+
     @Override
     public void onLoaded(BatchRead read) {
       decrementPendingCount();
       request.sendResponse(frame -> read.writeEntries(frame.ensureWritable(read.getEncodedSize())));
+      read.release();
     }
 
     @Override
-    public void onFailed(String message) {
+    public void onFailed(BatchRead read, String message) {
+      read.release();
       decrementPendingCount();
       request.sendError(ErrorCode.STORAGE_FAILURE, message);
     }

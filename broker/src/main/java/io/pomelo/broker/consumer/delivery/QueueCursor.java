@@ -59,9 +59,21 @@ sealed class QueueCursor permits StreamCursor {
    * between.
    */
   final long scanEntries(IndexEntries entries, long expiredPosition, EntryVisitor visitor) {
-    long scanEndOffset = Math.min(entries.getEndOffset(), endOffset);
-    long visitedOffset = offset;
-    for (int i = 0; entries.getFirstOffset() + i < scanEndOffset; i++) {
+    return scanEntries(entries, offset, entries.getEndOffset(), expiredPosition, visitor);
+  }
+
+  /** As the other overload, for the entries from {@code startOffset} up to {@code limitOffset}. */
+  final long scanEntries(
+      IndexEntries entries,
+      long startOffset,
+      long limitOffset,
+      long expiredPosition,
+      EntryVisitor visitor) {
+    long scanEndOffset = Math.min(limitOffset, endOffset);
+    long visitedOffset = startOffset;
+    for (int i = (int) Math.max(0, startOffset - entries.getFirstOffset());
+        entries.getFirstOffset() + i < scanEndOffset;
+        i++) {
       if (entries.getVisiblePosition(i) < expiredPosition || !matchesFilter(entries, i)) {
         continue;
       }

@@ -1,12 +1,15 @@
 package io.pomelo.broker.consumer.delivery;
 
 import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.log.RecordReader;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.function.Consumer;
 
 /** Starts batch reads, round-robin over connections, and limits how many hold memory at once. */
 public final class ReadScheduler {
@@ -16,17 +19,34 @@ public final class ReadScheduler {
   /** Keeps the results that one connection can receive at once below its 64 MiB outbound limit. */
   private static final int MAX_CONCURRENT_READS = 12;
 
+  private static final int MIN_ENTRIES_PER_CURSOR = 4;
+  private static final int MAX_ENTRIES_PER_CURSOR = 1024;
+
+  /**
+   * Cursors that arrive one by one get the shares of a harmonic series, so the count that is
+   * divided among them is this much below the memory limit.
+   */
+  private static final int ENTRY_BUDGET_DIVISOR = 8;
+
   private final QueueTable queueTable;
+  private final Dispatcher dispatcher;
+  private final long entryBudget;
   private final RecordReader recordReader;
   private final LogReadAhead readAhead;
   private final int maxRunningCount;
-  private final LinkedHashMap<ClientConnection, ArrayDeque<BatchRead>> waitingReads =
+  private final LinkedHashMap<ClientConnection, ArrayDeque<Runnable>> waitingReads =
       new LinkedHashMap<>();
   private int runningCount;
+  private long mergedCursorCount;
 
   public ReadScheduler(BrokerContext context, QueueTable queueTable) {
     this.queueTable = queueTable;
     recordReader = context.recordReader();
+    dispatcher = context.dispatcher();
+    entryBudget =
+        context.options().getDeliveryMemoryBytes()
+            / IndexEntries.ENTRY_BYTES
+            / ENTRY_BUDGET_DIVISOR;
     readAhead = new LogReadAhead(recordReader);
     maxRunningCount =
         Math.clamp(
@@ -41,16 +61,18 @@ public final class ReadScheduler {
     int consecutiveBlockedCount = 0;
     while (runningCount < maxRunningCount && consecutiveBlockedCount < waitingReads.size()) {
       ClientConnection connection = waitingReads.firstEntry().getKey();
-      ArrayDeque<BatchRead> reads = waitingReads.pollFirstEntry().getValue();
-      if (connection.isWritable()) {
+      ArrayDeque<Runnable> reads = waitingReads.pollFirstEntry().getValue();
+      Runnable start = connection.isWritable() ? reads.remove() : null;
+      // This precedes the start, which may submit another read.
+      if (!reads.isEmpty()) {
+        waitingReads.putLast(connection, reads);
+      }
+      if (start != null) {
         runningCount++;
-        reads.remove().start();
+        start.run();
         consecutiveBlockedCount = 0;
       } else {
         consecutiveBlockedCount++;
-      }
-      if (!reads.isEmpty()) {
-        waitingReads.putLast(connection, reads);
       }
     }
   }
@@ -60,13 +82,34 @@ public final class ReadScheduler {
     waitingReads.remove(connection);
   }
 
-  /** Returns a new read, to which the caller adds at least one cursor before the next poll. */
-  BatchRead submitRead(ClientConnection connection, int maxBytes, BatchRead.Listener listener) {
-    RecordSelection selection =
-        new RecordSelection(Math.clamp(maxBytes, 1, BatchRead.MAX_BYTES), readAhead);
-    BatchRead read =
-        new BatchRead(queueTable, recordReader, selection, listener, () -> runningCount--);
-    waitingReads.computeIfAbsent(connection, _ -> new ArrayDeque<>()).add(read);
-    return read;
+  /** Passes an empty read to {@code onStart} in a later poll. The receiver must release it. */
+  void submitRead(ClientConnection connection, int maxBytes, Consumer<BatchRead> onStart) {
+    waitingReads
+        .computeIfAbsent(connection, _ -> new ArrayDeque<>())
+        .add(
+            () ->
+                onStart.accept(
+                    new BatchRead(recordReader, readAhead, maxBytes, () -> runningCount--)));
+  }
+
+  QueueTable getQueueTable() {
+    return queueTable;
+  }
+
+  long getAppliedPosition() {
+    return dispatcher.getCommandPosition();
+  }
+
+  /** Counts cursors that enter an {@link IndexMerge}, or leave one if {@code count} is negative. */
+  void addMergedCursors(int count) {
+    mergedCursorCount += count;
+  }
+
+  /** Returns how many index entries such a cursor may load. */
+  int getEntriesPerCursor() {
+    return Math.clamp(
+        entryBudget / Math.max(1, mergedCursorCount),
+        MIN_ENTRIES_PER_CURSOR,
+        MAX_ENTRIES_PER_CURSOR);
   }
 }

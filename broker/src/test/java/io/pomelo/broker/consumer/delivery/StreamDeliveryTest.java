@@ -96,11 +96,33 @@ class StreamDeliveryTest {
         .containsExactly(5, body.length());
   }
 
-  @ParameterizedTest
-  @EnumSource
-  void queuesTakeTurnsWhenCreditAdmitsOneRecordAtATime(Source source) {
+  @Test
+  void backlogOnDiskIsDeliveredInLogOrder() {
+    List<Integer> queueIds = List.of(2, 2, 0, 5, 2, 0, 0, 7, 5);
+    queueIds.forEach(queueId -> sendBacklog(queueId, 1, 300_000));
+
+    assertThat(openStream(member, Source.DISK, UNLIMITED_CREDIT).takeEntries())
+        .map(TestEntry::queueId)
+        .isEqualTo(queueIds);
+  }
+
+  @Test
+  void firedTimerOnDiskDoesNotWaitForTheBacklogOfAnotherQueue() {
+    sendBacklog(0, 20, 100_000);
+    producer.send(
+        newMessage(1, "x".repeat(100_000)).withDeliverAtMs(fixture.getWallTimeMs() + 1000));
+    TestStream stream = openStream(member, Source.DISK, 1);
+    fixture.advanceMs(1100);
+
+    stream.addCredit(200_000);
+
+    assertThat(stream.takeEntries()).map(TestEntry::queueId).contains(1).hasSizeLessThan(10);
+  }
+
+  @Test
+  void cachedQueuesTakeTurnsWhenCreditAdmitsOneRecordAtATime() {
     IntStream.range(0, 3).forEach(queueId -> sendBacklog(queueId, 4, 100_000));
-    TestStream stream = openStream(member, source, 0);
+    TestStream stream = openStream(member, Source.CACHE, 0);
 
     IntStream.range(0, 6).forEach(_ -> stream.addCredit(100_000));
 
@@ -170,7 +192,7 @@ class StreamDeliveryTest {
 
     assertThat(stream.takeBodies()).containsExactly("live");
     assertThat(fixture.executors.coldRead.getTaskCount())
-        .isBetween(1, ColdReader.MAX_PENDING_READS);
+        .isBetween(1, ReadPipeline.MAX_PENDING_READS);
     resumeColdReads();
     assertThat(stream.takeBodies()).hasSize(6001);
   }

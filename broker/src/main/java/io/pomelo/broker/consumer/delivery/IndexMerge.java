@@ -1,0 +1,191 @@
+package io.pomelo.broker.consumer.delivery;
+
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.storage.index.IndexEntries;
+import io.pomelo.storage.index.QueueIndexStore;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges the index entries of many cursors into log order. Reading one queue after another would
+ * instead cost a disk read for each record, since the queues are interleaved in the log.
+ */
+final class IndexMerge {
+  /** How far a cursor may run ahead of the next one, which saves heap operations. */
+  private static final long SLACK_BYTES = 256 << 10;
+
+  private static final int MAX_INDEX_READS = 8;
+
+  /** The merge waits for index reads while more than one in this many cursors needs one. */
+  private static final int UNLOADED_CURSOR_RATIO = 8;
+
+  /** A cursor, and its next index entries. */
+  private static final class Source {
+    final StreamCursor cursor;
+    @Nullable IndexEntries entries;
+
+    /** The first offset that no read has selected; the cursor follows when the reads complete. */
+    long nextOffset;
+
+    long nextVisiblePosition;
+
+    Source(StreamCursor cursor) {
+      this.cursor = cursor;
+      nextOffset = cursor.getOffset();
+    }
+  }
+
+  private final DeliveryStream stream;
+  private final ReadScheduler readScheduler;
+  private final QueueTable queueTable;
+  private final QueueIndexStore indexStore;
+  private final PriorityQueue<Source> loadedSources =
+      new PriorityQueue<>(
+          (left, right) -> Long.compare(left.nextVisiblePosition, right.nextVisiblePosition));
+  private final ArrayDeque<Source> unloadedSources = new ArrayDeque<>();
+  private int indexReadCount;
+
+  IndexMerge(DeliveryStream stream, ReadScheduler readScheduler) {
+    this.stream = stream;
+    this.readScheduler = readScheduler;
+    queueTable = readScheduler.getQueueTable();
+    indexStore = queueTable.getIndexStore();
+  }
+
+  /** Adds a cursor that is below the end of its queue. */
+  void addCursor(StreamCursor cursor) {
+    readScheduler.addMergedCursors(1);
+    loadEntries(new Source(cursor));
+  }
+
+  int getCursorCount() {
+    return loadedSources.size() + unloadedSources.size();
+  }
+
+  void removeClosedCursors() {
+    int previousCount = getCursorCount();
+    loadedSources.removeIf(source -> source.cursor.isClosed());
+    unloadedSources.removeIf(source -> source.cursor.isClosed());
+    readScheduler.addMergedCursors(getCursorCount() - previousCount);
+  }
+
+  /** Returns whether there are entries, and enough of them are known to follow the log's order. */
+  boolean isReady() {
+    return loadedSources.size() > (unloadedSources.size() + indexReadCount) * UNLOADED_CURSOR_RATIO;
+  }
+
+  /**
+   * Fills {@code read} with the oldest entries. Returns the cursors that this brings to the end of
+   * their queues, and removes them.
+   */
+  List<StreamCursor> fillRead(BatchRead read) {
+    List<StreamCursor> finishedCursors = new ArrayList<>();
+    while (!read.isFull() && isReady()) {
+      Source source = loadedSources.remove();
+      if (!source.cursor.isClosed()) {
+        selectRun(source, read);
+      }
+      if (source.cursor.isClosed()
+          || source.nextOffset >= indexStore.getEndOffset(source.cursor.getQueueId())) {
+        readScheduler.addMergedCursors(-1);
+        finishedCursors.add(source.cursor);
+      } else if (source.nextOffset < Objects.requireNonNull(source.entries).getEndOffset()) {
+        enqueueSource(source, source.entries);
+      } else {
+        loadEntries(source);
+      }
+    }
+    return finishedCursors;
+  }
+
+  private void selectRun(Source source, BatchRead read) {
+    IndexEntries entries = Objects.requireNonNull(source.entries);
+    long limitPosition =
+        loadedSources.isEmpty()
+            ? Long.MAX_VALUE
+            : loadedSources.element().nextVisiblePosition + SLACK_BYTES;
+    int endIndex = getNextIndex(source, entries);
+    while (endIndex < entries.getCount() && entries.getVisiblePosition(endIndex) <= limitPosition) {
+      endIndex++;
+    }
+    source.nextOffset =
+        read.selectEntries(
+            source.cursor,
+            entries,
+            source.nextOffset,
+            entries.getFirstOffset() + endIndex,
+            queueTable.getExpiredPosition(source.cursor.getQueueId()));
+  }
+
+  /** The entries start above the next offset if retention has removed those between. */
+  private static int getNextIndex(Source source, IndexEntries entries) {
+    return (int) Math.max(0, source.nextOffset - entries.getFirstOffset());
+  }
+
+  private void enqueueSource(Source source, IndexEntries entries) {
+    source.entries = entries;
+    source.nextVisiblePosition =
+        entries.getCount() == 0 ? 0 : entries.getVisiblePosition(getNextIndex(source, entries));
+    loadedSources.add(source);
+  }
+
+  private int countNextEntries(Source source) {
+    long backlog = indexStore.getEndOffset(source.cursor.getQueueId()) - source.nextOffset;
+    return Math.clamp(backlog, 1, readScheduler.getEntriesPerCursor());
+  }
+
+  private void loadEntries(Source source) {
+    int count = countNextEntries(source);
+    IndexEntries entries =
+        source.entries != null && source.entries.getCapacity() == count
+            ? source.entries
+            : new IndexEntries(count);
+    if (indexStore.readCached(source.cursor.getQueueId(), source.nextOffset, count, entries)) {
+      enqueueSource(source, entries);
+    } else {
+      unloadedSources.add(source);
+      startIndexReads();
+    }
+  }
+
+  private void startIndexReads() {
+    while (indexReadCount < MAX_INDEX_READS && !unloadedSources.isEmpty()) {
+      Source source = unloadedSources.remove();
+      indexReadCount++;
+      indexStore.readEntries(
+          source.cursor.getQueueId(),
+          source.nextOffset,
+          countNextEntries(source),
+          new QueueIndexStore.ReadCallback() {
+            @Override
+            public void onEntries(IndexEntries entries) {
+              if (source.cursor.isClosed()) {
+                readScheduler.addMergedCursors(-1);
+              } else {
+                enqueueSource(source, entries);
+              }
+              finishIndexRead();
+            }
+
+            @Override
+            public void onFailure(IOException failure) {
+              readScheduler.addMergedCursors(-1);
+              stream.fail(ErrorCode.STORAGE_FAILURE, BatchRead.reportFailure(failure));
+              finishIndexRead();
+            }
+          });
+    }
+  }
+
+  private void finishIndexRead() {
+    indexReadCount--;
+    startIndexReads();
+    stream.requestTurn();
+  }
+}

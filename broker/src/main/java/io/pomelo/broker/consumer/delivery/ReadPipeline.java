@@ -1,0 +1,102 @@
+package io.pomelo.broker.consumer.delivery;
+
+import io.pomelo.protocol.ErrorCode;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/**
+ * Reads the records of some cursors of one stream in log order. Reads overlap and share cursors, so
+ * their results are sent in the order of selection.
+ */
+final class ReadPipeline {
+  static final int MAX_PENDING_READS = 4;
+
+  private final DeliveryStream stream;
+  private final StreamOutput output;
+  private final ReadScheduler readScheduler;
+  private final IndexMerge merge;
+  private final ArrayDeque<PendingRead> pendingReads = new ArrayDeque<>();
+  private long pendingBytes;
+  private boolean isAwaitingScheduler;
+
+  ReadPipeline(DeliveryStream stream, StreamOutput output, ReadScheduler readScheduler) {
+    this.stream = stream;
+    this.output = output;
+    this.readScheduler = readScheduler;
+    merge = new IndexMerge(stream, readScheduler);
+  }
+
+  IndexMerge getMerge() {
+    return merge;
+  }
+
+  /** Submits reads, as far as the credit and the read limit allow. */
+  void submitReads() {
+    long availableBytes = output.getCreditBytes() - pendingBytes;
+    if (!isAwaitingScheduler
+        && merge.isReady()
+        && pendingReads.size() < MAX_PENDING_READS
+        && availableBytes > 0) {
+      isAwaitingScheduler = true;
+      readScheduler.submitRead(
+          output.getConnection(),
+          (int) Math.min(availableBytes, BatchRead.MAX_BYTES),
+          this::startRead);
+    }
+  }
+
+  private void startRead(BatchRead read) {
+    isAwaitingScheduler = false;
+    PendingRead pending = new PendingRead(read, merge.fillRead(read));
+    pendingReads.add(pending);
+    pendingBytes += read.getRecordBytes();
+    read.loadRecords(pending);
+    submitReads();
+  }
+
+  private final class PendingRead implements BatchRead.Listener {
+    private final BatchRead read;
+    private final List<StreamCursor> finishedCursors;
+    private boolean isComplete;
+    private boolean isLoaded;
+
+    PendingRead(BatchRead read, List<StreamCursor> finishedCursors) {
+      this.read = read;
+      this.finishedCursors = finishedCursors;
+    }
+
+    @Override
+    public void onLoaded(BatchRead loaded) {
+      isLoaded = true;
+      completeRead();
+    }
+
+    /** Failing the stream closes its cursors, so no later read can skip these records. */
+    @Override
+    public void onFailed(BatchRead failed, String message) {
+      stream.fail(ErrorCode.STORAGE_FAILURE, message);
+      completeRead();
+    }
+
+    private void completeRead() {
+      isComplete = true;
+      while (!pendingReads.isEmpty() && pendingReads.getFirst().isComplete) {
+        pendingReads.removeFirst().sendResult();
+      }
+      stream.requestTurn();
+    }
+
+    private void sendResult() {
+      if (isLoaded) {
+        output.consumeCredit(read.writeEntries(output.reserveFrame(read.getEncodedSize())));
+        output.flushFrame();
+      }
+      pendingBytes -= read.getRecordBytes();
+      read.release();
+      for (StreamCursor cursor : finishedCursors) {
+        cursor.isScheduled = false;
+        stream.scheduleCursor(cursor);
+      }
+    }
+  }
+}
