@@ -10,6 +10,9 @@ import java.util.List;
 final class Checkpointer {
   private static final long MIN_INTERVAL_MS = 250;
 
+  /** Replaces that minimum while space is short, since each compaction pass awaits two checkpoints. */
+  private static final long MIN_URGENT_INTERVAL_MS = 25;
+
   /** The interval when the only reason for a checkpoint is to release log segments. */
   private static final long RELEASE_INTERVAL_MS = 3000;
 
@@ -87,7 +90,7 @@ final class Checkpointer {
             && publishedCount == pinnedNumber + 1
             && replayBytes < PINNED_ALLOWANCES * node.options.catchUpRetentionBytes()
             && !machine.isShortOfSpace();
-    if (store.isPublishing() || elapsedMs < MIN_INTERVAL_MS || isPinned) {
+    if (store.isPublishing() || isPinned || elapsedMs < MIN_URGENT_INTERVAL_MS || (elapsedMs < MIN_INTERVAL_MS && !(machine.needsCheckpoint() && machine.isShortOfSpace()))) {
       return;
     }
     if (isRequested

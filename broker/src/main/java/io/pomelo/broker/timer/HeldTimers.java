@@ -1,12 +1,9 @@
 package io.pomelo.broker.timer;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.pomelo.protocol.Wire;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
-import java.util.Arrays;
-import org.agrona.collections.LongHashSet;
+import io.pomelo.storage.ShardedLongMap;
 
 /**
  * The positions of the delayed messages in open transactions. They are in no bucket yet, and may
@@ -14,59 +11,43 @@ import org.agrona.collections.LongHashSet;
  */
 final class HeldTimers {
   private static final String SECTION = "held-timers";
+  private static final long PENDING = 0;
+  private static final long CANCELLED = 1;
 
-  private final LongHashSet positions = new LongHashSet();
-  private final LongHashSet cancelledPositions = new LongHashSet();
+  private final ShardedLongMap statesByPosition = new ShardedLongMap();
 
   HeldTimers(Checkpoint checkpoint) {
     ByteBuf section = checkpoint.getSection(SECTION);
-    if (section != null) {
-      positions.addAll(Wire.readList(section, ByteBuf::readLong));
-      cancelledPositions.addAll(Wire.readList(section, ByteBuf::readLong));
+    while (section != null && section.isReadable()) {
+      statesByPosition.put(section.readLong(), section.readByte());
     }
   }
 
   void addTimer(long position) {
-    positions.add(position);
+    statesByPosition.put(position, PENDING);
   }
 
   boolean isHeld(long position) {
-    return positions.contains(position);
+    return statesByPosition.containsKey(position);
   }
 
   /** Cancels a timer that is held. */
   void cancelTimer(long position) {
-    cancelledPositions.add(position);
+    statesByPosition.put(position, CANCELLED);
   }
 
   /** Removes the timer if it is held, and returns whether it had been cancelled. */
   boolean removeTimer(long position) {
-    return positions.remove(position) && cancelledPositions.remove(position);
+    return statesByPosition.remove(position) == CANCELLED;
   }
 
   void captureCheckpoint(CheckpointBuilder builder) {
-    long[] capturedPositions = copyToArray(positions);
-    long[] capturedCancellations = copyToArray(cancelledPositions);
-    builder.addSection(
-        SECTION,
-        _ -> {
-          ByteBuf section = Unpooled.buffer();
-          writeSorted(section, capturedPositions);
-          writeSorted(section, capturedCancellations);
-          return section;
+    ShardedLongMap snapshot = statesByPosition.takeSnapshot();
+    builder.addSnapshotSection(SECTION,
+        section -> {
+          for (long position : snapshot.listSortedKeys()) {
+            section.writeLong(position).writeByte((int) snapshot.get(position));
+          }
         });
-  }
-
-  private static long[] copyToArray(LongHashSet set) {
-    long[] values = new long[set.size()];
-    LongHashSet.LongIterator iterator = set.iterator();
-    Arrays.setAll(values, _ -> iterator.nextValue());
-    return values;
-  }
-
-  /** Sorting makes the section identical on all replicas. */
-  private static void writeSorted(ByteBuf target, long[] values) {
-    Wire.writeVarInt(target, values.length);
-    Arrays.stream(values).sorted().forEach(target::writeLong);
   }
 }

@@ -1,13 +1,14 @@
 package io.pomelo.broker.transaction;
 
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Fixed-width rows of longs in pages, so that a million rows are a few hundred heap objects. */
+/** Fixed-width rows of longs in pages, so that a million rows are a few thousand heap objects. */
 final class RowPool {
   static final int NO_ROW = -1;
 
-  private static final int PAGE_SHIFT = 12;
+  private static final int PAGE_SHIFT = 9;
   private static final int PAGE_MASK = (1 << PAGE_SHIFT) - 1;
 
   /** A free row keeps the next free row in its first column. */
@@ -15,14 +16,25 @@ final class RowPool {
 
   private final int columnCount;
   private final List<long[]> pages = new ArrayList<>();
-  private int firstFreeRow = NO_ROW;
+  /** The pages that a snapshot also references, and that a change must therefore copy first. */
+  private final BitSet sharedPages = new BitSet();
+
+private int firstFreeRow = NO_ROW;
   private int rowCount;
 
   RowPool(int columnCount) {
     this.columnCount = columnCount;
   }
 
-  /** Returns a row whose columns hold arbitrary values. */
+  /** Returns a read-only copy for another thread, without copying any row. */
+RowPool takeSnapshot() {
+  RowPool snapshot = new RowPool(columnCount);
+  snapshot.pages.addAll(pages);
+  sharedPages.set(0, pages.size());
+  return snapshot;
+}
+
+/** Returns a row whose columns hold arbitrary values. */
   int allocateRow() {
     int row = firstFreeRow;
     if (row == NO_ROW) {
@@ -52,7 +64,9 @@ final class RowPool {
   }
 
   void set(int row, int column, long value) {
-    pages.get(row >> PAGE_SHIFT)[(row & PAGE_MASK) * columnCount + column] = value;
+    int pageIndex = row >> PAGE_SHIFT;
+if (sharedPages.get(pageIndex)) { sharedPages.clear(pageIndex); pages.set(pageIndex, pages.get(pageIndex).clone()); }
+pages.get(pageIndex)[(row & PAGE_MASK) * columnCount + column] = value;
   }
 
   /** Returns a number above every row. A row that was never allocated holds zeros. */

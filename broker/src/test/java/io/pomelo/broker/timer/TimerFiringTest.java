@@ -1,5 +1,8 @@
 package io.pomelo.broker.timer;
 
+import io.pomelo.protocol.record.MessageRecord;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBuf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.broker.BrokerFixture;
@@ -183,13 +186,14 @@ final class TimerFiringTest {
     assertThat(timers.readBodies()).containsExactly("timeout");
   }
 
-  @Test
-  void followerPrefetchesBodiesBeforeTheyAreDue() {
-    long position = timers.sendDelayed("timeout", 10_000).position();
-    node.setLeader(false);
+  @ParameterizedTest @ValueSource(longs = {10_000, 100_000}) void followerHasBodiesInMemoryBeforeTheyAreDue(long delayMs) { long position = timers.sendDelayed("timeout", delayMs).position(); node.setLeader(false);
+node.storage.evictCache();
 
-    node.advanceMs(8000);
-    assertThat(node.storage.getPrefetchedPositions()).containsExactly(position);
+node.advanceMs(delayMs - 2000);
+int size = MessageRecord.getSize(node.log.readBytes(position, MessageRecord.HEADER_SIZE), 0);
+ByteBuf record = Unpooled.buffer();
+assertThat(node.getBroker().getRecordReader().copyCached(position, size, record)).isTrue();
+assertThat(record).isEqualTo(node.log.readBytes(position, size));
   }
 
   @Test

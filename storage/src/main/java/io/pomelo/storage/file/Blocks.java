@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 public final class Blocks {
   public static final int SIZE = 4096;
 
-  private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
 
   private Blocks() {}
 
@@ -17,7 +16,7 @@ public final class Blocks {
 
   /** Returns a zeroed, aligned off-heap buffer; {@code capacity} is a multiple of {@link #SIZE}. */
   public static ByteBuffer allocateAligned(int capacity) {
-    if (IS_LINUX && capacity >= HugePages.SIZE / 2) {
+    if (CLibrary.IS_LINUX && capacity >= HugePages.SIZE / 2) {
       return HugePages.allocateBuffer(capacity);
     }
     return ByteBuffer.allocateDirect(capacity + SIZE).alignedSlice(SIZE).slice(0, capacity);

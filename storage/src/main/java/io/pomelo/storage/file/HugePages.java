@@ -1,5 +1,7 @@
 package io.pomelo.storage.file;
 
+import static io.pomelo.storage.file.CLibrary.callFunction;
+import static io.pomelo.storage.file.CLibrary.linkFunction;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -61,18 +63,4 @@ final class HugePages {
     return pages.asSlice(0, capacity).asByteBuffer();
   }
 
-  private static MethodHandle linkFunction(
-      String name, MemoryLayout result, MemoryLayout... parameters) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(
-        linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(result, parameters));
-  }
-
-  private static Object callFunction(MethodHandle function, Object... arguments) {
-    try {
-      return function.invokeWithArguments(arguments);
-    } catch (Throwable e) {
-      throw new LinkageError("cannot call a C function of type " + function.type(), e);
-    }
-  }
 }

@@ -1,5 +1,6 @@
 package io.pomelo.storage.schedule;
 
+import io.pomelo.storage.ShardedLongMap;
 import io.pomelo.storage.queue.EntryBatch;
 import io.pomelo.storage.queue.QueueStore;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,7 @@ final class LoadedBucket {
   /** An entry's attribute is its queue offset minus baseOffset, then its target queue id. */
   private final @Nullable EntryFifo[] slots = new EntryFifo[SLOT_COUNT];
 
-  private PositionSet cancelledPositions = new PositionSet();
+  private ShardedLongMap cancelledPositions = new ShardedLongMap();
   private long loadedTimerCount;
 
   /** All slots below this one are empty. */
@@ -36,7 +37,7 @@ final class LoadedBucket {
   }
 
   boolean isCancelled(long position) {
-    return cancelledPositions.contains(position);
+    return cancelledPositions.containsKey(position);
   }
 
   long getCancelledCount() {
@@ -114,20 +115,20 @@ final class LoadedBucket {
    * them.
    */
   private void addCancellation(long position) {
-    cancelledPositions.add(position);
+    cancelledPositions.addKey(position);
     if (getCancelledCount() > 2 * loadedTimerCount + SLOT_COUNT) {
       dropUnmatchedCancellations();
     }
   }
 
   private void dropUnmatchedCancellations() {
-    PositionSet matched = new PositionSet();
+    ShardedLongMap matched = new ShardedLongMap();
     for (EntryFifo slot : slots) {
       if (slot != null) {
         slot.forEachPosition(
             position -> {
               if (isCancelled(position)) {
-                matched.add(position);
+                matched.addKey(position);
               }
             });
       }

@@ -1,5 +1,6 @@
 package io.pomelo.storage.staging;
 
+import io.pomelo.storage.ShardedLongMap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.Objects;
@@ -9,19 +10,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Allocates pages within the memory budget, and finds the records of indexed ones by position. */
 final class BodyCache {
-  /** A prime, and large enough that no rehash of millions of positions stalls the thread. */
-  private static final int SHARD_COUNT = 1021;
-
-  private static final long NO_ADDRESS = -1;
+  
 
   private final StagingLimits limits;
   private final ByteBufAllocator allocator;
   private final Int2ObjectHashMap<BodyPage> indexedPages = new Int2ObjectHashMap<>();
 
   /** Maps a log position to an address, which is a page id followed by an offset. */
-  private final @Nullable Long2LongHashMap[] shards = new Long2LongHashMap[SHARD_COUNT];
+  private final ShardedLongMap addresses = new ShardedLongMap();
 
-  private long indexedRecordCount;
+  
   private int allocatedPageCount;
   private int nextPageId;
 
@@ -41,7 +39,7 @@ final class BodyCache {
   /** Returns whether the pages or the index use at least {@code share} of their limit. */
   boolean hasReachedShare(double share) {
     return allocatedPageCount >= limits.getMaxPageCount() * share
-        || indexedRecordCount >= limits.getMaxIndexedRecords() * share;
+        || addresses.getSize() >= limits.getMaxIndexedRecords() * share;
   }
 
   /** Returns an empty page, or null if the budget is exhausted. */
@@ -72,20 +70,19 @@ final class BodyCache {
   void releasePage(BodyPage page) {
     if (page.isIndexed) {
       indexedPages.remove(page.getPageId());
-      indexedRecordCount -= page.getRecordCount();
-      page.visitRecords((position, _) -> getShard(position).remove(position));
+      
+      page.visitRecords((position, _) -> addresses.remove(position));
     }
     allocatedPageCount--;
     page.getBuffer().release();
   }
 
   boolean containsRecord(long position) {
-    return findAddress(position) != NO_ADDRESS;
+    return addresses.containsKey(position);
   }
 
   boolean copyRecord(long position, int size, ByteBuf target) {
-    long address = findAddress(position);
-    if (address == NO_ADDRESS) {
+    long address = addresses.get(position); if (address == ShardedLongMap.MISSING_VALUE) {
       return false;
     }
     BodyPage page = Objects.requireNonNull(indexedPages.get((int) (address >>> Integer.SIZE)));
@@ -93,22 +90,11 @@ final class BodyCache {
     return true;
   }
 
-  private long findAddress(long position) {
-    return indexedRecordCount == 0 ? NO_ADDRESS : getShard(position).get(position);
-  }
+  
 
   private void indexRecord(BodyPage page, long position, int offset) {
-    getShard(position).put(position, ((long) page.getPageId() << Integer.SIZE) | offset);
-    indexedRecordCount++;
+    addresses.put(position, ((long) page.getPageId() << Integer.SIZE) | offset);
+    
   }
 
-  private Long2LongHashMap getShard(long position) {
-    int shardIndex = Math.floorMod(position, SHARD_COUNT);
-    Long2LongHashMap shard = shards[shardIndex];
-    if (shard == null) {
-      shard = new Long2LongHashMap(NO_ADDRESS);
-      shards[shardIndex] = shard;
-    }
-    return shard;
-  }
 }

@@ -222,7 +222,7 @@ class StreamDeliveryTest {
   }
 
   @Test
-  void backlogOfManyQueuesPrefetchesEachLogBlockOnce() {
+  void fetchesOfManyQueuesPrefetchEachLogBlockOnce() {
     int recordsPerBlock = 64;
     for (int i = 0; i < 3 * recordsPerBlock; i++) {
       sendBacklog(i % 16, 1, LogReadAhead.BLOCK_SIZE / recordsPerBlock);
@@ -230,7 +230,7 @@ class StreamDeliveryTest {
     TestEntry.fetchEntries(fixture, FetchRequest.withoutGroup(0, 0, BatchRead.MAX_BYTES));
     assertThat(fixture.storage.getPrefetchedPositions()).isEmpty();
 
-    openStream(member, Source.DISK, UNLIMITED_CREDIT);
+for (int queueId = 1; queueId < 16; queueId++) { TestEntry.fetchEntries(fixture, FetchRequest.withoutGroup(queueId, 0, BatchRead.MAX_BYTES)); }
 
     assertThat(fixture.storage.getPrefetchedPositions())
         .map(position -> position / LogReadAhead.BLOCK_SIZE)
