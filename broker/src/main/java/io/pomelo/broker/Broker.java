@@ -133,7 +133,7 @@ public final class Broker implements StateMachine, RequestHandler {
 
   /** Returns a reader of all live records, compacted or not. */
   public RecordReader getRecordReader() {
-    return compacted.getRecordReader();
+    return timerBodies.getRecordReader();
   }
 
   public QueueTable getQueues() {
@@ -218,6 +218,11 @@ public final class Broker implements StateMachine, RequestHandler {
   @Override
   public List<RepairableStore> listStores() {
     return stores;
+  }
+
+  @Override
+  public boolean isCompacting() {
+    return compaction.isCompacting();
   }
 
   @Override

@@ -10,7 +10,9 @@ import java.util.List;
 final class Checkpointer {
   private static final long MIN_INTERVAL_MS = 250;
 
-  /** Replaces that minimum while space is short, since each compaction pass awaits two checkpoints. */
+  /**
+   * Replaces that minimum while space is short, since each compaction pass awaits two checkpoints.
+   */
   private static final long MIN_URGENT_INTERVAL_MS = 25;
 
   /** The interval when the only reason for a checkpoint is to release log segments. */
@@ -39,6 +41,11 @@ final class Checkpointer {
     this.machine = machine;
     store = state.store();
     newest = state.getPositions();
+  }
+
+  /** Returns whether work is under way that may free disk space. */
+  boolean isReleasingSpace() {
+    return store.isPublishing() || machine.needsCheckpoint() || machine.isCompacting();
   }
 
   CheckpointPositions getNewestPositions() {
@@ -90,7 +97,11 @@ final class Checkpointer {
             && publishedCount == pinnedNumber + 1
             && replayBytes < PINNED_ALLOWANCES * node.options.catchUpRetentionBytes()
             && !machine.isShortOfSpace();
-    if (store.isPublishing() || isPinned || elapsedMs < MIN_URGENT_INTERVAL_MS || (elapsedMs < MIN_INTERVAL_MS && !(machine.needsCheckpoint() && machine.isShortOfSpace()))) {
+    if (store.isPublishing()
+        || isPinned
+        || elapsedMs < MIN_URGENT_INTERVAL_MS
+        || (elapsedMs < MIN_INTERVAL_MS
+            && !(machine.needsCheckpoint() && machine.isShortOfSpace()))) {
       return;
     }
     if (isRequested
@@ -142,6 +153,7 @@ final class Checkpointer {
       position = node.getCatchUpPosition();
     }
     node.log.deletePrefix(position);
+    node.log.setRecyclableBytes(machine.getHeadroomBytes() / 2);
   }
 
   void close() {

@@ -160,7 +160,13 @@ final class Repairer {
 
   private void handleFailure(RepairAttempt failed) {
     Damage damage = failed.item.getDamage();
-    if (node.getTimeMs() >= nextFailureLogTimeMs) {
+    boolean blocksApply = isAwaitedByApply(failed.store) && damage.canBlockApply(appliedPosition);
+    // Compaction then fetches the records that are still live, and reports any that it cannot get.
+    boolean isResolvedByCompaction =
+        !blocksApply
+            && failed.isDiscardedByAnyPeer()
+            && damage.getReleasePosition() <= appliedPosition;
+    if (!isResolvedByCompaction && node.getTimeMs() >= nextFailureLogTimeMs) {
       nextFailureLogTimeMs = node.getTimeMs() + FAILURE_LOG_INTERVAL_MS;
       LOGGER.error(
           "{} has no intact copy yet ({}), and keeps asking: {}",
@@ -174,10 +180,9 @@ final class Repairer {
         .postponeItem(
             failed.item, node.getTimeMs() + RETRY_INTERVAL_MS, failed.isDamagedEverywhere());
     if (!node.isRebuilding()) {
-      if (isAwaitedByApply(failed.store) && damage.canBlockApply(appliedPosition)) {
+      if (blocksApply) {
         handleBlockingFailure(failed, damage.getCause());
-      } else if (failed.isDiscardedByAnyPeer() && damage.getReleasePosition() <= appliedPosition) {
-        // Compaction fetches the records that are still live.
+      } else if (isResolvedByCompaction) {
         logReleaser.accept(damage.getReleasePosition());
       }
     }

@@ -258,11 +258,12 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   public void poll() {
     node.beginPoll();
     if (node.isRebuilding()) {
+      node.log.setRecyclableBytes(0);
       snapshotReceiver.poll(generation.machine().getHeadroomBytes());
     } else if (repairer.isRecovered()) {
       generation.applier().applyEntries();
       generation.checkpointer().deleteLogPrefix();
-      catchUpThrottle.poll(generation.machine());
+      catchUpThrottle.poll(generation.machine(), generation.checkpointer());
     } else if (repairer.canRepeatRecovery()) {
       LOGGER.info("{} repeats the recovery of its repaired state", node.name);
       replaceGeneration(generation.directory());

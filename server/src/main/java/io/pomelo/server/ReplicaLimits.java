@@ -29,7 +29,10 @@ public record ReplicaLimits(
 
   static ReplicaLimits deriveFrom(Budgets budgets, ScrubOptions scrub, IoOptions io) {
     return new ReplicaLimits(
-        new BrokerOptions(budgets.memoryBytes(), budgets.diskBytes() - CONTROLLER_DISK_BYTES),
+        new BrokerOptions(
+            budgets.memoryBytes(),
+            budgets.diskBytes() - CONTROLLER_DISK_BYTES,
+            io.copyTimerBodies()),
         deriveBrokerOptions(budgets, io).withScrub(scrub),
         CONTROLLER_OPTIONS.withScrub(scrub));
   }

@@ -1,16 +1,17 @@
 package io.pomelo.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.random.RandomGenerator;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
 
 class ShardedLongMapTest {
   @Test
@@ -22,7 +23,8 @@ class ShardedLongMapTest {
     for (long step = 1; step <= 100_000; step++) {
       long key = random.nextLong(-10_000, 10_000);
       if (random.nextInt(3) == 0) {
-        assertThat(map.remove(key)).isEqualTo(Objects.requireNonNullElse(model.remove(key), ShardedLongMap.MISSING_VALUE));
+        assertThat(map.remove(key))
+            .isEqualTo(Objects.requireNonNullElse(model.remove(key), ShardedLongMap.MISSING_VALUE));
       } else {
         map.put(key, step);
         model.put(key, step);
@@ -32,12 +34,16 @@ class ShardedLongMapTest {
       }
     }
 
-    assertThat(modelsBySnapshot).hasSize(5).allSatisfy(
-        (snapshot, expected) -> {
-          long[] keys = snapshot.listSortedKeys();
-          assertThat(snapshot.getSize()).isEqualTo(expected.size());
-          assertThat(Arrays.stream(keys).boxed().toList()).isEqualTo(List.copyOf(expected.keySet()));
-          assertThat(Arrays.stream(keys).map(snapshot::get).boxed().toList()).isEqualTo(List.copyOf(expected.values()));
-        });
+    assertThat(modelsBySnapshot)
+        .hasSize(5)
+        .allSatisfy(
+            (snapshot, expected) -> {
+              long[] keys = snapshot.listSortedKeys();
+              assertThat(snapshot.getSize()).isEqualTo(expected.size());
+              assertThat(Arrays.stream(keys).boxed().toList())
+                  .isEqualTo(List.copyOf(expected.keySet()));
+              assertThat(Arrays.stream(keys).map(snapshot::get).boxed().toList())
+                  .isEqualTo(List.copyOf(expected.values()));
+            });
   }
 }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Dispatcher;
+import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
@@ -209,7 +210,7 @@ public final class QueueTable implements BrokerComponent {
   public void captureCheckpoint(CheckpointBuilder builder) {
     capturedMetadataVersion = metadata.getVersion();
     indexStore.captureCheckpoint(builder);
-    context.addSection(builder, SECTION, this::encodeState);
+    builder.addSnapshotSection(SECTION, takeSnapshot());
   }
 
   @Override
@@ -217,14 +218,21 @@ public final class QueueTable implements BrokerComponent {
     indexStore.close();
   }
 
-  private void encodeState(ByteBuf target) {
-    metadata.encode(target);
-    timeline.encode(target);
-    for (int queueId = 0; queueId < queueIdLimit; queueId++) {
-      if (topics[queueId] != null) {
-        target.writeLong(visibleEndPositions[queueId]).writeLong(expiredPositions[queueId]);
+  private Encodable takeSnapshot() {
+    ClusterMetadata metadataCopy = metadata;
+    Encodable timelineCopy = timeline.takeSnapshot();
+    @Nullable TopicMetadata[] topicsCopy = Arrays.copyOf(topics, queueIdLimit);
+    long[] visibleEndsCopy = Arrays.copyOf(visibleEndPositions, queueIdLimit);
+    long[] expiredCopy = Arrays.copyOf(expiredPositions, queueIdLimit);
+    return target -> {
+      metadataCopy.encode(target);
+      timelineCopy.encode(target);
+      for (int queueId = 0; queueId < topicsCopy.length; queueId++) {
+        if (topicsCopy[queueId] != null) {
+          target.writeLong(visibleEndsCopy[queueId]).writeLong(expiredCopy[queueId]);
+        }
       }
-    }
+    };
   }
 
   private void restoreState(ByteBuf source) {

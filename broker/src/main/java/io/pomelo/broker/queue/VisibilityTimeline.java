@@ -28,6 +28,10 @@ public final class VisibilityTimeline implements Encodable {
       this.latestTimestampMs = latestTimestampMs;
     }
 
+    Span createCopy() {
+      return new Span(startPosition, lowestRecordPosition, latestTimestampMs);
+    }
+
     void includeMessage(long recordPosition, long timestampMs) {
       lowestRecordPosition = Math.min(lowestRecordPosition, recordPosition);
       latestTimestampMs = Math.max(latestTimestampMs, timestampMs);
@@ -54,6 +58,17 @@ public final class VisibilityTimeline implements Encodable {
   public void encode(ByteBuf target) {
     target.writeLong(endPosition);
     Wire.writeList(target, spans);
+  }
+
+  /** Returns the current state for another thread. Only the last span is ever modified. */
+  Encodable takeSnapshot() {
+    VisibilityTimeline snapshot = new VisibilityTimeline();
+    snapshot.endPosition = endPosition;
+    snapshot.spans.addAll(spans);
+    if (!spans.isEmpty()) {
+      spans.add(spans.removeLast().createCopy());
+    }
+    return snapshot;
   }
 
   void addMessage(long visiblePosition, long recordPosition, long timestampMs) {
@@ -131,7 +146,7 @@ public final class VisibilityTimeline implements Encodable {
       long spanBytes =
           Math.min(evenSpanBytes, (endPosition - span.startPosition) / MIN_SPANS_TO_END);
       if (merged.isEmpty() || span.startPosition - merged.getLast().startPosition > spanBytes) {
-        merged.add(span);
+        merged.add(span.createCopy());
       } else {
         merged.getLast().includeMessage(span.lowestRecordPosition, span.latestTimestampMs);
       }

@@ -88,6 +88,10 @@ public final class CompactionService implements BrokerComponent {
     requiredPosition = Math.max(requiredPosition, position);
   }
 
+  public boolean isCompacting() {
+    return pass != null;
+  }
+
   /** Keeps replaced files for a few more seconds. */
   public void postponeDeletions() {
     deletionResumeMs = readMonotonicMs() + DELETION_DELAY_MS;

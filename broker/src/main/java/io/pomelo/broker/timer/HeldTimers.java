@@ -1,9 +1,9 @@
 package io.pomelo.broker.timer;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.storage.ShardedLongMap;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
-import io.pomelo.storage.ShardedLongMap;
 
 /**
  * The positions of the delayed messages in open transactions. They are in no bucket yet, and may
@@ -43,7 +43,8 @@ final class HeldTimers {
 
   void captureCheckpoint(CheckpointBuilder builder) {
     ShardedLongMap snapshot = statesByPosition.takeSnapshot();
-    builder.addSnapshotSection(SECTION,
+    builder.addSnapshotSection(
+        SECTION,
         section -> {
           for (long position : snapshot.listSortedKeys()) {
             section.writeLong(position).writeByte((int) snapshot.get(position));

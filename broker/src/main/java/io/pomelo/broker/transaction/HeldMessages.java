@@ -36,7 +36,16 @@ final class HeldMessages {
   /** The value of NEXT_IN_FIFO for a message that is in no FIFO. */
   private static final int NOT_IN_FIFO = -2;
 
-  private final RowPool rows = new RowPool(TRANSACTION_POSITION + 1);
+  private final RowPool rows;
+
+  HeldMessages() {
+    rows = new RowPool(TRANSACTION_POSITION + 1);
+  }
+
+  /** Creates a read-only snapshot of {@code original}. */
+  HeldMessages(HeldMessages original) {
+    rows = original.rows.takeSnapshot();
+  }
 
   /** Adds an undecided reference to the record at {@code index}, stored at log {@code position}. */
   int addMessage(ByteBuf buffer, int index, long position) {

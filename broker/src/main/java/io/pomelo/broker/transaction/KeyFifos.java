@@ -7,6 +7,7 @@ import io.pomelo.broker.queue.OrderKey;
 import io.pomelo.broker.transaction.HeldMessages.State;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
+import io.pomelo.storage.ShardedLongMap;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayQueue;
 
@@ -28,16 +29,26 @@ final class KeyFifos implements Encodable {
   private static final int ROLLED_BACK_ENTRY = 2;
 
   private final HeldMessages messages;
-  private final RowPool fifos = new RowPool(LENGTH + 1);
-  private final Long2LongHashMap fifosByKey = new Long2LongHashMap(NO_ROW);
+  private final RowPool fifos;
+  private final ShardedLongMap fifosByKey;
   private final LongArrayQueue releasableKeys = new LongArrayQueue();
 
   KeyFifos(HeldMessages messages) {
     this.messages = messages;
+    fifos = new RowPool(LENGTH + 1);
+    fifosByKey = new ShardedLongMap();
+  }
+
+  /** Creates a read-only snapshot of {@code original}, given one of its {@code messages}. */
+  KeyFifos(KeyFifos original, HeldMessages messages) {
+    this.messages = messages;
+    fifos = original.fifos.takeSnapshot();
+    fifosByKey = original.fifosByKey.takeSnapshot();
+    releasableKeys.addAll(original.releasableKeys);
   }
 
   boolean isEmpty() {
-    return fifosByKey.isEmpty();
+    return fifosByKey.getSize() == 0;
   }
 
   int getLength(long orderKey) {
@@ -114,7 +125,7 @@ final class KeyFifos implements Encodable {
   @Override
   public void encode(ByteBuf target) {
     // Hash table order depends on history; sorting makes equal states encode equally.
-    long[] orderKeys = fifosByKey.keySet().stream().mapToLong(Long::longValue).sorted().toArray();
+    long[] orderKeys = fifosByKey.listSortedKeys();
     Wire.writeVarInt(target, orderKeys.length);
     for (long orderKey : orderKeys) {
       Wire.writeVarInt(target, getLength(orderKey));

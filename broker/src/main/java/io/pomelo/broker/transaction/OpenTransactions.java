@@ -1,11 +1,11 @@
 package io.pomelo.broker.transaction;
 
-import io.pomelo.storage.ShardedLongMap;
 import static io.pomelo.broker.transaction.RowPool.NO_ROW;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
+import io.pomelo.storage.ShardedLongMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Long2LongHashMap;
@@ -22,19 +22,28 @@ final class OpenTransactions implements Encodable {
   private static final int CHECK_COUNT = 5;
 
   private final HeldMessages messages;
-  private final RowPool rows; private final List<String> producerGroups; private final ShardedLongMap rowsByPosition;
+  private final RowPool rows;
+  private final List<String> producerGroups;
+  private final ShardedLongMap rowsByPosition;
   private int oldest = NO_ROW;
   private int newest = NO_ROW;
 
   OpenTransactions(HeldMessages messages) {
     this.messages = messages;
-rows = new RowPool(CHECK_COUNT + 1); producerGroups = new ArrayList<>(); rowsByPosition = new ShardedLongMap(); }
+    rows = new RowPool(CHECK_COUNT + 1);
+    producerGroups = new ArrayList<>();
+    rowsByPosition = new ShardedLongMap();
+  }
 
-/** Creates a read-only snapshot of {@code original}, given one of its {@code messages}. */
-OpenTransactions(OpenTransactions original, HeldMessages messages) {
-this.messages = messages;
-rows = original.rows.takeSnapshot(); producerGroups = new ArrayList<>(original.producerGroups); rowsByPosition = original.rowsByPosition.takeSnapshot();
-oldest = original.oldest; newest = original.newest; }
+  /** Creates a read-only snapshot of {@code original}, given one of its {@code messages}. */
+  OpenTransactions(OpenTransactions original, HeldMessages messages) {
+    this.messages = messages;
+    rows = original.rows.takeSnapshot();
+    producerGroups = new ArrayList<>(original.producerGroups);
+    rowsByPosition = original.rowsByPosition.takeSnapshot();
+    oldest = original.oldest;
+    newest = original.newest;
+  }
 
   /** Adds a transaction that is newer than all others; its messages are linked from the first. */
   int addTransaction(int firstMessage, long sessionId, String producerGroup, long preparedAtMs) {

@@ -1,7 +1,7 @@
 package io.pomelo.broker.transaction;
 
-import java.util.BitSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** Fixed-width rows of longs in pages, so that a million rows are a few thousand heap objects. */
@@ -16,10 +16,11 @@ final class RowPool {
 
   private final int columnCount;
   private final List<long[]> pages = new ArrayList<>();
+
   /** The pages that a snapshot also references, and that a change must therefore copy first. */
   private final BitSet sharedPages = new BitSet();
 
-private int firstFreeRow = NO_ROW;
+  private int firstFreeRow = NO_ROW;
   private int rowCount;
 
   RowPool(int columnCount) {
@@ -27,14 +28,14 @@ private int firstFreeRow = NO_ROW;
   }
 
   /** Returns a read-only copy for another thread, without copying any row. */
-RowPool takeSnapshot() {
-  RowPool snapshot = new RowPool(columnCount);
-  snapshot.pages.addAll(pages);
-  sharedPages.set(0, pages.size());
-  return snapshot;
-}
+  RowPool takeSnapshot() {
+    RowPool snapshot = new RowPool(columnCount);
+    snapshot.pages.addAll(pages);
+    sharedPages.set(0, pages.size());
+    return snapshot;
+  }
 
-/** Returns a row whose columns hold arbitrary values. */
+  /** Returns a row whose columns hold arbitrary values. */
   int allocateRow() {
     int row = firstFreeRow;
     if (row == NO_ROW) {
@@ -65,8 +66,11 @@ RowPool takeSnapshot() {
 
   void set(int row, int column, long value) {
     int pageIndex = row >> PAGE_SHIFT;
-if (sharedPages.get(pageIndex)) { sharedPages.clear(pageIndex); pages.set(pageIndex, pages.get(pageIndex).clone()); }
-pages.get(pageIndex)[(row & PAGE_MASK) * columnCount + column] = value;
+    if (sharedPages.get(pageIndex)) {
+      sharedPages.clear(pageIndex);
+      pages.set(pageIndex, pages.get(pageIndex).clone());
+    }
+    pages.get(pageIndex)[(row & PAGE_MASK) * columnCount + column] = value;
   }
 
   /** Returns a number above every row. A row that was never allocated holds zeros. */

@@ -211,21 +211,16 @@ public final class TransactionService implements BrokerComponent {
 
   @Override
   public void captureCheckpoint(CheckpointBuilder builder) {
-    context.addSection(
-        builder,
+    HeldMessages capturedMessages = new HeldMessages(messages);
+    OpenTransactions capturedTransactions = new OpenTransactions(transactions, capturedMessages);
+    KeyFifos capturedFifos = new KeyFifos(fifos, capturedMessages);
+    builder.addSnapshotSection(
         OPEN_SECTION,
         target -> {
-          transactions.encode(target);
-          fifos.encode(target);
+          capturedTransactions.encode(target);
+          capturedFifos.encode(target);
         });
-    Encodable decisions = history.captureState();
-    builder.addSection(
-        HISTORY_SECTION,
-        _ -> {
-          ByteBuf section = context.allocator().buffer();
-          decisions.encode(section);
-          return section;
-        });
+    builder.addSnapshotSection(HISTORY_SECTION, history.captureState());
   }
 
   private static boolean isOrdered(ByteBuf buffer, int index) {

@@ -222,6 +222,19 @@ class CompactionScenarioTest {
     assertLogDeletedAt(position);
   }
 
+  @Test
+  void followerWhoseCompactionIsDelayedForLongStaysWithinTheBudget() {
+    long position = sendTimer("timer", MONTH);
+    SimulatedNode<Broker> follower = brokers.findFollower();
+    follower.getExecutors().background.setPaused(true);
+    brokers.sendTraffic(1.5);
+    follower.getExecutors().background.setPaused(false);
+    brokers.sendTraffic(0.5);
+
+    brokers.awaitRecovery(follower);
+    assertLogDeletedAt(position);
+  }
+
   private long sendTimer(String body, Duration delay) {
     return producer.send(
         TestMessage.of(orders, "t", body)

@@ -1,13 +1,13 @@
 package io.pomelo.broker.timer;
 
-import io.pomelo.protocol.record.MessageRecord;
-import io.netty.buffer.Unpooled;
-import io.netty.buffer.ByteBuf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.pomelo.broker.BrokerFixture;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.record.MessageRecord;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -186,14 +186,18 @@ final class TimerFiringTest {
     assertThat(timers.readBodies()).containsExactly("timeout");
   }
 
-  @ParameterizedTest @ValueSource(longs = {10_000, 100_000}) void followerHasBodiesInMemoryBeforeTheyAreDue(long delayMs) { long position = timers.sendDelayed("timeout", delayMs).position(); node.setLeader(false);
-node.storage.evictCache();
+  @ParameterizedTest
+  @ValueSource(longs = {10_000, 100_000})
+  void followerHasBodiesInMemoryBeforeTheyAreDue(long delayMs) {
+    long position = timers.sendDelayed("timeout", delayMs).position();
+    node.setLeader(false);
+    node.storage.evictCache();
 
-node.advanceMs(delayMs - 2000);
-int size = MessageRecord.getSize(node.log.readBytes(position, MessageRecord.HEADER_SIZE), 0);
-ByteBuf record = Unpooled.buffer();
-assertThat(node.getBroker().getRecordReader().copyCached(position, size, record)).isTrue();
-assertThat(record).isEqualTo(node.log.readBytes(position, size));
+    node.advanceMs(delayMs - 2000);
+    int size = MessageRecord.getSize(node.log.readBytes(position, MessageRecord.HEADER_SIZE), 0);
+    ByteBuf record = Unpooled.buffer();
+    assertThat(node.getBroker().getRecordReader().copyCached(position, size, record)).isTrue();
+    assertThat(record).isEqualTo(node.log.readBytes(position, size));
   }
 
   @Test

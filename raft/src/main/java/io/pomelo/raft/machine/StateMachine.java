@@ -69,6 +69,11 @@ public interface StateMachine {
     return getHeadroomBytes() < 0;
   }
 
+  /** Returns whether the machine is copying live records so that the log can be deleted. */
+  default boolean isCompacting() {
+    return false;
+  }
+
   /** Returns whether the files exceed what a leader with this disk budget would admit. */
   default boolean isNearDiskBudget() {
     return false;

@@ -23,6 +23,10 @@ import java.util.stream.Collectors;
  * @param peerCompression reduces replication traffic if bodies are compressible. It is off because
  *     it takes time on the replica thread. Turn it on where the network between nodes is the limit;
  *     see journal/compression.md
+ * @param copyTimerBodies whether bodies are copied when their timers are scheduled. Prefetching
+ *     them from the log instead saves a second write of each distant body, and up to 1/16 of the
+ *     disk budget. It is off because it costs a disk read per body. Select it if nearly all timers
+ *     are cancelled; see journal/timer-bodies.md
  */
 public record IoOptions(
     boolean useIoUring,
@@ -30,7 +34,8 @@ public record IoOptions(
     Duration spinTime,
     boolean directLogWrites,
     boolean concurrentMarkers,
-    boolean peerCompression) {
+    boolean peerCompression,
+    boolean copyTimerBodies) {
   public static final IoOptions DEFAULT =
       new IoOptions(
           /* useIoUring= */ false,
@@ -38,7 +43,8 @@ public record IoOptions(
           Duration.ofMillis(1),
           /* directLogWrites= */ true,
           /* concurrentMarkers= */ false,
-          /* peerCompression= */ false);
+          /* peerCompression= */ false,
+          /* copyTimerBodies= */ true);
 
   /** Half the replica thread's poll interval, so that an idle node's polls never start a spin. */
   private static final Duration MAX_SPIN_TIME = Duration.ofMillis(5);
@@ -73,7 +79,9 @@ public record IoOptions(
             .orElse(DEFAULT.concurrentMarkers),
         settings
             .parseValue(Setting.PEER_COMPRESSION, text -> parseChoice(text, "lz4", "none"))
-            .orElse(DEFAULT.peerCompression));
+            .orElse(DEFAULT.peerCompression),
+            .parseValue(Setting.TIMER_BODIES, text -> parseChoice(text, "copy", "prefetch"))
+            .orElse(DEFAULT.copyTimerBodies));
   }
 
   void describeValues(Map<String, Object> values) {
@@ -83,6 +91,7 @@ public record IoOptions(
     values.put("log_write_mode", directLogWrites ? "direct" : "buffered");
     values.put("marker_write_mode", concurrentMarkers ? "concurrent" : "sequential");
     values.put("peer_compression", peerCompression ? "lz4" : "none");
+    values.put("timer_bodies", copyTimerBodies ? "copy" : "prefetch");
   }
 
   private static boolean parseChoice(String text, String trueName, String falseName) {

@@ -28,6 +28,8 @@ public enum Setting {
       "sequential|concurrent",
       "Whether a small batch and its marker are synced concurrently (default: sequential)."),
   PEER_COMPRESSION("none|lz4", "Compression of the entries sent to followers (default: none)."),
+  TIMER_BODIES(
+      "copy|prefetch", "How timer bodies get into memory before they are due (default: copy)."),
   SCRUB_RATE("SIZE", "The bytes per second that the background scrub verifies (default: 8MiB)."),
   SCRUB_INTERVAL("DURATION", "The pause between two passes of the scrub (default: 1h).");
 

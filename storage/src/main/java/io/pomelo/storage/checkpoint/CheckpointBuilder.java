@@ -1,8 +1,8 @@
 package io.pomelo.storage.checkpoint;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.Encodable;
-import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -23,7 +23,13 @@ public interface CheckpointBuilder {
 
   /** Adds a section that is encoded on the background executor; {@code snapshot} is immutable. */
   default void addSnapshotSection(String name, Encodable snapshot) {
-    addSection(name, _ -> { ByteBuf section = Unpooled.buffer(); snapshot.encode(section); return section; });
+    addSection(
+        name,
+        _ -> {
+          ByteBuf section = Unpooled.buffer();
+          snapshot.encode(section);
+          return section;
+        });
   }
 
   /** Delays publication until the result has been run, once, on the replica thread. */

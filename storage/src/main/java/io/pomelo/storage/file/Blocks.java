@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 public final class Blocks {
   public static final int SIZE = 4096;
 
-
   private Blocks() {}
 
   /** Rounds {@code value} up to a multiple of {@link #SIZE}. */

@@ -7,9 +7,6 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
@@ -62,5 +59,4 @@ final class HugePages {
     callFunction(MADVISE, pages, pageBytes, MADV_HUGEPAGE);
     return pages.asSlice(0, capacity).asByteBuffer();
   }
-
 }

@@ -270,6 +270,15 @@ public final class CommitLog implements LogRetention, AutoCloseable {
     isManifestOutdated |= index.deletePrefix(Math.min(position, durable.endPosition()) - 1);
   }
 
+  /**
+   * Lets deleted segments occupy {@code byteCount} until they are reused, if that is more than
+   * {@link LogOptions#maxRecycledSegments}. Retention frees seconds of log at once, and each
+   * segment that is deleted instead must be replaced by writing zeros.
+   */
+  public void setRecyclableBytes(long byteCount) {
+    preallocator.setRecyclableBytes(byteCount);
+  }
+
   /** Starts the I/O for all changes since the previous call. */
   public void poll() {
     if (submitted.index() < getLast().index()

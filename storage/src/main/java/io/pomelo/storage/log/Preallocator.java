@@ -25,6 +25,9 @@ final class Preallocator {
   /** The interval of free space queries, and of retries on a full disk. */
   private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** How far spare disk space can raise the number of segments that are kept for reuse. */
+  private static final int RECYCLING_FACTOR = 8;
+
   private enum StepOutcome {
     PROGRESS,
     IDLE,
@@ -41,6 +44,7 @@ final class Preallocator {
   private final StorageExecutors executors;
   private final Clock clock;
   private final int maxRecycledSegments;
+  private long recyclableBytes;
 
   private StepOutcome lastOutcome = StepOutcome.PROGRESS;
   private boolean isStepRunning;
@@ -76,6 +80,23 @@ final class Preallocator {
     return isDiskFull;
   }
 
+  /** See {@link CommitLog#setRecyclableBytes}. */
+  void setRecyclableBytes(long byteCount) {
+    int previousLimit = getRecycledSegmentLimit();
+    recyclableBytes = byteCount;
+    if (getRecycledSegmentLimit() < previousLimit && lastOutcome == StepOutcome.IDLE) {
+      // The next step deletes any surplus.
+      lastOutcome = StepOutcome.PROGRESS;
+    }
+  }
+
+  private int getRecycledSegmentLimit() {
+    return Math.clamp(
+        recyclableBytes / files.segmentSize(),
+        maxRecycledSegments,
+        RECYCLING_FACTOR * maxRecycledSegments);
+  }
+
   long getUsableBytes() {
     return isDiskFull ? 0 : usableBytes;
   }
@@ -109,6 +130,7 @@ final class Preallocator {
       startRelease(retainedSegment, endPosition);
     } else if (hasWork && executors.diskSpaceWaiters().isEmpty()) {
       boolean wasDiskFull = isDiskFull;
+      int recycledSegmentLimit = getRecycledSegmentLimit();
       startStep(
           endPosition,
           () ->
@@ -116,7 +138,7 @@ final class Preallocator {
                       endPosition,
                       targetPosition,
                       retainedSegment,
-                      maxRecycledSegments,
+                      recycledSegmentLimit,
                       wasDiskFull)
                   ? StepOutcome.PROGRESS
                   : StepOutcome.IDLE);

@@ -1,16 +1,14 @@
 package io.pomelo.storage.staging;
 
-import io.pomelo.storage.ShardedLongMap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.pomelo.storage.ShardedLongMap;
 import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Allocates pages within the memory budget, and finds the records of indexed ones by position. */
 final class BodyCache {
-  
 
   private final StagingLimits limits;
   private final ByteBufAllocator allocator;
@@ -19,7 +17,6 @@ final class BodyCache {
   /** Maps a log position to an address, which is a page id followed by an offset. */
   private final ShardedLongMap addresses = new ShardedLongMap();
 
-  
   private int allocatedPageCount;
   private int nextPageId;
 
@@ -70,7 +67,7 @@ final class BodyCache {
   void releasePage(BodyPage page) {
     if (page.isIndexed) {
       indexedPages.remove(page.getPageId());
-      
+
       page.visitRecords((position, _) -> addresses.remove(position));
     }
     allocatedPageCount--;
@@ -82,7 +79,8 @@ final class BodyCache {
   }
 
   boolean copyRecord(long position, int size, ByteBuf target) {
-    long address = addresses.get(position); if (address == ShardedLongMap.MISSING_VALUE) {
+    long address = addresses.get(position);
+    if (address == ShardedLongMap.MISSING_VALUE) {
       return false;
     }
     BodyPage page = Objects.requireNonNull(indexedPages.get((int) (address >>> Integer.SIZE)));
@@ -90,11 +88,7 @@ final class BodyCache {
     return true;
   }
 
-  
-
   private void indexRecord(BodyPage page, long position, int offset) {
     addresses.put(position, ((long) page.getPageId() << Integer.SIZE) | offset);
-    
   }
-
 }

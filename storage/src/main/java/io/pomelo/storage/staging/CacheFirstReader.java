@@ -34,6 +34,11 @@ record CacheFirstReader(BodyCache cache, RecordReader log, ByteBufAllocator allo
   }
 
   @Override
+  public void readHeader(long position, ReadCallback callback) {
+    log.readHeader(position, callback);
+  }
+
+  @Override
   public void prefetchRecords(long[] positions, int[] sizes, int count, Runnable onComplete) {
     log.prefetchRecords(positions, sizes, count, onComplete);
   }

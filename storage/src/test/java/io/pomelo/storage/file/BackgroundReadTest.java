@@ -2,17 +2,18 @@ package io.pomelo.storage.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.EOFException;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.io.IOException;
-import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import java.io.EOFException;
-import java.nio.file.NoSuchFileException;
 
 class BackgroundReadTest {
   private final FileSystem fileSystem = new LocalFileSystem();
@@ -24,11 +25,13 @@ class BackgroundReadTest {
     byte[] content = new byte[700_001];
     new SplittableRandom(1).nextBytes(content);
     Path file = Files.write(directory.resolve("segment"), content);
-    ByteBuffer target = isDirect ? ByteBuffer.allocateDirect(1 << 20) : ByteBuffer.allocate(1 << 20);
+    ByteBuffer target =
+        isDirect ? ByteBuffer.allocateDirect(1 << 20) : ByteBuffer.allocate(1 << 20);
 
     try (FileHandle handle = fileSystem.open(file, OpenMode.BACKGROUND_READ)) {
       handle.readFully(target.limit(300_000), 5);
-      assertThatThrownBy(() -> handle.readFully(target.limit(1 << 20), 300_005)).isInstanceOf(EOFException.class);
+      assertThatThrownBy(() -> handle.readFully(target.limit(1 << 20), 300_005))
+          .isInstanceOf(EOFException.class);
     }
 
     assertThat(target.flip()).isEqualTo(ByteBuffer.wrap(content).position(5));
@@ -36,6 +39,8 @@ class BackgroundReadTest {
 
   @Test
   void missingFileIsReportedAsSuch() {
-    assertThatThrownBy(() -> fileSystem.open(directory.resolve("missing"), OpenMode.BACKGROUND_READ)).isInstanceOf(NoSuchFileException.class);
+    assertThatThrownBy(
+            () -> fileSystem.open(directory.resolve("missing"), OpenMode.BACKGROUND_READ))
+        .isInstanceOf(NoSuchFileException.class);
   }
 }

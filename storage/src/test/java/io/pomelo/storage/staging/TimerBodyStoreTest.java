@@ -288,6 +288,11 @@ class TimerBodyStoreTest {
     }
 
     @Override
+    public void readHeader(long position, ReadCallback callback) {
+      throw new AssertionError("unexpected read at position " + position);
+    }
+
+    @Override
     public void prefetchRecords(long[] positions, int[] sizes, int count, Runnable onComplete) {
       prefetchCount += count;
       environment.executors.replica.execute(onComplete);

@@ -230,7 +230,9 @@ class StreamDeliveryTest {
     TestEntry.fetchEntries(fixture, FetchRequest.withoutGroup(0, 0, BatchRead.MAX_BYTES));
     assertThat(fixture.storage.getPrefetchedPositions()).isEmpty();
 
-for (int queueId = 1; queueId < 16; queueId++) { TestEntry.fetchEntries(fixture, FetchRequest.withoutGroup(queueId, 0, BatchRead.MAX_BYTES)); }
+    for (int queueId = 1; queueId < 16; queueId++) {
+      TestEntry.fetchEntries(fixture, FetchRequest.withoutGroup(queueId, 0, BatchRead.MAX_BYTES));
+    }
 
     assertThat(fixture.storage.getPrefetchedPositions())
         .map(position -> position / LogReadAhead.BLOCK_SIZE)
