@@ -80,6 +80,7 @@ public record IoOptions(
         settings
             .parseValue(Setting.PEER_COMPRESSION, text -> parseChoice(text, "lz4", "none"))
             .orElse(DEFAULT.peerCompression),
+        settings
             .parseValue(Setting.TIMER_BODIES, text -> parseChoice(text, "copy", "prefetch"))
             .orElse(DEFAULT.copyTimerBodies));
   }
