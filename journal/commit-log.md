@@ -51,6 +51,11 @@ The cost is that the page cache no longer holds what the tail cache has evicted.
 A burst of 3 million scattered timers therefore needs minutes of prefetching, more threads, or its own copy
 of the bodies. A copy from the tail cache took 111, 235 and 121 ns, and allocated 0 bytes.
 
+In the runs above, the buffered variant also wrote its markers and the zeros of new segments through the page
+cache. With `log-write-mode: buffered`, only entries do, since nothing reads the others; that change was not
+measured by itself. `benchmarks/trade-offs default buffered -- flash-sale --rate=200000` compares the modes on a
+cluster.
+
 ## Preallocation
 
 The preallocator stays two segments ahead of the log's end, in synced steps of 1 MiB, so it writes at the
@@ -77,7 +82,7 @@ log write would. The comparison needs repeating on an idle machine.
 | 200 MB/s | 1.06, 1.24, 0.96 | 0.61, 0.66, 0.71 |
 
 The second sync costs 0.1 to 0.6 ms. That is about what protocol-aware recovery, which asks peers about an
-ambiguous last entry, could gain. It was not built.
+ambiguous last entry, could gain. [sync-marker.md](sync-marker.md) compares the alternatives.
 
 ## Stale bytes
 

@@ -1,0 +1,76 @@
+# One sync or two
+
+## Problem
+
+A replica syncs its entries, then syncs a marker, and only then acknowledges them. The marker lets recovery distinguish a torn write
+from corruption. Removing its write saved 0.1 to 0.6 ms ([commit-log.md](commit-log.md#the-sync-marker)), and one synchronous sender
+has a target of 1 ms.
+
+With one copy of an entry and one sync, two histories leave the same disk: the write was torn, or it was acknowledged and then damaged.
+A replica that cannot reach enough peers must then either wait, which costs availability in the first history, or continue, which loses
+data in the second. So each design needs a second ordered write, a second copy, or its peers.
+
+## Options
+
+| Design | Syncs before an acknowledgement | Result |
+|---|---|---|
+| Sequential marker | Two, one after the other | Default |
+| Concurrent marker that embeds the batch | Two, at the same time | `marker-write-mode: concurrent` |
+| Protocol-aware recovery, with a lagging marker | One | [experiments/single-sync](../experiments/single-sync) |
+| The marker in the same sync, without the batch | One | Not built. The marker can be durable while its entry is torn, so a power loss looks like corruption, on all replicas at once |
+| A marker that lags by one batch, alone | One | Not built. Damage to the last batch on one node makes it forget an acknowledged entry, and it can then elect a peer that never had it |
+| Commit without markers once all three replicas have synced | One | Not built. It is safe against damage on one node, but two damaged nodes would outvote the intact copy |
+
+## Concurrent marker
+
+The marker waits only because it must not describe entries that are missing. A marker that contains the entries cannot be wrong about
+them. Its block had 2,000 unused bytes in each of its two copies, so a batch of that size is embedded at no cost in disk writes, and the
+replica thread wakes both writers at once. The acknowledgement still waits for both syncs.
+
+| After a power loss | Recovery |
+|---|---|
+| The marker is new; the entries are intact, torn or corrupt | The entries are written again from the marker |
+| The marker is old and intact | Nothing was acknowledged, and the entries are dropped, as before |
+| The marker is unreadable | Its copy is used, and intact entries are kept, as before |
+
+An acknowledged entry is forgotten only if it and both copies of its marker are damaged, which is also the condition with the sequential
+marker. A larger batch, or one that follows unsynced entries, takes the sequential path, so this changes nothing under load. Embedding
+large batches would triple the bytes written.
+
+Its costs: each start rewrites the last embedded batch, which on a full disk uses the reserve, and `storage verify` has to look into the
+marker because it cannot perform that write.
+
+`CommitLogCrashTest` cuts the power at every I/O call in both modes, and the simulator draws the mode for each seed.
+
+## Protocol-aware recovery
+
+Each write ends with an end block, which the next write replaces, so a batch is one write and one sync. A log that ends in an intact end
+block is complete. Any other end is ambiguous. That replica then votes only after it has caught up from a leader elected without it, or in a
+unanimous election, which shows that no replica has more. A marker is still written every 64 syncs, and no acknowledgement waits for it.
+
+| Fault | Either marker | Single sync |
+|---|---|---|
+| Power loss with torn writes; all three nodes return | Recovers | Recovers |
+| The same, and one node stays down | Elects a leader in 20 of 20 seeds | No leader in 6 of 20 seeds |
+| A torn write on one node, before another has rebuilt an erased disk | Recovers | No leader, permanently |
+| The last acknowledged entry is damaged on every node that has it | No leader, and the nodes report the damage | A leader after 72 ms: **the entry is lost, with no error** |
+| Simulator seeds 0 to 599 | 600 pass | 592 pass |
+
+The second and fourth rows are `LastEntryTest`. The eight failed seeds made no progress, and each has an erased disk on one node and an
+ambiguous end on another. None broke a promise, but the simulator never damages the logs of two nodes at once. By construction, a device
+that drops the last write entirely also goes undetected, since the older end block remains. That weakens P1, so this design is no setting.
+
+### Failures
+
+- The first version failed 98 of the 600 seeds. In 95, the simulator's rule that a crash alone never looks like damage rejected the
+  ambiguous end. That is inherent in the design, so the patch reports it with a message that the rule does not match.
+- The other three followed a failed fdatasync. The entries validated from the page cache after the restart, were acknowledged, and
+  disappeared at the next power loss. The marker had excluded that. Recovery now rewrites everything above the marker, and so
+  writes to blocks that hold acknowledged bytes.
+
+## Measurements
+
+```sh
+benchmarks/trade-offs default concurrent-marker single-sync -- benchmarks/workloads/synchronous.yaml --saturate
+benchmarks/trade-offs default concurrent-marker single-sync -- flash-sale --rate=200000
+```
