@@ -33,7 +33,7 @@ public final class PeerClusterOptions {
       description =
           "Replaces the brokers' heap and collector options; repeatable (default: ${DEFAULT-VALUE}).",
       defaultValue =
-          "-Xms4g -Xmx4g -Xmn3g -XX:+UseParallelGC -XX:+UseTransparentHugePages -XX:+AlwaysPreTouch")
+          "-Xms4g -Xmx4g -Xmn3g -XX:+UseParallelGC -XX:InitialTenuringThreshold=1 -XX:MaxTenuringThreshold=1 -XX:+UseTransparentHugePages -XX:+AlwaysPreTouch")
   List<String> brokerJvmOptions = List.of();
 
   List<String> pinToBrokerCpus(int brokerIndex, List<String> command) {
