@@ -63,4 +63,23 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- Runs PeersSmokeTest, which downloads and starts both peers' servers. -->
+    <profile>
+      <id>peer-servers</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <systemPropertyVariables>
+                <peers.script>${maven.multiModuleProjectDirectory}/bin/peers</peers.script>
+              </systemPropertyVariables>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.IntSummaryStatistics;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -102,6 +103,15 @@ class BenchRunTest {
   void detectsBrokerThatReleasesHeldMessagesInReverse() throws Exception {
     driver.publicationHook = List::reversed;
     assertThat(runMixedWorkload().violations()).containsOnlyKeys(ViolationType.REORDERED);
+  }
+
+  @Test
+  void listsToleratedViolationsWithoutCountingThem() throws Exception {
+    driver.publicationHook = List::reversed;
+    driver.toleratedViolations = Set.of(ViolationType.REORDERED);
+    BenchReport report = runMixedWorkload();
+    assertThat(report.violations()).containsOnlyKeys(ViolationType.REORDERED);
+    assertThat(report.violationCount()).isZero();
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pomelo.bench.checker.CancelOutcome;
 import io.pomelo.bench.checker.Delivery;
 import io.pomelo.bench.checker.SendOutcome;
+import io.pomelo.bench.checker.ViolationType;
 import io.pomelo.bench.driver.BrokerDriver;
 import io.pomelo.bench.driver.DriverProducer;
 import io.pomelo.bench.driver.DriverProducer.DecisionOutcome;
@@ -43,6 +44,8 @@ final class MemoryDriver implements BrokerDriver {
   /** Runs before a send; a result other than ACKNOWLEDGED makes it fail and store nothing. */
   Supplier<SendOutcome> sendHook = () -> SendOutcome.ACKNOWLEDGED;
 
+  Set<ViolationType> toleratedViolations = Set.of();
+
   final Map<String, Long> endOffsetsByTopic = new ConcurrentHashMap<>();
   final AtomicInteger openClientCount = new AtomicInteger();
 
@@ -51,6 +54,11 @@ final class MemoryDriver implements BrokerDriver {
   private final Set<OutgoingMessage> firedTimers = new HashSet<>();
   private final Set<OutgoingMessage> cancelledTimers = new HashSet<>();
   private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor();
+
+  @Override
+  public Set<ViolationType> getToleratedViolations() {
+    return toleratedViolations;
+  }
 
   @Override
   public int getGroupCount() {

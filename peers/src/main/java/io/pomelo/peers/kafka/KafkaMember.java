@@ -79,6 +79,9 @@ final class KafkaMember implements GroupMember {
         handler.handleDelivery(delivery);
         return;
       } catch (RuntimeException e) {
+        if (closed) {
+          throw e;
+        }
         LOG.debug("Retrying the handler for {}", delivery, e);
       }
     }

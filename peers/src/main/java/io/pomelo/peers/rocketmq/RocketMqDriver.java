@@ -21,6 +21,10 @@ public final class RocketMqDriver implements BrokerDriver {
 
   /** {@code nameServers} is {@code HOST:PORT[,HOST:PORT...]}. */
   public RocketMqDriver(String nameServers, RocketMqOptions options) {
+    if (options.maxPipelinedSends < 1) {
+      throw new IllegalArgumentException(
+          "--client-window " + options.maxPipelinedSends + " must be at least 1");
+    }
     this.nameServers = nameServers;
     this.options = options;
     this.admin = new RocketMqAdmin(nameServers);
