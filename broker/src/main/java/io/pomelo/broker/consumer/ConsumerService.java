@@ -16,6 +16,7 @@ import io.pomelo.protocol.inspection.GroupDelivery;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import io.pomelo.storage.queue.Prefetch;
 import java.util.List;
 import java.util.Optional;
 
@@ -60,6 +61,11 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
    */
   public long getSubscriptionVersion() {
     return groups.getSubscriptionVersion();
+  }
+
+  @Override
+  public void prefetchQueues(Prefetch prefetch) {
+    streams.prefetchQueues(prefetch);
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.producer.ProduceResponse;
 import io.pomelo.protocol.producer.ProduceResponse.Rejection;
 import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.storage.queue.Prefetch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +34,8 @@ final class RecordRouter {
   private static final int MAX_PENDING_SECONDS = 16_384;
 
   private static final long LONG_OVERDUE_MS = TimeUnit.HOURS.toMillis(1);
+
+  private static final int PREFETCH_RECORD_COUNT = 64;
 
   private record Refusal(ErrorCode errorCode, String message) {}
 
@@ -65,6 +68,7 @@ final class RecordRouter {
   private final TimerService timers;
   private final TransactionService transactions;
   private final BacklogQuotas quotas;
+  private final Prefetch prefetch = new Prefetch(PREFETCH_RECORD_COUNT);
 
   RecordRouter(
       QueueTable queues,
@@ -87,7 +91,11 @@ final class RecordRouter {
     List<Rejection> rejections = new ArrayList<>();
     int recordIndex = 0;
     int end = records.readerIndex();
+    int prefetchedEnd = end;
     while (end < records.writerIndex()) {
+      if (end >= prefetchedEnd) {
+        prefetchedEnd = prefetchState(records, end);
+      }
       int start = end;
       int firstRecordIndex = recordIndex;
       Refusal refusal = null;
@@ -113,13 +121,28 @@ final class RecordRouter {
     return new ProduceResponse(position, List.copyOf(rejections));
   }
 
+  /** Prefetches for some records from {@code start} on, and returns the index after them. */
+  private int prefetchState(ByteBuf records, int start) {
+    int index = start;
+    prefetch.clear();
+    for (;
+        index < records.writerIndex() && !prefetch.isFull();
+        index += MessageRecord.getSize(records, index)) {
+      prefetch.addQueueId(MessageRecord.getQueueId(records, index));
+      prefetch.consume(transactions.getKeyBacklog(records, index));
+    }
+    queues.prefetchQueues(prefetch);
+    return index;
+  }
+
   private @Nullable Refusal checkRecord(
       ProducerSession session, ByteBuf records, int index, long timestampMs) {
     TopicMetadata topic = queues.findTopic(MessageRecord.getQueueId(records, index));
     if (topic == null) {
       return TOPIC_DELETED;
     }
-    String quotaMessage = quotas.findRefusalMessage(topic.topicId());
+    String quotaMessage =
+        quotas.hasViolations() ? quotas.findRefusalMessage(topic.topicId()) : null;
     if (quotaMessage != null) {
       return new Refusal(ErrorCode.BACKLOG_QUOTA_EXCEEDED, quotaMessage);
     }

@@ -18,6 +18,7 @@ import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.compaction.ReferenceScan;
 import io.pomelo.storage.index.QueueIndexStore;
+import io.pomelo.storage.queue.Prefetch;
 import io.pomelo.storage.queue.QueueStoreContext;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -136,6 +137,18 @@ public final class QueueTable implements BrokerComponent {
   /** Returns false while a command that publishes messages must wait for index writes. */
   public boolean hasCapacity() {
     return indexStore.hasCapacity();
+  }
+
+  /** Loads what {@link #publishMessage} needs into the processor's cache. Ids may be invalid. */
+  public void prefetchQueues(Prefetch prefetch) {
+    prefetch.loadElements(topics);
+    prefetch.loadElements(expiredPositions);
+    prefetch.loadElements(visibleEndPositions);
+    prefetch.loadElements(publishedBytes);
+    indexStore.prefetchQueues(prefetch);
+    for (int i = 0; i < listeners.size(); i++) {
+      listeners.get(i).prefetchQueues(prefetch);
+    }
   }
 
   /** Appends a message to its queue during apply. A message of a deleted topic is dropped. */

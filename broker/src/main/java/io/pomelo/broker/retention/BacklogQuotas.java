@@ -40,6 +40,10 @@ public final class BacklogQuotas implements BrokerComponent {
             });
   }
 
+  public boolean hasViolations() {
+    return !messagesByTopicId.isEmpty();
+  }
+
   /** Returns why sends to the topic are refused, or null if they are accepted. It is replicated. */
   public @Nullable String findRefusalMessage(int topicId) {
     return messagesByTopicId.get(topicId);

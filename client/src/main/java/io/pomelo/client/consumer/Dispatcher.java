@@ -105,7 +105,7 @@ final class Dispatcher {
   void stopQueues(List<OwnedQueue> stoppedQueues) {
     for (OwnedQueue queue : stoppedQueues) {
       queue.markStopped();
-      List.copyOf(queue.getFifos()).stream()
+      queue.getFifos().stream()
           .filter(fifo -> fifo.getState() != State.RUNNING)
           .forEach(this::removeFifo);
       if (queue.hasRunningTasks()) {

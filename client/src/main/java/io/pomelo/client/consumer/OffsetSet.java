@@ -23,8 +23,33 @@ final class OffsetSet {
   private BitSet newestBlock = new BitSet();
   private long newestBlockStart;
 
+  /**
+   * The members from {@link #recentStart} on; the blocks hold only earlier ones. A queue that keeps
+   * up needs nothing else, which saves two cache misses per message.
+   */
+  private long recentBits;
+
+  private long recentStart;
+
   /** Adds {@code offset}, which is greater than every offset added before. */
   void add(long offset) {
+    if (recentBits == 0 || offset - recentStart >= Long.SIZE) {
+      moveRecentToBlocks();
+      recentStart = offset;
+    }
+    recentBits |= 1L << (offset - recentStart);
+  }
+
+  private void moveRecentToBlocks() {
+    long start = recentStart;
+    for (; recentBits != 0; recentBits &= recentBits - 1) {
+      long offset = start + Long.numberOfTrailingZeros(recentBits);
+      addToBlocks(offset);
+      recentStart = offset + 1;
+    }
+  }
+
+  private void addToBlocks(long offset) {
     if (newestBlock.isEmpty()) {
       newestBlockStart = offset;
     } else if (offset - newestBlockStart >= BLOCK_SIZE) {
@@ -37,6 +62,10 @@ final class OffsetSet {
 
   /** Removes {@code offset}, which is a member. */
   void remove(long offset) {
+    if (offset >= recentStart) {
+      recentBits &= ~(1L << (offset - recentStart));
+      return;
+    }
     if (offset >= newestBlockStart) {
       newestBlock.clear((int) (offset - newestBlockStart));
       return;
@@ -49,6 +78,9 @@ final class OffsetSet {
   }
 
   boolean contains(long offset) {
+    if (offset >= recentStart) {
+      return offset - recentStart < Long.SIZE && (recentBits & (1L << (offset - recentStart))) != 0;
+    }
     Map.Entry<Long, BitSet> block =
         offset >= newestBlockStart
             ? Map.entry(newestBlockStart, newestBlock)
@@ -60,6 +92,7 @@ final class OffsetSet {
 
   /** Returns the progress that acknowledges the offsets below {@code endOffset} not in this set. */
   QueueProgress getComplement(long endOffset) {
+    moveRecentToBlocks();
     List<OffsetRange> memberRanges = new ArrayList<>();
     olderBlocks.forEach((start, block) -> appendRanges(memberRanges, start, block));
     appendRanges(memberRanges, newestBlockStart, newestBlock);

@@ -1,15 +1,15 @@
 package io.pomelo.client.consumer;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.util.collection.LongObjectHashMap;
 import io.pomelo.protocol.consumer.DeliveryEntries;
 import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.QueueCommit;
 import io.pomelo.protocol.consumer.QueueGrant;
 import io.pomelo.protocol.consumer.QueueProgress;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One grant of a queue to this consumer, and the progress made under it. */
@@ -25,7 +25,9 @@ final class OwnedQueue {
   /** The offsets below {@link #nextOffset} that still need a successful handler call. */
   private final OffsetSet pendingOffsets = new OffsetSet();
 
-  private final Map<Long, KeyFifo> fifos = new HashMap<>();
+  // Most queues have at most one busy key, which is then found without a cache miss.
+  private @Nullable KeyFifo firstFifo;
+  private @Nullable LongObjectHashMap<KeyFifo> otherFifos;
   private long nextOffset;
   private int grantRangeIndex;
   private int runningTaskCount;
@@ -148,15 +150,42 @@ final class OwnedQueue {
   }
 
   KeyFifo getOrCreateFifo(long fifoKey) {
-    return fifos.computeIfAbsent(fifoKey, key -> new KeyFifo(this, key));
+    if (firstFifo != null && firstFifo.getKey() == fifoKey) {
+      return firstFifo;
+    }
+    KeyFifo fifo = otherFifos == null ? null : otherFifos.get(fifoKey);
+    if (fifo != null) {
+      return fifo;
+    }
+    fifo = new KeyFifo(this, fifoKey);
+    if (firstFifo == null) {
+      firstFifo = fifo;
+    } else {
+      if (otherFifos == null) {
+        otherFifos = new LongObjectHashMap<>();
+      }
+      otherFifos.put(fifoKey, fifo);
+    }
+    return fifo;
   }
 
   void removeFifo(KeyFifo fifo) {
-    fifos.remove(fifo.getKey());
+    if (firstFifo != null && firstFifo.getKey() == fifo.getKey()) {
+      firstFifo = null;
+    } else if (otherFifos != null
+        && otherFifos.remove(fifo.getKey()) != null
+        && otherFifos.isEmpty()) {
+      otherFifos = null;
+    }
   }
 
   Collection<KeyFifo> getFifos() {
-    return fifos.values();
+    List<KeyFifo> fifos =
+        otherFifos == null ? new ArrayList<>() : new ArrayList<>(otherFifos.values());
+    if (firstFifo != null) {
+      fifos.add(firstFifo);
+    }
+    return fifos;
   }
 
   /** Prevents further handler calls, permanently. */

@@ -1,12 +1,11 @@
 package io.pomelo.client.consumer;
 
+import io.netty.util.collection.IntObjectHashMap;
 import io.pomelo.client.cluster.MessageId;
 import io.pomelo.protocol.consumer.QueueGrant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +14,10 @@ import org.jspecify.annotations.Nullable;
 final class OwnedQueues {
   private final UUID clusterId;
   private final int groupId;
-  private final Map<Integer, OwnedQueue> queuesById = new HashMap<>();
+
+  /** Keyed by {@link #scrambleId}. */
+  private final IntObjectHashMap<OwnedQueue> queuesById = new IntObjectHashMap<>();
+
   private List<OwnedQueue> changedQueues = new ArrayList<>();
   private final Set<OwnedQueue> advancedQueues = new LinkedHashSet<>();
   private volatile int queueCount;
@@ -42,7 +44,7 @@ final class OwnedQueues {
   /** Adds a queue, and replaces an earlier grant of it. */
   OwnedQueue addQueue(SubscribedTopic topic, QueueGrant grant) {
     OwnedQueue queue = new OwnedQueue(this, topic, grant);
-    OwnedQueue replaced = queuesById.put(grant.queueId(), queue);
+    OwnedQueue replaced = queuesById.put(scrambleId(grant.queueId()), queue);
     if (replaced != null) {
       queue.awaitHandlersOf(replaced);
     }
@@ -51,12 +53,19 @@ final class OwnedQueues {
   }
 
   void removeQueue(OwnedQueue queue) {
-    queuesById.remove(queue.getQueueId(), queue);
+    if (containsQueue(queue)) {
+      queuesById.remove(scrambleId(queue.getQueueId()));
+    }
     queueCount = queuesById.size();
   }
 
   @Nullable OwnedQueue findQueue(int queueId) {
-    return queuesById.get(queueId);
+    return queuesById.get(scrambleId(queueId));
+  }
+
+  /** A bijection that spreads runs of ids, which would make the map's linear probing slow. */
+  private static int scrambleId(int queueId) {
+    return Integer.reverseBytes(queueId * 0x9e3779b9);
   }
 
   boolean containsQueue(OwnedQueue queue) {

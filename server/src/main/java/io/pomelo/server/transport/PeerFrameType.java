@@ -3,6 +3,7 @@ package io.pomelo.server.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
@@ -34,8 +35,18 @@ public enum PeerFrameType {
 
   /** Returns a decoder whose frames start at the type. */
   static ChannelHandler createFrameDecoder() {
-    return new LengthFieldBasedFrameDecoder(
-        HEADER_SIZE + MAX_PAYLOAD_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
+    ByteToMessageDecoder decoder =
+        new LengthFieldBasedFrameDecoder(
+            HEADER_SIZE + MAX_PAYLOAD_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
+    decoder.setCumulator(
+        (allocator, cumulation, input) -> {
+          // Netty would keep the decoded frames, and outgrow its pool within a few reads.
+          if (cumulation.refCnt() == 1) {
+            cumulation.discardReadBytes();
+          }
+          return ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(allocator, cumulation, input);
+        });
+    return decoder;
   }
 
   static PeerFrameType readType(ByteBuf frame) {

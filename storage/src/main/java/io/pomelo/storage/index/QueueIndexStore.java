@@ -4,6 +4,7 @@ import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.queue.EntryBatch;
 import io.pomelo.storage.queue.EntryCursor;
+import io.pomelo.storage.queue.Prefetch;
 import io.pomelo.storage.queue.QueueKind;
 import io.pomelo.storage.queue.QueueStore;
 import io.pomelo.storage.queue.QueueStoreContext;
@@ -81,6 +82,10 @@ public final class QueueIndexStore {
   public long append(
       int queueId, long position, int size, int tagHash, int keyHash, long visiblePosition) {
     return queues.appendEntry(queueId, position, size, tagHash, keyHash, visiblePosition);
+  }
+
+  public void prefetchQueues(Prefetch prefetch) {
+    queues.prefetchQueues(prefetch);
   }
 
   /** Returns the lowest offset that this replica holds. The first entries may be expired. */

@@ -44,6 +44,11 @@ final class ChunkPool {
     return chunkId * CHUNK_ENTRIES + (int) (offset % CHUNK_ENTRIES);
   }
 
+  /** Returns the first word of an entry. */
+  long loadWord(int address) {
+    return slabs.get(address / SLAB_ENTRIES).get(getWordIndex(address));
+  }
+
   void storeEntry(int address, EntryBatch source, int index) {
     source.copyEntries(index, 1, slabs.get(address / SLAB_ENTRIES), getWordIndex(address));
   }

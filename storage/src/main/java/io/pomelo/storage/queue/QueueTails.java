@@ -42,6 +42,19 @@ final class QueueTails {
     return !isEmpty(queueId) && offset >= startOffsets[queueId];
   }
 
+  void prefetchTails(Prefetch prefetch) {
+    prefetch.loadElements(lastChunkIds);
+    prefetch.loadElements(startOffsets);
+    for (int i = 0; i < prefetch.getCount(); i++) {
+      int queueId = prefetch.getQueueId(i);
+      if (!isEmpty(queueId)) {
+        prefetch.consume(
+            pool.loadWord(
+                ChunkPool.getAddress(lastChunkIds[queueId], catalog.getEndOffset(queueId))));
+      }
+    }
+  }
+
   /** Extends a tail to include {@code offset}, and returns the pool address for that entry. */
   int extendTail(int queueId, long offset) {
     if (isEmpty(queueId)) {

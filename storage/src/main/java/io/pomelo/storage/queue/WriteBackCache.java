@@ -67,6 +67,10 @@ final class WriteBackCache {
     return scheduler.isWriting(queueId);
   }
 
+  void prefetchTails(Prefetch prefetch) {
+    tails.prefetchTails(prefetch);
+  }
+
   long appendEntry(int queueId, long position, int size, int tagHash, int keyHash, long attribute) {
     scratchEntry.reset(0);
     scratchEntry.addEntry(position, size, tagHash, keyHash, attribute);

@@ -1,5 +1,6 @@
 package io.pomelo.broker.consumer.delivery;
 
+import io.pomelo.storage.queue.Prefetch;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,17 @@ final class CursorIndex {
       if (cursor.equals(previous.nextOfQueue)) {
         previous.nextOfQueue = cursor.nextOfQueue;
         return;
+      }
+    }
+  }
+
+  void prefetchCursors(Prefetch prefetch) {
+    prefetch.loadElements(headsByQueueId);
+    for (int i = 0; i < prefetch.getCount(); i++) {
+      int queueId = prefetch.getQueueId(i);
+      StreamCursor head = queueId < headsByQueueId.length ? headsByQueueId[queueId] : null;
+      if (head != null && head.nextOfQueue != null) {
+        prefetch.consume(head.nextOfQueue.getOffset());
       }
     }
   }

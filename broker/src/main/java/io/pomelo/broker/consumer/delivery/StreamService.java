@@ -16,6 +16,7 @@ import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.storage.index.QueueIndexStore;
+import io.pomelo.storage.queue.Prefetch;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -66,6 +67,10 @@ public final class StreamService implements AssignmentListener {
         .dispatcher()
         .registerRequestHandler(
             FrameType.CLOSE_STREAM, CloseStreamRequest::decode, this::handleClose);
+  }
+
+  public void prefetchQueues(Prefetch prefetch) {
+    streams.getCursorIndex().prefetchCursors(prefetch);
   }
 
   public void onMessagePublished(int queueId) {
