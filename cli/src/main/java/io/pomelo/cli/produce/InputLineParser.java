@@ -54,11 +54,14 @@ final class InputLineParser {
       }
       InputLine result = parseFields(parser);
       if (parser.nextToken() != null) {
-        throw newInputException("the line must contain only one JSON object");
+        throw newInputException(
+            "the line must contain only one JSON object, and end with LF or CRLF");
       }
       return result;
     } catch (JacksonException e) {
-      throw newInputException("invalid JSON: " + e.getOriginalMessage());
+      // Jackson's advice to enable a parser feature is of no use to a user of the command.
+      throw newInputException(
+          "invalid JSON: " + e.getOriginalMessage().replaceFirst(": enable `.*", ""));
     }
   }
 

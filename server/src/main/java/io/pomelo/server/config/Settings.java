@@ -40,20 +40,28 @@ public final class Settings {
   /** Reads a YAML file of {@code key: value} lines. */
   public static Settings readFile(Path file) throws IOException {
     Settings settings = new Settings();
-    try (JsonParser parser =
-        YAML.createParser(ObjectReadContext.empty(), TextFiles.readText(file))) {
+    String text = TextFiles.readText(file);
+    String hint =
+        text.contains("\u00a0")
+            ? "; replace the file's non-breaking spaces (U+00A0) with spaces"
+            : "";
+    try (JsonParser parser = YAML.createParser(ObjectReadContext.empty(), text)) {
       while (parser.nextToken() != null) {
         if (parser.currentToken() == JsonToken.START_OBJECT) {
           while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
             settings.readProperty(parser, describeLine(file, parser));
           }
         } else if (hasValue(parser)) {
-          throw new ConfigurationException(describeLine(file, parser) + ": expected 'key: value'");
+          throw new ConfigurationException(
+              describeLine(file, parser) + ": expected 'key: value'" + hint);
         }
       }
     } catch (JacksonException e) {
       throw new ConfigurationException(
-          file + " is not valid YAML: " + e.getOriginalMessage().strip().replaceAll("[\\s^]+", " "),
+          file
+              + " is not valid YAML: "
+              + e.getOriginalMessage().strip().replaceAll("[\\s^]+", " ")
+              + hint,
           e);
     }
     settings.baseDirectory = file.resolveSibling("");

@@ -96,6 +96,7 @@ class NodeConfigTest {
   void rejectsFilesThatAreNotSettings() throws IOException {
     assertThatThrownBy(() -> parseText("node-id=4\n"))
         .hasMessageContaining("line 1: expected 'key: value'");
+    assertThatThrownBy(() -> parseText("node-id:\u00a04\n")).hasMessageContaining("U+00A0");
     assertThatThrownBy(() -> parseText("#".repeat(2 << 20)))
         .hasMessageContaining("size limit of 1MiB");
     Path file = Files.writeString(directory.resolve("wide.yaml"), MINIMAL, StandardCharsets.UTF_16);
