@@ -35,15 +35,26 @@ The collector's log showed the cause: 160 MiB survived every young collection, f
 The log cleaner's default buffer is 128 MiB. The two changes were measured only together. The brokers'
 JIT compilation takes about 10 s at 100,000/s.
 
+With those settings, and 16 MiB segments under size retention to bound the disk:
+
+| Run | Result |
+|---|---|
+| 100,000/s, 200,000/s and 300,000/s | p99 39, 19 and 136 ms. The first and last are mostly schedule delay (33 and 123 ms), on a 4 GiB initial generator heap |
+| Saturation, 512 B | 1,100,000/s, over only 5 s, which the page cache can absorb |
+| Saturation, 128 B | 1,840,000/s, and still rising after 9 s of warm-up |
+
 With fsync, 8 replica fetchers and 16 I/O threads:
 
 | Run | Result |
 |---|---|
 | Saturation, 64 partitions, 128 B and 512 B | 60,000/s and 65,000/s |
+| Saturation, 512 B, 2 clients, 512 KiB batches, 50 ms linger (busy) | 234,000/s on 64 partitions, 625,000/s on 6 |
+| Saturation, 128 B, 6 partitions, 20 ms linger (busy, barely warm) | 437,000/s |
 | 2,000/s | p99 18.7 ms, just within limits |
 | One synchronous sender | p50 3.2 ms |
 
-Body size does not matter there, because a request syncs each of its partitions in turn.
+The first row would have understated Kafka several times. Each batch of each partition costs an fsync, so
+fewer clients and partitions, which make batches larger, matter more than the body size.
 
 ## RocketMQ
 
@@ -56,6 +67,7 @@ so 4 queues a topic is the calculated minimum.
 | 8 queues, ParallelGC with default tenuring, 30 s route refresh | Mostly 6 to 21 ms from 6,000/s to 12,000/s, but 110 to 590 ms three times in 45 s |
 | ZGC, 10 min route refresh, offsets committed with pulls (busy) | 11 to 51 ms at 8,000/s, 24 to 154 ms at 12,000/s, 49 to 110 ms at 16,000/s |
 | The same with ParallelGC and tenuring threshold 1 (busy) | 21 to 70 ms at 12,000/s. The master pauses for 11 to 14 ms every 4 s |
+| The same with 12 queues | Median about 15 ms at 8,000/s and 11,000/s, 25 ms at 14,000/s and 33 ms at 17,000/s; single seconds of 47 to 111 ms at every rate |
 
 The collector was the first suspect for the long stalls, but no logged pause of the third run exceeded
 25 ms. The generator was itself up to 249 ms late in the first run, and the cause was not isolated.
