@@ -6,6 +6,7 @@ import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.BrokerEnvironment;
 import io.pomelo.broker.core.Dispatcher;
+import io.pomelo.broker.growth.GrowthService;
 import io.pomelo.broker.inspection.InspectionService;
 import io.pomelo.broker.producer.ProducerService;
 import io.pomelo.broker.producer.SessionTable;
@@ -20,6 +21,7 @@ import io.pomelo.broker.transaction.TransactionService;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.frame.RequestHandler;
+import io.pomelo.protocol.growth.GroupReport;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.MetadataUpdate;
 import io.pomelo.raft.machine.Proposer;
@@ -45,6 +47,7 @@ public final class Broker implements StateMachine, RequestHandler {
   private final TimerService timers;
   private final TransactionService transactions;
   private final ConsumerService consumers;
+  private final GrowthService growth;
   private final CompactedStore compacted;
   private final TimerBodyStore timerBodies;
   private final LiveRecords liveRecords;
@@ -97,6 +100,7 @@ public final class Broker implements StateMachine, RequestHandler {
     timers = new TimerService(context, checkpoint, queues, timerBodies);
     transactions = new TransactionService(context, checkpoint, queues, timers);
     consumers = new ConsumerService(context, checkpoint, queues);
+    growth = new GrowthService(context, queues, transactions, timers, consumers);
     SessionTable sessions = new SessionTable(context, checkpoint, transactions);
     liveRecords = new LiveRecords(dispatcher, transactions, timers, queues, compacted);
     diskUsage = new DiskUsage(context, queues, timers, compacted, liveRecords);
@@ -116,6 +120,7 @@ public final class Broker implements StateMachine, RequestHandler {
             new ProducerService(context, sessions, queues, timers, transactions, diskUsage, quotas),
             consumers,
             new InspectionService(context, queues, timers, transactions, consumers),
+            growth,
             new RetentionService(context, queues, consumers, diskUsage, quotas),
             quotas,
             // Last, so that a snapshot sends its large, long-lived files after the others.
@@ -134,6 +139,11 @@ public final class Broker implements StateMachine, RequestHandler {
   /** Returns a reader of all live records, compacted or not. */
   public RecordReader getRecordReader() {
     return timerBodies.getRecordReader();
+  }
+
+  /** Returns what the leader tells the controller about sealed queues. */
+  public GroupReport createReport() {
+    return growth.createReport();
   }
 
   public QueueTable getQueues() {

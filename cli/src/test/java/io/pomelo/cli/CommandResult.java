@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -20,6 +24,15 @@ public record CommandResult(int exitCode, String output, String errorOutput) {
             .setErr(new PrintWriter(errorOutput))
             .execute(Arrays.stream(arguments).map(Object::toString).toArray(String[]::new));
     return new CommandResult(exitCode, output.toString(), errorOutput.toString());
+  }
+
+  /** Runs {@code pomelo cluster} on {@code directory}, with JSON output. */
+  public static CommandResult runClusterCommand(
+      Path directory, String subcommand, Object... options) {
+    List<Object> arguments =
+        new ArrayList<>(List.of("cluster", subcommand, "--directory", directory, "--output=json"));
+    Collections.addAll(arguments, options);
+    return runCommand(arguments.toArray());
   }
 
   /** Asserts that the command succeeded, and parses its output. */

@@ -78,6 +78,9 @@ public interface AdminClient {
 
   DeadLetterAdmin getDeadLetters();
 
+  /** Returns the operations that split queues, and move them between broker groups. */
+  GrowthAdmin getGrowth();
+
   /** Returns the open transactions of all broker groups, oldest first. */
   default List<OpenTransaction> listTransactions() {
     return listTransactions(transaction -> true, Integer.MAX_VALUE);

@@ -148,7 +148,7 @@ class AdminClientTest {
     "order-17,INVALID_ARGUMENT",
     "1f2e3d4c-0-99999999999999999999,INVALID_ARGUMENT",
     "00000000-0-4096,CLUSTER_MISMATCH",
-    "1f2e3d4c-9-4096,CLUSTER_MISMATCH",
+    "1f2e3d4c-9-4096,GROUP_NOT_FOUND",
     "1F2E3D4C-1-4096,TRANSACTION_NOT_FOUND"
   })
   void refusesInvalidTransactionId(String transactionId, ErrorCode expectedCode) {

@@ -9,12 +9,18 @@ import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.frame.RequestHandler;
+import io.pomelo.protocol.growth.GroupReport;
+import io.pomelo.protocol.growth.SynchronizeGroupRequest;
+import io.pomelo.protocol.metadata.AddGroupRequest;
 import io.pomelo.protocol.metadata.AlterTopicRequest;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.DeleteTopicRequest;
 import io.pomelo.protocol.metadata.MetadataChangeRequest;
 import io.pomelo.protocol.metadata.MetadataChangeResponse;
+import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
+import io.pomelo.protocol.metadata.RebalanceRequest;
+import io.pomelo.protocol.metadata.SetGroupStatusRequest;
 import io.pomelo.protocol.metadata.UpdateNodeRequest;
 import io.pomelo.protocol.metadata.WatchMetadataRequest;
 import io.pomelo.raft.machine.Proposer;
@@ -22,18 +28,28 @@ import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Serves metadata changes and watches. A command's type is the code of its {@link FrameType}, and
- * its body is the request.
+ * Serves metadata changes and watches, and drives the moves of queues. A command is a {@link
+ * GrowthStep}, or else its type is the code of a {@link FrameType} and its body is the request.
  */
 public final class Controller implements StateMachine, RequestHandler {
   private static final String CHECKPOINT_SECTION = "controller";
 
+  /** The group id under which clients watch. */
+  private static final int NO_GROUP = -1;
+
   private final Proposer proposer;
+  private final Clock clock;
   private final MetadataCatalog catalog;
   private final MetadataWatches watches;
+
+  /** Present while this replica leads. */
+  private @Nullable GrowthDriver driver;
 
   /**
    * Restores the state from {@code checkpoint}, or starts at {@code initialMetadata} without one.
@@ -42,23 +58,49 @@ public final class Controller implements StateMachine, RequestHandler {
       ReplicatedLog log, Checkpoint checkpoint, ClusterMetadata initialMetadata, Clock clock) {
     ByteBuf section = checkpoint.getSection(CHECKPOINT_SECTION);
     this.proposer = new Proposer(log);
+    this.clock = clock;
     this.catalog =
         section == null ? new MetadataCatalog(initialMetadata) : MetadataCatalog.decode(section);
-    this.watches = new MetadataWatches(clock);
+    this.watches = new MetadataWatches(clock, catalog::getMetadataForGroup);
   }
 
   public ClusterMetadata getMetadata() {
     return catalog.getMetadata();
   }
 
+  /**
+   * Proposes a new list of controller nodes on the leader. The caller repeats it until it takes
+   * effect.
+   */
+  public void proposeControllerNodes(List<Integer> nodeIds) {
+    if (driver != null && catalog.getUnpublishedMove() == null) {
+      driver.proposeStep(GrowthStep.Action.SET_CONTROLLER_NODES, nodeIds);
+    }
+  }
+
   @Override
   public void handleRequest(Request request, ByteBuf body) {
-    if (request.type() == FrameType.WATCH_METADATA) {
-      handleWatch(request, request.decodeBody(body, WatchMetadataRequest::decode));
-    } else {
-      MetadataChangeRequest change =
-          request.decodeBody(body, source -> decodeChange(request.type(), source));
-      proposer.proposeRequest(request, request.type().getCode(), change);
+    switch (request.type()) {
+      case WATCH_METADATA ->
+          handleWatch(request, request.decodeBody(body, WatchMetadataRequest::decode), null);
+      case SYNCHRONIZE_GROUP -> {
+        SynchronizeGroupRequest synchronization =
+            request.decodeBody(body, SynchronizeGroupRequest::decode);
+        handleWatch(request, synchronization.watch(), synchronization.report());
+      }
+      case DESCRIBE_GROWTH -> {
+        if (proposer.checkLeadership(request)) {
+          request.sendResponse(Objects.requireNonNull(driver).describeGrowth());
+        }
+      }
+      default -> {
+        MetadataChangeRequest change =
+            request.decodeBody(body, source -> decodeChange(request.type(), source));
+        if (proposer.checkLeadership(request)) {
+          catalog.checkNoUnpublishedMove();
+          proposer.proposeRequest(request, request.type().getCode(), change);
+        }
+      }
     }
   }
 
@@ -69,33 +111,32 @@ public final class Controller implements StateMachine, RequestHandler {
 
   @Override
   public boolean apply(int commandType, ByteBuf body, long position, long timestampMs) {
-    MetadataChangeRequest change = decodeChange(FrameType.fromCode(commandType), body);
-    Request request = proposer.takeRequest(position);
-    try {
-      long version = catalog.applyChange(change);
-      if (request != null) {
-        request.sendResponse(new MetadataChangeResponse(version));
-      }
-    } catch (PomeloException e) {
-      if (request != null) {
-        request.sendError(e.getErrorCode(), e.getMessage());
-      }
+    if (commandType == GrowthStep.COMMAND_TYPE) {
+      applyStep(GrowthStep.decode(body));
+    } else {
+      applyChange(
+          decodeChange(FrameType.fromCode(commandType), body), proposer.takeRequest(position));
     }
+    watches.requestScan();
     return true;
   }
 
   @Override
   public void poll() {
-    watches.answerDueWatches(getMetadata());
+    watches.answerDueWatches();
+    if (driver != null) {
+      driver.poll();
+    }
   }
 
   @Override
   public void onLeadershipGained() {
-    // The leader has no duties other than answering requests.
+    driver = new GrowthDriver(catalog, proposer, clock);
   }
 
   @Override
   public void onLeadershipLost() {
+    driver = null;
     proposer.failPendingRequests();
     watches.failAllWatches();
   }
@@ -117,7 +158,33 @@ public final class Controller implements StateMachine, RequestHandler {
     // All state is on the heap.
   }
 
-  private void handleWatch(Request request, WatchMetadataRequest watch) {
+  private void applyStep(GrowthStep step) {
+    String refusal = null;
+    try {
+      catalog.applyStep(step);
+    } catch (PomeloException e) {
+      refusal = e.getMessage();
+    }
+    if (driver != null) {
+      driver.onStepApplied(step, refusal);
+    }
+  }
+
+  private void applyChange(MetadataChangeRequest change, @Nullable Request request) {
+    try {
+      long version = catalog.applyChange(change);
+      if (request != null) {
+        request.sendResponse(new MetadataChangeResponse(version));
+      }
+    } catch (PomeloException e) {
+      if (request != null) {
+        request.sendError(e.getErrorCode(), e.getMessage());
+      }
+    }
+  }
+
+  private void handleWatch(
+      Request request, WatchMetadataRequest watch, @Nullable GroupReport report) {
     UUID clusterId = getMetadata().getClusterId();
     if (!watch.clusterId().equals(clusterId)) {
       throw new PomeloException(
@@ -125,7 +192,10 @@ public final class Controller implements StateMachine, RequestHandler {
           "the controller belongs to cluster " + clusterId + ", not " + watch.clusterId());
     }
     if (proposer.checkLeadership(request)) {
-      watches.addWatch(request, watch, getMetadata());
+      if (report != null) {
+        Objects.requireNonNull(driver).addReport(report, watch.knownVersion());
+      }
+      watches.addWatch(request, watch, report == null ? NO_GROUP : report.groupId());
     }
   }
 
@@ -133,8 +203,12 @@ public final class Controller implements StateMachine, RequestHandler {
     return switch (type) {
       case CREATE_TOPIC -> CreateTopicRequest.decode(body);
       case ALTER_TOPIC -> AlterTopicRequest.decode(body);
+      case RAISE_QUEUE_COUNT -> RaiseQueueCountRequest.decode(body);
       case DELETE_TOPIC -> DeleteTopicRequest.decode(body);
       case UPDATE_NODE -> UpdateNodeRequest.decode(body);
+      case ADD_GROUP -> AddGroupRequest.decode(body);
+      case REBALANCE -> RebalanceRequest.decode(body);
+      case SET_GROUP_STATUS -> SetGroupStatusRequest.decode(body);
       default ->
           throw new PomeloException(
               ErrorCode.UNSUPPORTED_REQUEST, "the controller does not serve " + type);

@@ -6,45 +6,80 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.metadata.AddGroupRequest;
 import io.pomelo.protocol.metadata.AlterTopicRequest;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.DeleteTopicRequest;
 import io.pomelo.protocol.metadata.MetadataChangeRequest;
+import io.pomelo.protocol.metadata.MetadataUpdate;
 import io.pomelo.protocol.metadata.QueueRange;
+import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
+import io.pomelo.protocol.metadata.RebalanceRequest;
+import io.pomelo.protocol.metadata.SetGroupStatusRequest;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.metadata.UpdateNodeRequest;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
-/** The controller's replicated state: the metadata, id counters and recent operations' results. */
+/**
+ * The controller's replicated state: the metadata, id counters and recent operations' results.
+ *
+ * <p>The version that moves a group's queues is given to that group alone until it has applied the
+ * seal. Whoever has the version thus knows that the predecessors accept no further send, and no
+ * send to a successor can be acknowledged before a later one to its predecessor.
+ */
 final class MetadataCatalog implements Encodable {
   static final int MAX_REMEMBERED_OPERATIONS = 10_000;
   static final int MAX_TOPICS = 20_000;
 
+  /** A move that its source group has yet to apply. No other change can follow before that. */
+  record UnpublishedMove(int groupId, ClusterMetadata metadata) {}
+
   private final QueuePlacer placer;
+  private final TopologyEditor topologyEditor;
   private final SequencedMap<UUID, Long> versionsByOperationId = new LinkedHashMap<>();
   private ClusterMetadata metadata;
+  private @Nullable UnpublishedMove unpublishedMove;
   private int nextTopicId;
 
   MetadataCatalog(ClusterMetadata initialMetadata) {
-    this(initialMetadata, new QueuePlacer(), 0);
+    this(initialMetadata, new QueuePlacer(initialMetadata.getGroups()), new TopologyEditor(), 0);
   }
 
-  private MetadataCatalog(ClusterMetadata metadata, QueuePlacer placer, int nextTopicId) {
+  private MetadataCatalog(
+      ClusterMetadata metadata,
+      QueuePlacer placer,
+      TopologyEditor topologyEditor,
+      int nextTopicId) {
     this.metadata = metadata;
     this.placer = placer;
+    this.topologyEditor = topologyEditor;
     this.nextTopicId = nextTopicId;
   }
 
   static MetadataCatalog decode(ByteBuf source) {
     MetadataCatalog catalog =
         new MetadataCatalog(
-            ClusterMetadata.decode(source), QueuePlacer.decode(source), Wire.readVarInt(source));
+            ClusterMetadata.decode(source),
+            QueuePlacer.decode(source),
+            TopologyEditor.decode(source),
+            Wire.readVarInt(source));
     for (int remaining = Wire.readCount(source); remaining > 0; remaining--) {
       catalog.versionsByOperationId.put(Wire.readUuid(source), Wire.readVarLong(source));
+    }
+    if (source.readBoolean()) {
+      catalog.unpublishedMove =
+          new UnpublishedMove(
+              source.readInt(), catalog.metadata.applyUpdate(MetadataUpdate.decode(source)));
     }
     return catalog;
   }
@@ -53,6 +88,7 @@ final class MetadataCatalog implements Encodable {
   public void encode(ByteBuf target) {
     metadata.encode(target);
     placer.encode(target);
+    topologyEditor.encode(target);
     Wire.writeVarInt(target, nextTopicId);
     Wire.writeVarInt(target, versionsByOperationId.size());
     versionsByOperationId.forEach(
@@ -60,10 +96,34 @@ final class MetadataCatalog implements Encodable {
           Wire.writeUuid(target, operationId);
           Wire.writeVarLong(target, version);
         });
+    target.writeBoolean(unpublishedMove != null);
+    if (unpublishedMove != null) {
+      unpublishedMove
+          .metadata()
+          .getUpdateSince(metadata.getVersion())
+          .encode(target.writeInt(unpublishedMove.groupId()));
+    }
   }
 
+  /** Returns the newest version that every group and client may have. */
   ClusterMetadata getMetadata() {
     return metadata;
+  }
+
+  /** Returns the newest version that group {@code groupId} may have. */
+  ClusterMetadata getMetadataForGroup(int groupId) {
+    return unpublishedMove != null && unpublishedMove.groupId() == groupId
+        ? unpublishedMove.metadata()
+        : metadata;
+  }
+
+  @Nullable UnpublishedMove getUnpublishedMove() {
+    return unpublishedMove;
+  }
+
+  /** See {@link QueuePlacer#listPendingMoves}. An unpublished move is not included. */
+  Map<Integer, Set<Integer>> listPendingMoves() {
+    return placer.listPendingMoves(unpublishedMove == null ? metadata : unpublishedMove.metadata());
   }
 
   /**
@@ -76,14 +136,21 @@ final class MetadataCatalog implements Encodable {
     if (originalVersion != null) {
       return originalVersion;
     }
+    checkNoUnpublishedMove();
     metadata =
         switch (change) {
           case CreateTopicRequest create -> createTopic(create);
           case AlterTopicRequest alter ->
               metadata.alterTopic(
                   alter.name(), alter.overrideSettings(metadata.getTopic(alter.name()).config()));
-          case DeleteTopicRequest delete -> metadata.deleteTopic(delete.name());
-          case UpdateNodeRequest update -> TopologyChanges.updateNode(metadata, update.node());
+          case RaiseQueueCountRequest raise ->
+              raiseQueueCount(metadata.getTopic(raise.name()), raise.queueCount());
+          case DeleteTopicRequest delete -> deleteTopic(metadata.getTopic(delete.name()));
+          case UpdateNodeRequest update -> topologyEditor.updateNode(metadata, update.node());
+          case AddGroupRequest add -> topologyEditor.addGroup(metadata, add);
+          case RebalanceRequest _ -> topologyEditor.divideHashes(metadata, metadata.getGroups());
+          case SetGroupStatusRequest set ->
+              topologyEditor.setGroupStatus(metadata, set.groupId(), set.status());
         };
     versionsByOperationId.put(change.operationId(), metadata.getVersion());
     if (versionsByOperationId.size() > MAX_REMEMBERED_OPERATIONS) {
@@ -92,15 +159,78 @@ final class MetadataCatalog implements Encodable {
     return metadata.getVersion();
   }
 
+  /** Throws the retryable METADATA_STALE while a move waits for its source group. */
+  void checkNoUnpublishedMove() {
+    if (unpublishedMove != null) {
+      throw new PomeloException(
+          ErrorCode.METADATA_STALE,
+          "the controller waits for group "
+              + unpublishedMove.groupId()
+              + " to seal the queues that it hands over");
+    }
+  }
+
+  /**
+   * Applies {@code step} unless it is outdated.
+   *
+   * @throws PomeloException if a move exceeds a limit; the state is then unchanged
+   */
+  void applyStep(GrowthStep step) {
+    boolean isPublication = step.action() == GrowthStep.Action.PUBLISH_MOVE;
+    if (step.baseVersion() != metadata.getVersion() || isPublication != (unpublishedMove != null)) {
+      return;
+    }
+    switch (step.action()) {
+      case MOVE_QUEUES -> {
+        int groupId = step.ids().getFirst();
+        unpublishedMove =
+            new UnpublishedMove(
+                groupId,
+                metadata.changeLayouts(
+                    placer.moveQueues(groupId, topologyEditor.getRebalanceVersion(), metadata)));
+      }
+      case PUBLISH_MOVE -> {
+        metadata = Objects.requireNonNull(unpublishedMove).metadata();
+        unpublishedMove = null;
+      }
+      case REMOVE_RANGES -> metadata = removeRanges(step.ids());
+      case SET_CONTROLLER_NODES ->
+          metadata = metadata.changeTopology(metadata.getNodes(), metadata.getGroups(), step.ids());
+      case REMOVE_GROUP -> metadata = topologyEditor.removeGroup(metadata, step.ids().getFirst());
+    }
+  }
+
   private ClusterMetadata createTopic(CreateTopicRequest request) {
     if (metadata.findTopic(request.name()) != null) {
       throw new PomeloException(
           ErrorCode.TOPIC_EXISTS, "topic '" + request.name() + "' already exists");
     }
-    List<TopicMetadata> topics = metadata.listTopics();
-    Limits.checkLimit("cluster topic count", topics.size() + 1L, MAX_TOPICS, "topics");
-    List<QueueRange> ranges =
-        placer.placeQueues(nextTopicId, request.queueCount(), metadata.getGroups(), topics);
+    Limits.checkLimit("cluster topic count", metadata.getTopicCount() + 1L, MAX_TOPICS, "topics");
+    List<QueueRange> ranges = placer.placeQueues(nextTopicId, request.queueCount(), metadata);
     return metadata.createTopic(nextTopicId++, request.name(), request.config(), ranges);
+  }
+
+  private ClusterMetadata raiseQueueCount(TopicMetadata topic, int queueCount) {
+    if (queueCount < topic.getQueueCount()) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT,
+          "topic '%s' has %d queues, which cannot be lowered to %d"
+              .formatted(topic.name(), topic.getQueueCount(), queueCount));
+    }
+    return queueCount == topic.getQueueCount()
+        ? metadata
+        : metadata.changeLayouts(List.of(placer.splitQueues(topic, queueCount, metadata)));
+  }
+
+  private ClusterMetadata deleteTopic(TopicMetadata topic) {
+    placer.removeTopic(topic.topicId());
+    return metadata.deleteTopic(topic.name());
+  }
+
+  private ClusterMetadata removeRanges(List<Integer> idPairs) {
+    Set<List<Integer>> removed =
+        idPairs.stream().gather(Gatherers.windowFixed(2)).collect(Collectors.toSet());
+    return metadata.removeSealedRanges(
+        range -> removed.contains(List.of(range.groupId(), range.firstQueueId())));
   }
 }

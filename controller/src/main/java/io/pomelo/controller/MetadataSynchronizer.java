@@ -1,11 +1,6 @@
 package io.pomelo.controller;
 
-import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Clock;
-import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.frame.ErrorResponse;
-import io.pomelo.protocol.frame.FrameType;
-import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.MetadataUpdate;
 import io.pomelo.protocol.metadata.WatchMetadataRequest;
@@ -20,6 +15,9 @@ import java.util.function.Supplier;
  * holds one watch open at the controller leader and passes each update to a listener, which
  * proposes it to the group's log. It follows redirects, and otherwise tries the controller nodes in
  * rotation.
+ *
+ * <p>The controller may fail when only some groups have a version that seals queues, and sends then
+ * wait for the others. Without the controller, the groups therefore copy versions from each other.
  */
 public final class MetadataSynchronizer {
   static final int WATCH_TIMEOUT_MS = 1_000;
@@ -32,10 +30,20 @@ public final class MetadataSynchronizer {
   /** An update that the group has not applied after this long is requested again. */
   static final int APPLY_TIMEOUT_MS = 2_000;
 
-  /** Sends WATCH_METADATA requests. It needs no timeout of its own, and may drop a request. */
-  @FunctionalInterface
+  /** After this long without a response from the controller, other groups are asked too. */
+  static final int GOSSIP_DELAY_MS = 1_500;
+
+  static final int GOSSIP_INTERVAL_MS = 100;
+
+  /** No watch has this sequence, so the response of another group ends none. */
+  private static final long GOSSIP_SEQUENCE = -1;
+
+  /** Sends requests. It needs no timeout of its own, and may drop a request. */
   public interface RequestSender {
     void sendWatchRequest(int nodeId, WatchMetadataRequest request, ResponseCallback callback);
+
+    /** Asks a replica of some other group for its metadata. */
+    void queryOtherGroup(long knownVersion, ResponseCallback callback);
   }
 
   /** Receives the outcome of one request, at most once, on the replica thread. */
@@ -58,6 +66,7 @@ public final class MetadataSynchronizer {
   private boolean requestInFlight;
   private long proposedVersion;
   private long applyDeadlineNanos;
+  private long nextGossipNanos;
 
   /** The response deadline while a request is in flight, otherwise the earliest next request. */
   private long deadlineNanos;
@@ -76,36 +85,24 @@ public final class MetadataSynchronizer {
     this.sender = sender;
     this.updateListener = updateListener;
     this.deadlineNanos = clock.getMonotonicNanos();
-  }
-
-  /** Returns a sender that encodes watches for {@code transport}, and decodes their responses. */
-  public static RequestSender adaptSender(NodeRequestSender transport) {
-    return (nodeId, request, callback) ->
-        transport.sendRequest(
-            nodeId,
-            FrameType.WATCH_METADATA,
-            request,
-            new NodeRequestSender.Callback() {
-              @Override
-              public void onResponse(ByteBuf body) {
-                callback.onUpdate(MetadataUpdate.decode(body));
-              }
-
-              @Override
-              public void onFailure(ErrorCode errorCode, ErrorResponse error) {
-                callback.onFailure(error.leaderId());
-              }
-            });
+    this.nextGossipNanos = getTimeAfter(GOSSIP_DELAY_MS);
   }
 
   /** Sends the next watch if one is due. */
   public void poll() {
     long nowNanos = clock.getMonotonicNanos();
-    if (!isGroupLeader.getAsBoolean() || nowNanos - deadlineNanos < 0) {
+    if (!isGroupLeader.getAsBoolean()) {
       return;
     }
     ClusterMetadata metadata = appliedMetadata.get();
     if (metadata.getVersion() < proposedVersion && nowNanos - applyDeadlineNanos < 0) {
+      return;
+    }
+    if (nowNanos - nextGossipNanos >= 0) {
+      nextGossipNanos = getTimeAfter(GOSSIP_INTERVAL_MS);
+      sender.queryOtherGroup(metadata.getVersion(), new WatchCallback(GOSSIP_SEQUENCE));
+    }
+    if (nowNanos - deadlineNanos < 0) {
       return;
     }
     if (requestInFlight) {
@@ -140,6 +137,7 @@ public final class MetadataSynchronizer {
         updateListener.accept(update);
       }
       if (sequence == requestSequence) {
+        nextGossipNanos = getTimeAfter(GOSSIP_DELAY_MS);
         finishRequest(0);
       }
     }

@@ -10,37 +10,41 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 
 /** The unanswered WATCH_METADATA requests on the controller leader: at most one per connection. */
 final class MetadataWatches {
   /** The precision of timeouts. Between scans, a poll without a metadata change costs O(1). */
   private static final long SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private record Watch(Request request, long knownVersion, long deadlineNanos) {
+  private record Watch(Request request, int groupId, long knownVersion, long deadlineNanos) {
     void sendUpdate(ClusterMetadata metadata) {
       request.sendResponse(metadata.getUpdateSince(knownVersion));
     }
   }
 
   private final Clock clock;
+  private final IntFunction<ClusterMetadata> metadataByGroup;
   private final Map<ClientConnection, Watch> watches = new LinkedHashMap<>();
-  private long scannedVersion;
+  private boolean isScanRequested;
   private long lastScanNanos;
 
-  MetadataWatches(Clock clock) {
+  MetadataWatches(Clock clock, IntFunction<ClusterMetadata> metadataByGroup) {
+    this.metadataByGroup = metadataByGroup;
     this.clock = clock;
     this.lastScanNanos = clock.getMonotonicNanos();
   }
 
   /** Answers the connection's earlier watch, and this one too if its sender is behind. */
-  void addWatch(Request request, WatchMetadataRequest body, ClusterMetadata metadata) {
+  void addWatch(Request request, WatchMetadataRequest body, int groupId) {
+    ClusterMetadata metadata = metadataByGroup.apply(groupId);
     Watch earlierWatch = watches.remove(request.connection());
     if (earlierWatch != null) {
       earlierWatch.sendUpdate(metadata);
     }
     long deadlineNanos =
         clock.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(body.timeoutMs());
-    Watch watch = new Watch(request, body.knownVersion(), deadlineNanos);
+    Watch watch = new Watch(request, groupId, body.knownVersion(), deadlineNanos);
     if (watch.knownVersion() < metadata.getVersion()) {
       watch.sendUpdate(metadata);
     } else {
@@ -52,16 +56,22 @@ final class MetadataWatches {
     watches.remove(connection);
   }
 
-  /** Answers the watches that {@code metadata} satisfies, and those that have timed out. */
-  void answerDueWatches(ClusterMetadata metadata) {
+  /** Notes that the metadata may have changed. */
+  void requestScan() {
+    isScanRequested = true;
+  }
+
+  /** Answers the watches whose senders are behind, and those that have timed out. */
+  void answerDueWatches() {
     long nowNanos = clock.getMonotonicNanos();
-    if (metadata.getVersion() == scannedVersion && nowNanos - lastScanNanos < SCAN_INTERVAL_NANOS) {
+    if (!isScanRequested && nowNanos - lastScanNanos < SCAN_INTERVAL_NANOS) {
       return;
     }
-    scannedVersion = metadata.getVersion();
+    isScanRequested = false;
     lastScanNanos = nowNanos;
     for (Watch watch : List.copyOf(watches.values())) {
-      if (watch.knownVersion() < scannedVersion || nowNanos - watch.deadlineNanos() >= 0) {
+      ClusterMetadata metadata = metadataByGroup.apply(watch.groupId());
+      if (watch.knownVersion() < metadata.getVersion() || nowNanos - watch.deadlineNanos() >= 0) {
         removeWatch(watch.request().connection());
         watch.sendUpdate(metadata);
       }

@@ -72,9 +72,9 @@ class ControllerTest {
 
   @Test
   void deletedQueuesCountTowardTheLimitOfQueueIds() {
-    int queueCount = 3 * QueuePlacer.MAX_QUEUES_PER_GROUP;
+    int queueCount = 3 * QueueIdAllocator.MAX_QUEUES_PER_GROUP;
     for (int i = 0;
-        i < QueuePlacer.MAX_QUEUE_IDS_PER_GROUP / QueuePlacer.MAX_QUEUES_PER_GROUP;
+        i < QueueIdAllocator.MAX_QUEUE_IDS_PER_GROUP / QueueIdAllocator.MAX_QUEUES_PER_GROUP;
         i++) {
       createTopic("orders", queueCount);
       changeTopic(FrameType.DELETE_TOPIC, new DeleteTopicRequest(newOperationId(), "orders"));

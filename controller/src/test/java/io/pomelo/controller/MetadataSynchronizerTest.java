@@ -23,6 +23,7 @@ class MetadataSynchronizerTest {
   private final ManualClock clock = new ManualClock();
   private final ArrayDeque<SentWatch> sentWatches = new ArrayDeque<>();
   private final List<MetadataUpdate> proposals = new ArrayList<>();
+  private final List<ResponseCallback> groupQueries = new ArrayList<>();
   private boolean leader = true;
   private ClusterMetadata metadata =
       ClusterMetadata.createInitial(new UUID(1, 2), List.of(), List.of(0, 3, 6));
@@ -37,7 +38,18 @@ class MetadataSynchronizerTest {
           () -> leader,
           () -> metadata,
           () -> metadata.getControllerNodeIds(),
-          (nodeId, request, callback) -> sentWatches.add(new SentWatch(nodeId, request, callback)),
+          new MetadataSynchronizer.RequestSender() {
+            @Override
+            public void sendWatchRequest(
+                int nodeId, WatchMetadataRequest request, ResponseCallback callback) {
+              sentWatches.add(new SentWatch(nodeId, request, callback));
+            }
+
+            @Override
+            public void queryOtherGroup(long knownVersion, ResponseCallback callback) {
+              groupQueries.add(callback);
+            }
+          },
           proposals::add);
 
   @Test
@@ -57,6 +69,18 @@ class MetadataSynchronizerTest {
 
     assertThat(pollAfter(MetadataSynchronizer.APPLY_TIMEOUT_MS).request().knownVersion())
         .isEqualTo(1);
+  }
+
+  @Test
+  void copiesFromOtherGroupsOnlyWhileTheControllerIsSilent() {
+    pollAfter(1000).callback().onUpdate(metadata.getUpdateSince(1));
+    pollAfter(1000);
+    assertThat(groupQueries).isEmpty();
+
+    pollAfter(MetadataSynchronizer.GOSSIP_DELAY_MS);
+    groupQueries.getFirst().onUpdate(update);
+
+    assertThat(proposals).containsExactly(update);
   }
 
   @Test

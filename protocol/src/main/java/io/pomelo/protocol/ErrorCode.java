@@ -42,6 +42,10 @@ public enum ErrorCode {
 
   TOPIC_NOT_FOUND(40),
   TOPIC_EXISTS(41),
+  /** The queue has successors. Load the metadata, and send the message to one of them. */
+  QUEUE_SEALED(42),
+  /** The broker group has been removed, or has never existed. */
+  GROUP_NOT_FOUND(43),
 
   SESSION_EXPIRED(60),
   /** The request's epoch is not the session's current epoch. */

@@ -135,6 +135,16 @@ public final class Wire {
     return Collections.unmodifiableList(elements);
   }
 
+  /** Reads one byte that is an index into {@code constants}. */
+  public static <E extends Enum<E>> E readEnum(ByteBuf source, List<E> constants) {
+    int code = source.readUnsignedByte();
+    if (code >= constants.size()) {
+      throw newMalformedException(
+          "unknown " + constants.get(0).getDeclaringClass().getSimpleName() + " " + code);
+    }
+    return constants.get(code);
+  }
+
   public static void writeErrorCode(ByteBuf target, ErrorCode errorCode) {
     target.writeShort(errorCode.getCode());
   }

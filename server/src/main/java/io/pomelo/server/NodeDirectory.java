@@ -13,7 +13,9 @@ import io.pomelo.storage.directory.DataDirectory;
 import io.pomelo.storage.directory.NodeAssignment;
 import io.pomelo.storage.file.ChecksummedFile;
 import io.pomelo.storage.file.FileFormat;
+import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.FileSystem;
+import io.pomelo.storage.file.OpenMode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -30,6 +32,9 @@ import org.slf4j.LoggerFactory;
 public final class NodeDirectory implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeDirectory.class);
   private static final FileFormat PLAN_FORMAT = new FileFormat("PPLN", 1);
+
+  /** An empty file, on a node that has created a controller replica after the bootstrap. */
+  private static final String CONTROLLER_MARKER = "controller-created";
 
   private final Path path;
   private final FileSystem fileSystem;
@@ -66,6 +71,27 @@ public final class NodeDirectory implements AutoCloseable {
       throw new CorruptionException(file, 0, "the file is missing");
     }
     return BootstrapPlan.decode(payload);
+  }
+
+  /**
+   * Returns whether the data directory of node {@code nodeId} has, or must have, a controller
+   * replica.
+   */
+  public static boolean hasController(
+      Path path, FileSystem fileSystem, BootstrapPlan plan, int nodeId) throws IOException {
+    return plan.controllerNodeIds().contains(nodeId)
+        || fileSystem.exists(path.resolve(CONTROLLER_MARKER));
+  }
+
+  /**
+   * Records that the files of an added controller replica are complete, before it takes part in
+   * Raft.
+   */
+  void recordController() throws IOException {
+    try (FileHandle marker = fileSystem.open(path.resolve(CONTROLLER_MARKER), OpenMode.WRITE)) {
+      marker.sync();
+    }
+    fileSystem.syncDirectory(path);
   }
 
   Path getPath() {

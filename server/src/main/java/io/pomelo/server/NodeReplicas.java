@@ -3,6 +3,7 @@ package io.pomelo.server;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.Broker;
 import io.pomelo.controller.Controller;
+import io.pomelo.controller.MetadataRequests;
 import io.pomelo.controller.MetadataSynchronizer;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.frame.NodeRequestSender;
@@ -14,6 +15,7 @@ import io.pomelo.raft.ReplicaStatus;
 import io.pomelo.server.transport.PeerFrameType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -24,29 +26,31 @@ public final class NodeReplicas {
   private static final int ANY_NODE = -1;
 
   private final Replica<Broker> broker;
-  private final @Nullable Replica<Controller> controller;
+  private final ControllerHost controllerHost;
+  private final NodeRequestSender requestSender;
   private final List<Replica<?>> replicas = new ArrayList<>();
   private final MetadataSynchronizer synchronizer;
 
   NodeReplicas(
+      int groupId,
       Replica<Broker> broker,
-      @Nullable Replica<Controller> controller,
+      ControllerHost controllerHost,
       Clock clock,
       Supplier<Topology> topology,
       NodeRequestSender requestSender) {
     this.broker = broker;
-    this.controller = controller;
+    this.controllerHost = controllerHost;
+    this.requestSender = requestSender;
     replicas.add(broker);
-    if (controller != null) {
-      replicas.add(controller);
-    }
+    Optional.ofNullable(controllerHost.getOpenReplica()).ifPresent(replicas::add);
     synchronizer =
         new MetadataSynchronizer(
             clock,
             broker::isLeader,
             () -> getBroker().getMetadata(),
             () -> topology.get().controllerNodeIds(),
-            MetadataSynchronizer.adaptSender(requestSender),
+            new MetadataRequests(
+                groupId, requestSender, topology, () -> getBroker().createReport()),
             update -> getBroker().proposeMetadataUpdate(update));
   }
 
@@ -58,6 +62,7 @@ public final class NodeReplicas {
   /** Returns the newer of the two replicas' topologies. */
   Topology getAppliedTopology() {
     Topology brokerTopology = getBroker().getMetadata().getTopology();
+    Replica<Controller> controller = controllerHost.getOpenReplica();
     Topology controllerTopology =
         controller == null
             ? brokerTopology
@@ -68,7 +73,7 @@ public final class NodeReplicas {
   }
 
   Optional<Controller> findController() {
-    return Optional.ofNullable(controller).map(Replica::getStateMachine);
+    return Optional.ofNullable(controllerHost.getOpenReplica()).map(Replica::getStateMachine);
   }
 
   public Replica<Broker> getBrokerReplica() {
@@ -76,15 +81,20 @@ public final class NodeReplicas {
   }
 
   public Optional<Replica<Controller>> findControllerReplica() {
-    return Optional.ofNullable(controller);
+    return Optional.ofNullable(controllerHost.getListedReplica());
   }
 
   public void poll() {
+    if (controllerHost.poll()) {
+      replicas.add(Objects.requireNonNull(controllerHost.getOpenReplica()));
+    }
     synchronizer.poll();
+    getBroker().getConsumers().getHandover().requestSubscribers(requestSender);
     replicas.forEach(Replica::poll);
   }
 
   void handlePeerMessage(PeerFrameType type, int sourceNodeId, ByteBuf message) {
+    Replica<Controller> controller = controllerHost.getOpenReplica();
     if (type == PeerFrameType.BROKER_MESSAGE) {
       broker.handlePeerMessage(sourceNodeId, message);
     } else if (controller != null) {
@@ -114,7 +124,9 @@ public final class NodeReplicas {
   }
 
   @Nullable ReplicaSummary summarizeController() {
-    return controller == null ? null : summarizeStatus(controller.getStatus());
+    return findControllerReplica()
+        .map(replica -> summarizeStatus(replica.getStatus()))
+        .orElse(null);
   }
 
   public void close() {

@@ -4,6 +4,7 @@ import io.pomelo.broker.Broker;
 import io.pomelo.broker.core.BrokerEnvironment;
 import io.pomelo.controller.Controller;
 import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.NodeDescriptor;
@@ -15,8 +16,13 @@ import io.pomelo.raft.Voter;
 import io.pomelo.server.transport.PeerFrameType;
 import io.pomelo.storage.StorageExecutors;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Opens the replicas that a bootstrap plan gives this node. */
 public final class ReplicaFactory {
@@ -38,14 +44,28 @@ public final class ReplicaFactory {
   NodeReplicas openReplicas(BootstrapPlan plan, Supplier<Topology> topology) throws IOException {
     ClusterMetadata initialMetadata = plan.createInitialMetadata();
     Replica<Broker> broker = openBroker(plan, initialMetadata);
-    Replica<Controller> controller =
-        plan.controllerNodeIds().contains(localNode.nodeId())
-            ? openController(plan, initialMetadata)
+    Replica<Controller> existingController =
+        NodeDirectory.hasController(
+                directory.getPath(), environment.fileSystem(), plan, localNode.nodeId())
+            ? openController(
+                directory.resolveReplicaDirectory(CONTROLLER_NAME), plan, initialMetadata)
             : null;
+    ControllerHost controller =
+        new ControllerHost(
+            localNode.nodeId(),
+            topology,
+            environment.clock(),
+            existingController,
+            () -> addController(plan, initialMetadata));
     directory.recordAssignment(plan);
     broker.addScrubTask(() -> directory.repairFiles(plan));
     return new NodeReplicas(
-        broker, controller, environment.clock(), topology, environment.requestSender());
+        localNode.groupId(),
+        broker,
+        controller,
+        environment.clock(),
+        topology,
+        environment.requestSender());
   }
 
   private Replica<Broker> openBroker(BootstrapPlan plan, ClusterMetadata initialMetadata)
@@ -63,7 +83,7 @@ public final class ReplicaFactory {
     return Replica.open(
         directory.resolveReplicaDirectory(BROKER_NAME),
         createIdentity(plan),
-        selectVoters(plan, node -> node.groupId() == localNode.groupId()),
+        selectBrokerVoters(plan),
         limits.brokerReplica(),
         createEnvironment(environment.brokerExecutors(), PeerFrameType.BROKER_MESSAGE),
         (log, checkpoint, recordReader, retention, stateDirectory) ->
@@ -71,10 +91,26 @@ public final class ReplicaFactory {
                 brokerEnvironment, stateDirectory, log, checkpoint, recordReader, retention));
   }
 
-  private Replica<Controller> openController(BootstrapPlan plan, ClusterMetadata initialMetadata)
+  /** The files of an interrupted attempt have never taken part in Raft, and are discarded. */
+  private Replica<Controller> addController(BootstrapPlan plan, ClusterMetadata initialMetadata)
+      throws IOException {
+    Path replicaDirectory = directory.getPath().resolve(CONTROLLER_NAME);
+    environment.fileSystem().deleteRecursively(replicaDirectory);
+    Replica<Controller> replica = openController(replicaDirectory, plan, initialMetadata);
+    try {
+      directory.recordController();
+    } catch (IOException e) {
+      replica.close();
+      throw e;
+    }
+    return replica;
+  }
+
+  private Replica<Controller> openController(
+      Path replicaDirectory, BootstrapPlan plan, ClusterMetadata initialMetadata)
       throws IOException {
     return Replica.open(
-        directory.resolveReplicaDirectory(CONTROLLER_NAME),
+        replicaDirectory,
         createIdentity(plan),
         selectVoters(plan, node -> plan.controllerNodeIds().contains(node.nodeId())),
         limits.controllerReplica(),
@@ -85,6 +121,21 @@ public final class ReplicaFactory {
 
   private ReplicaIdentity createIdentity(BootstrapPlan plan) {
     return new ReplicaIdentity(plan.clusterId(), localNode.nodeId(), localNode.directoryId());
+  }
+
+  /** The first voters of a group that was added later are in the topology instead. */
+  private Membership selectBrokerVoters(BootstrapPlan plan) {
+    List<UUID> directoryIds =
+        Objects.requireNonNull(plan.topology().findGroup(localNode.groupId()))
+            .initialDirectoryIds();
+    if (directoryIds.isEmpty()) {
+      return selectVoters(plan, node -> node.groupId() == localNode.groupId());
+    }
+    List<NodeMetadata> nodes = plan.topology().listGroupNodes(localNode.groupId());
+    return new Membership(
+        IntStream.range(0, nodes.size())
+            .mapToObj(index -> new Voter(nodes.get(index).nodeId(), directoryIds.get(index)))
+            .toList());
   }
 
   private static Membership selectVoters(BootstrapPlan plan, Predicate<NodeDescriptor> isMember) {

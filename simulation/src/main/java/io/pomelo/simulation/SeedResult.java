@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record SeedResult(
     long seed,
+    boolean hasGrowth,
     long traceHash,
     long virtualNanos,
     Map<Enum<?>, Long> counts,
@@ -27,6 +28,7 @@ public record SeedResult(
         + (cause instanceof SimulationFailure ? cause.getMessage() : cause.toString())
         + "\n  reproduce with: bin/simulate --first-seed "
         + seed
-        + " --seed-count 1 --trace";
+        + " --seed-count 1 --trace"
+        + (hasGrowth ? " --growth" : "");
   }
 }

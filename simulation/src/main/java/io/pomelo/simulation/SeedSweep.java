@@ -56,7 +56,7 @@ final class SeedSweep {
     try {
       return result.get(SEED_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
     } catch (ExecutionException | TimeoutException e) {
-      return new SeedResult(seed, 0, 0, Map.of(), e);
+      return new SeedResult(seed, false, 0, 0, Map.of(), e);
     }
   }
 }

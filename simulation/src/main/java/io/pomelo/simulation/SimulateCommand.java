@@ -49,6 +49,11 @@ public final class SimulateCommand implements Callable<Integer> {
   private boolean isTraced;
 
   @Option(
+      names = "--growth",
+      description = "Also splits queues, and adds and removes groups, during the faults.")
+  private boolean hasGrowth;
+
+  @Option(
       names = {"-h", "--help"},
       usageHelp = true,
       description = "Shows this help.")
@@ -91,7 +96,7 @@ public final class SimulateCommand implements Callable<Integer> {
         firstSeed,
         seedCount,
         isTraced ? 1 : threadCount,
-        seed -> Simulation.runSeed(seed, isTraced ? output : null),
+        seed -> Simulation.runSeed(seed, hasGrowth, isTraced ? output : null),
         result -> {
           report.addResult(result);
           printFailure(result);

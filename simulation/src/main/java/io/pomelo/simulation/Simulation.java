@@ -12,6 +12,7 @@ import io.pomelo.simulation.cluster.NodeInstance;
 import io.pomelo.simulation.cluster.SimulatedCluster;
 import io.pomelo.simulation.fault.FaultScheduler;
 import io.pomelo.simulation.fault.FaultSettings;
+import io.pomelo.simulation.growth.GrowthOperator;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.LogCapture;
 import io.pomelo.simulation.kernel.SeededRandom;
@@ -36,13 +37,22 @@ public final class Simulation {
   private final FaultScheduler faults;
   private final InvariantChecker invariants;
   private final DiskChecker disks;
+  private @Nullable GrowthOperator operator;
 
   /** Creates a run that starts with {@link #startCluster} and ends with {@link #finishRun}. */
   public Simulation(
       Kernel kernel, ClusterSettings clusterSettings, WorkloadSettings workloadSettings) {
+    this(kernel, clusterSettings, workloadSettings, 0);
+  }
+
+  private Simulation(
+      Kernel kernel,
+      ClusterSettings clusterSettings,
+      WorkloadSettings workloadSettings,
+      int spareGroupCount) {
     LogCapture.installFilter();
     this.kernel = kernel;
-    cluster = new SimulatedCluster(kernel, clusterSettings);
+    cluster = new SimulatedCluster(kernel, clusterSettings, spareGroupCount);
     workload = new SimulatedWorkload(kernel, cluster, workloadSettings);
     faults = new FaultScheduler(kernel, cluster, workload);
     invariants = new InvariantChecker(kernel);
@@ -58,15 +68,27 @@ public final class Simulation {
    * that is null.
    */
   public static SeedResult runSeed(long seed, @Nullable PrintWriter traceOutput) {
+    return runSeed(seed, /* hasGrowth= */ false, traceOutput);
+  }
+
+  /**
+   * With {@code hasGrowth}, queues are also split, and groups added and removed, during the faults.
+   */
+  public static SeedResult runSeed(
+      long seed, boolean hasGrowth, @Nullable PrintWriter traceOutput) {
     Kernel kernel = new Kernel(seed, traceOutput);
     Simulation simulation =
         new Simulation(
             kernel,
             drawSettings(kernel, ClusterSettings::drawSettings),
-            drawSettings(kernel, WorkloadSettings::drawSettings));
+            drawSettings(kernel, WorkloadSettings::drawSettings),
+            hasGrowth ? kernel.getRandom().nextInt(1, 3) : 0);
     RuntimeException failure = null;
     try {
       simulation.startCluster();
+      if (hasGrowth) {
+        simulation.startGrowth();
+      }
       simulation.faults.runRandomFaults(
           drawSettings(kernel, FaultSettings::drawSettings), FAULT_PHASE_NANOS);
       simulation.finishRun();
@@ -75,10 +97,14 @@ public final class Simulation {
       kernel
           .getTrace()
           .recordEvent(
-              "simulator", "failed with these replicas:\n" + simulation.cluster.describeReplicas());
+              "simulator",
+              "failed with these replicas:\n"
+                  + simulation.cluster.describeReplicas()
+                  + (hasGrowth ? "\n  " + simulation.operator : ""));
     }
     return new SeedResult(
         seed,
+        hasGrowth,
         kernel.getTrace().getHash(),
         kernel.getTimeNanos(),
         kernel.getTrace().getCounts(),
@@ -109,6 +135,12 @@ public final class Simulation {
     runUntil("every group has a leader", cluster::isHealthy);
     workload.startApplications();
     faults.startHealthChecks();
+  }
+
+  private void startGrowth() {
+    workload.getChecker().expectSealedQueues();
+    operator = new GrowthOperator(kernel, cluster, workload);
+    operator.startOperations();
   }
 
   /**
@@ -144,6 +176,11 @@ public final class Simulation {
             !workload.hasIncompleteCalls()
                 && cluster.isIdle()
                 && cluster.allBrokersMatch(Simulation::isDrained));
+    if (operator != null) {
+      // Sealed queues stay until their messages expire.
+      faults.skipToLastTimer();
+      runUntil("all moves and removals are complete", operator::isSettled);
+    }
     // The checker does not miss a timer that could still be on time.
     faults.skipToLastTimer();
     workload.checkCompleteHistory();
@@ -154,16 +191,16 @@ public final class Simulation {
     runUntil("all clients have closed", workload::haveClientsExited);
     disks.awaitRepairs();
     runUntil("the cluster is idle", cluster::isIdle);
-    invariants.checkFinalState();
+    invariants.checkFinalState(cluster.listMachinesInService());
     Runnable restart = stopNodes();
-    if (cluster.getMachines().stream().anyMatch(disks::hasUnrepairedDamage)) {
+    if (cluster.listMachinesInService().stream().anyMatch(disks::hasUnrepairedDamage)) {
       // The verifier sees a file only once a checkpoint lists it, which may be the last one.
       restart.run();
       runUntil("all nodes have restarted", cluster::isHealthy);
       disks.awaitRepairs();
       stopNodes();
     }
-    cluster.getMachines().forEach(disks::checkDisk);
+    cluster.listMachinesInService().forEach(disks::checkDisk);
     kernel.runFor(0);
   }
 
@@ -186,6 +223,7 @@ public final class Simulation {
   private static boolean isDrained(Broker broker) {
     QueueTable queues = broker.getQueues();
     return broker.getTransactions().getOpenCount() == 0
+        && !queues.getSeals().hasInheritances()
         && broker.getTimers().getPendingCount() == 0
         && IntStream.range(0, queues.getQueueIdLimit())
             .allMatch(

@@ -2,6 +2,7 @@ package io.pomelo.simulation;
 
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.simulation.fault.FaultType;
+import io.pomelo.simulation.growth.GrowthEvent;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.RecoveryPath;
 import java.io.PrintWriter;
@@ -110,6 +111,9 @@ final class SweepReport {
     Map<String, List<? extends Enum<?>>> sections = new LinkedHashMap<>();
     sections.put("faults", List.of(FaultType.values()));
     sections.put("recovery_paths", List.of(RecoveryPath.values()));
+    if (Arrays.stream(GrowthEvent.values()).anyMatch(frequencies::containsKey)) {
+      sections.put("growth", List.of(GrowthEvent.values()));
+    }
     sections.put(
         "error_responses",
         Arrays.stream(ErrorCode.values()).filter(frequencies::containsKey).toList());

@@ -3,6 +3,7 @@ package io.pomelo.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.simulation.fault.FaultType;
+import io.pomelo.simulation.growth.GrowthEvent;
 import io.pomelo.simulation.kernel.RecoveryPath;
 import java.util.Arrays;
 import java.util.List;
@@ -38,6 +39,22 @@ class FixedSeedsTest {
       assertThat(report.listFailures()).isEmpty();
     }
     assertThat(listUnreachedEvents(report)).as("faults and paths that no seed reached").isEmpty();
+  }
+
+  @Test
+  @Timeout(value = 10, unit = TimeUnit.MINUTES)
+  void firstSeedsWithGrowthPassAndReachEveryOperation() throws InterruptedException {
+    SweepReport report = new SweepReport(0);
+
+    SeedSweep.runSeeds(
+        0,
+        BATCH_SIZE,
+        THREAD_COUNT,
+        seed -> Simulation.runSeed(seed, /* hasGrowth= */ true, null),
+        report::addResult);
+
+    assertThat(report.listFailures()).isEmpty();
+    assertThat(GrowthEvent.values()).allMatch(event -> report.countSeeds(event) > 0, "was reached");
   }
 
   private static List<Enum<?>> listUnreachedEvents(SweepReport report) {

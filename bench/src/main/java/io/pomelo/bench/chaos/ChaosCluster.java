@@ -20,6 +20,7 @@ final class ChaosCluster implements AutoCloseable {
   final RelayNetwork network;
   final ClusterProbe probe;
 
+  private final boolean relayed;
   private @Nullable ProcessPause pause;
 
   /**
@@ -29,18 +30,29 @@ final class ChaosCluster implements AutoCloseable {
   ChaosCluster(LocalClusterBuilder builder, boolean relayed) throws IOException {
     nodes = (relayed ? builder.listenHost(LISTEN_HOST) : builder).build();
     probe = new ClusterProbe(nodes);
-    List<Relay> relays = new ArrayList<>();
-    for (NodeConfig config : nodes.getConfigs()) {
-      relays.add(createRelay(config.nodeId(), false, config.clientAddress()));
-      relays.add(createRelay(config.nodeId(), true, config.peerAddress()));
-    }
-    network = new RelayNetwork(relayed ? relays : List.of());
+    this.relayed = relayed;
+    network = new RelayNetwork(createRelays(nodes.listNodeIds()));
   }
 
   /** Returns when the cluster accepts sends. */
   void startCluster() throws IOException, InterruptedException {
     network.startListening(probe.listNodeIds());
     nodes.startNodes();
+  }
+
+  /** Starts and creates a group without keys, and returns its id. */
+  int addGroup() throws IOException, InterruptedException {
+    List<Integer> nodeIds = nodes.configureGroups(1);
+    network.addRelays(createRelays(nodeIds));
+    network.startListening(nodeIds);
+    nodes.createGroups(nodeIds);
+    return nodes.getConfigs().getLast().groupId();
+  }
+
+  /** Stops the nodes of a group that the controller has removed. */
+  void retireGroup(int groupId) throws IOException {
+    network.stopListening(probe.listNodeIds(groupId));
+    nodes.retireGroup(groupId);
   }
 
   /** Starts nodes that have exited, and returns when they answer. */
@@ -81,6 +93,16 @@ final class ChaosCluster implements AutoCloseable {
       network.unblockLinks();
       resumeNodes();
     }
+  }
+
+  private List<Relay> createRelays(List<Integer> nodeIds) throws IOException {
+    List<Relay> relays = new ArrayList<>();
+    for (int nodeId : relayed ? nodeIds : List.<Integer>of()) {
+      NodeConfig config = nodes.getConfigs().get(nodeId);
+      relays.add(createRelay(nodeId, false, config.clientAddress()));
+      relays.add(createRelay(nodeId, true, config.peerAddress()));
+    }
+    return relays;
   }
 
   private static Relay createRelay(int nodeId, boolean peerPort, HostPort advertised)

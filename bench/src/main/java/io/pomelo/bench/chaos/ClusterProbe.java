@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 
 /** Queries the nodes on their listening addresses, which no partition affects. Thread-safe. */
 final class ClusterProbe {
@@ -28,12 +27,12 @@ final class ClusterProbe {
     this.configs = cluster.getConfigs();
   }
 
-  int getGroupCount() {
-    return configs.size() / NodeConfig.NODES_PER_GROUP;
+  List<Integer> listGroupIds() {
+    return listNodeIds().stream().map(nodeId -> configs.get(nodeId).groupId()).distinct().toList();
   }
 
   List<Integer> listNodeIds() {
-    return configs.stream().map(NodeConfig::nodeId).toList();
+    return cluster.listNodeIds();
   }
 
   List<Integer> listNodeIds(int groupId) {
@@ -106,8 +105,8 @@ final class ClusterProbe {
   }
 
   private List<List<ReplicaSummary>> groupBrokerReplicas(Collection<NodeStatus> statuses) {
-    return IntStream.range(0, getGroupCount())
-        .mapToObj(
+    return listGroupIds().stream()
+        .map(
             groupId ->
                 statuses.stream()
                     .filter(status -> status.node().groupId() == groupId)
@@ -119,7 +118,8 @@ final class ClusterProbe {
 
   private Collection<NodeStatus> fetchStatuses() {
     return NodeClient.fetchStatuses(
-            configs.stream()
+            listNodeIds().stream()
+                .map(configs::get)
                 .map(config -> new HostPort(config.listenHost(), config.clientAddress().port()))
                 .toList())
         .values();

@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Injects one fault after another into a running workload, and requires a full recovery after each.
@@ -32,6 +33,7 @@ final class FaultInjector implements AutoCloseable {
   /** A higher median latency means that the generator or the consumers still have a backlog. */
   private static final long CAUGHT_UP_LATENCY_MS = 1_000;
 
+  private final ChaosCluster cluster;
   private final ClusterProbe probe;
   private final BenchRun run;
   private final DisruptionMeter meter;
@@ -43,12 +45,16 @@ final class FaultInjector implements AutoCloseable {
 
   private OptionalLong finalPeriodStartNanos = OptionalLong.empty();
 
+  /** Created for the first growth operation, since it makes the checker expect sealed queues. */
+  private @Nullable GrowthSteps growthSteps;
+
   FaultInjector(
       ChaosCluster cluster,
       ChaosDriver driver,
       BenchRun run,
       DisruptionMeter meter,
       Consumer<String> eventListener) {
+    this.cluster = cluster;
     this.probe = cluster.probe;
     this.run = run;
     this.meter = meter;
@@ -92,6 +98,9 @@ final class FaultInjector implements AutoCloseable {
   @Override
   public void close() {
     tasks.close();
+    if (growthSteps != null) {
+      growthSteps.close();
+    }
   }
 
   private InjectedFault injectFault(PlannedFault planned, Duration gap)
@@ -123,7 +132,7 @@ final class FaultInjector implements AutoCloseable {
     Thread.sleep(planned.duration());
 
     long endNanos = System.nanoTime();
-    // The client fault ends concurrently, because either part may wait for the other.
+    // The parts end concurrently, because any of them may wait for another.
     endTasks.stream().skip(1).forEach(tasks::startTask);
     endTasks.getFirst().run();
     awaitRecovery();
@@ -160,13 +169,21 @@ final class FaultInjector implements AutoCloseable {
 
   private List<PreparedFault> prepareParts(FaultStep step, RandomGenerator random)
       throws IOException, InterruptedException {
-    if (step.kind().isClientFault()) {
-      return List.of(clientFaults.prepareFault(step.kind(), random));
+    List<PreparedFault> parts = new ArrayList<>();
+    if (step.growth() != null) {
+      if (growthSteps == null) {
+        growthSteps = new GrowthSteps(cluster, run);
+      }
+      parts.add(growthSteps.prepareOperation(step.growth(), random));
     }
-    PreparedFault nodeFault = nodeFaults.prepareFault(step, random);
-    return step.concurrentKind() == null
-        ? List.of(nodeFault)
-        : List.of(nodeFault, clientFaults.prepareFault(step.concurrentKind(), random));
+    parts.add(
+        step.kind().isClientFault()
+            ? clientFaults.prepareFault(step.kind(), random)
+            : nodeFaults.prepareFault(step, random));
+    if (step.concurrentKind() != null) {
+      parts.add(clientFaults.prepareFault(step.concurrentKind(), random));
+    }
+    return parts;
   }
 
   private boolean hasCaughtUp() {

@@ -43,7 +43,8 @@ final class NodeFaults {
 
   private List<Integer> selectNodes(FaultStep step, RandomGenerator random)
       throws IOException, InterruptedException {
-    int groupId = random.nextInt(cluster.probe.getGroupCount());
+    List<Integer> groupIds = cluster.probe.listGroupIds();
+    int groupId = groupIds.get(random.nextInt(groupIds.size()));
     int leaderId = cluster.nodes.awaitLeader(groupId);
     List<Integer> followerIds = new ArrayList<>(cluster.probe.listNodeIds(groupId));
     followerIds.removeIf(nodeId -> nodeId == leaderId);

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,7 +55,11 @@ final class RelayNetwork implements AutoCloseable {
   private final Set<RelayedConnection> connections = ConcurrentHashMap.newKeySet();
 
   RelayNetwork(List<Relay> relays) {
-    this.relays = relays;
+    this.relays = new CopyOnWriteArrayList<>(relays);
+  }
+
+  void addRelays(List<Relay> newRelays) {
+    relays.addAll(newRelays);
   }
 
   /** Binds the advertised addresses of the nodes. */

@@ -35,6 +35,7 @@ public final class PromiseChecker {
   private final RecentMessages recentMessages;
   private final RedeliveryChecker redeliveryChecker;
   private final TimerChecker timerChecker;
+  private volatile boolean mayHaveSealedQueues;
 
   /** Creates a checker for consumer {@code groups} that each subscribe to every topic. */
   public PromiseChecker(int runId, List<String> groups) {
@@ -157,6 +158,14 @@ public final class PromiseChecker {
     violations.addViolation(
         ViolationType.DECISION_CONFLICT,
         "the broker rejected the decision " + transaction.state + " for " + transaction.messages);
+  }
+
+  /**
+   * Declares that queues may be split or moved from now on. A sealed queue fires its timers
+   * independently of its successors, so timers are then ordered only within their queue.
+   */
+  public void expectSealedQueues() {
+    mayHaveSealedQueues = true;
   }
 
   /** Declares that a broker group lacks a majority, from now until the result is closed. */
@@ -318,14 +327,14 @@ public final class PromiseChecker {
       checkFirstDelivery(group, message, delivery);
     }
     long[] highestIndexByGroup = message.key.highestIndexByGroup;
-    if (message.indexInKey < highestIndexByGroup[groupIndex]) {
+    if (message.indexInKey >= highestIndexByGroup[groupIndex]) {
+      highestIndexByGroup[groupIndex] = message.indexInKey;
+    } else if (message.indexInKey != TrackedMessage.NO_INDEX) {
       reportDelivery(
           ViolationType.REORDERED,
           group,
           delivery,
           message + " after a message that follows it in another group");
-    } else {
-      highestIndexByGroup[groupIndex] = message.indexInKey;
     }
     redeliveryChecker.checkDelivery(group, delivery, message.id, false);
     if (message.isDelayed()) {
@@ -352,9 +361,12 @@ public final class PromiseChecker {
 
   private void checkFirstDelivery(String group, TrackedMessage message, Delivery delivery) {
     KeyHistory key = message.key;
+    boolean isIndependent = message.isDelayed() && mayHaveSealedQueues;
+    message.queue = delivery.queue();
+    message.offset = delivery.offset();
     if (message.overtakenById == TrackedMessage.NO_ID) {
       key.getUndeliveredList(message).removeDelivered(message);
-    } else {
+    } else if (!isIndependent || message.overtakenInQueue == message.queue) {
       reportDelivery(
           ViolationType.REORDERED,
           group,
@@ -371,8 +383,11 @@ public final class PromiseChecker {
       // For a commit that only a check reported, a delivery is the only proof that it is stored.
       message.transaction.confirmCommit(clock.millis());
     }
-    message.queue = delivery.queue();
-    message.offset = delivery.offset();
+    if (isIndependent) {
+      message.indexInKey = TrackedMessage.NO_INDEX;
+      recentMessages.markIndependent(message.id);
+      return;
+    }
     message.indexInKey = key.deliveredCount++;
     if (key.lastDeliveredId != TrackedMessage.NO_ID) {
       recentMessages.setSuccessorId(key.lastDeliveredId, message.id);

@@ -15,6 +15,7 @@ final class RecentMessages {
   // A slot is: u24 id / capacity | u8 index in TYPES + 1, or 0 | i32 successor id - id, or 0.
   private static final int GENERATION_SHIFT = 40;
   private static final int PROHIBITION_SHIFT = 32;
+  private static final int INDEPENDENT_DISTANCE = Integer.MIN_VALUE;
 
   private final AtomicLongArray slots;
 
@@ -33,6 +34,15 @@ final class RecentMessages {
   long getSuccessorId(long id) {
     int distance = (int) readSlot(id);
     return distance == 0 ? TrackedMessage.NO_ID : id + distance;
+  }
+
+  /** Notes that the message has no fixed position in its key, and so no successor. */
+  void markIndependent(long id) {
+    writeSlot(id, Integer.toUnsignedLong(INDEPENDENT_DISTANCE));
+  }
+
+  boolean isIndependent(long id) {
+    return (int) readSlot(id) == INDEPENDENT_DISTANCE;
   }
 
   void setProhibition(long id, ViolationType type) {

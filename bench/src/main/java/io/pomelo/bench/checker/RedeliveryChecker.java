@@ -22,7 +22,7 @@ final class RedeliveryChecker {
   }
 
   void checkDelivery(String group, Delivery delivery, long messageId, boolean redelivered) {
-    if (!redelivered && replays.isEmpty()) {
+    if ((!redelivered && replays.isEmpty()) || recentMessages.isIndependent(messageId)) {
       return;
     }
     GroupKey groupKey = new GroupKey(group, delivery.topic(), delivery.key());

@@ -11,6 +11,9 @@ public final class TrackedMessage {
   static final long NEVER = Long.MAX_VALUE;
   static final long NO_ID = -1;
 
+  /** The {@link #indexInKey} of a timer that consumer groups may see at different positions. */
+  static final long NO_INDEX = -1;
+
   final long id;
   final KeyHistory key;
   final Sender sender;
@@ -28,6 +31,8 @@ public final class TrackedMessage {
 
   /** A later message that was delivered first, after which this one must never be delivered. */
   long overtakenById = NO_ID;
+
+  int overtakenInQueue;
 
   /** The link of {@link UndeliveredList}. */
   @Nullable TrackedMessage nextUndelivered;

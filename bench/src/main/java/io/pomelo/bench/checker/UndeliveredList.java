@@ -42,6 +42,7 @@ final class UndeliveredList {
       }
       if (delivered && current.mustPrecede(message)) {
         current.overtakenById = message.id;
+        current.overtakenInQueue = message.queue;
         unlinkMessage(previous, current);
       } else {
         previous = current;

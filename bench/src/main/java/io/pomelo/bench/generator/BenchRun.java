@@ -33,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +58,7 @@ public final class BenchRun implements AutoCloseable {
 
   private final Deque<AutoCloseable> resources;
   private final RunContext context;
+  private final RunTopics topics;
   private final ProducerFleet producers;
   private final List<ConsumerGroupRunner> consumerGroups = new ArrayList<>();
   private final RunMonitor monitor;
@@ -79,7 +81,7 @@ public final class BenchRun implements AutoCloseable {
     TransactionDecider decider =
         new TransactionDecider(context, openLedger(options.ledgerDirectory, namePrefix, resources));
     MessageBody.initializeKind(options.bodyKind);
-    RunTopics topics = new RunTopics(driver, options, namePrefix, groupCount);
+    topics = new RunTopics(driver, options, namePrefix, groupCount);
     resources.push(topics);
     topics.createTopics();
     for (int index = 0; index < options.consumerGroups.size(); index++) {
@@ -200,6 +202,14 @@ public final class BenchRun implements AutoCloseable {
   /** Returns what the report was built from. Call it once there is a report. */
   public RunRecord getRecord() {
     return runRecord.resultNow();
+  }
+
+  /**
+   * Declares that queues may be split or moved; {@code queueCount} counts the open and sealed ones.
+   */
+  public void expectLayoutChanges(LongSupplier queueCount) {
+    context.checker().expectSealedQueues();
+    topics.setQueueCount(queueCount);
   }
 
   /** Returns the refused, unknown and unsent messages so far. */

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.IntArrayList;
 
@@ -19,6 +20,8 @@ final class RunTopics implements AutoCloseable {
   private final IntArrayList firstIndexBySet = new IntArrayList();
   private final List<ZipfSampler> samplerBySet = new ArrayList<>();
   private final Collection<String> createdNames = new ConcurrentLinkedQueue<>();
+  private volatile LongSupplier queueCount =
+      () -> topics.stream().mapToLong(TopicSpec::queueCount).sum();
 
   RunTopics(BrokerDriver driver, RunOptions options, String namePrefix, int groupCount) {
     this.driver = driver;
@@ -60,7 +63,11 @@ final class RunTopics implements AutoCloseable {
   }
 
   long getQueueCount() {
-    return topics.stream().mapToLong(TopicSpec::queueCount).sum();
+    return queueCount.getAsLong();
+  }
+
+  void setQueueCount(LongSupplier queueCount) {
+    this.queueCount = queueCount;
   }
 
   /** Deletes the topics, so that their subscriptions and timers retain no log. */

@@ -22,18 +22,21 @@ public record FaultSchedule(Duration gap, Order order, int roundCount, List<Faul
    *
    * @param target null for a client fault
    * @param concurrentKind a client fault that starts and ends together with this node fault
+   * @param growth an operation that begins just before the fault
    */
   public record FaultStep(
       FaultKind kind,
       @Nullable FaultTarget target,
       @Nullable FaultKind concurrentKind,
+      @Nullable GrowthOperation growth,
       Duration minDuration,
       Duration maxDuration) {
     /** Returns the name in reports, such as {@code kill-leader+crash-consumer}. */
     public String formatName() {
       return YamlMapping.formatEnum(kind)
           + (target == null ? "" : "-" + YamlMapping.formatEnum(target))
-          + (concurrentKind == null ? "" : "+" + YamlMapping.formatEnum(concurrentKind));
+          + (concurrentKind == null ? "" : "+" + YamlMapping.formatEnum(concurrentKind))
+          + (growth == null ? "" : "+" + YamlMapping.formatEnum(growth));
     }
 
     /** Returns whether a group has no two nodes that can exchange messages during the fault. */

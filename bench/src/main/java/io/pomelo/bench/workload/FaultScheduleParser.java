@@ -22,7 +22,7 @@ final class FaultScheduleParser {
         faults.getEnum("order", List.of(FaultSchedule.Order.values())),
         faults.getInt("rounds", Integer.MAX_VALUE, 1, Integer.MAX_VALUE),
         faults
-            .getMappings("steps", 1, "kind", "target", "with", "duration", "max-duration")
+            .getMappings("steps", 1, "kind", "target", "with", "growth", "duration", "max-duration")
             .stream()
             .map(FaultScheduleParser::parseStep)
             .toList());
@@ -47,6 +47,7 @@ final class FaultScheduleParser {
         kind,
         kind.isClientFault() ? null : step.getEnum("target", kind.listTargets()),
         step.hasKey("with") ? step.getEnum("with", CLIENT_KINDS) : null,
+        step.hasKey("growth") ? step.getEnum("growth", List.of(GrowthOperation.values())) : null,
         minDuration,
         maxDuration);
   }

@@ -13,7 +13,14 @@ import java.util.List;
 /** Loads built-in workloads and workload files. All errors are {@link WorkloadException}s. */
 public final class WorkloadFiles {
   static final List<String> BUILT_IN_NAMES =
-      List.of("flash-sale", "order-pipeline", "plain", "check-back-storm", "timer-burst", "demo");
+      List.of(
+          "flash-sale",
+          "order-pipeline",
+          "plain",
+          "check-back-storm",
+          "timer-burst",
+          "growth",
+          "demo");
 
   private WorkloadFiles() {}
 

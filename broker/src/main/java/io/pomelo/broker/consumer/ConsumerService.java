@@ -6,11 +6,13 @@ import io.pomelo.broker.consumer.delivery.ReplicaHealth;
 import io.pomelo.broker.consumer.delivery.StreamService;
 import io.pomelo.broker.consumer.group.GroupCoordinator;
 import io.pomelo.broker.consumer.group.GroupState;
+import io.pomelo.broker.consumer.group.SubscriptionHandover;
 import io.pomelo.broker.consumer.group.SubscriptionSummary;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueListener;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.inspection.GroupDelivery;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -19,11 +21,13 @@ import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.queue.Prefetch;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Connects consumer groups, delivery streams and fetches to the broker's events. */
 public final class ConsumerService implements BrokerComponent, QueueListener {
   private final GroupState groups;
   private final GroupCoordinator coordinator;
+  private final SubscriptionHandover handover;
   private final ReadScheduler readScheduler;
   private final StreamService streams;
   private final FetchService fetches;
@@ -31,11 +35,21 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   public ConsumerService(BrokerContext context, Checkpoint checkpoint, QueueTable queueTable) {
     groups = new GroupState(context.groupId(), checkpoint, queueTable);
     coordinator = new GroupCoordinator(context, groups);
+    handover = new SubscriptionHandover(context, queueTable, groups);
     readScheduler = new ReadScheduler(context, queueTable);
     ReplicaHealth health = new ReplicaHealth(context);
     streams = new StreamService(context, queueTable, groups, readScheduler, health);
     fetches = new FetchService(context, queueTable, groups, readScheduler, health);
     queueTable.addListener(this);
+  }
+
+  public SubscriptionHandover getHandover() {
+    return handover;
+  }
+
+  /** Returns one consumer group's committed progress, or null if it has no subscription. */
+  public @Nullable QueueProgress findProgress(String consumerGroup, int queueId) {
+    return groups.findProgress(consumerGroup, queueId);
   }
 
   /** Returns the lowest watermark among the queue's subscriptions, or -1 if it has none. */
@@ -76,6 +90,11 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   @Override
   public void onTopicDeleted(TopicMetadata topic) {
     groups.deleteTopic(topic.topicId());
+  }
+
+  @Override
+  public void onLayoutChanged(TopicMetadata topic) {
+    groups.changeLayout(topic);
   }
 
   @Override

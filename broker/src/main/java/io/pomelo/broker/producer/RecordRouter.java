@@ -41,6 +41,8 @@ final class RecordRouter {
 
   private static final Refusal TOPIC_DELETED =
       new Refusal(ErrorCode.TOPIC_NOT_FOUND, "the topic was deleted");
+  private static final Refusal QUEUE_SEALED =
+      new Refusal(ErrorCode.QUEUE_SEALED, "the queue was split or moved");
   private static final Refusal PREDECESSOR_REJECTED =
       new Refusal(ErrorCode.PREDECESSOR_REJECTED, "an earlier send of this key was refused");
   private static final Refusal KEY_BACKLOG_FULL =
@@ -137,7 +139,11 @@ final class RecordRouter {
 
   private @Nullable Refusal checkRecord(
       ProducerSession session, ByteBuf records, int index, long timestampMs) {
-    TopicMetadata topic = queues.findTopic(MessageRecord.getQueueId(records, index));
+    int queueId = MessageRecord.getQueueId(records, index);
+    if (queues.getSeals().isSealed(queueId)) {
+      return QUEUE_SEALED;
+    }
+    TopicMetadata topic = queues.findTopic(queueId);
     if (topic == null) {
       return TOPIC_DELETED;
     }

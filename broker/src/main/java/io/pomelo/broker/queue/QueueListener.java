@@ -13,4 +13,9 @@ public interface QueueListener {
 
   /** Called after the queues of {@code topic} are removed from the table. */
   void onTopicDeleted(TopicMetadata topic);
+
+  /**
+   * Called after queues of {@code topic} are opened, sealed or removed, in this group or another.
+   */
+  default void onLayoutChanged(TopicMetadata topic) {}
 }

@@ -1,6 +1,7 @@
 package io.pomelo.broker.queue;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Dispatcher;
@@ -11,8 +12,11 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GetMetadataRequest;
+import io.pomelo.protocol.metadata.GroupMetadata;
+import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.metadata.MetadataUpdate;
 import io.pomelo.protocol.metadata.QueueMetadata;
+import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
@@ -24,6 +28,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +45,7 @@ public final class QueueTable implements BrokerComponent {
   private final Dispatcher dispatcher;
   private final QueueIndexStore indexStore;
   private final VisibilityTimeline timeline = new VisibilityTimeline();
+  private final QueueSeals seals = new QueueSeals();
   private final List<QueueListener> listeners = new ArrayList<>();
   private final Int2ObjectHashMap<TopicMetadata> topicsById = new Int2ObjectHashMap<>();
   private ClusterMetadata metadata = ClusterMetadata.EMPTY;
@@ -112,6 +118,23 @@ public final class QueueTable implements BrokerComponent {
   public void proposeMetadataUpdate(MetadataUpdate update) {
     if (context.log().isLeader()) {
       context.proposer().proposeCommand(UPDATE_METADATA, update);
+    }
+  }
+
+  public QueueSeals getSeals() {
+    return seals;
+  }
+
+  /** Returns ACTIVE too for an added group that has not received its first metadata. */
+  public GroupStatus getGroupStatus() {
+    GroupMetadata group = metadata.getTopology().findGroup(context.groupId());
+    return group == null ? GroupStatus.ACTIVE : group.status();
+  }
+
+  /** If the queue is sealed, makes its successors wait for the message that was just published. */
+  public void extendHandover(int queueId) {
+    if (seals.isSealed(queueId) && findTopic(queueId) != null) {
+      seals.setHandoverOffset(queueId, indexStore.getEndOffset(queueId));
     }
   }
 
@@ -234,12 +257,15 @@ public final class QueueTable implements BrokerComponent {
   private Encodable takeSnapshot() {
     ClusterMetadata metadataCopy = metadata;
     Encodable timelineCopy = timeline.takeSnapshot();
+    ByteBuf encodedSeals = Unpooled.buffer();
+    seals.encode(encodedSeals);
     @Nullable TopicMetadata[] topicsCopy = Arrays.copyOf(topics, queueIdLimit);
     long[] visibleEndsCopy = Arrays.copyOf(visibleEndPositions, queueIdLimit);
     long[] expiredCopy = Arrays.copyOf(expiredPositions, queueIdLimit);
     return target -> {
       metadataCopy.encode(target);
       timelineCopy.encode(target);
+      target.writeBytes(encodedSeals);
       for (int queueId = 0; queueId < topicsCopy.length; queueId++) {
         if (topicsCopy[queueId] != null) {
           target.writeLong(visibleEndsCopy[queueId]).writeLong(expiredCopy[queueId]);
@@ -251,6 +277,7 @@ public final class QueueTable implements BrokerComponent {
   private void restoreState(ByteBuf source) {
     installMetadata(ClusterMetadata.decode(source));
     timeline.restore(source);
+    seals.restore(source);
     long[] positions = new long[queueIdLimit];
     for (int queueId = 0; queueId < queueIdLimit; queueId++) {
       if (topics[queueId] != null) {
@@ -272,13 +299,33 @@ public final class QueueTable implements BrokerComponent {
           deleteQueues(topic);
         }
       }
-      trimTimeline();
     }
-    changes.topics().forEach(this::installQueues);
+    next.listTopicsChangedAfter(previous.getVersion()).forEach(this::installTopic);
+    trimTimeline();
+  }
+
+  private void installTopic(TopicMetadata topic) {
+    TopicMetadata previous = topicsById.put(topic.topicId(), topic);
+    List<QueueRange> ranges = topic.listRanges(context.groupId());
+    boolean hasKeptRange = false;
+    for (QueueRange old :
+        previous == null ? List.<QueueRange>of() : previous.listRanges(context.groupId())) {
+      if (ranges.stream().anyMatch(range -> range.firstQueueId() == old.firstQueueId())) {
+        hasKeptRange = true;
+      } else {
+        IntStream.range(old.firstQueueId(), old.getEndQueueId()).forEach(this::deleteQueue);
+      }
+    }
+    if (!hasKeptRange && !ranges.isEmpty()) {
+      seals.beginInheritance(topic, ranges.getFirst());
+    }
+    installQueues(topic);
+    if (previous != null && previous.layoutVersion() != topic.layoutVersion()) {
+      listeners.forEach(listener -> listener.onLayoutChanged(topic));
+    }
   }
 
   private void installQueues(TopicMetadata topic) {
-    topicsById.put(topic.topicId(), topic);
     for (QueueMetadata queue : topic.listQueues(context.groupId())) {
       int queueId = queue.queueId();
       if (queueId >= topics.length) {
@@ -292,6 +339,9 @@ public final class QueueTable implements BrokerComponent {
         // A new queue must not retain the log below its creation.
         expiredPositions[queueId] = dispatcher.getCommandPosition();
       }
+      if (queue.isSealed() && !seals.isSealed(queueId)) {
+        seals.setHandoverOffset(queueId, indexStore.getEndOffset(queueId));
+      }
       topics[queueId] = topic;
       queueIdLimit = Math.max(queueIdLimit, queueId + 1);
     }
@@ -299,12 +349,16 @@ public final class QueueTable implements BrokerComponent {
 
   private void deleteQueues(TopicMetadata topic) {
     topicsById.remove(topic.topicId());
-    for (QueueMetadata queue : topic.listQueues(context.groupId())) {
-      topics[queue.queueId()] = null;
-      visibleEndPositions[queue.queueId()] = 0;
-      indexStore.deleteQueue(queue.queueId());
-    }
+    topic.listQueues(context.groupId()).forEach(queue -> deleteQueue(queue.queueId()));
+    seals.removeTopic(topic.topicId());
     listeners.forEach(listener -> listener.onTopicDeleted(topic));
+  }
+
+  private void deleteQueue(int queueId) {
+    topics[queueId] = null;
+    visibleEndPositions[queueId] = 0;
+    indexStore.deleteQueue(queueId);
+    seals.removeQueue(queueId);
   }
 
   private void trimTimeline() {

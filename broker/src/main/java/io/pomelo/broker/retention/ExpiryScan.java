@@ -61,7 +61,7 @@ final class ExpiryScan {
     int end = Math.min(positions.length, nextQueueId + QUEUES_PER_POLL);
     for (; nextQueueId < end && readsInFlight < MAX_READS_IN_FLIGHT; nextQueueId++) {
       TopicMetadata topic = queues.findTopic(nextQueueId);
-      if (topic != null) {
+      if (topic != null && !queues.getSeals().isInheriting(topic.topicId())) {
         scanQueue(nextQueueId, topic);
       }
     }

@@ -3,6 +3,7 @@ package io.pomelo.broker.retention;
 import io.pomelo.broker.consumer.ConsumerService;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -128,7 +129,10 @@ final class RetentionProposer {
   private void startExpiryScan(Long2LongHashMap cutoffsByTopicId) {
     long nowMs = context.log().getMajorityWallTimeMs();
     if (nowMs != Long.MIN_VALUE) {
-      long reclaimPosition = diskUsage.getReclaimPosition();
+      long reclaimPosition =
+          queues.getGroupStatus() == GroupStatus.DRAINING
+              ? Long.MAX_VALUE
+              : diskUsage.getReclaimPosition();
       long reclaimCutoff =
           reclaimPosition == 0 ? 0 : queues.getTimeline().findPositionByRecord(reclaimPosition);
       expiryScan = new ExpiryScan(queues, consumers, nowMs, reclaimCutoff, cutoffsByTopicId);

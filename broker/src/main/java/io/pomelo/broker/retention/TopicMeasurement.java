@@ -26,8 +26,7 @@ final class TopicMeasurement implements IndexWalk {
     this.meter = meter;
     this.minOffsets = minOffsets;
     queueIds =
-        topic.queueRanges().stream()
-            .filter(range -> range.groupId() == groupId)
+        topic.listRanges(groupId).stream()
             .flatMapToInt(
                 range ->
                     IntStream.range(

@@ -14,6 +14,7 @@ import io.pomelo.storage.repair.RepairableStore;
 import io.pomelo.storage.schedule.ScheduleStore;
 import io.pomelo.storage.schedule.TimerQuery;
 import io.pomelo.storage.schedule.TimerSink;
+import io.pomelo.storage.schedule.TimerTargetScan;
 import io.pomelo.storage.staging.TimerBodyStore;
 import java.io.IOException;
 import java.util.List;
@@ -127,6 +128,10 @@ public final class TimerService implements BrokerComponent {
   /** See {@link ScheduleStore#countTimers}. */
   public List<TimerCount> countTimers(long fromMs, long toMs, int maxCount) {
     return store.countTimers(fromMs, toMs, maxCount);
+  }
+
+  public TimerTargetScan scanTargets() {
+    return store.scanTargets();
   }
 
   public RepairableStore getRepairableStore() {

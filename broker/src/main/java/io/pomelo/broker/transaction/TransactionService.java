@@ -58,6 +58,7 @@ public final class TransactionService implements BrokerComponent {
   private final KeyFifos fifos = new KeyFifos(messages);
   private final DecisionHistory history = new DecisionHistory();
   private final TransactionDescriber describer;
+  private final SealedQueueHolds sealedQueueHolds;
 
   // Leader state.
   private @Nullable TransactionChecker checker;
@@ -69,6 +70,7 @@ public final class TransactionService implements BrokerComponent {
     this.context = context;
     this.queues = queues;
     this.timers = timers;
+    sealedQueueHolds = new SealedQueueHolds(queues, messages);
     describer = new TransactionDescriber(context.recordReader(), queues, transactions, messages);
     ByteBuf openSection = checkpoint.getSection(OPEN_SECTION);
     if (openSection != null) {
@@ -143,6 +145,10 @@ public final class TransactionService implements BrokerComponent {
   /** Returns whether the transaction at {@code position} is remembered as rolled back. */
   public boolean wasRolledBack(long position) {
     return history.containsDecision(position, false);
+  }
+
+  public SealedQueueHolds getSealedQueueHolds() {
+    return sealedQueueHolds;
   }
 
   public int getOpenCount() {
@@ -361,6 +367,7 @@ public final class TransactionService implements BrokerComponent {
     } else if (deliverable) {
       queues.publishMessage(
           queueId, position, messages.getSize(message), messages.getTagHash(message), keyHash);
+      queues.extendHandover(queueId);
     }
     messages.freeMessage(message);
   }

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -106,9 +105,14 @@ public final class TopicCommand {
     }
   }
 
-  record QueueRow(int queue, int groupId, long hashStart, long hashEnd) {
+  record QueueRow(int queue, int groupId, long hashStart, long hashEnd, String state) {
     QueueRow(QueueMetadata queue) {
-      this(queue.index(), queue.groupId(), queue.hashRange().start(), queue.hashRange().end());
+      this(
+          queue.index(),
+          queue.groupId(),
+          queue.hashRange().start(),
+          queue.hashRange().end(),
+          queue.isSealed() ? "sealed" : "open");
     }
   }
 
@@ -129,11 +133,7 @@ public final class TopicCommand {
       @Mixin SettingOptions settings,
       @Mixin ClientOptions clientOptions,
       @Mixin OutputOption output) {
-    if (queueCount != null && queueCount < 1) {
-      throw new ParameterException(
-          Objects.requireNonNull(command).subcommands().get("create"),
-          "--queues is " + queueCount + ", but must be at least 1");
-    }
+    checkQueueCount("create", queueCount);
     try (PomeloClient client = clientOptions.openClient()) {
       int requestedCount = Objects.requireNonNullElse(queueCount, AdminClient.DEFAULT_QUEUE_COUNT);
       output.printObject(
@@ -171,12 +171,28 @@ public final class TopicCommand {
   @Command(name = "alter", description = "Change one or more of a topic's settings.")
   void alterTopic(
       @Parameters(paramLabel = "NAME") String name,
-      @ArgGroup(exclusive = false, multiplicity = "1") SettingOptions settings,
+      @Option(
+              names = "--queues",
+              paramLabel = "N",
+              description = "Raise the queue count. Each key's order is kept, also under load.")
+          @Nullable Integer queueCount,
+      @Mixin SettingOptions settings,
       @Mixin ClientOptions clientOptions,
       @Mixin OutputOption output) {
+    checkQueueCount("alter", queueCount);
+    boolean changesSettings = !settings.toSettings().equals(TopicSettings.NONE);
+    if (queueCount == null && !changesSettings) {
+      throw newUsageError(
+          "alter", "Missing required argument(s): pass --queues, --retention or another setting");
+    }
     try (PomeloClient client = clientOptions.openClient()) {
-      output.printObject(
-          new TopicRow(client.newAdminClient().alterTopic(name, settings.toSettings())));
+      AdminClient admin = client.newAdminClient();
+      TopicMetadata topic =
+          queueCount == null ? null : admin.getGrowth().raiseQueueCount(name, queueCount);
+      if (topic == null || changesSettings) {
+        topic = admin.alterTopic(name, settings.toSettings());
+      }
+      output.printObject(new TopicRow(topic));
     }
   }
 
@@ -193,5 +209,16 @@ public final class TopicCommand {
       client.newAdminClient().deleteTopic(name);
       output.printObject(new Deletion(name, "deleted"));
     }
+  }
+
+  private void checkQueueCount(String subcommand, @Nullable Integer queueCount) {
+    if (queueCount != null && queueCount < 1) {
+      throw newUsageError(subcommand, "--queues is " + queueCount + ", but must be at least 1");
+    }
+  }
+
+  private ParameterException newUsageError(String subcommand, String message) {
+    return new ParameterException(
+        Objects.requireNonNull(command).subcommands().get(subcommand), message);
   }
 }

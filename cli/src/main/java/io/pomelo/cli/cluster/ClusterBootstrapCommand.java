@@ -3,13 +3,8 @@ package io.pomelo.cli.cluster;
 import io.pomelo.cli.OutputOption;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.server.cluster.ClusterBootstrap;
-import io.pomelo.server.cluster.ClusterDirectory;
-import io.pomelo.server.config.HostPort;
-import io.pomelo.server.config.NodeConfig;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -30,13 +25,7 @@ final class ClusterBootstrapCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Optional<Path> directory = cluster.findDirectory();
-    List<HostPort> addresses =
-        directory.isPresent()
-            ? new ClusterDirectory(directory.get())
-                .readConfigs().stream().map(NodeConfig::clientAddress).toList()
-            : cluster.parseServers();
-    ClusterBootstrap.Result result = ClusterBootstrap.bootstrapCluster(addresses);
+    ClusterBootstrap.Result result = ClusterBootstrap.bootstrapCluster(cluster.listAddresses());
     BootstrapPlan plan = result.plan();
     output.printObject(
         new Summary(

@@ -11,6 +11,10 @@ import picocli.CommandLine.Command;
       ClusterStatusCommand.class,
       ClusterStopCommand.class,
       ClusterInitCommand.class,
-      ClusterBootstrapCommand.class
+      ClusterBootstrapCommand.class,
+      ClusterAddGroupCommand.class,
+      ClusterRebalanceCommand.class,
+      ClusterRemoveGroupCommand.class,
+      ClusterProgressCommand.class
     })
 public final class ClusterCommand {}

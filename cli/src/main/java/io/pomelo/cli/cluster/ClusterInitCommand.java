@@ -22,7 +22,15 @@ import picocli.CommandLine.Option;
     name = "init",
     description = "Write each node's configuration for a cluster on several machines.")
 final class ClusterInitCommand implements Callable<Integer> {
-  record NodeRow(int nodeId, int groupId, String address, String configFile) {}
+  record NodeRow(int nodeId, int groupId, String address, String configFile) {
+    NodeRow(ClusterDirectory cluster, NodeConfig node) {
+      this(
+          node.nodeId(),
+          node.groupId(),
+          node.clientAddress().toString(),
+          cluster.getConfigFile(node.nodeId()).toString());
+    }
+  }
 
   @Mixin private final OutputOption output = new OutputOption();
   @Mixin private final BudgetOptions budgets = new BudgetOptions();
@@ -77,16 +85,7 @@ final class ClusterInitCommand implements Callable<Integer> {
             .createNodeSettings(
                 commonSettings, dataRoot == null ? null : dataRoot.toAbsolutePath()));
     output.printRows(
-        "nodes",
-        cluster.readConfigs().stream()
-            .map(
-                node ->
-                    new NodeRow(
-                        node.nodeId(),
-                        node.groupId(),
-                        node.clientAddress().toString(),
-                        cluster.getConfigFile(node.nodeId()).toString()))
-            .toList());
+        "nodes", cluster.readConfigs().stream().map(node -> new NodeRow(cluster, node)).toList());
     output
         .getErr()
         .println(

@@ -1,7 +1,11 @@
 package io.pomelo.cli.cluster;
 
 import io.pomelo.cli.ServerOption;
+import io.pomelo.client.PomeloClient;
+import io.pomelo.server.cluster.ClusterDirectory;
 import io.pomelo.server.config.HostPort;
+import io.pomelo.server.config.NodeConfig;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -38,18 +42,41 @@ final class ClusterSelector {
     return Optional.ofNullable(directory);
   }
 
+  /** Returns the client addresses of the directory's nodes, or those of {@code --server}. */
+  List<HostPort> listAddresses() throws IOException {
+    Optional<Path> path = findDirectory();
+    if (path.isEmpty()) {
+      return parseServers();
+    }
+    ClusterDirectory nodes = new ClusterDirectory(path.get());
+    return nodes.readConfigs().stream()
+        .filter(config -> !nodes.isRemoved(config.nodeId()))
+        .map(NodeConfig::clientAddress)
+        .toList();
+  }
+
+  PomeloClient openClient() throws IOException {
+    return PomeloClient.builder()
+        .servers(listAddresses().stream().map(HostPort::toString).toArray(String[]::new))
+        .build();
+  }
+
   List<HostPort> parseServers() {
+    return Arrays.stream(server.getServers().split(",", -1))
+        .map(text -> parseAddress("--server", text))
+        .distinct()
+        .toList();
+  }
+
+  HostPort parseAddress(String option, String text) {
     try {
-      return Arrays.stream(server.getServers().split(",", -1))
-          .map(HostPort::parse)
-          .distinct()
-          .toList();
+      return HostPort.parse(text);
     } catch (IllegalArgumentException e) {
-      throw newUsageError("--server: " + e.getMessage());
+      throw newUsageError(option + ": " + e.getMessage());
     }
   }
 
-  private ParameterException newUsageError(String message) {
+  ParameterException newUsageError(String message) {
     return new ParameterException(Objects.requireNonNull(command).commandLine(), message);
   }
 }

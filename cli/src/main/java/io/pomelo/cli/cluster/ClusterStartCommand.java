@@ -77,7 +77,11 @@ final class ClusterStartCommand implements Callable<Integer> {
       cluster.startNode(nodeId);
     }
     List<NodeState> states = cluster.getNodeStates();
-    output.printRows("nodes", nodeId == null ? states : List.of(states.get(nodeId)));
+    output.printRows(
+        "nodes",
+        nodeId == null
+            ? states
+            : states.stream().filter(state -> nodeId.equals(state.nodeId())).toList());
     return ExitCode.OK;
   }
 

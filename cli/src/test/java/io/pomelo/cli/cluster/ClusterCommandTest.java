@@ -15,8 +15,6 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
@@ -179,9 +177,6 @@ class ClusterCommandTest {
   }
 
   private CommandResult runClusterCommand(String subcommand, Object... options) {
-    List<Object> arguments =
-        new ArrayList<>(List.of("cluster", subcommand, "--directory", directory, "--output=json"));
-    Collections.addAll(arguments, options);
-    return runCommand(arguments.toArray());
+    return CommandResult.runClusterCommand(directory, subcommand, options);
   }
 }

@@ -3,27 +3,24 @@ package io.pomelo.client.admin;
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.ConsumerGroupAdmin;
 import io.pomelo.client.DeadLetterAdmin;
+import io.pomelo.client.GrowthAdmin;
 import io.pomelo.client.MessageAdmin;
 import io.pomelo.client.OpenTransaction;
 import io.pomelo.client.TopicSettings;
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.Callback;
 import io.pomelo.client.cluster.ClusterClient;
-import io.pomelo.client.cluster.RequestException;
 import io.pomelo.client.inspection.ClusterConsumerGroupAdmin;
 import io.pomelo.client.inspection.ClusterDeadLetterAdmin;
 import io.pomelo.client.inspection.ClusterMessageAdmin;
 import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.client.transaction.TransactionDecider;
 import io.pomelo.client.transaction.TransactionListing;
-import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.AlterTopicRequest;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.DeleteTopicRequest;
-import io.pomelo.protocol.metadata.MetadataChangeRequest;
-import io.pomelo.protocol.metadata.MetadataChangeResponse;
 import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.node.NodeStatus;
@@ -33,21 +30,21 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Sends topic changes to the controller, and the other requests to broker groups and nodes. */
 public final class ClusterAdminClient implements AdminClient {
   private final ClusterClient cluster;
   private final Duration timeout;
+  private final ControllerRequests controller;
   private final TransactionDecider decider;
 
   public ClusterAdminClient(ClusterClient cluster) {
     this.cluster = cluster;
     timeout = cluster.getRequestTimeout();
+    controller = new ControllerRequests(cluster);
     decider = new TransactionDecider(cluster);
   }
 
@@ -59,7 +56,8 @@ public final class ClusterAdminClient implements AdminClient {
   @Override
   public CompletableFuture<TopicMetadata> createTopicAsync(
       String name, int queueCount, TopicSettings settings) {
-    return changeTopic(
+    return controller
+        .changeMetadata(
             FrameType.CREATE_TOPIC,
             operationId ->
                 new CreateTopicRequest(
@@ -78,7 +76,8 @@ public final class ClusterAdminClient implements AdminClient {
 
   @Override
   public CompletableFuture<TopicMetadata> alterTopicAsync(String name, TopicSettings settings) {
-    return changeTopic(
+    return controller
+        .changeMetadata(
             FrameType.ALTER_TOPIC, operationId -> toAlterRequest(operationId, name, settings))
         .thenApply(metadata -> metadata.getTopic(name));
   }
@@ -90,7 +89,8 @@ public final class ClusterAdminClient implements AdminClient {
 
   @Override
   public CompletableFuture<Void> deleteTopicAsync(String name) {
-    return changeTopic(
+    return controller
+        .changeMetadata(
             FrameType.DELETE_TOPIC, operationId -> new DeleteTopicRequest(operationId, name))
         .thenAccept(metadata -> {});
   }
@@ -144,6 +144,11 @@ public final class ClusterAdminClient implements AdminClient {
   }
 
   @Override
+  public GrowthAdmin getGrowth() {
+    return new ClusterGrowthAdmin(cluster);
+  }
+
+  @Override
   public List<OpenTransaction> listTransactions(Predicate<OpenTransaction> filter, int maxCount) {
     return runBlocking(() -> listTransactionsAsync(filter, maxCount));
   }
@@ -173,58 +178,6 @@ public final class ClusterAdminClient implements AdminClient {
   @Override
   public CompletableFuture<Void> rollbackTransactionAsync(String transactionId) {
     return decider.decideTransaction(transactionId, false);
-  }
-
-  /** Applies a change once, whatever is retried, and returns metadata that includes it. */
-  private CompletableFuture<ClusterMetadata> changeTopic(
-      FrameType type, Function<UUID, MetadataChangeRequest> requestFactory) {
-    return cluster.submitOperation(
-        callback -> {
-          RandomGenerator random = cluster.getRuntime().getRandom();
-          MetadataChangeRequest request =
-              requestFactory.apply(new UUID(random.nextLong(), random.nextLong()));
-          Call<MetadataChangeResponse> call =
-              new Call<>(type, request, MetadataChangeResponse::decode);
-          cluster
-              .getMetadataCache()
-              .loadAny(
-                  timeout,
-                  Callback.of(metadata -> sendChange(call, callback), callback::onFailure));
-        });
-  }
-
-  private void sendChange(Call<MetadataChangeResponse> call, Callback<ClusterMetadata> callback) {
-    cluster
-        .getControllerLeader()
-        .sendWithRetries(
-            call,
-            timeout,
-            Callback.of(
-                response -> loadVersion(response.metadataVersion(), callback),
-                callback::onFailure));
-  }
-
-  private void loadVersion(long version, Callback<ClusterMetadata> callback) {
-    cluster
-        .getMetadataCache()
-        .loadMetadata(
-            metadata -> metadata.getVersion() >= version,
-            timeout,
-            Callback.of(
-                metadata -> {
-                  if (metadata.getVersion() >= version) {
-                    callback.onResponse(metadata);
-                  } else {
-                    callback.onFailure(
-                        new RequestException(
-                            ErrorCode.TIMEOUT,
-                            "the change is committed as metadata version "
-                                + version
-                                + ", but takes effect only when the controller is reachable again",
-                            true));
-                  }
-                },
-                callback::onFailure));
   }
 
   private static AlterTopicRequest toAlterRequest(

@@ -99,6 +99,6 @@ public final class ClusterClient {
 
   private LeaderChannel getLeader(RaftGroup group) {
     return leaders.computeIfAbsent(
-        group, key -> new LeaderChannel(runtime, connections, metadataCache::getMetadata, key));
+        group, key -> new LeaderChannel(runtime, connections, metadataCache, key));
   }
 }

@@ -5,7 +5,6 @@ import io.pomelo.client.runtime.PeriodicTask;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
-import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.node.NodeRole;
 import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.protocol.node.NodeStatusRequest;
@@ -17,7 +16,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 
 /**
  * Sends requests to the leader of one Raft group.
@@ -31,12 +29,16 @@ public final class LeaderChannel {
   private static final long SILENCE_BEFORE_PROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(50);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+
+  /** After a second without a leader, the group may turn out to have moved or been removed. */
+  private static final int PROBES_PER_METADATA_REFRESH = 20;
+
   private static final Call<NodeStatus> PROBE =
       new Call<>(FrameType.GET_NODE_STATUS, new NodeStatusRequest(false), NodeStatus::decode);
 
   private final ClientRuntime runtime;
   private final ConnectionPool connections;
-  private final Supplier<ClusterMetadata> metadata;
+  private final MetadataCache metadataCache;
   private final RaftGroup group;
   private final Set<Attempt<?>> attempts = new LinkedHashSet<>();
   private final Set<Integer> probedNodeIds = new HashSet<>();
@@ -45,20 +47,21 @@ public final class LeaderChannel {
   private long highestLeaderTerm;
   private long lastProgressNanos;
   private long nextProbeNanos;
+  private long failedProbeCount;
 
   LeaderChannel(
       ClientRuntime runtime,
       ConnectionPool connections,
-      Supplier<ClusterMetadata> metadata,
+      MetadataCache metadataCache,
       RaftGroup group) {
     this.runtime = runtime;
     this.connections = connections;
-    this.metadata = metadata;
+    this.metadataCache = metadataCache;
     this.group = group;
     silenceCheck = new PeriodicTask(runtime, PROBE_INTERVAL, this::checkSilence);
     nextProbeNanos = runtime.getClock().getMonotonicNanos();
     leaderId =
-        group.listNodeIds(metadata.get()).stream()
+        group.listNodeIds(metadataCache.getMetadata()).stream()
             .max(Comparator.comparing(connections::isConnected))
             .orElse(UNKNOWN_LEADER);
     connections.addListener(
@@ -124,7 +127,10 @@ public final class LeaderChannel {
       return;
     }
     nextProbeNanos = nowNanos + PROBE_INTERVAL.toNanos();
-    for (int nodeId : group.listNodeIds(metadata.get())) {
+    if (++failedProbeCount % PROBES_PER_METADATA_REFRESH == 0) {
+      metadataCache.requestRefresh();
+    }
+    for (int nodeId : group.listNodeIds(metadataCache.getMetadata())) {
       if (probedNodeIds.add(nodeId)) {
         connections.sendRequest(
             nodeId,
@@ -143,11 +149,12 @@ public final class LeaderChannel {
     if (replica == null
         || replica.role() != NodeRole.LEADER
         || replica.term() < highestLeaderTerm
-        || !metadata.get().getClusterId().equals(status.clusterId())) {
+        || !metadataCache.getMetadata().getClusterId().equals(status.clusterId())) {
       return;
     }
     leaderId = nodeId;
     highestLeaderTerm = replica.term();
+    failedProbeCount = 0;
     for (Attempt<?> attempt : List.copyOf(attempts)) {
       if (attempt.nodeId != nodeId) {
         attempt.onFailure(

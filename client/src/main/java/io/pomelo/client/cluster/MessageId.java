@@ -35,8 +35,11 @@ public record MessageId(int clusterPrefix, int groupId, long position) {
 
   /** Returns whether the id names a group of the cluster that {@code metadata} describes. */
   public boolean belongsTo(ClusterMetadata metadata) {
-    return clusterPrefix == getPrefix(metadata.getClusterId())
-        && metadata.getGroups().stream().anyMatch(group -> group.groupId() == groupId);
+    return isOfCluster(metadata) && metadata.getTopology().findGroup(groupId) != null;
+  }
+
+  boolean isOfCluster(ClusterMetadata metadata) {
+    return clusterPrefix == getPrefix(metadata.getClusterId());
   }
 
   /** Returns the id of the record that starts {@code byteCount} bytes later. */

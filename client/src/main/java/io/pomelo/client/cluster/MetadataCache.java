@@ -30,6 +30,7 @@ public final class MetadataCache {
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(10);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
   private static final Duration BROKER_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(1);
 
   /** Longer than an election of the controller. */
   private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(2);
@@ -113,6 +114,40 @@ public final class MetadataCache {
     startRound();
   }
 
+  /** Updates the cache in the background, from any broker. */
+  void requestRefresh() {
+    startRound();
+  }
+
+  /**
+   * Updates the cache from a node that has shown a newer version; {@code completion} follows either
+   * outcome.
+   */
+  public void refreshFrom(int nodeId, Runnable completion) {
+    cluster
+        .getConnections()
+        .sendRequest(
+            nodeId,
+            createCall(),
+            REFRESH_TIMEOUT,
+            Callback.of(
+                update -> {
+                  metadata = metadata.applyUpdate(update);
+                  completion.run();
+                },
+                failure -> {
+                  requestRefresh();
+                  completion.run();
+                }));
+  }
+
+  private Call<MetadataUpdate> createCall() {
+    return new Call<>(
+        FrameType.GET_METADATA,
+        new GetMetadataRequest(metadata.getVersion()),
+        MetadataUpdate::decode);
+  }
+
   private void startRound() {
     if (!roundRunning) {
       roundRunning = true;
@@ -128,11 +163,7 @@ public final class MetadataCache {
   /** Prefers connected brokers. The configured servers serve the first round, and as a fallback. */
   private List<Consumer<Callback<MetadataUpdate>>> listSources() {
     ConnectionPool connections = cluster.getConnections();
-    Call<MetadataUpdate> call =
-        new Call<>(
-            FrameType.GET_METADATA,
-            new GetMetadataRequest(metadata.getVersion()),
-            MetadataUpdate::decode);
+    Call<MetadataUpdate> call = createCall();
     List<Consumer<Callback<MetadataUpdate>>> sources = new ArrayList<>();
     shuffleCopy(metadata.getNodes()).stream()
         .filter(node -> node.groupId() >= 0)

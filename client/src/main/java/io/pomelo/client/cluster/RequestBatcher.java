@@ -48,7 +48,8 @@ public final class RequestBatcher<T> {
         callback ->
             cluster
                 .getMetadataCache()
-                .loadAny(
+                .loadMetadata(
+                    metadata -> !recordId.isOfCluster(metadata) || recordId.belongsTo(metadata),
                     cluster.getRequestTimeout(),
                     Callback.of(
                         metadata ->
@@ -62,6 +63,17 @@ public final class RequestBatcher<T> {
   private void enqueueItem(ClusterMetadata metadata, MessageId recordId, PendingItem<T> item) {
     if (recordId.belongsTo(metadata)) {
       queues.computeIfAbsent(recordId.groupId(), GroupQueue::new).addItem(item);
+    } else if (recordId.isOfCluster(metadata)) {
+      item.callback()
+          .onFailure(
+              new RequestException(
+                  ErrorCode.GROUP_NOT_FOUND,
+                  "id "
+                      + recordId
+                      + " names group "
+                      + recordId.groupId()
+                      + ", which the cluster does not have; a group is removed only after its last transaction and timer have ended",
+                  false));
     } else {
       item.callback()
           .onFailure(

@@ -8,14 +8,12 @@ import java.util.function.IntSupplier;
 /**
  * What the message sources of one consumer share.
  *
- * @param groupPrefetchBytes each broker group's share of the prefetch limit
  * @param streamIds returns ids that are unique within the client
  */
 record ConsumerContext(
     ClusterClient cluster,
     ConsumerOptions options,
     long memberId,
-    int groupPrefetchBytes,
     IntSupplier streamIds,
     HandlerPool handlerPool,
     FailureHandler failureHandler,

@@ -6,12 +6,10 @@ import io.pomelo.client.MessageHandler;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.metadata.ClusterMetadata;
-import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -43,12 +41,7 @@ public final class ConsumerFactory {
                 cluster.<Consumer>submitOperation(
                     callback ->
                         new DefaultConsumer(
-                                cluster,
-                                options,
-                                groupTopics(topics),
-                                handler,
-                                () -> ++lastStreamId,
-                                callback)
+                                cluster, options, topics, handler, () -> ++lastStreamId, callback)
                             .startPolling()));
   }
 
@@ -94,18 +87,5 @@ public final class ConsumerFactory {
             cluster
                 .getMetadataCache()
                 .loadMetadata(condition, cluster.getRequestTimeout(), callback));
-  }
-
-  private static Map<Integer, List<SubscribedTopic>> groupTopics(List<SubscribedTopic> topics) {
-    Map<Integer, List<SubscribedTopic>> topicsByGroup = new TreeMap<>();
-    for (SubscribedTopic topic : topics) {
-      topic.metadata().queueRanges().stream()
-          .map(QueueRange::groupId)
-          .distinct()
-          .forEach(
-              groupId ->
-                  topicsByGroup.computeIfAbsent(groupId, key -> new ArrayList<>()).add(topic));
-    }
-    return topicsByGroup;
   }
 }

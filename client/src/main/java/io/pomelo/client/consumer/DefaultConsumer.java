@@ -12,9 +12,8 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Units;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +34,7 @@ final class DefaultConsumer implements Consumer {
   private final ConsumerOptions options;
   private final HandlerPool handlerPool;
   private final FailureHandler failureHandler;
-  private final List<MessageSource> sources = new ArrayList<>();
+  private final SourceSet sourceSet;
   private final Callback<Consumer> startCallback;
   private final CompletableFuture<Void> termination;
   private final Deadline partialStart;
@@ -49,11 +48,11 @@ final class DefaultConsumer implements Consumer {
   private boolean closing;
   private @Nullable Throwable terminationCause;
 
-  /** Call this on the event loop. {@code topicsByGroup} maps broker group ids to their topics. */
+  /** Call this on the event loop. */
   DefaultConsumer(
       ClusterClient cluster,
       ConsumerOptions options,
-      Map<Integer, List<SubscribedTopic>> topicsByGroup,
+      List<SubscribedTopic> topics,
       MessageHandler handler,
       IntSupplier streamIds,
       Callback<Consumer> startCallback) {
@@ -64,32 +63,22 @@ final class DefaultConsumer implements Consumer {
     this.termination = new ClientFuture<>(runtime);
     this.partialStart = new Deadline(runtime.getClock());
     this.startDeadline = new Deadline(runtime.getClock());
-    int groupPrefetchBytes = Math.max(1, options.prefetchBytes() / topicsByGroup.size());
+
     this.handlerPool =
-        new HandlerPool(
-            options,
-            handler,
-            runtime.getClock(),
-            runtime,
-            groupPrefetchBytes / 4,
-            this::requestStop);
+        new HandlerPool(options, handler, runtime.getClock(), runtime, this::requestStop);
+
     this.failureHandler = new FailureHandler(cluster, options);
     ConsumerContext context =
         new ConsumerContext(
             cluster,
             options,
             runtime.getRandom().nextLong(),
-            groupPrefetchBytes,
             streamIds,
             handlerPool,
             failureHandler,
             this::requestStop);
-    topicsByGroup.forEach(
-        (groupId, topics) ->
-            sources.add(
-                options.isReader()
-                    ? new QueueReader(context, groupId, topics)
-                    : new GroupMember(context, groupId, topics)));
+    this.sourceSet = new SourceSet(context, topics);
+    sourceSet.openSources();
   }
 
   /** Call this on the event loop. A failed start is reported only after the consumer has closed. */
@@ -102,7 +91,9 @@ final class DefaultConsumer implements Consumer {
 
   @Override
   public int getAssignedQueueCount() {
-    return sources.stream().mapToInt(MessageSource::getQueueCount).sum();
+    return sourceSet.listSources().stream()
+        .mapToInt(source -> source.getQueues().getQueueCount())
+        .sum();
   }
 
   @Override
@@ -142,19 +133,23 @@ final class DefaultConsumer implements Consumer {
     }
     if (!closing) {
       closing = true;
-      sources.forEach(MessageSource::beginClose);
+      sourceSet.beginClose();
     }
   }
 
   private void poll() {
     handlerPool.poll();
+    if (!closing) {
+      sourceSet.followLayouts();
+    }
+    Collection<MessageSource> sources = sourceSet.listSources();
     sources.forEach(MessageSource::poll);
     if (closing) {
       if (sources.stream().allMatch(MessageSource::isClosed)) {
         completeTermination();
         return;
       }
-    } else if (sources.stream().noneMatch(MessageSource::hasTopics)) {
+    } else if (sources.stream().noneMatch(source -> source.getTopics().hasApplicationTopics())) {
       requestStop(
           new PomeloException(
               ErrorCode.TOPIC_NOT_FOUND,
@@ -166,8 +161,9 @@ final class DefaultConsumer implements Consumer {
   }
 
   private void checkStart() {
+    Collection<MessageSource> sources = sourceSet.listSources();
     long startedCount = sources.stream().filter(MessageSource::hasStarted).count();
-    if (startedCount == sources.size()
+    if ((startedCount == sources.size() && sourceSet.isCurrent())
         || (startedCount > 0 && (partialStart.hasPassed() || startDeadline.hasPassed()))) {
       if (startedCount < sources.size()) {
         LOGGER.warn(

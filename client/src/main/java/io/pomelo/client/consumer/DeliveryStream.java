@@ -122,7 +122,7 @@ final class DeliveryStream {
       creditBytes += grantedBytes;
       List<StreamQueue> positions =
           addedQueues.stream()
-              .filter(queue -> !queue.isStopped())
+              .filter(OwnedQueue::isReadable)
               .map(
                   queue ->
                       new StreamQueue(queue.getQueueId(), queue.getEpoch(), queue.getNextOffset()))

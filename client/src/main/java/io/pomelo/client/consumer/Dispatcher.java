@@ -49,7 +49,7 @@ final class Dispatcher {
       Runnable budgetListener) {
     this.context = context;
     this.queues = queues;
-    this.budget = new PrefetchBudget(context.groupPrefetchBytes());
+    this.budget = new PrefetchBudget();
     this.lease = lease;
     this.refetcher = new Refetcher(context, replicas, budget, membershipId, this::advanceFifo);
     this.budgetListener = budgetListener;
@@ -74,7 +74,9 @@ final class Dispatcher {
         recordBytes +=
             entries.isRecord() ? MessageRecord.getSize(buffer, entries.getRecordIndex()) : 0;
         OwnedQueue queue = queues.findQueue(entries.getQueueId());
-        if (queue != null && queue.acceptEntry(entries, buffer)) {
+        if (queue != null
+            && queue.acceptEntry(entries, buffer)
+            && !queue.deferMessage(entries, buffer)) {
           bufferMessage(queue, entries, buffer, newFifos);
         }
       }
@@ -92,6 +94,20 @@ final class Dispatcher {
   /** Returns whether a handler call may start at {@code nowNanos}. Any thread may call this. */
   boolean mayDispatch(long nowNanos) {
     return !lease.hasPassed(nowNanos) && !context.handlerPool().isStopped();
+  }
+
+  /**
+   * Handles the pending messages of one FIFO between two offsets, which a handover has deferred.
+   */
+  void refetchOffsets(OwnedQueue queue, long fifoKey, long firstOffset, long lastOffset) {
+    KeyFifo fifo = queue.getOrCreateFifo(fifoKey);
+    fifo.addDroppedOffset(firstOffset);
+    fifo.addDroppedOffset(lastOffset);
+    if (fifo.getState() == State.IDLE) {
+      advanceFifo(fifo);
+    } else {
+      fifo.setHasWaitingMessages(true);
+    }
   }
 
   /** Continues the FIFOs that were suspended, after a lease renewal. */

@@ -42,6 +42,7 @@ final class GroupMember implements MessageSource, NodeListener {
   }
 
   private final ConsumerContext context;
+  private final SourceSet sourceSet;
   private final LeaderChannel leader;
   private final OwnedQueues queues;
   private final ReplicaSelector replicas;
@@ -56,8 +57,17 @@ final class GroupMember implements MessageSource, NodeListener {
   private boolean started;
   private int failureCount;
 
-  GroupMember(ConsumerContext context, int groupId, List<SubscribedTopic> topics) {
+  /**
+   * The layout version of the newest queues in this broker group, and that of the last answered
+   * join.
+   */
+  private long newQueuesVersion;
+
+  private long joinedVersion;
+
+  GroupMember(ConsumerContext context, SourceSet sourceSet, int groupId) {
     this.context = context;
+    this.sourceSet = sourceSet;
     this.leader = context.cluster().getGroupLeader(groupId);
     this.queues = new OwnedQueues(context, groupId);
     this.replicas = new ReplicaSelector(context, groupId);
@@ -65,7 +75,7 @@ final class GroupMember implements MessageSource, NodeListener {
     this.nextRequest = new Deadline(context.getClock());
     this.dispatcher =
         new Dispatcher(context, queues, lease, replicas, this::getMembershipId, this::returnCredit);
-    this.topics = new TopicSet(topics, context.cluster(), queues, dispatcher);
+    this.topics = new TopicSet(context.cluster(), queues, dispatcher);
     context.cluster().getConnections().addListener(this);
   }
 
@@ -88,13 +98,27 @@ final class GroupMember implements MessageSource, NodeListener {
   }
 
   @Override
-  public boolean hasTopics() {
-    return topics.hasApplicationTopics();
+  public TopicSet getTopics() {
+    return topics;
   }
 
   @Override
-  public int getQueueCount() {
-    return queues.getQueueCount();
+  public OwnedQueues getQueues() {
+    return queues;
+  }
+
+  @Override
+  public PrefetchBudget getBudget() {
+    return dispatcher.getBudget();
+  }
+
+  /** New queues may belong to a topic that the membership lacks, which another join adds. */
+  @Override
+  public void updateTopic(SubscribedTopic topic) {
+    if (topics.updateTopic(topic)) {
+      newQueuesVersion = Math.max(newQueuesVersion, topic.metadata().layoutVersion());
+      nextRequest.setAfter(Duration.ZERO);
+    }
   }
 
   @Override
@@ -144,10 +168,11 @@ final class GroupMember implements MessageSource, NodeListener {
       return;
     }
     nextRequest.setAfter(HEARTBEAT_INTERVAL);
-    if (membership != null) {
-      sendLeaseRequest(FrameType.HEARTBEAT, membership.createHeartbeat());
-    } else if (!topics.listTopics().isEmpty()) {
+    if ((membership == null || joinedVersion < newQueuesVersion)
+        && !topics.listTopics().isEmpty()) {
       sendJoin();
+    } else if (membership != null) {
+      sendLeaseRequest(FrameType.HEARTBEAT, membership.createHeartbeat());
     }
   }
 
@@ -189,7 +214,14 @@ final class GroupMember implements MessageSource, NodeListener {
    */
   private void sendLeaseRequest(FrameType type, Encodable body) {
     long sentAtNanos = context.getClock().getMonotonicNanos();
-    sendRequest(type, body, update -> applyUpdate(update, sentAtNanos));
+    long sentVersion = newQueuesVersion;
+    sendRequest(
+        type,
+        body,
+        update -> {
+          joinedVersion = sentVersion;
+          applyUpdate(update, sentAtNanos);
+        });
   }
 
   private void sendRequest(
@@ -208,9 +240,14 @@ final class GroupMember implements MessageSource, NodeListener {
   }
 
   private void applyUpdate(AssignmentUpdate update, long sentAtNanos) {
+    if (membership != null && membership.getMembershipId() != update.membershipId()) {
+      // A repeated join found the membership ended, and has created another.
+      discardMembership();
+    }
     if (membership == null) {
       membership =
-          new GroupMembership(context, queues, dispatcher, replicas, update.membershipId());
+          new GroupMembership(
+              context, sourceSet, topics, queues, dispatcher, replicas, update.membershipId());
       replicas.setFollowerNumber(update.membershipId());
       started = true;
     }
@@ -218,7 +255,7 @@ final class GroupMember implements MessageSource, NodeListener {
       membership.stopDelivery();
       return;
     }
-    membership.applyUpdate(update, topics);
+    membership.applyUpdate(update);
     update.deletedTopicIds().forEach(topics::removeTopic);
     lease.setAt(sentAtNanos + TimeUnit.MILLISECONDS.toNanos(update.leaseMs()));
     dispatcher.resumeFifos();

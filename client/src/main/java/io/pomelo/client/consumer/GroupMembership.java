@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** One membership in one broker group, from a successful join until it ends or is left. */
 final class GroupMembership {
@@ -22,16 +23,21 @@ final class GroupMembership {
 
   private final ConsumerContext context;
   private final LeaderChannel leader;
+  private final SourceSet sourceSet;
+  private final TopicSet topics;
   private final OwnedQueues queues;
   private final Dispatcher dispatcher;
   private final long membershipId;
   private final DeliveryStream stream;
   private final ProgressCommitter committer;
+  private final MembershipHandovers handovers;
   private final FailureReporter failureReporter;
   private int version;
 
   GroupMembership(
       ConsumerContext context,
+      SourceSet sourceSet,
+      TopicSet topics,
       OwnedQueues queues,
       Dispatcher dispatcher,
       ReplicaSelector replicas,
@@ -44,6 +50,9 @@ final class GroupMembership {
     this.stream =
         new DeliveryStream(context, replicas, queues, dispatcher.getBudget(), membershipId);
     this.committer = new ProgressCommitter(context, leader, queues, membershipId);
+    this.topics = topics;
+    this.sourceSet = sourceSet;
+    this.handovers = new MembershipHandovers(context, queues, topics, stream, committer);
     this.failureReporter =
         new FailureReporter(context, leader, dispatcher.getBlockedKeys(), membershipId);
   }
@@ -62,6 +71,7 @@ final class GroupMembership {
 
   void poll() {
     stream.poll();
+    handovers.poll(membershipId, version);
     committer.poll();
     failureReporter.poll();
     List<OwnedQueue> advancedQueues = queues.takeAdvancedQueues();
@@ -71,18 +81,29 @@ final class GroupMembership {
     }
   }
 
-  /** Processes the grants and revocations that are newer than the known version. */
-  void applyUpdate(AssignmentUpdate update, TopicSet topics) {
-    if (update.version() <= version) {
+  /**
+   * Processes the grants and revocations that are newer than the known version. An update with a
+   * queue that the consumer's layout lacks is ignored, and requested again with the newer layout.
+   */
+  void applyUpdate(AssignmentUpdate update) {
+    boolean isLayoutCurrent =
+        sourceSet.requireVersion(update.metadataVersion(), leader.getLeaderId());
+    if (update.version() <= version
+        || !(isLayoutCurrent
+            || update.grants().stream().allMatch(grant -> findTopic(grant) != null))) {
       return;
     }
     List<OwnedQueue> grantedQueues = new ArrayList<>();
     List<OwnedQueue> replacedQueues = new ArrayList<>();
     for (QueueGrant grant : update.grants()) {
-      SubscribedTopic topic = topics.findTopic(grant.topicId());
+      SubscribedTopic topic = findTopic(grant);
       if (grant.epoch() > version && topic != null) {
         Optional.ofNullable(queues.findQueue(grant.queueId())).ifPresent(replacedQueues::add);
-        grantedQueues.add(queues.addQueue(topic, grant));
+        OwnedQueue queue = queues.addQueue(topic, grant);
+        grantedQueues.add(queue);
+        if (!grant.isHandoverComplete()) {
+          sourceSet.beginHandover(queue, dispatcher, handovers);
+        }
       }
     }
     dispatcher.stopQueues(replacedQueues);
@@ -140,6 +161,12 @@ final class GroupMembership {
                           failure));
               completion.run();
             }));
+  }
+
+  /** Returns null if the queue of {@code grant} is not known yet, or has been removed. */
+  private @Nullable SubscribedTopic findTopic(QueueGrant grant) {
+    SubscribedTopic topic = topics.findTopic(grant.topicId());
+    return topic != null && topic.hasQueue(queues.getGroupId(), grant.queueId()) ? topic : null;
   }
 
   /** A failure is ignored, because the membership also ends with its lease. */

@@ -37,7 +37,7 @@ final class HandlerPool {
   private final MessageHandler handler;
   private final Clock clock;
   private final Executor eventLoop;
-  private final long reportThresholdBytes;
+
   private final StopListener stopListener;
   private final ConcurrentLinkedQueue<HandlerTask> readyTasks = new ConcurrentLinkedQueue<>();
   private final ConcurrentLinkedQueue<HandlerTask> completedTasks = new ConcurrentLinkedQueue<>();
@@ -50,22 +50,26 @@ final class HandlerPool {
 
   private volatile long meanTaskNanos = WAKE_UP_COST_NANOS;
   private volatile boolean stopped;
+  private volatile long reportThresholdBytes;
   private @Nullable HandlerTask oldestTaskAtLastPoll;
 
-  /** Handled messages are reported once they total {@code reportThresholdBytes}, to free credit. */
   HandlerPool(
       ConsumerOptions options,
       MessageHandler handler,
       Clock clock,
       Executor eventLoop,
-      long reportThresholdBytes,
       StopListener stopListener) {
     this.options = options;
     this.handler = handler;
     this.clock = clock;
     this.eventLoop = eventLoop;
-    this.reportThresholdBytes = reportThresholdBytes;
+
     this.stopListener = stopListener;
+  }
+
+  /** Handled messages are reported once they total {@code byteCount}, to free credit. */
+  void setReportThresholdBytes(long byteCount) {
+    reportThresholdBytes = byteCount;
   }
 
   static boolean isHandlerThread() {

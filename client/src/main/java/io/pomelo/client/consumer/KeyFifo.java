@@ -92,6 +92,13 @@ final class KeyFifo {
     return droppedStartOffset < droppedEndOffset;
   }
 
+  /** Returns a lower bound of the offsets of the buffered and the dropped messages. */
+  long getLowestOffset() {
+    return Math.min(
+        head == null ? Long.MAX_VALUE : head.getOffset(),
+        hasDroppedMessages() ? droppedStartOffset : Long.MAX_VALUE);
+  }
+
   OffsetRange getDroppedRange() {
     return new OffsetRange(droppedStartOffset, droppedEndOffset);
   }

@@ -8,11 +8,16 @@ interface MessageSource {
   /** Returns whether the start position in this broker group has been determined. */
   boolean hasStarted();
 
-  /** Returns whether any of the application's topics in this broker group still exists. */
-  boolean hasTopics();
+  TopicSet getTopics();
 
-  /** Any thread may call this. */
-  int getQueueCount();
+  OwnedQueues getQueues();
+
+  PrefetchBudget getBudget();
+
+  /**
+   * Starts, continues or ends reading {@code topic}, according to its queues in this broker group.
+   */
+  void updateTopic(SubscribedTopic topic);
 
   /** Starts to close; later polls complete it. */
   void beginClose();

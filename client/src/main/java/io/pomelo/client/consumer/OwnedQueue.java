@@ -7,9 +7,13 @@ import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.QueueCommit;
 import io.pomelo.protocol.consumer.QueueGrant;
 import io.pomelo.protocol.consumer.QueueProgress;
+import io.pomelo.protocol.metadata.QueueMetadata;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One grant of a queue to this consumer, and the progress made under it. */
@@ -19,7 +23,7 @@ final class OwnedQueue {
 
   private final OwnedQueues owner;
   private final SubscribedTopic topic;
-  private final int queueIndex;
+  private final QueueMetadata metadata;
   private final QueueGrant grant;
 
   /** The offsets below {@link #nextOffset} that still need a successful handler call. */
@@ -28,6 +32,10 @@ final class OwnedQueue {
   // Most queues have at most one busy key, which is then found without a cache miss.
   private @Nullable KeyFifo firstFifo;
   private @Nullable LongObjectHashMap<KeyFifo> otherFifos;
+
+  /** Null unless messages must wait for sealed predecessors. */
+  private @Nullable Handover handover;
+
   private long nextOffset;
   private int grantRangeIndex;
   private int runningTaskCount;
@@ -44,7 +52,8 @@ final class OwnedQueue {
   OwnedQueue(OwnedQueues owner, SubscribedTopic topic, QueueGrant grant) {
     this.owner = owner;
     this.topic = topic;
-    this.queueIndex = topic.getQueueIndex(owner.getGroupId(), grant.queueId());
+    this.metadata =
+        Objects.requireNonNull(topic.metadata().findQueue(owner.getGroupId(), grant.queueId()));
     this.grant = grant;
     this.nextOffset = grant.progress().watermark();
   }
@@ -54,7 +63,41 @@ final class OwnedQueue {
   }
 
   int getQueueIndex() {
-    return queueIndex;
+    return metadata.index();
+  }
+
+  /** Returns the queue's metadata as of the grant. */
+  QueueMetadata getMetadata() {
+    return metadata;
+  }
+
+  void setHandover(@Nullable Handover handover) {
+    this.handover = handover;
+  }
+
+  /** Returns false once the queue is stopped, and while a predecessor has a backlog. */
+  boolean isReadable() {
+    return !stopped && (handover == null || handover.isOpen());
+  }
+
+  /** See {@link Handover#deferMessage}. */
+  boolean deferMessage(DeliveryEntries entries, ByteBuf buffer) {
+    return handover != null && handover.deferMessage(entries, buffer);
+  }
+
+  /**
+   * Returns the low 32 bits of the FIFO keys that have an unhandled message below {@code
+   * endOffset}.
+   */
+  Set<Integer> listPendingKeys(long endOffset) {
+    Set<Integer> keys = new HashSet<>();
+    getFifos().stream()
+        .filter(fifo -> fifo.getLowestOffset() < endOffset)
+        .forEach(fifo -> keys.add((int) fifo.getKey()));
+    if (handover != null) {
+      handover.collectDeferredKeys(endOffset, keys);
+    }
+    return keys;
   }
 
   int getQueueId() {

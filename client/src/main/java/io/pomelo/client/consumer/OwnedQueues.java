@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The queues that a consumer currently owns in one broker group. */
@@ -91,6 +92,10 @@ final class OwnedQueues {
     List<OwnedQueue> queues = advancedQueues.stream().filter(this::containsQueue).toList();
     advancedQueues.clear();
     return queues;
+  }
+
+  boolean hasChangedQueue(Predicate<OwnedQueue> filter) {
+    return changedQueues.stream().anyMatch(filter);
   }
 
   void onProgressChanged(OwnedQueue queue) {

@@ -2,13 +2,14 @@ package io.pomelo.client.consumer;
 
 /** Counts the bytes of one broker group's buffered messages. */
 final class PrefetchBudget {
-  private final int limitBytes;
+  private int limitBytes;
   private long deliveredBytes;
 
   /** Limited separately, so that blocked keys that fill the budget can still be refetched. */
   private long refetchedBytes;
 
-  PrefetchBudget(int limitBytes) {
+  /** Sets the group's share of the consumer's limit, which changes with the number of groups. */
+  void setLimitBytes(int limitBytes) {
     this.limitBytes = limitBytes;
   }
 

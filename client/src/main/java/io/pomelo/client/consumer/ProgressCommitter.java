@@ -42,6 +42,11 @@ final class ProgressCommitter {
     revokedQueues.addAll(stoppedQueues);
   }
 
+  /** Makes the next commit due now, whatever the commit interval. */
+  void requestCommit() {
+    nextCommit.setAfter(Duration.ZERO);
+  }
+
   boolean isCommitting() {
     return committing;
   }

@@ -12,6 +12,7 @@ import io.pomelo.protocol.consumer.QueueGrant;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.metadata.QueueMetadata;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -31,6 +32,7 @@ final class QueueReader implements MessageSource {
   private static final int MAX_FETCH_BYTES = 512 << 10;
 
   private final ConsumerContext context;
+  private final SourceSet sourceSet;
   private final OwnedQueues queues;
   private final ReplicaSelector replicas;
   private final Dispatcher dispatcher;
@@ -46,16 +48,17 @@ final class QueueReader implements MessageSource {
   private int fetchCount;
   private boolean closing;
 
-  QueueReader(ConsumerContext context, int groupId, List<SubscribedTopic> topics) {
+  QueueReader(ConsumerContext context, SourceSet sourceSet, int groupId) {
     Deadline lease = new Deadline(context.getClock());
     lease.setAfter(UNLIMITED_LEASE);
     this.context = context;
+    this.sourceSet = sourceSet;
     this.queues = new OwnedQueues(context, groupId);
     this.replicas = new ReplicaSelector(context, groupId);
     this.dispatcher =
         new Dispatcher(
             context, queues, lease, replicas, () -> FetchRequest.NO_MEMBERSHIP, this::sendFetches);
-    this.topics = new TopicSet(topics, context.cluster(), queues, dispatcher);
+    this.topics = new TopicSet(context.cluster(), queues, dispatcher);
     this.nextDescribe = new Deadline(context.getClock());
   }
 
@@ -74,13 +77,23 @@ final class QueueReader implements MessageSource {
   }
 
   @Override
-  public boolean hasTopics() {
-    return topics.hasApplicationTopics();
+  public TopicSet getTopics() {
+    return topics;
   }
 
   @Override
-  public int getQueueCount() {
-    return queues.getQueueCount();
+  public OwnedQueues getQueues() {
+    return queues;
+  }
+
+  @Override
+  public PrefetchBudget getBudget() {
+    return dispatcher.getBudget();
+  }
+
+  @Override
+  public void updateTopic(SubscribedTopic topic) {
+    topics.updateTopic(topic);
   }
 
   @Override
@@ -105,8 +118,10 @@ final class QueueReader implements MessageSource {
             response -> {
               describeCount--;
               describedTopicIds.add(request.topicId());
-              if (!closing && topics.findTopic(request.topicId()) != null) {
-                response.queues().forEach(description -> updateQueue(topic, description));
+              sourceSet.requireVersion(response.metadataVersion(), replicas.getRequestNodeId());
+              SubscribedTopic current = topics.findTopic(request.topicId());
+              if (!closing && current != null) {
+                response.queues().forEach(description -> updateQueue(current, description));
                 sendFetches();
               }
             },
@@ -122,10 +137,16 @@ final class QueueReader implements MessageSource {
   private void updateQueue(SubscribedTopic topic, QueueDescription description) {
     OwnedQueue queue = queues.findQueue(description.queueId());
     if (queue == null) {
-      long offset =
+      QueueMetadata metadata =
+          topic.metadata().findQueue(queues.getGroupId(), description.queueId());
+      if (metadata == null) {
+        return;
+      }
+      // All messages of a queue that was opened after the start are later than the start.
+      boolean skipsExisting =
           context.options().startPosition() == StartPosition.LATEST
-              ? description.endOffset()
-              : description.startOffset();
+              && metadata.openedVersion() <= sourceSet.getStartVersion();
+      long offset = skipsExisting ? description.endOffset() : description.startOffset();
       queue =
           queues.addQueue(
               topic,
@@ -133,9 +154,13 @@ final class QueueReader implements MessageSource {
                   topic.metadata().topicId(),
                   description.queueId(),
                   0,
-                  new QueueProgress(offset, List.of())));
+                  new QueueProgress(offset, List.of()),
+                  false));
+      // The next description resumes a queue that has become readable.
+      sourceSet.beginHandover(queue, dispatcher, opened -> {});
     }
-    if (queue.getNextOffset() < description.endOffset()
+    if (queue.isReadable()
+        && queue.getNextOffset() < description.endOffset()
         && endOffsetsByQueueId.put(description.queueId(), description.endOffset()) == null) {
       unreadQueues.add(queue);
     }

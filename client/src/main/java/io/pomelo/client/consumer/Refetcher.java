@@ -70,11 +70,14 @@ final class Refetcher {
             range.endOffset(),
             keyHash,
             MAX_RESPONSE_BYTES),
-        buffer -> handleResponse(fifo, buffer));
+        buffer -> handleResponse(fifo, range.startOffset(), buffer));
   }
 
-  private void handleResponse(KeyFifo fifo, ByteBuf buffer) {
-    if (buffer.isReadable()) {
+  private void handleResponse(KeyFifo fifo, long startOffset, ByteBuf buffer) {
+    if (fifo.getDroppedRange().startOffset() != startOffset) {
+      // A handover has released earlier messages meanwhile.
+      finishRequest(fifo);
+    } else if (buffer.isReadable()) {
       try {
         appendMessages(fifo, buffer);
       } finally {
@@ -90,7 +93,8 @@ final class Refetcher {
     while (entries.readNext()) {
       if (entries.isRecord()
           && context.options().ordering().getFifoKey(entries, buffer) == fifo.getKey()
-          && fifo.getQueue().isPending(entries.getStartOffset())) {
+          && fifo.getQueue().isPending(entries.getStartOffset())
+          && !fifo.getQueue().deferMessage(entries, buffer)) {
         BufferedMessage message = new BufferedMessage(fifo.getQueue(), entries, buffer, true);
         budget.addMessage(message);
         fifo.appendMessage(message);

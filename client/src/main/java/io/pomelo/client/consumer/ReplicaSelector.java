@@ -77,6 +77,13 @@ final class ReplicaSelector {
         .orElse(NO_NODE);
   }
 
+  /**
+   * Returns the replica that serves {@link #sendRequest}, or {@link #NO_NODE} after its failure.
+   */
+  int getRequestNodeId() {
+    return requestNodeId;
+  }
+
   void reportFailure(int nodeId) {
     failureTimesNanos.remove(nodeId);
     failureTimesNanos.put(nodeId, clock.getMonotonicNanos());

@@ -2,7 +2,9 @@ package io.pomelo.client.consumer;
 
 import io.pomelo.client.cluster.Callback;
 import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,16 +17,13 @@ final class TopicSet {
   private static final Logger LOGGER = LoggerFactory.getLogger(TopicSet.class);
 
   private final Map<Integer, SubscribedTopic> topicsById = new TreeMap<>();
+  private final BitSet sealedQueueIds = new BitSet();
   private final ClusterClient cluster;
   private final OwnedQueues queues;
   private final Dispatcher dispatcher;
 
-  TopicSet(
-      List<SubscribedTopic> topics,
-      ClusterClient cluster,
-      OwnedQueues queues,
-      Dispatcher dispatcher) {
-    topics.forEach(topic -> topicsById.put(topic.metadata().topicId(), topic));
+  TopicSet(ClusterClient cluster, OwnedQueues queues, Dispatcher dispatcher) {
+
     this.cluster = cluster;
     this.queues = queues;
     this.dispatcher = dispatcher;
@@ -40,6 +39,42 @@ final class TopicSet {
 
   boolean hasApplicationTopics() {
     return topicsById.values().stream().anyMatch(topic -> !topic.isRetryTopic());
+  }
+
+  boolean hasSealedQueues() {
+    return !sealedQueueIds.isEmpty();
+  }
+
+  boolean isSealed(int queueId) {
+    return sealedQueueIds.get(queueId);
+  }
+
+  /**
+   * Adopts a layout and drops the queues that it lacks. Returns whether the group has new queues.
+   */
+  boolean updateTopic(SubscribedTopic topic) {
+    int topicId = topic.metadata().topicId();
+    int groupId = queues.getGroupId();
+    List<QueueRange> ranges = topic.metadata().listRanges(groupId);
+    SubscribedTopic previous =
+        ranges.isEmpty() ? topicsById.remove(topicId) : topicsById.put(topicId, topic);
+    List<QueueRange> previousRanges =
+        previous == null ? List.of() : previous.metadata().listRanges(groupId);
+    if (!ranges.equals(previousRanges)) {
+      previousRanges.forEach(
+          range -> sealedQueueIds.clear(range.firstQueueId(), range.getEndQueueId()));
+      ranges.forEach(
+          range ->
+              sealedQueueIds.set(range.firstQueueId(), range.getEndQueueId(), range.isSealed()));
+      dispatcher.dropQueues(
+          queues.listTopicQueues(topicId).stream()
+              .filter(queue -> !topic.hasQueue(groupId, queue.getQueueId()))
+              .toList());
+    }
+    return ranges.stream()
+        .anyMatch(
+            range ->
+                previous == null || range.openedVersion() > previous.metadata().layoutVersion());
   }
 
   /** Forgets a deleted topic and drops its queues. */

@@ -19,10 +19,12 @@ import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.inspection.SubscriptionStatus;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads and changes a subscription in each broker group that holds a part of it. */
@@ -121,20 +123,36 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
   @Override
   public CompletableFuture<Void> applyResetAsync(ResetPlan plan) {
     List<QueueMetadata> queues = plan.topic().listQueues();
-    return requests
-        .loadView()
-        .thenCompose(
-            view ->
-                requests.changeProgress(
-                    new SubscriptionId(plan.consumerGroup(), plan.topic().topicId()),
-                    ChangeProgressRequest.Action.RESET,
-                    plan.queues().stream()
-                        .map(
-                            reset ->
-                                Map.entry(
-                                    ClusterView.getQueueByIndex(queues, reset.queue()),
-                                    reset.newOffset()))
-                        .toList()));
+    Map<Long, List<Map.Entry<QueueMetadata, Long>>> offsetsByOpenedVersion = new TreeMap<>();
+    for (QueueReset reset : plan.queues()) {
+      QueueMetadata queue = ClusterView.getQueueByIndex(queues, reset.queue());
+      offsetsByOpenedVersion
+          .computeIfAbsent(queue.openedVersion(), version -> new ArrayList<>())
+          .add(Map.entry(queue, reset.newOffset()));
+    }
+    CompletableFuture<Void> result =
+        requests.loadView().thenAccept(view -> checkSameLayout(view, plan.topic()));
+    // Predecessors go first, so that the owner of a successor finds them unfinished again.
+    for (List<Map.Entry<QueueMetadata, Long>> offsets : offsetsByOpenedVersion.values()) {
+      result =
+          result.thenCompose(
+              previous ->
+                  requests.changeProgress(
+                      new SubscriptionId(plan.consumerGroup(), plan.topic().topicId()),
+                      ChangeProgressRequest.Action.RESET,
+                      offsets));
+    }
+    return result;
+  }
+
+  private static void checkSameLayout(ClusterView view, TopicMetadata planned) {
+    if (view.getMetadata().getTopic(planned.name()).layoutVersion() != planned.layoutVersion()) {
+      throw new PomeloException(
+          ErrorCode.METADATA_STALE,
+          "the queues of topic '"
+              + planned.name()
+              + "' have changed since the reset was planned; plan it again");
+    }
   }
 
   @Override

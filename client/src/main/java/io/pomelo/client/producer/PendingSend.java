@@ -108,7 +108,12 @@ final class PendingSend extends ClientFuture<SendResult> {
     return results;
   }
 
-  void setFailure(PomeloException failure) {
+  /** Returns whether the broker rejected the send with {@code errorCode}. */
+  boolean isRejectedWith(ErrorCode errorCode) {
+    return failure != null && failure.getErrorCode() == errorCode;
+  }
+
+  void setFailure(@Nullable PomeloException failure) {
     this.failure = failure;
   }
 

@@ -41,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  *       epoch before anything else is sent, so no abandoned batch is stored after a later one.
  *   <li>Failures are reported only while the window is empty. All later sends of the failed keys
  *       are then either failed already or still in the buffer, where they can be withdrawn.
+ *   <li>Sends are routed again only while the window is empty too, so none is stored in both a
+ *       sealed queue and its successor; see {@link RoutingLayout}.
  * </ul>
  */
 final class ProducerSession {
@@ -93,6 +95,9 @@ final class ProducerSession {
 
   private int retryCount;
 
+  /** Set while rejected sends wait for the metadata that names their queues' successors. */
+  private boolean loadingSuccessors;
+
   ProducerSession(
       ClusterClient cluster,
       SendBuffer buffer,
@@ -112,6 +117,13 @@ final class ProducerSession {
   /** Transmits whatever the session's state allows. */
   void sendBatches() {
     timeoutCheck.ensureScheduled();
+    if (buffer.isOutdated(groupId)) {
+      // The group may be gone, so batches that it has certainly not stored do not wait for it.
+      if (requestsInFlight == 0 && !window.isEmpty() && !window.element().possiblyStored) {
+        returnWindow();
+      }
+      reportFailures();
+    }
     if (retryPending) {
       return;
     }
@@ -261,14 +273,19 @@ final class ProducerSession {
       sessionId = OpenSessionRequest.NEW_SESSION;
     }
     if (isSessionLost(failure) && !entry.possiblyStored) {
-      while (!window.isEmpty()) {
-        buffer.returnBatch(groupId, window.removeLast().batch);
-      }
-      beginEpoch();
+      returnWindow();
     } else {
       abandonWindow(failure.getErrorCode(), failure.getMessage());
     }
     reportFailures();
+  }
+
+  /** Puts the window, of which nothing is stored, back into the buffer. */
+  private void returnWindow() {
+    while (!window.isEmpty()) {
+      buffer.returnBatch(groupId, window.removeLast().batch);
+    }
+    beginEpoch();
   }
 
   private static boolean isSessionLost(RequestException failure) {
@@ -287,6 +304,7 @@ final class ProducerSession {
   private void scheduleRetry() {
     int retryEpoch = epoch;
     buffer.setGroupFailing(groupId, true);
+
     runtime.schedule(
         Objects.requireNonNull(lastFailure).getRetryDelay(retryCount++, runtime.getRandom()),
         () -> {
@@ -370,9 +388,38 @@ final class ProducerSession {
   }
 
   private void reportFailures() {
-    if (window.isEmpty() && !failedSends.isEmpty()) {
+    if (!window.isEmpty() || loadingSuccessors) {
+      return;
+    }
+    if (buffer.isOutdated(groupId)) {
+      rerouteSends();
+    }
+    if (failedSends.isEmpty()) {
+      return;
+    }
+    if (failedSends.stream().anyMatch(send -> send.isRejectedWith(ErrorCode.QUEUE_SEALED))) {
+      loadSuccessors();
+    } else {
       buffer.failSends(groupId, failedSends);
       failedSends.clear();
     }
+  }
+
+  private void loadSuccessors() {
+    loadingSuccessors = true;
+    cluster
+        .getMetadataCache()
+        .refreshFrom(
+            leader.getLeaderId(),
+            () -> {
+              loadingSuccessors = false;
+              rerouteSends();
+              sendBatches();
+            });
+  }
+
+  private void rerouteSends() {
+    buffer.rerouteSends(groupId, failedSends);
+    failedSends.clear();
   }
 }

@@ -92,12 +92,11 @@ final class Route {
   /** Selects the queue of one message, and returns its group. */
   private int routeMessage(ClusterMetadata metadata, List<Message> messages, int index) {
     TopicMetadata topic = metadata.getTopic(messages.get(index).getTopic());
-    requiredMetadataVersion = Math.max(requiredMetadataVersion, topic.layoutVersion());
+
     long keyHash = messages.get(index).getContent().getKeyHash();
     if (keyHash != KeyHash.NO_KEY) {
       QueueRange range = topic.routeKey(keyHash);
-      queueIds[index] = range.getQueueId(keyHash);
-      return range.groupId();
+      return selectQueue(index, range, range.getQueueId(keyHash));
     }
     keylessHash += KEYLESS_HASH_STEP;
     QueueRange range = topic.routeKey(keylessHash);
@@ -109,7 +108,12 @@ final class Route {
               .findFirst()
               .orElse(range);
     }
-    queueIds[index] = range.firstQueueId() + queueIndex % range.queueCount();
+    return selectQueue(index, range, range.firstQueueId() + queueIndex % range.queueCount());
+  }
+
+  private int selectQueue(int index, QueueRange range, int queueId) {
+    queueIds[index] = queueId;
+    requiredMetadataVersion = Math.max(requiredMetadataVersion, range.openedVersion());
     return range.groupId();
   }
 

@@ -40,6 +40,7 @@ final class SendBuffer {
   private final Map<Integer, BatchQueue> queues = new HashMap<>();
   private final UnroutedQueue unroutedQueue = new UnroutedQueue(lock.newCondition());
   private final Route route;
+  private final RoutingLayout layout = new RoutingLayout();
   private @Nullable FailureSet unreportedFailures;
   private boolean lookupRunning;
   private boolean closed;
@@ -103,7 +104,9 @@ final class SendBuffer {
     return callLocked(
         () -> {
           BatchQueue queue = getQueue(groupId);
-          return queue.checkDemand(demand) ? Optional.of(queue.takeBatch()) : Optional.empty();
+          return !layout.isOutdated(groupId) && queue.checkDemand(demand)
+              ? Optional.of(queue.takeBatch())
+              : Optional.empty();
         });
   }
 
@@ -134,9 +137,94 @@ final class SendBuffer {
     collectAndReportFailures(
         failures -> {
           failedSends.forEach(failures::addSend);
-          getQueue(groupId).failSuccessors(failures);
-          unroutedQueue.failSuccessors(failures);
+          getQueue(groupId).removeSends(failures::addIfSuccessor);
+          failWaitingSuccessors(failures);
         });
+  }
+
+  /** Returns whether the group must transmit nothing more before {@link #rerouteSends}. */
+  boolean isOutdated(int groupId) {
+    return !layout.isSettledAt(metadataCache.getMetadata())
+        && callLocked(
+            () -> {
+              updateLayout();
+              return layout.isOutdated(groupId);
+            });
+  }
+
+  /**
+   * Routes all sends of a group again, in call order, starting with those of {@code returnedSends}
+   * that failed only because of a seal. The other failures are reported. The group must have no
+   * batch in flight.
+   */
+  void rerouteSends(int groupId, List<PendingSend> returnedSends) {
+    collectAndReportFailures(
+        failures -> {
+          List<PendingSend> sends = new ArrayList<>(returnedSends);
+          getQueue(groupId).removeSends(sends::add);
+          updateLayout();
+          layout.markCurrent(groupId);
+          sends.forEach(send -> rerouteSend(send, failures));
+          failWaitingSuccessors(failures);
+        });
+  }
+
+  private void rerouteSend(PendingSend send, FailureSet failures) {
+    // A rejected transaction also rejects the later sends of its keys in queues that are still
+    // open.
+    if (send.isRejectedWith(ErrorCode.QUEUE_SEALED)
+        || send.isRejectedWith(ErrorCode.PREDECESSOR_REJECTED)) {
+      send.setFailure(null);
+    }
+    if (send.getFailure() != null) {
+      failures.addSend(send);
+      return;
+    }
+    try {
+      if (!failures.addIfSuccessor(send)) {
+        // A send that expires in flight would fail all others in flight to its new group.
+        if (send.getDeadlineNanos() - runtime.getClock().getMonotonicNanos()
+            < options.sendTimeout().toNanos() / 10) {
+          throw new PomeloException(
+              ErrorCode.TIMEOUT, "the send timed out while its queue was being replaced");
+        }
+        routeWaitingSend(send);
+      }
+    } catch (PomeloException e) {
+      send.setRefusal(e);
+      failures.addSend(send);
+    }
+  }
+
+  /** Queues a send that was admitted earlier, whatever the capacity. */
+  private void routeWaitingSend(PendingSend send) {
+    Runnable notification = encodeRoutedSend(send, routeSend(send));
+    if (notification != null) {
+      runtime.execute(notification);
+    }
+  }
+
+  /** A blocked send may still wait for the group that its key has just left. */
+  private void failWaitingSuccessors(FailureSet failures) {
+    queues.values().forEach(queue -> queue.failBlockedSuccessors(failures));
+    unroutedQueue.failSuccessors(failures);
+  }
+
+  /** Switches to the cached metadata if that is newer, and returns the metadata in use. */
+  private ClusterMetadata updateLayout() {
+    ClusterMetadata latest = metadataCache.getMetadata();
+    if (latest.getVersion() != layout.getMetadata().getVersion()) {
+      for (int groupId : layout.switchTo(latest, queues.keySet())) {
+        runtime.execute(() -> sessionNotifier.accept(groupId));
+      }
+    }
+    return latest;
+  }
+
+  /** Sets {@link #route}, and returns the group whose queue must take {@code send}. */
+  private int routeSend(PendingSend send) {
+    route.routeMessages(layout.getMetadata(), send.getMessages());
+    return layout.selectGroup(send.getMessages(), route.getGroupId());
   }
 
   /** Returns the task that the event loop must run for the admitted send, if any. */
@@ -151,19 +239,17 @@ final class SendBuffer {
       if (refusal != null) {
         throw refusal;
       }
-      ClusterMetadata metadata = metadataCache.getMetadata();
+      ClusterMetadata metadata = updateLayout();
       if (unroutedQueue.sharesTopicWith(send)
           || UnroutedQueue.findMissingTopic(send, metadata) != null) {
         if (checkCapacity(unroutedQueue, options.bufferBytes(), send)) {
           return deferSend(send);
         }
       } else {
-        route.routeMessages(metadata, send.getMessages());
+        int groupId = routeSend(send);
         if (checkCapacity(
-            getQueue(route.getGroupId()),
-            options.bufferBytes() / metadata.getGroups().size(),
-            send)) {
-          return encodeRoutedSend(send);
+            getQueue(groupId), options.bufferBytes() / metadata.getGroups().size(), send)) {
+          return encodeRoutedSend(send, groupId);
         }
       }
     }
@@ -195,8 +281,7 @@ final class SendBuffer {
     return false;
   }
 
-  private @Nullable Runnable encodeRoutedSend(PendingSend send) {
-    int groupId = route.getGroupId();
+  private @Nullable Runnable encodeRoutedSend(PendingSend send, int groupId) {
     return getQueue(groupId).addSend(send, route) ? () -> sessionNotifier.accept(groupId) : null;
   }
 
@@ -222,26 +307,22 @@ final class SendBuffer {
                 unroutedQueue.copyTopics(),
                 Duration.ofNanos(timeoutNanos),
                 Callback.of(
-                    metadata -> routeDeferredSends(metadata, new HashSet<>(sends)),
+                    metadata -> routeDeferredSends(new HashSet<>(sends)),
                     this::expireDeferredSends));
           }
         });
   }
 
   /** Only a lookup that began after a send was called proves that its topic does not exist. */
-  private void routeDeferredSends(ClusterMetadata metadata, Set<PendingSend> sendsBeforeLookup) {
+  private void routeDeferredSends(Set<PendingSend> sendsBeforeLookup) {
     finishLookup(
         send -> {
-          if (UnroutedQueue.findMissingTopic(send, metadata) == null
+          if (UnroutedQueue.findMissingTopic(send, updateLayout()) == null
               ? unroutedQueue.sharesTopicWith(send)
               : !sendsBeforeLookup.contains(send)) {
             return false;
           }
-          route.routeMessages(metadata, send.getMessages());
-          Runnable notification = encodeRoutedSend(send);
-          if (notification != null) {
-            runtime.execute(notification);
-          }
+          routeWaitingSend(send);
           return true;
         });
   }

@@ -13,6 +13,7 @@ import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.client.runtime.PeriodicTask;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.transaction.TransactionDescription;
 import io.pomelo.protocol.transaction.TransactionList;
 import java.time.Duration;
@@ -93,7 +94,12 @@ public final class CheckResponder implements NodeListener {
       return;
     }
     ClusterMetadata metadata = cluster.getMetadataCache().getMetadata();
-    int groupId = Objects.requireNonNull(metadata.findNode(nodeId)).groupId();
+    NodeMetadata node = metadata.findNode(nodeId);
+    if (node == null) {
+      // The group has been removed since it sent the checks, so they are all decided.
+      return;
+    }
+    int groupId = node.groupId();
     CheckCredits credits = getCredits(metadata, groupId);
     for (TransactionDescription description : TransactionList.decode(body).transactions()) {
       if (description.producerGroup().equals(producerGroup)

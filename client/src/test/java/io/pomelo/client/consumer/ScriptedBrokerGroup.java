@@ -218,10 +218,11 @@ final class ScriptedBrokerGroup {
         version,
         LEASE_MS,
         ownedIds.stream()
-            .map(id -> new QueueGrant(0, id, queues.get(id).epoch, getProgress(id)))
+            .map(id -> new QueueGrant(0, id, queues.get(id).epoch, getProgress(id), false))
             .toList(),
         ownedIds.stream().filter(id -> queues.get(id).revoked).toList(),
-        List.of());
+        List.of(),
+        /* metadataVersion= */ 0);
   }
 
   private CommitProgressResponse commitProgress(CommitProgressRequest request) {
@@ -281,7 +282,8 @@ final class ScriptedBrokerGroup {
                             id ->
                                 new QueueDescription(
                                     id, 0, getEndOffset(id), QueueDescription.NO_SUBSCRIPTION))
-                        .toList());
+                        .toList(),
+                    /* metadataVersion= */ 0);
             default -> {
               handleCommand(request, body);
               yield Encodable.EMPTY;

@@ -21,6 +21,7 @@ import java.util.List;
  *     grants}. Stop dispatching them, wait for their running handlers, and commit with {@link
  *     QueueCommit#release}. Ignore an id that is already released.
  * @param deletedTopicIds all of the member's topics that no longer exist; drop their queues
+ * @param metadataVersion the group's version, which has the queues of all {@code grants}
  */
 public record AssignmentUpdate(
     long membershipId,
@@ -28,7 +29,8 @@ public record AssignmentUpdate(
     int leaseMs,
     List<QueueGrant> grants,
     List<Integer> revokedQueueIds,
-    List<Integer> deletedTopicIds)
+    List<Integer> deletedTopicIds,
+    long metadataVersion)
     implements Encodable {
   @Override
   public void encode(ByteBuf target) {
@@ -38,6 +40,7 @@ public record AssignmentUpdate(
     Wire.writeList(target, grants);
     Wire.writeList(target, revokedQueueIds, Wire::writeVarInt);
     Wire.writeList(target, deletedTopicIds, Wire::writeVarInt);
+    Wire.writeVarLong(target, metadataVersion);
   }
 
   public static AssignmentUpdate decode(ByteBuf source) {
@@ -47,6 +50,7 @@ public record AssignmentUpdate(
         Wire.readVarInt(source),
         Wire.readList(source, QueueGrant::decode),
         Wire.readList(source, Wire::readVarInt),
-        Wire.readList(source, Wire::readVarInt));
+        Wire.readList(source, Wire::readVarInt),
+        Wire.readVarLong(source));
   }
 }

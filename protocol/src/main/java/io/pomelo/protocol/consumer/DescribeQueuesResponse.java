@@ -6,13 +6,16 @@ import io.pomelo.protocol.Wire;
 import java.util.List;
 
 /** The response to a {@link DescribeQueuesRequest}. */
-public record DescribeQueuesResponse(List<QueueDescription> queues) implements Encodable {
+public record DescribeQueuesResponse(List<QueueDescription> queues, long metadataVersion)
+    implements Encodable {
   @Override
   public void encode(ByteBuf target) {
     Wire.writeList(target, queues);
+    Wire.writeVarLong(target, metadataVersion);
   }
 
   public static DescribeQueuesResponse decode(ByteBuf source) {
-    return new DescribeQueuesResponse(Wire.readList(source, QueueDescription::decode));
+    return new DescribeQueuesResponse(
+        Wire.readList(source, QueueDescription::decode), Wire.readVarLong(source));
   }
 }

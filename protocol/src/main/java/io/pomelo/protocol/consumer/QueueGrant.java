@@ -11,8 +11,10 @@ import io.pomelo.protocol.Wire;
  *     the grant
  * @param progress as committed. Stream from its watermark; the stream includes the messages of its
  *     acknowledged ranges, which the client must not dispatch.
+ * @param isHandoverComplete whether an earlier owner has seen all sealed predecessors finished
  */
-public record QueueGrant(int topicId, int queueId, int epoch, QueueProgress progress)
+public record QueueGrant(
+    int topicId, int queueId, int epoch, QueueProgress progress, boolean isHandoverComplete)
     implements Encodable {
   @Override
   public void encode(ByteBuf target) {
@@ -20,6 +22,7 @@ public record QueueGrant(int topicId, int queueId, int epoch, QueueProgress prog
     Wire.writeVarInt(target, queueId);
     Wire.writeVarInt(target, epoch);
     progress.encode(target);
+    target.writeBoolean(isHandoverComplete);
   }
 
   public static QueueGrant decode(ByteBuf source) {
@@ -27,6 +30,7 @@ public record QueueGrant(int topicId, int queueId, int epoch, QueueProgress prog
         Wire.readVarInt(source),
         Wire.readVarInt(source),
         Wire.readVarInt(source),
-        QueueProgress.decode(source));
+        QueueProgress.decode(source),
+        source.readBoolean());
   }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,10 +98,10 @@ public final class ClusterMetadata implements Encodable {
 
   /** Returns a new list of the nodes that replicate group {@code groupId}. */
   public List<NodeMetadata> listGroupNodes(int groupId) {
-    return topology.nodes().stream().filter(node -> node.groupId() == groupId).toList();
+    return topology.listGroupNodes(groupId);
   }
 
-  /** Returns the groups in ascending order of hash range. */
+  /** Returns the groups in ascending order of id. */
   public List<GroupMetadata> getGroups() {
     return topology.groups();
   }
@@ -122,9 +123,21 @@ public final class ClusterMetadata implements Encodable {
     return topic;
   }
 
+  public int getTopicCount() {
+    return topicsByName.size();
+  }
+
   /** Returns a new list of all topics, by name. */
   public List<TopicMetadata> listTopics() {
     return listTopicsChangedAfter(0);
+  }
+
+  /** Returns a new list of the topics whose settings or ranges have changed, by name. */
+  public List<TopicMetadata> listTopicsChangedAfter(long baseVersion) {
+    return topicsByName.values().stream()
+        .filter(topic -> Math.max(topic.version(), topic.layoutVersion()) > baseVersion)
+        .sorted(Comparator.comparing(TopicMetadata::name))
+        .toList();
   }
 
   /**
@@ -133,6 +146,7 @@ public final class ClusterMetadata implements Encodable {
    */
   public MetadataUpdate getUpdateSince(long knownVersion) {
     long baseVersion = knownVersion < historyStartVersion ? 0 : Math.min(knownVersion, version);
+    List<TopicMetadata> changedTopics = listTopicsChangedAfter(baseVersion);
     return new MetadataUpdate(
         clusterId,
         baseVersion,
@@ -140,7 +154,11 @@ public final class ClusterMetadata implements Encodable {
         Math.max(baseVersion, historyStartVersion),
         topology.version() > baseVersion ? topology : null,
         tombstones.stream().filter(tombstone -> tombstone.version() > baseVersion).toList(),
-        listTopicsChangedAfter(baseVersion));
+        changedTopics.stream().filter(topic -> topic.version() > baseVersion).toList(),
+        changedTopics.stream()
+            .filter(topic -> topic.version() <= baseVersion)
+            .map(topic -> topic.getLayoutChangeSince(baseVersion))
+            .toList());
   }
 
   /**
@@ -163,6 +181,10 @@ public final class ClusterMetadata implements Encodable {
       }
     }
     update.topics().forEach(topic -> newTopics.put(topic.name(), topic));
+    for (LayoutChange change : update.layoutChanges()) {
+      newTopics.computeIfPresent(
+          change.topicName(), (name, topic) -> topic.applyLayoutChange(change));
+    }
     return new ClusterMetadata(
         update.clusterId(),
         update.version(),
@@ -192,7 +214,34 @@ public final class ClusterMetadata implements Encodable {
                 config,
                 version + 1,
                 topic.layoutVersion(),
-                topic.queueRanges())));
+                topic.queueRanges(),
+                topic.sealedRanges())));
+  }
+
+  /** Returns the next version, for which {@code changes} were created. */
+  public ClusterMetadata changeLayouts(List<LayoutChange> changes) {
+    return applyUpdate(
+        new MetadataUpdate(
+            clusterId, version, version + 1, version, null, List.of(), List.of(), changes));
+  }
+
+  /** Returns the next version, which lacks the sealed ranges that match {@code filter}. */
+  public ClusterMetadata removeSealedRanges(Predicate<QueueRange> filter) {
+    return applyChange(
+        List.of(),
+        listTopics().stream()
+            .filter(topic -> topic.sealedRanges().stream().anyMatch(filter))
+            .map(
+                topic ->
+                    new TopicMetadata(
+                        topic.topicId(),
+                        topic.name(),
+                        topic.config(),
+                        version + 1,
+                        version + 1,
+                        topic.queueRanges(),
+                        topic.sealedRanges().stream().filter(filter.negate()).toList()))
+            .toList());
   }
 
   /** Returns the next version, in which the existing topic {@code name} is deleted. */
@@ -214,13 +263,7 @@ public final class ClusterMetadata implements Encodable {
 
   private ClusterMetadata applyChange(List<TopicTombstone> deleted, List<TopicMetadata> changed) {
     return applyUpdate(
-        new MetadataUpdate(clusterId, version, version + 1, version, null, deleted, changed));
-  }
-
-  private List<TopicMetadata> listTopicsChangedAfter(long baseVersion) {
-    return topicsByName.values().stream()
-        .filter(topic -> topic.version() > baseVersion)
-        .sorted(Comparator.comparing(TopicMetadata::name))
-        .toList();
+        new MetadataUpdate(
+            clusterId, version, version + 1, version, null, deleted, changed, List.of()));
   }
 }

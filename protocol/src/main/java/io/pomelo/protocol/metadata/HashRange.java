@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.Wire;
+import org.jspecify.annotations.Nullable;
 
 /** The non-empty interval of routing hashes from {@code start} up to but excluding {@code end}. */
 public record HashRange(long start, long end) implements Encodable {
@@ -22,6 +23,17 @@ public record HashRange(long start, long end) implements Encodable {
   @Override
   public void encode(ByteBuf target) {
     target.writeInt((int) start).writeInt((int) (end - 1));
+  }
+
+  public long getWidth() {
+    return end - start;
+  }
+
+  /** Returns the hashes that are in both ranges, or null if there are none. */
+  public @Nullable HashRange findOverlap(HashRange other) {
+    return start < other.end && other.start < end
+        ? new HashRange(Math.max(start, other.start), Math.min(end, other.end))
+        : null;
   }
 
   public boolean contains(long routingHash) {

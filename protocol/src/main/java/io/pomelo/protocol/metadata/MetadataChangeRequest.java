@@ -5,7 +5,14 @@ import java.util.UUID;
 
 /** A request to the controller leader whose response is a {@link MetadataChangeResponse}. */
 public sealed interface MetadataChangeRequest extends Encodable
-    permits CreateTopicRequest, AlterTopicRequest, DeleteTopicRequest, UpdateNodeRequest {
+    permits CreateTopicRequest,
+        AlterTopicRequest,
+        DeleteTopicRequest,
+        RaiseQueueCountRequest,
+        UpdateNodeRequest,
+        AddGroupRequest,
+        RebalanceRequest,
+        SetGroupStatusRequest {
   /**
    * Returns a random id that every retry of one operation repeats. The controller answers a retry
    * of a successful operation with the original response, and changes nothing.

@@ -9,12 +9,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that changed after {@code baseVersion}, as of {@code version}: the response to
- * GET_METADATA and WATCH_METADATA. It holds whole topics, so it applies to a copy of any version
- * from {@code baseVersion} on. With a {@code baseVersion} of 0 it is a full image.
+ * GET_METADATA and WATCH_METADATA. It holds whole topics and ranges, so it applies to a copy of any
+ * version from {@code baseVersion} on. With a {@code baseVersion} of 0 it is a full image.
  *
  * @param historyStartVersion {@code tombstones} has every deletion after this version
  * @param topology null if unchanged
  * @param tombstones in version order; they apply before {@code topics}
+ * @param layoutChanges of the topics in which nothing else has changed
  */
 public record MetadataUpdate(
     UUID clusterId,
@@ -23,7 +24,8 @@ public record MetadataUpdate(
     long historyStartVersion,
     @Nullable Topology topology,
     List<TopicTombstone> tombstones,
-    List<TopicMetadata> topics)
+    List<TopicMetadata> topics,
+    List<LayoutChange> layoutChanges)
     implements Encodable {
   public static MetadataUpdate decode(ByteBuf source) {
     return new MetadataUpdate(
@@ -33,7 +35,8 @@ public record MetadataUpdate(
         Wire.readVarLong(source),
         source.readBoolean() ? Topology.decode(source) : null,
         Wire.readList(source, TopicTombstone::decode),
-        Wire.readList(source, TopicMetadata::decode));
+        Wire.readList(source, TopicMetadata::decode),
+        Wire.readList(source, LayoutChange::decode));
   }
 
   @Override
@@ -48,6 +51,7 @@ public record MetadataUpdate(
     }
     Wire.writeList(target, tombstones);
     Wire.writeList(target, topics);
+    Wire.writeList(target, layoutChanges);
   }
 
   public boolean isFullImage() {

@@ -5,17 +5,23 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.Wire;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A topic and the placement of its queues.
  *
  * @param topicId never reused, even when a deleted topic's name is
- * @param version the metadata version of the last change to the topic
- * @param layoutVersion the metadata version of the last change to {@code queueRanges}: the version
- *     that a broker needs before it can accept messages routed with them
- * @param queueRanges in ascending hash order; together they contain every routing hash once
+ * @param version the metadata version of the last change that no {@link LayoutChange} describes
+ * @param layoutVersion the metadata version of the last change to the ranges
+ * @param queueRanges the open ranges, in ascending hash order; they contain every routing hash once
+ * @param sealedRanges the replaced ranges that still hold, or may yet publish, messages; by index
  */
 public record TopicMetadata(
     int topicId,
@@ -23,10 +29,12 @@ public record TopicMetadata(
     TopicConfig config,
     long version,
     long layoutVersion,
-    List<QueueRange> queueRanges)
+    List<QueueRange> queueRanges,
+    List<QueueRange> sealedRanges)
     implements Encodable {
   public TopicMetadata {
     queueRanges = List.copyOf(queueRanges);
+    sealedRanges = List.copyOf(sealedRanges);
     long coveredEnd = 0;
     for (QueueRange range : queueRanges) {
       coveredEnd = range.hashRange().start() == coveredEnd ? range.hashRange().end() : -1;
@@ -36,6 +44,24 @@ public record TopicMetadata(
     }
   }
 
+  /** Creates a topic whose queues are all opened at {@code layoutVersion}, with indexes from 0. */
+  public TopicMetadata(
+      int topicId,
+      String name,
+      TopicConfig config,
+      long version,
+      long layoutVersion,
+      List<QueueRange> queueRanges) {
+    this(
+        topicId,
+        name,
+        config,
+        version,
+        layoutVersion,
+        openRanges(List.of(), queueRanges, layoutVersion),
+        List.of());
+  }
+
   public static TopicMetadata decode(ByteBuf source) {
     return new TopicMetadata(
         Wire.readVarInt(source),
@@ -43,6 +69,7 @@ public record TopicMetadata(
         TopicConfig.decode(source),
         Wire.readVarLong(source),
         Wire.readVarLong(source),
+        Wire.readList(source, QueueRange::decode),
         Wire.readList(source, QueueRange::decode));
   }
 
@@ -54,6 +81,7 @@ public record TopicMetadata(
     Wire.writeVarLong(target, version);
     Wire.writeVarLong(target, layoutVersion);
     Wire.writeList(target, queueRanges);
+    Wire.writeList(target, sealedRanges);
   }
 
   /**
@@ -75,34 +103,120 @@ public record TopicMetadata(
     return queueRanges.get(low);
   }
 
+  /** Returns the number of open queues. */
   public int getQueueCount() {
     return queueRanges.stream().mapToInt(QueueRange::queueCount).sum();
   }
 
-  /** Returns a new list of all queues, by index. */
+  /** Returns the sealed ranges, followed by the open ones. */
+  public List<QueueRange> listAllRanges() {
+    return sealedRanges.isEmpty()
+        ? queueRanges
+        : Stream.concat(sealedRanges.stream(), queueRanges.stream()).toList();
+  }
+
+  /** Returns the open and sealed ranges in group {@code groupId}, by index and thus by queue id. */
+  public List<QueueRange> listRanges(int groupId) {
+    return listAllRanges().stream()
+        .filter(range -> range.groupId() == groupId)
+        .sorted(Comparator.comparingInt(QueueRange::firstIndex))
+        .toList();
+  }
+
+  /** Returns the ids of the groups that have an open or a sealed queue, in ascending order. */
+  public List<Integer> listGroupIds() {
+    return listAllRanges().stream().map(QueueRange::groupId).distinct().sorted().toList();
+  }
+
+  /** Returns a new list of all open and sealed queues, by index. */
   public List<QueueMetadata> listQueues() {
-    return expandRanges(range -> true);
+    return expandRanges(listAllRanges(), HashRange.ALL);
   }
 
-  /** Returns a new list of the queues in group {@code groupId}, by index. */
+  /** Returns a new list of the open and sealed queues in group {@code groupId}, by index. */
   public List<QueueMetadata> listQueues(int groupId) {
-    return expandRanges(range -> range.groupId() == groupId);
+    return expandRanges(listRanges(groupId), HashRange.ALL);
   }
 
-  private List<QueueMetadata> expandRanges(Predicate<QueueRange> filter) {
-    List<QueueMetadata> queues = new ArrayList<>();
-    int firstIndex = 0;
-    for (QueueRange range : queueRanges) {
-      if (filter.test(range)) {
-        for (int i = 0; i < range.queueCount(); i++) {
-          HashRange hashRange = range.hashRange().getPart(i, range.queueCount());
-          queues.add(
-              new QueueMetadata(
-                  firstIndex + i, range.groupId(), range.firstQueueId() + i, hashRange));
+  /** Returns the open or sealed queue with these ids, or null if it is not one of this topic. */
+  public @Nullable QueueMetadata findQueue(int groupId, int queueId) {
+    for (List<QueueRange> ranges : List.of(queueRanges, sealedRanges)) {
+      for (QueueRange range : ranges) {
+        if (range.groupId() == groupId
+            && range.firstQueueId() <= queueId
+            && queueId < range.getEndQueueId()) {
+          return range.getQueue(queueId - range.firstQueueId());
         }
       }
-      firstIndex += range.queueCount();
     }
+    return null;
+  }
+
+  /** Returns the sealed queues that can hold earlier messages of the keys of {@code queue}. */
+  public List<QueueMetadata> listPredecessors(QueueMetadata queue) {
+    return expandRanges(
+        sealedRanges.stream()
+            .filter(range -> range.sealedVersion() <= queue.openedVersion())
+            .toList(),
+        queue.hashRange());
+  }
+
+  /** Returns the change that seals {@code predecessors} and opens {@code successors}. */
+  public LayoutChange createLayoutChange(
+      long newVersion, List<QueueRange> predecessors, List<QueueRange> successors) {
+    List<QueueRange> ranges = openRanges(listAllRanges(), successors, newVersion);
+    predecessors.forEach(range -> ranges.add(range.sealAt(newVersion)));
+    return new LayoutChange(name, newVersion, ranges);
+  }
+
+  LayoutChange getLayoutChangeSince(long baseVersion) {
+    return new LayoutChange(
+        name,
+        layoutVersion,
+        listAllRanges().stream()
+            .filter(range -> Math.max(range.openedVersion(), range.sealedVersion()) > baseVersion)
+            .toList());
+  }
+
+  TopicMetadata applyLayoutChange(LayoutChange change) {
+    Set<Integer> changedIndexes =
+        change.ranges().stream().map(QueueRange::firstIndex).collect(Collectors.toSet());
+    List<QueueRange> open = new ArrayList<>();
+    List<QueueRange> sealed = new ArrayList<>();
+    Stream.concat(
+            listAllRanges().stream().filter(range -> !changedIndexes.contains(range.firstIndex())),
+            change.ranges().stream())
+        .forEach(range -> (range.isSealed() ? sealed : open).add(range));
+    open.sort(Comparator.comparingLong(range -> range.hashRange().start()));
+    sealed.sort(Comparator.comparingInt(QueueRange::firstIndex));
+    return new TopicMetadata(topicId, name, config, version, change.layoutVersion(), open, sealed);
+  }
+
+  /** The highest index belongs to an open range, so removing sealed ones frees none for reuse. */
+  private static List<QueueRange> openRanges(
+      List<QueueRange> existing, List<QueueRange> added, long openedVersion) {
+    int nextIndex = 0;
+    Map<Integer, Integer> nextOrdinalsByGroup = new HashMap<>();
+    for (QueueRange range : existing) {
+      nextIndex = Math.max(nextIndex, range.firstIndex() + range.queueCount());
+      nextOrdinalsByGroup.merge(
+          range.groupId(), range.firstOrdinal() + range.queueCount(), Math::max);
+    }
+    List<QueueRange> opened = new ArrayList<>();
+    for (QueueRange range : added) {
+      opened.add(
+          range.openAt(
+              openedVersion, nextIndex, nextOrdinalsByGroup.getOrDefault(range.groupId(), 0)));
+      nextIndex += range.queueCount();
+      nextOrdinalsByGroup.merge(range.groupId(), range.queueCount(), Integer::sum);
+    }
+    return opened;
+  }
+
+  private static List<QueueMetadata> expandRanges(List<QueueRange> ranges, HashRange hashes) {
+    List<QueueMetadata> queues = new ArrayList<>();
+    ranges.forEach(range -> range.collectQueues(hashes, queues));
+    queues.sort(Comparator.comparingInt(QueueMetadata::index));
     return queues;
   }
 }

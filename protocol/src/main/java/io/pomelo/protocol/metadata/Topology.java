@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The nodes and groups of a cluster.
  *
  * @param version the metadata version of the last change to the topology
- * @param groups in ascending order of hash range
+ * @param groups in ascending order of id, and thus of hash range
  */
 public record Topology(
     long version,
@@ -37,7 +37,12 @@ public record Topology(
     List<GroupMetadata> groups =
         IntStream.range(0, groupIds.length)
             .mapToObj(
-                i -> new GroupMetadata(groupIds[i], HashRange.ALL.getPart(i, groupIds.length)))
+                i ->
+                    new GroupMetadata(
+                        groupIds[i],
+                        HashRange.ALL.getPart(i, groupIds.length),
+                        GroupStatus.ACTIVE,
+                        List.of()))
             .toList();
     return new Topology(1, nodes, groups, controllerNodeIds);
   }
@@ -49,6 +54,20 @@ public record Topology(
       }
     }
     return null;
+  }
+
+  public @Nullable GroupMetadata findGroup(int groupId) {
+    for (GroupMetadata group : groups) {
+      if (group.groupId() == groupId) {
+        return group;
+      }
+    }
+    return null;
+  }
+
+  /** Returns a new list of the nodes that replicate group {@code groupId}. */
+  public List<NodeMetadata> listGroupNodes(int groupId) {
+    return nodes.stream().filter(node -> node.groupId() == groupId).toList();
   }
 
   public static Topology decode(ByteBuf source) {

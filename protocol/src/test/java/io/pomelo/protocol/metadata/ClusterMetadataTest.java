@@ -118,7 +118,7 @@ class ClusterMetadataTest {
 
     assertThat(topic.listQueues()).hasSize(topic.getQueueCount());
     assertThat(topic.listQueues(1).get(0).index()).isEqualTo(90);
-    assertThat(encodeValue(topic).readableBytes()).isLessThan(300);
+    assertThat(encodeValue(topic).readableBytes()).isLessThan(18 * ranges.size());
     for (QueueMetadata queue : topic.listQueues()) {
       for (long routingHash : List.of(queue.hashRange().start(), queue.hashRange().end() - 1)) {
         long keyHash = routingHash << 32;

@@ -3,27 +3,28 @@ package io.pomelo.server.cluster;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.protocol.node.NodeStatus;
+import io.pomelo.server.ControllerPlacement;
 import io.pomelo.server.config.ConfigurationException;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.NodeConfig;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
- * Creates a cluster's groups, once. A plan that any node already has is never replaced, only passed
- * on. An interrupted bootstrap can therefore be repeated, and a repetition never makes an erased
- * node a voter.
+ * Creates a cluster's groups, once: the first ones, and those that are added later. A plan that any
+ * node already has is never replaced, only passed on. An interrupted bootstrap can therefore be
+ * repeated, and a repetition never makes an erased node a voter.
  */
 public final class ClusterBootstrap {
-  private static final int CONTROLLER_COUNT = 3;
 
   /**
    * The outcome of a bootstrap.
@@ -55,12 +56,37 @@ public final class ClusterBootstrap {
       plan = proposePlan(proposedPlan);
       created = plan.equals(proposedPlan);
     } else {
-      plan = NodeClient.fetchPlan(members, NodeClient.BOOTSTRAP_TIMEOUT);
+      BootstrapPlan existingPlan = NodeClient.fetchPlan(members, NodeClient.BOOTSTRAP_TIMEOUT);
       // Fails, before any empty node is changed, if the members belong to different clusters.
-      ConcurrentTasks.runForEach(members, address -> new NodeClient(address).sendPlan(plan));
+      ConcurrentTasks.runForEach(
+          members, address -> new NodeClient(address).sendPlan(existingPlan));
+      plan =
+          GroupRegistration.registerGroups(
+              existingPlan,
+              statuses.values().stream()
+                  .filter(status -> status.clusterId() == null)
+                  .map(NodeStatus::node)
+                  .toList());
     }
     ConcurrentTasks.runForEach(addresses, address -> new NodeClient(address).sendPlan(plan));
     return new Result(plan, created);
+  }
+
+  /**
+   * Creates the groups of the running nodes at {@code addresses} in the cluster of {@code servers}.
+   */
+  public static void addGroups(Collection<HostPort> servers, Collection<HostPort> addresses)
+      throws IOException {
+    BootstrapPlan knownPlan = NodeClient.fetchPlan(servers, NodeClient.STATUS_TIMEOUT);
+    List<NodeDescriptor> emptyNodes = new ArrayList<>();
+    for (HostPort address : addresses) {
+      NodeStatus status = new NodeClient(address).fetchStatus(false, NodeClient.BOOTSTRAP_TIMEOUT);
+      if (status.clusterId() == null) {
+        emptyNodes.add(status.node());
+      }
+    }
+    BootstrapPlan plan = GroupRegistration.registerGroups(knownPlan, emptyNodes);
+    ConcurrentTasks.runForEach(addresses, address -> new NodeClient(address).sendPlan(plan));
   }
 
   /** Returns the plan that the first node accepted, which decides between concurrent bootstraps. */
@@ -81,42 +107,46 @@ public final class ClusterBootstrap {
   static BootstrapPlan createPlan(List<NodeDescriptor> descriptors) {
     List<NodeDescriptor> nodes =
         descriptors.stream().sorted(Comparator.comparingInt(NodeDescriptor::nodeId)).toList();
-    nodes.stream()
-        .collect(Collectors.groupingBy(NodeDescriptor::groupId, Collectors.counting()))
-        .forEach(
-            (groupId, nodeCount) -> {
-              if (nodeCount != NodeConfig.NODES_PER_GROUP) {
-                throw new ConfigurationException(
-                    "group "
-                        + groupId
-                        + " has a node count of "
-                        + nodeCount
-                        + ", expected "
-                        + NodeConfig.NODES_PER_GROUP
-                        + "; a bootstrap needs the address of every node");
-              }
-            });
-    return new BootstrapPlan(UUID.randomUUID(), nodes, selectControllerNodeIds(nodes));
+    groupNodes(nodes).forEach(ClusterBootstrap::checkGroup);
+    return new BootstrapPlan(
+        UUID.randomUUID(),
+        nodes,
+        ControllerPlacement.selectNodeIds(
+            List.of(), nodes.stream().map(NodeDescriptor::toMetadata).toList()));
   }
 
-  /** Spreads the controller over groups, and then over hosts. */
-  private static List<Integer> selectControllerNodeIds(List<NodeDescriptor> nodes) {
-    List<NodeDescriptor> selected = new ArrayList<>();
-    Comparator<NodeDescriptor> preference =
-        compareByOverlap(selected, NodeDescriptor::groupId)
-            .thenComparing(
-                compareByOverlap(selected, node -> HostPort.parse(node.peerAddress()).host()))
-            .thenComparingInt(NodeDescriptor::nodeId);
-    while (selected.size() < CONTROLLER_COUNT) {
-      selected.add(
-          nodes.stream().filter(node -> !selected.contains(node)).min(preference).orElseThrow());
+  /** Returns the nodes of each group, by group id and then by node id. */
+  static Collection<List<NodeDescriptor>> groupNodes(List<NodeDescriptor> nodes) {
+    return nodes.stream()
+        .sorted(Comparator.comparingInt(NodeDescriptor::nodeId))
+        .collect(Collectors.groupingBy(NodeDescriptor::groupId, TreeMap::new, Collectors.toList()))
+        .values();
+  }
+
+  /** Requires three nodes, on different hosts unless those are loopback addresses. */
+  static void checkGroup(List<NodeDescriptor> nodes) {
+    int groupId = nodes.getFirst().groupId();
+    if (nodes.size() != NodeConfig.NODES_PER_GROUP) {
+      throw new ConfigurationException(
+          "group "
+              + groupId
+              + " has a node count of "
+              + nodes.size()
+              + ", expected "
+              + NodeConfig.NODES_PER_GROUP
+              + "; a bootstrap needs the address of every node");
     }
-    return selected.stream().map(NodeDescriptor::nodeId).sorted().toList();
-  }
-
-  private static Comparator<NodeDescriptor> compareByOverlap(
-      List<NodeDescriptor> selected, Function<NodeDescriptor, Object> attribute) {
-    return Comparator.comparingLong(
-        node -> selected.stream().map(attribute).filter(attribute.apply(node)::equals).count());
+    List<String> hosts =
+        nodes.stream().map(node -> HostPort.parse(node.peerAddress()).host()).toList();
+    for (String host : hosts) {
+      if (Collections.frequency(hosts, host) > 1 && !HostPort.isLoopback(host)) {
+        throw new ConfigurationException(
+            "group "
+                + groupId
+                + " has several replicas on host "
+                + host
+                + "; each needs a host of its own");
+      }
+    }
   }
 }

@@ -6,6 +6,7 @@ import io.pomelo.server.config.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -32,6 +33,37 @@ public record ClusterDirectory(Path path) {
       Files.createDirectories(getNodeDirectory(nodeId));
       nodes.get(nodeId).writeFile(getConfigFile(nodeId));
     }
+  }
+
+  /**
+   * Creates or replaces the configuration of one node. Its directory appears only when complete.
+   */
+  void addNode(int nodeId, Settings settings) throws IOException {
+    if (Files.exists(getNodeDirectory(nodeId))) {
+      settings.writeFile(getConfigFile(nodeId));
+      return;
+    }
+    Path temporaryDirectory = Files.createDirectories(path.resolve("node-" + nodeId + ".tmp"));
+    settings.writeFile(temporaryDirectory.resolve(getConfigFile(nodeId).getFileName()));
+    Files.move(temporaryDirectory, getNodeDirectory(nodeId), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /**
+   * Returns whether the node's group has left the cluster. Its configuration stays, so that no id
+   * is reused.
+   */
+  public boolean isRemoved(int nodeId) {
+    return Files.exists(getRemovalMarker(nodeId));
+  }
+
+  void markRemoved(int nodeId) throws IOException {
+    Files.writeString(
+        getRemovalMarker(nodeId),
+        "This node's group was removed. Its data directory can be deleted.\n");
+  }
+
+  private Path getRemovalMarker(int nodeId) {
+    return getNodeDirectory(nodeId).resolve("removed");
   }
 
   /** Returns the settings of all nodes, indexed by node id. */

@@ -53,21 +53,22 @@ public record ClusterLayout(List<String> hosts, int groupCount, int basePort) {
     for (int nodeId = 0; nodeId < countNodes(groupCount); nodeId++) {
       String host = hosts.get(nodeId % hosts.size());
       int clientPort = basePort + nodeId / hosts.size() * PORTS_PER_NODE;
-      nodes.add(
-          new Settings()
-              .set(Setting.NODE_ID, nodeId)
-              .set(Setting.GROUP_ID, nodeId / NodeConfig.NODES_PER_GROUP)
-              .set(
-                  Setting.DATA_DIRECTORY,
-                  dataRoot == null
-                      ? "data"
-                      : new ClusterDirectory(dataRoot).getNodeDirectory(nodeId))
-              .set(Setting.LISTEN_HOST, HostPort.isLoopback(host) ? host : "0.0.0.0")
-              .set(Setting.ADVERTISED_HOST, host)
-              .set(Setting.CLIENT_PORT, clientPort)
-              .set(Setting.PEER_PORT, clientPort + 1)
-              .setAll(commonSettings));
+      nodes.add(createSettings(nodeId, host, clientPort, dataRoot).setAll(commonSettings));
     }
     return nodes;
+  }
+
+  /** Returns the settings that differ between nodes. */
+  static Settings createSettings(int nodeId, String host, int clientPort, @Nullable Path dataRoot) {
+    return new Settings()
+        .set(Setting.NODE_ID, nodeId)
+        .set(Setting.GROUP_ID, nodeId / NodeConfig.NODES_PER_GROUP)
+        .set(
+            Setting.DATA_DIRECTORY,
+            dataRoot == null ? "data" : new ClusterDirectory(dataRoot).getNodeDirectory(nodeId))
+        .set(Setting.LISTEN_HOST, HostPort.isLoopback(host) ? host : "0.0.0.0")
+        .set(Setting.ADVERTISED_HOST, host)
+        .set(Setting.CLIENT_PORT, clientPort)
+        .set(Setting.PEER_PORT, clientPort + 1);
   }
 }

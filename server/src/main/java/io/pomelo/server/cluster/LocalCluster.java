@@ -1,9 +1,11 @@
 package io.pomelo.server.cluster;
 
 import io.pomelo.protocol.Units;
+import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.NodeRole;
 import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.protocol.node.ReplicaSummary;
+import io.pomelo.server.config.ConfigurationException;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.NodeConfig;
 import java.io.IOException;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -51,8 +54,8 @@ public final class LocalCluster implements AutoCloseable {
   LocalCluster(ClusterDirectory directory, boolean detached) throws IOException {
     this.directory = directory;
     this.detached = detached;
-    this.configs = directory.readConfigs();
-    this.nodes = listNodes(directory);
+    this.configs = new CopyOnWriteArrayList<>(directory.readConfigs());
+    this.nodes = new CopyOnWriteArrayList<>(listNodes(directory));
   }
 
   public static LocalClusterBuilder builder(Path directory) {
@@ -62,6 +65,11 @@ public final class LocalCluster implements AutoCloseable {
   /** Opens an existing cluster directory, and changes nothing. */
   public static LocalCluster open(Path directory) throws IOException {
     return new LocalCluster(new ClusterDirectory(directory), false);
+  }
+
+  /** As {@link #open}, but nodes that the result starts outlive this JVM. */
+  public static LocalCluster openDetached(Path directory) throws IOException {
+    return new LocalCluster(new ClusterDirectory(directory), true);
   }
 
   /**
@@ -85,8 +93,8 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns the client addresses of all nodes, separated by commas. */
   public String getServers() {
-    return configs.stream()
-        .map(config -> config.clientAddress().toString())
+    return listAddresses(listNodeIds()).stream()
+        .map(HostPort::toString)
         .collect(Collectors.joining(","));
   }
 
@@ -108,7 +116,7 @@ public final class LocalCluster implements AutoCloseable {
     return nodes.get(checkNodeId(nodeId)).getLogFile();
   }
 
-  /** Queries all nodes. The result is indexed by node id. */
+  /** Queries all nodes. The result is in the order of node ids, without removed groups. */
   public List<NodeState> getNodeStates() {
     Map<Integer, NodeStatus> statuses = fetchStatuses(listNodeIds());
     List<NodeState> states = new ArrayList<>();
@@ -141,6 +149,14 @@ public final class LocalCluster implements AutoCloseable {
       checkNoOtherCluster();
       startProcesses(listNodeIds());
       bootstrapCluster();
+      int controllerLeaderId =
+          awaitResult(
+              "a leader of the controller",
+              () -> {
+                checkRunning(listNodeIds());
+                return findLeaderId(fetchStatuses(listNodeIds()).values(), NodeStatus::controller);
+              });
+      retireRemovedGroups(controllerLeaderId, fetchStatuses(listNodeIds()).values());
       awaitLeaders(listNodeIds());
     } catch (IOException | InterruptedException | RuntimeException e) {
       ConcurrentTasks.tryForEach(stoppedNodes, LocalNode::stopProcess).forEach(e::addSuppressed);
@@ -153,10 +169,102 @@ public final class LocalCluster implements AutoCloseable {
     Collection<NodeStatus> statuses = startProcesses(List.of(checkNodeId(nodeId)));
     // A new local cluster whose nodes are started one by one is complete with the last of them.
     if (statuses.stream().anyMatch(status -> status.clusterId() == null)
-        && nodes.stream().allMatch(node -> node.findProcess().isPresent())
-        && fetchStatuses(listNodeIds()).size() == nodes.size()) {
+        && listNodeIds().stream().allMatch(id -> findPid(id).isPresent())
+        && fetchStatuses(listNodeIds()).size() == listNodeIds().size()) {
       bootstrapCluster();
     }
+  }
+
+  /**
+   * Starts new groups on this machine and creates them, or finishes doing so for those of an
+   * interrupted call. Returns the addresses of their nodes, which own no keys yet.
+   */
+  public List<HostPort> addGroups(int groupCount) throws IOException, InterruptedException {
+    List<Integer> nodeIds = configureGroups(groupCount);
+    createGroups(nodeIds);
+    return listAddresses(nodeIds);
+  }
+
+  /** The first half of {@link #addGroups}: writes the configuration, and returns the node ids. */
+  public List<Integer> configureGroups(int groupCount) throws IOException {
+    List<String> hosts =
+        configs.stream().map(config -> config.clientAddress().host()).distinct().toList();
+    if (!hosts.stream().allMatch(HostPort::isLoopback)) {
+      throw new ConfigurationException(
+          "the cluster in "
+              + directory.path()
+              + " runs on several machines; pass --hosts, and then --nodes");
+    }
+    Topology topology =
+        NodeClient.fetchPlan(listAddresses(listNodeIds()), NodeClient.STATUS_TIMEOUT).topology();
+    int lastCreatedId =
+        configs.stream()
+            .filter(
+                config ->
+                    topology.findNode(config.nodeId()) != null
+                        || directory.isRemoved(config.nodeId())
+                        || Files.exists(config.getPlanFile()))
+            .mapToInt(NodeConfig::nodeId)
+            .max()
+            .orElseThrow();
+    if (lastCreatedId == configs.size() - 1 || configs.size() % NodeConfig.NODES_PER_GROUP != 0) {
+      ClusterExtension.writeGroups(directory, hosts, groupCount);
+      LaunchOptions options =
+          new LaunchOptions(
+              "", LaunchOptions.readFile(nodes.getLast().getLaunchOptionsFile()).jvmOptions());
+      for (LocalNode node : listNodes(directory).stream().skip(nodes.size()).toList()) {
+        options.writeFile(node.getLaunchOptionsFile());
+        nodes.add(node);
+      }
+      configs.addAll(directory.readConfigs().stream().skip(configs.size()).toList());
+    }
+    return IntStream.range(lastCreatedId + 1, configs.size()).boxed().toList();
+  }
+
+  /** The second half of {@link #addGroups}; it returns when the new groups have leaders. */
+  public void createGroups(List<Integer> nodeIds) throws IOException, InterruptedException {
+    checkNoOtherCluster();
+    startProcesses(nodeIds);
+    ClusterBootstrap.addGroups(listAddresses(listNodeIds()), listAddresses(nodeIds));
+    for (int groupId :
+        nodeIds.stream().map(nodeId -> configs.get(nodeId).groupId()).distinct().toList()) {
+      awaitLeader(groupId);
+    }
+  }
+
+  /**
+   * Records that the controller has removed a group, and stops those of its nodes that run on this
+   * machine. Returns whether the directory has the group, and none of its nodes answers any longer.
+   */
+  public boolean retireGroup(int groupId) throws IOException {
+    List<Integer> nodeIds =
+        configs.stream()
+            .filter(config -> config.groupId() == groupId)
+            .map(NodeConfig::nodeId)
+            .toList();
+    for (int nodeId : nodeIds) {
+      directory.markRemoved(nodeId);
+    }
+    stopProcesses(nodeIds.stream().map(nodes::get).toList());
+    return !nodeIds.isEmpty() && fetchStatuses(nodeIds).isEmpty();
+  }
+
+  /** Retires the groups whose removal ended when no command was waiting for it. */
+  private void retireRemovedGroups(int controllerLeaderId, Collection<NodeStatus> statuses)
+      throws IOException {
+    Topology topology =
+        NodeClient.fetchPlan(
+                listAddresses(List.of(controllerLeaderId)), NodeClient.BOOTSTRAP_TIMEOUT)
+            .topology();
+    for (NodeStatus status : statuses) {
+      if (status.clusterId() != null && topology.findNode(status.node().nodeId()) == null) {
+        retireGroup(status.node().groupId());
+      }
+    }
+  }
+
+  private List<HostPort> listAddresses(List<Integer> nodeIds) {
+    return nodeIds.stream().map(nodeId -> configs.get(nodeId).clientAddress()).toList();
   }
 
   /** Stops a node gracefully and waits for its exit. Returns whether it was running. */
@@ -235,7 +343,9 @@ public final class LocalCluster implements AutoCloseable {
   private void awaitLeaders(List<Integer> requiredNodeIds)
       throws IOException, InterruptedException {
     Set<Integer> leaderlessGroupIds =
-        configs.stream().map(NodeConfig::groupId).collect(Collectors.toCollection(HashSet::new));
+        listNodeIds().stream()
+            .map(nodeId -> configs.get(nodeId).groupId())
+            .collect(Collectors.toCollection(HashSet::new));
     awaitResult(
         "a leader of every group and of the controller",
         () -> {
@@ -267,7 +377,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void bootstrapCluster() throws IOException {
-    ClusterBootstrap.bootstrapCluster(configs.stream().map(NodeConfig::clientAddress).toList());
+    ClusterBootstrap.bootstrapCluster(listAddresses(listNodeIds()));
   }
 
   private Map<Integer, NodeStatus> fetchStatuses(List<Integer> nodeIds) {
@@ -285,8 +395,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void checkNoOtherCluster() throws IOException {
-    Map<HostPort, NodeStatus> statuses =
-        NodeClient.fetchStatuses(configs.stream().map(NodeConfig::clientAddress).toList());
+    Map<HostPort, NodeStatus> statuses = NodeClient.fetchStatuses(listAddresses(listNodeIds()));
     for (NodeConfig config : configs) {
       NodeStatus status = statuses.get(config.clientAddress());
       if (status != null && !isOwnNode(config, status)) {
@@ -339,8 +448,12 @@ public final class LocalCluster implements AutoCloseable {
             + directory.path());
   }
 
-  private List<Integer> listNodeIds() {
-    return IntStream.range(0, nodes.size()).boxed().toList();
+  /** Returns the ids of all nodes except those of removed groups. */
+  public List<Integer> listNodeIds() {
+    return IntStream.range(0, configs.size())
+        .filter(nodeId -> !directory.isRemoved(nodeId))
+        .boxed()
+        .toList();
   }
 
   private int checkNodeId(int nodeId) {

@@ -124,7 +124,7 @@ public final class StorageVerifier {
     verifyBroker(
         Objects.requireNonNull(plan.topology().findNode(assignment.nodeId())).groupId(),
         initialMetadata);
-    if (plan.controllerNodeIds().contains(assignment.nodeId())) {
+    if (NodeDirectory.hasController(directory, fileSystem, plan, assignment.nodeId())) {
       verifyController(initialMetadata);
     }
   }

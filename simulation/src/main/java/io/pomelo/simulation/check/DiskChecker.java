@@ -44,7 +44,7 @@ public final class DiskChecker implements ClusterObserver {
    */
   public void awaitRepairs() {
     long deadlineNanos = kernel.getTimeNanos() + REPAIR_TIMEOUT_NANOS;
-    for (Machine machine : cluster.getMachines()) {
+    for (Machine machine : cluster.listMachinesInService()) {
       while (hasUnrepairedDamage(machine)) {
         if (kernel.getTimeNanos() >= deadlineNanos) {
           checkDisk(machine);

@@ -8,7 +8,9 @@ import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.kernel.Kernel;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Checks after every poll that a term has one leader, and audits each broker's indexes and state.
@@ -49,8 +51,8 @@ public final class InvariantChecker implements ClusterObserver {
   }
 
   /** Compares the complete state of all brokers. The cluster must be idle, and stop afterward. */
-  public void checkFinalState() {
-    audits.values().forEach(BrokerAudit::checkFinalState);
+  public void checkFinalState(List<Machine> machines) {
+    machines.forEach(machine -> Objects.requireNonNull(audits.get(machine)).checkFinalState());
   }
 
   private void checkLeader(Machine machine, int groupId, Replica<?> replica) {

@@ -85,12 +85,22 @@ public final class NodeInstance {
     return router == null || isClosed ? Optional.empty() : router.getReplicas();
   }
 
-  NodeDescriptor getDescriptor() {
-    return Objects.requireNonNull(directory).getDescriptor();
+  /** Returns nothing until the process has opened its data directory. */
+  Optional<NodeDescriptor> findDescriptor() {
+    return Optional.ofNullable(directory).map(NodeDirectory::getDescriptor);
+  }
+
+  Optional<BootstrapPlan> findPlan() {
+    return Optional.ofNullable(router).map(NodeRouter::getPlan);
   }
 
   void acceptPlan(BootstrapPlan plan) {
-    replicaThread.execute(() -> Objects.requireNonNull(router).acceptPlan(plan));
+    replicaThread.execute(
+        () -> {
+          if (!isStopping) {
+            Objects.requireNonNull(router).acceptPlan(plan);
+          }
+        });
   }
 
   void terminate() {
@@ -160,6 +170,7 @@ public final class NodeInstance {
         .ifPresent(
             replicas -> {
               replicas.poll();
+              findPlan().ifPresent(cluster::recordPlan);
               cluster.getObservers().forEach(observer -> observer.onPolled(machine, replicas));
             });
     if (isClosed && ioThreads.isIdle() && replicaThread.isIdle()) {

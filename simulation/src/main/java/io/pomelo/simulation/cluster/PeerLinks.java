@@ -39,6 +39,10 @@ final class PeerLinks {
 
   PeerTransport createTransport(PeerFrameType type) {
     return (nodeId, message) -> {
+      if (Objects.requireNonNull(getHandler().getPlan()).topology().findNode(nodeId) == null) {
+        message.release();
+        return;
+      }
       ByteBuf frame =
           replicaThread
               .getProcess()
@@ -104,12 +108,24 @@ final class PeerLinks {
     public void onMessage(ByteBuf frame) {
       if (getHandler().getPlan() == null) {
         // A real node drops the message and asks the sender for its plan.
-        getHandler().acceptPlan(cluster.getPlan());
+        if (cluster.getTopology().findNode(machine.getConfig().nodeId()) != null) {
+          getHandler().acceptPlan(cluster.getPlan());
+        }
         return;
       }
       PeerFrameType type =
           frame.readBoolean() ? PeerFrameType.BROKER_MESSAGE : PeerFrameType.CONTROLLER_MESSAGE;
+      boolean isFirstMessage = sourceNodeId == NO_NODE;
       sourceNodeId = frame.readInt();
+      if (isFirstMessage) {
+        // A real node asks for the plan if HELLO announces a newer topology.
+        cluster
+            .getMachines()
+            .get(sourceNodeId)
+            .findInstance()
+            .flatMap(NodeInstance::findPlan)
+            .ifPresent(getHandler()::acceptPlan);
+      }
       getHandler().handlePeerMessage(type, sourceNodeId, frame);
     }
 

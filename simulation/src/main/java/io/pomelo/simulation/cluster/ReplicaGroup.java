@@ -6,27 +6,30 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** The replicas of one Raft group: a broker group or the controller. */
 public final class ReplicaGroup {
-  private final List<Machine> machines;
-  private final Function<NodeReplicas, Replica<?>> replicaSelector;
+  private final Supplier<List<Machine>> machines;
+  private final Function<NodeReplicas, Optional<? extends Replica<?>>> replicaSelector;
   private long recoveryPosition;
 
-  ReplicaGroup(List<Machine> machines, Function<NodeReplicas, Replica<?>> replicaSelector) {
+  ReplicaGroup(
+      Supplier<List<Machine>> machines,
+      Function<NodeReplicas, Optional<? extends Replica<?>>> replicaSelector) {
     this.machines = machines;
     this.replicaSelector = replicaSelector;
   }
 
   public List<Machine> getMachines() {
-    return machines;
+    return machines.get();
   }
 
   /** Returns the machine of the leader with the highest term. */
   public Optional<Machine> findLeader() {
-    return machines.stream()
+    return getMachines().stream()
         .filter(machine -> findReplica(machine).filter(Replica::isLeader).isPresent())
         .max(
             Comparator.comparingLong(
@@ -38,7 +41,7 @@ public final class ReplicaGroup {
    */
   boolean isHealthy() {
     List<Replica<?>> replicas = listReplicas();
-    return replicas.size() == machines.size()
+    return replicas.size() == getMachines().size()
         && replicas.stream().anyMatch(Replica::isLeader)
         && replicas.stream().map(Replica::getLeaderId).distinct().count() == 1
         && replicas.stream()
@@ -72,16 +75,16 @@ public final class ReplicaGroup {
   }
 
   private List<Replica<?>> listReplicas() {
-    return machines.stream().flatMap(machine -> findReplica(machine).stream()).toList();
+    return getMachines().stream().flatMap(machine -> findReplica(machine).stream()).toList();
   }
 
   private Optional<Replica<?>> findReplica(Machine machine) {
-    return machine.findReplicas().map(replicaSelector);
+    return machine.findReplicas().flatMap(replicaSelector);
   }
 
   @Override
   public String toString() {
-    return machines.stream()
+    return getMachines().stream()
         .map(
             machine ->
                 "  "

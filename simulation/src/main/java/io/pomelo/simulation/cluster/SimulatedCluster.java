@@ -1,17 +1,24 @@
 package io.pomelo.simulation.cluster;
 
 import io.pomelo.broker.Broker;
+import io.pomelo.protocol.metadata.GroupMetadata;
+import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.server.NodeReplicas;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.simulation.kernel.Kernel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The machines of a run, and their Raft groups. */
@@ -22,28 +29,42 @@ public final class SimulatedCluster {
   private final ClusterSettings settings;
   private final List<Machine> machines;
   private final List<Integer> controllerNodeIds;
-  private final List<ReplicaGroup> groups = new ArrayList<>();
+  private final List<ReplicaGroup> brokerGroups = new ArrayList<>();
+  private final ReplicaGroup controllerGroup;
+
+  /** The groups that must be healthy: from the start of their addition until their shutdown. */
+  private final Set<Integer> groupIdsInService = new TreeSet<>();
+
+  /** The groups that any version of the topology has had. */
+  private final Set<Integer> registeredGroupIds = new TreeSet<>();
+
   private final List<ClusterObserver> observers = new ArrayList<>();
   private @Nullable BootstrapPlan plan;
 
-  public SimulatedCluster(Kernel kernel, ClusterSettings settings) {
+  /**
+   * The nodes of {@code spareGroupCount} further groups run from the start, without belonging to
+   * the cluster.
+   */
+  public SimulatedCluster(Kernel kernel, ClusterSettings settings, int spareGroupCount) {
     this.kernel = kernel;
     this.settings = settings;
     machines =
-        IntStream.range(0, settings.groupCount() * GROUP_SIZE)
+        IntStream.range(0, (settings.groupCount() + spareGroupCount) * GROUP_SIZE)
             .mapToObj(nodeId -> new Machine(kernel, this, settings, nodeId))
             .toList();
     for (int nodeId = 0; nodeId < machines.size(); nodeId += GROUP_SIZE) {
-      groups.add(
+      List<Machine> groupMachines = machines.subList(nodeId, nodeId + GROUP_SIZE);
+      brokerGroups.add(
           new ReplicaGroup(
-              machines.subList(nodeId, nodeId + GROUP_SIZE), NodeReplicas::getBrokerReplica));
+              () -> groupMachines, replicas -> Optional.of(replicas.getBrokerReplica())));
     }
+    IntStream.range(0, settings.groupCount()).forEach(groupIdsInService::add);
     controllerNodeIds =
         IntStream.range(0, GROUP_SIZE).mapToObj(index -> index * settings.groupCount()).toList();
-    groups.add(
+    controllerGroup =
         new ReplicaGroup(
-            controllerNodeIds.stream().map(machines::get).toList(),
-            replicas -> replicas.findControllerReplica().orElseThrow()));
+            () -> getTopology().controllerNodeIds().stream().map(machines::get).toList(),
+            NodeReplicas::findControllerReplica);
   }
 
   /** Starts all nodes on empty disks, and gives them one plan as {@code cluster bootstrap} does. */
@@ -51,11 +72,13 @@ public final class SimulatedCluster {
     machines.forEach(Machine::startProcess);
     kernel.runFor(Kernel.MILLISECOND);
     List<NodeInstance> instances =
-        machines.stream().map(machine -> machine.findInstance().orElseThrow()).toList();
+        listMachinesInService().stream()
+            .map(machine -> machine.findInstance().orElseThrow())
+            .toList();
     plan =
         new BootstrapPlan(
             new UUID(kernel.getRandom().nextLong(), kernel.getRandom().nextLong()),
-            instances.stream().map(NodeInstance::getDescriptor).toList(),
+            instances.stream().map(instance -> instance.findDescriptor().orElseThrow()).toList(),
             controllerNodeIds);
     instances.forEach(instance -> instance.acceptPlan(getPlan()));
   }
@@ -73,24 +96,90 @@ public final class SimulatedCluster {
     return machines;
   }
 
-  /** Returns the broker groups by group id. */
+  /** Returns the broker groups by group id, including spare and removed ones. */
   public List<ReplicaGroup> getBrokerGroups() {
-    return groups.subList(0, settings.groupCount());
+    return brokerGroups;
+  }
+
+  public ReplicaGroup getControllerGroup() {
+    return controllerGroup;
+  }
+
+  public List<Machine> listMachinesInService() {
+    return machines.stream()
+        .filter(machine -> groupIdsInService.contains(machine.getConfig().groupId()))
+        .toList();
+  }
+
+  /** Returns the newest topology that any node has had. */
+  public Topology getTopology() {
+    return getPlan().topology();
+  }
+
+  /** Takes a spare group into service and describes its nodes, unless one of them is down. */
+  public Optional<List<NodeDescriptor>> tryEnlistGroup(int groupId) {
+    List<NodeDescriptor> nodes =
+        brokerGroups.get(groupId).getMachines().stream()
+            .flatMap(
+                machine ->
+                    machine
+                        .findInstance()
+                        .flatMap(NodeInstance::findDescriptor)
+                        .filter(_ -> !machine.getDisk().mayHoldDamage())
+                        .stream())
+            .toList();
+    if (nodes.size() < GROUP_SIZE) {
+      return Optional.empty();
+    }
+    groupIdsInService.add(groupId);
+    return Optional.of(nodes);
+  }
+
+  /**
+   * Gives the plan to those nodes of a registered group that run without it. Returns whether all
+   * have it.
+   */
+  public boolean offerPlan(int groupId) {
+    List<Machine> waiting =
+        brokerGroups.get(groupId).getMachines().stream()
+            .filter(machine -> machine.findReplicas().isEmpty())
+            .toList();
+    waiting.forEach(
+        machine -> machine.findInstance().ifPresent(instance -> instance.acceptPlan(getPlan())));
+    return waiting.isEmpty();
+  }
+
+  /** Returns the groups that the controller has removed, and that are not shut down yet. */
+  public List<Integer> listRemovedGroupIds() {
+    return groupIdsInService.stream()
+        .filter(
+            groupId ->
+                registeredGroupIds.contains(groupId) && getTopology().findGroup(groupId) == null)
+        .toList();
+  }
+
+  /** Stops the machines of a removed group for good, with everything on their disks. */
+  public void shutDownGroup(int groupId) {
+    groupIdsInService.remove(groupId);
+    for (Machine machine : brokerGroups.get(groupId).getMachines()) {
+      machine.blockRestart();
+      machine.killProcess();
+    }
   }
 
   /** Returns whether all replicas vote and have caught up since {@link #raiseRecoveryPositions}. */
   public boolean isHealthy() {
-    return groups.stream().allMatch(ReplicaGroup::isHealthy);
+    return streamGroups().allMatch(ReplicaGroup::isHealthy);
   }
 
   /** Returns whether the replicas of each group have the same log and have applied all of it. */
   public boolean isIdle() {
-    return groups.stream().allMatch(ReplicaGroup::isIdle);
+    return streamGroups().allMatch(ReplicaGroup::isIdle);
   }
 
   /** Returns whether every node runs a broker for which {@code condition} holds. */
   public boolean allBrokersMatch(Predicate<Broker> condition) {
-    return machines.stream()
+    return listMachinesInService().stream()
         .allMatch(
             machine ->
                 machine
@@ -101,20 +190,32 @@ public final class SimulatedCluster {
   }
 
   public boolean mayHoldDamage() {
-    return machines.stream().anyMatch(machine -> machine.getDisk().mayHoldDamage());
+    return listMachinesInService().stream().anyMatch(machine -> machine.getDisk().mayHoldDamage());
   }
 
   public void raiseRecoveryPositions() {
-    groups.forEach(ReplicaGroup::raiseRecoveryPosition);
+    streamGroups().forEach(ReplicaGroup::raiseRecoveryPosition);
   }
 
   /** Returns the status of every replica, with the controller's last. */
   public String describeReplicas() {
-    return groups.stream().map(ReplicaGroup::toString).collect(Collectors.joining("\n"));
+    return streamGroups().map(ReplicaGroup::toString).collect(Collectors.joining("\n"));
   }
 
   List<ClusterObserver> getObservers() {
     return observers;
+  }
+
+  private Stream<ReplicaGroup> streamGroups() {
+    return Stream.concat(
+        groupIdsInService.stream().map(brokerGroups::get), Stream.of(controllerGroup));
+  }
+
+  void recordPlan(BootstrapPlan nodePlan) {
+    if (registeredGroupIds.isEmpty() || nodePlan.topology().version() > getTopology().version()) {
+      plan = nodePlan;
+      getTopology().groups().stream().map(GroupMetadata::groupId).forEach(registeredGroupIds::add);
+    }
   }
 
   BootstrapPlan getPlan() {

@@ -13,7 +13,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -56,9 +55,11 @@ final class DataLossFaults {
           backups.isEmpty()
               ? cluster.getMachines()
               : List.of(random.chooseElement(cluster.getMachines()))) {
-        backups.put(
-            machine,
-            new Backup(machine.getDisk().createImage(), machine.getDisk().getFileSystem()));
+        if (machine.findReplicas().isPresent()) {
+          backups.put(
+              machine,
+              new Backup(machine.getDisk().createImage(), machine.getDisk().getFileSystem()));
+        }
       }
     }
   }
@@ -130,8 +131,14 @@ final class DataLossFaults {
         .toList();
   }
 
+  /** A machine of an added group may have no backup yet, and is erased instead. */
   private void restoreBackup(Machine machine, boolean isInPlace) {
-    machine.getDisk().restoreImage(Objects.requireNonNull(backups.get(machine)).image(), isInPlace);
+    Backup backup = backups.get(machine);
+    if (backup == null) {
+      machine.getDisk().eraseFiles();
+    } else {
+      machine.getDisk().restoreImage(backup.image(), isInPlace);
+    }
   }
 
   private static List<Path> listFiles(Machine machine) {

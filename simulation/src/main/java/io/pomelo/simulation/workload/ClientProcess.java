@@ -45,7 +45,7 @@ public final class ClientProcess {
   }
 
   /** Runs {@code step} on an application thread, unless the client is closing by then. */
-  void scheduleStep(long delayNanos, Runnable step) {
+  public void scheduleStep(long delayNanos, Runnable step) {
     process.scheduleTask(
         delayNanos,
         () -> {
@@ -59,7 +59,7 @@ public final class ClientProcess {
    * Passes on the result of a client call. A failure other than a {@link PomeloException} fails the
    * run.
    */
-  <T> void handleResult(
+  public <T> void handleResult(
       CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<PomeloException> onFailure) {
     incompleteCallCount++;
     var _ =
@@ -85,7 +85,7 @@ public final class ClientProcess {
                 });
   }
 
-  boolean hasIncompleteCalls() {
+  public boolean hasIncompleteCalls() {
     return incompleteCallCount > 0;
   }
 

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 
 /** The applications of a run, and the state that outlives their processes. */
 public final class SimulatedWorkload {
-  static final List<String> TOPICS = List.of("orders", "payments");
+  public static final List<String> TOPICS = List.of("orders", "payments");
 
   /**
    * The longest delay of a message. Beyond an hour, timers go to coarse buckets that are split
@@ -241,7 +241,7 @@ public final class SimulatedWorkload {
     return ledger;
   }
 
-  boolean isSending() {
+  public boolean isSending() {
     return isSending;
   }
 
@@ -258,7 +258,8 @@ public final class SimulatedWorkload {
     return keyHistories.computeIfAbsent(topic + "/" + key, _ -> checker.createKey(topic, key));
   }
 
-  private ClientMachine addClient(String name, Consumer<ClientProcess> application) {
+  /** Starts an application on a machine that faults can affect. */
+  public ClientMachine addClient(String name, Consumer<ClientProcess> application) {
     clients.add(new ClientMachine(kernel, cluster, name, application));
     return clients.getLast();
   }

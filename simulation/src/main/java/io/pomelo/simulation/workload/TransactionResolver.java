@@ -102,8 +102,13 @@ final class TransactionResolver {
         });
   }
 
+  /**
+   * A late decision may also find its group removed, which a check has made possible by deciding
+   * first.
+   */
   private void checkIsTimeout(PomeloException failure) {
-    if (failure.getErrorCode() != ErrorCode.TIMEOUT) {
+    if (failure.getErrorCode() != ErrorCode.TIMEOUT
+        && failure.getErrorCode() != ErrorCode.GROUP_NOT_FOUND) {
       process.reportUnexpected(failure);
     }
   }

@@ -284,6 +284,10 @@ public final class ScheduleStore {
     return true;
   }
 
+  public TimerTargetScan scanTargets() {
+    return new TimerTargetScan(queues, table);
+  }
+
   /** Starts the writes and deletions that are due. */
   public void poll() {
     queues.poll();

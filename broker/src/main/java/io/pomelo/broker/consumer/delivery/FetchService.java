@@ -118,7 +118,8 @@ public final class FetchService {
         new DescribeQueuesResponse(
             topic.listQueues(brokerGroupId).stream()
                 .map(queue -> describeQueue(queue.queueId(), describe.consumerGroup()))
-                .toList()));
+                .toList(),
+            queueTable.getMetadata().getVersion()));
   }
 
   private QueueDescription describeQueue(int queueId, String consumerGroup) {

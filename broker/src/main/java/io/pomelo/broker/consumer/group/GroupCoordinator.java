@@ -113,7 +113,7 @@ public final class GroupCoordinator {
       request.sendError(ErrorCode.UNKNOWN_MEMBER, GroupState.describeUnknownMember(membershipId));
     } else {
       leases.startLease(membershipId, request.connection());
-      request.sendResponse(member.getAssignmentSince(knownVersion));
+      request.sendResponse(member.getAssignmentSince(knownVersion, state.getMetadataVersion()));
     }
   }
 

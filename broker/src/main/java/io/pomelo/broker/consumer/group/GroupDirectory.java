@@ -124,6 +124,23 @@ final class GroupDirectory {
     return topicsById.computeIfAbsent(topicId, this::indexQueues);
   }
 
+  /** Returns the queues of a topic, or null if it has no subscription. */
+  @Nullable TopicQueues findTopic(int topicId) {
+    return topicsById.get(topicId);
+  }
+
+  /**
+   * Gives the subscriptions of {@code topic} one slot for each of its queues in {@code metadata}.
+   */
+  void changeQueues(TopicQueues topic, TopicMetadata metadata) {
+    subscribedQueueCount -= topic.getSubscriptions().size() * topic.getSlotCount();
+    unindexSlots(topic);
+    int[] previousSlots = topic.changeQueues(metadata);
+    indexSlots(topic);
+    topic.getSubscriptions().forEach(subscription -> subscription.remapSlots(previousSlots));
+    subscribedQueueCount += topic.getSubscriptions().size() * topic.getSlotCount();
+  }
+
   void addSubscription(Subscription subscription) {
     subscription.getQueues().getSubscriptions().add(subscription);
     subscription.getGroup().addSubscription(subscription);
@@ -147,9 +164,7 @@ final class GroupDirectory {
     if (topic == null) {
       return List.of();
     }
-    for (int slot = 0; slot < topic.getSlotCount(); slot++) {
-      topicsByQueueId[topic.getQueueId(slot)] = null;
-    }
+    unindexSlots(topic);
     topic.getSubscriptions().forEach(this::detachFromGroup);
     return topic.getSubscriptions();
   }
@@ -165,6 +180,11 @@ final class GroupDirectory {
   private TopicQueues indexQueues(int topicId) {
     TopicMetadata metadata = Objects.requireNonNull(queueTable.findTopicById(topicId));
     TopicQueues topic = new TopicQueues(metadata, brokerGroupId);
+    indexSlots(topic);
+    return topic;
+  }
+
+  private void indexSlots(TopicQueues topic) {
     for (int slot = 0; slot < topic.getSlotCount(); slot++) {
       int queueId = topic.getQueueId(slot);
       if (queueId >= topicsByQueueId.length) {
@@ -174,7 +194,12 @@ final class GroupDirectory {
       topicsByQueueId[queueId] = topic;
       slotsByQueueId[queueId] = slot;
     }
-    return topic;
+  }
+
+  private void unindexSlots(TopicQueues topic) {
+    for (int slot = 0; slot < topic.getSlotCount(); slot++) {
+      topicsByQueueId[topic.getQueueId(slot)] = null;
+    }
   }
 
   private void removeGroupIfEmpty(ConsumerGroup group) {

@@ -8,9 +8,12 @@ import io.pomelo.protocol.consumer.CommitProgressRequest;
 import io.pomelo.protocol.consumer.CommitProgressResponse;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
 import io.pomelo.protocol.consumer.QueueDescription;
+import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.consumer.TopicSubscription;
+import io.pomelo.protocol.growth.CompleteHandoversRequest;
 import io.pomelo.protocol.inspection.SubscriptionId;
+import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.index.QueueIndexStore;
@@ -31,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupState {
 
+  private final QueueTable queueTable;
   private final QueueIndexStore indexStore;
   private final GroupDirectory directory;
   private final JoinValidator joinValidator;
@@ -39,6 +43,7 @@ public final class GroupState {
 
   public GroupState(int brokerGroupId, Checkpoint checkpoint, QueueTable queueTable) {
 
+    this.queueTable = queueTable;
     indexStore = queueTable.getIndexStore();
     directory = GroupCheckpoint.restoreDirectory(checkpoint, queueTable, brokerGroupId);
     joinValidator = new JoinValidator(directory, queueTable, brokerGroupId);
@@ -93,11 +98,17 @@ public final class GroupState {
 
   /** Returns one group's watermark, or {@link QueueDescription#NO_SUBSCRIPTION}. */
   public long getWatermark(String consumerGroup, int queueId) {
+    QueueProgress progress = findProgress(consumerGroup, queueId);
+    return progress == null ? QueueDescription.NO_SUBSCRIPTION : progress.watermark();
+  }
+
+  /** Returns one group's committed progress, or null if it has no subscription. */
+  public @Nullable QueueProgress findProgress(String consumerGroup, int queueId) {
     ConsumerGroup group = directory.findGroup(consumerGroup);
     Subscription subscription = group == null ? null : directory.findSubscription(group, queueId);
     return subscription == null
-        ? QueueDescription.NO_SUBSCRIPTION
-        : subscription.getProgress().getWatermark(directory.getSlot(queueId));
+        ? null
+        : subscription.getProgress().getProgress(directory.getSlot(queueId));
   }
 
   /** Returns whether the membership is gone for good, as opposed to current or not yet applied. */
@@ -133,6 +144,76 @@ public final class GroupState {
       }
     }
     publishChanges();
+  }
+
+  /** Adds the topic's new queues to its subscriptions, and drops the removed ones. */
+  public void changeLayout(TopicMetadata metadata) {
+    TopicQueues topic = directory.findTopic(metadata.topicId());
+    if (topic == null) {
+      return;
+    }
+    List<Subscription> subscriptions = List.copyOf(topic.getSubscriptions());
+    if (topic.hasSameQueues(metadata)) {
+      // Other groups' changes alter the quotas, but a rebalance for each would keep revoking
+      // queues.
+      topic.updateQuotaOffsets(metadata);
+      return;
+    }
+    for (int slot : topic.listRemovedSlots(metadata)) {
+      subscriptions.forEach(subscription -> endGrant(subscription, slot));
+    }
+    directory.changeQueues(topic, metadata);
+    for (Subscription subscription : subscriptions) {
+      // Every member must learn the new layout, which may include groups that it has not joined.
+      subscription.getMembers().forEach(assigner::markChanged);
+      assigner.rebalanceQueues(subscription);
+    }
+    if (topic.getSlotCount() == 0) {
+      directory.removeTopic(metadata.topicId());
+    }
+    publishChanges();
+  }
+
+  long getMetadataVersion() {
+    return queueTable.getMetadata().getVersion();
+  }
+
+  /** Returns the names of the consumer groups that subscribe to a topic. */
+  List<String> listSubscribers(int topicId) {
+    TopicQueues topic = directory.findTopic(topicId);
+    return topic == null
+        ? List.of()
+        : topic.getSubscriptions().stream()
+            .map(subscription -> subscription.getGroup().getName())
+            .toList();
+  }
+
+  /**
+   * Creates a subscription that existed before the topic's queues here, unless a join already has.
+   */
+  void inheritSubscription(String consumerGroup, int topicId) {
+    ConsumerGroup group = directory.getOrAddGroup(consumerGroup);
+    if (group.findSubscription(topicId) == null) {
+      createSubscription(group, topicId, StartPosition.EARLIEST);
+    }
+  }
+
+  void completeHandovers(CompleteHandoversRequest request) {
+    Member member = directory.findMember(request.membershipId());
+    if (member == null) {
+      return;
+    }
+    for (int queueId : request.queueIds()) {
+      Subscription subscription = directory.findSubscription(member.getGroup(), queueId);
+      if (subscription != null) {
+        int slot = directory.getSlot(queueId);
+        OwnershipTable ownership = subscription.getOwnership();
+        if (ownership.isOwnedBy(slot, member)
+            && ownership.getEpoch(slot) <= request.knownVersion()) {
+          subscription.getProgress().setHandoverComplete(slot, true);
+        }
+      }
+    }
   }
 
   @Nullable Member findMember(long membershipId) {

@@ -5,6 +5,7 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
+import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.consumer.TopicSubscription;
 import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -56,13 +57,13 @@ final class JoinValidator {
           TopicLookup.getTopic(queueTable, requested.topicId(), request.requiredMetadataVersion());
       Subscription subscription = group.findSubscription(topic.topicId());
       if (subscription == null) {
+        if (request.startPosition() == StartPosition.LATEST) {
+          TopicLookup.checkInherited(queueTable, topic);
+        }
         subscriptionCount++;
         addedTagCount += requested.tags().size();
         queueCount +=
-            topic.queueRanges().stream()
-                .filter(range -> range.groupId() == brokerGroupId)
-                .mapToInt(QueueRange::queueCount)
-                .sum();
+            topic.listRanges(brokerGroupId).stream().mapToInt(QueueRange::queueCount).sum();
       } else if (subscription.getMembers().isEmpty()) {
         addedTagCount += requested.tags().size() - countTags(subscription);
       } else {

@@ -54,7 +54,7 @@ final class Member {
     version++;
   }
 
-  AssignmentUpdate getAssignmentSince(int knownVersion) {
+  AssignmentUpdate getAssignmentSince(int knownVersion, long metadataVersion) {
     List<QueueGrant> grants = new ArrayList<>();
     List<Integer> revokedQueueIds = new ArrayList<>();
     if (knownVersion < version) {
@@ -68,7 +68,8 @@ final class Member {
         LeaseTable.LEASE_MS,
         grants,
         revokedQueueIds,
-        List.copyOf(deletedTopicIds));
+        List.copyOf(deletedTopicIds),
+        metadataVersion);
   }
 
   private void collectChanges(
@@ -85,7 +86,13 @@ final class Member {
       int epoch = ownership.getEpoch(slot);
       if (epoch > knownVersion) {
         QueueProgress progress = subscription.getProgress().getProgress(slot);
-        grants.add(new QueueGrant(queues.getTopicId(), queues.getQueueId(slot), epoch, progress));
+        grants.add(
+            new QueueGrant(
+                queues.getTopicId(),
+                queues.getQueueId(slot),
+                epoch,
+                progress,
+                subscription.getProgress().isHandoverComplete(slot)));
       }
       if (ownership.isRevoked(slot)) {
         revokedQueueIds.add(queues.getQueueId(slot));

@@ -58,6 +58,20 @@ final class OwnershipTable implements Encodable {
     }
   }
 
+  /** See {@link Subscription#remapSlots}. */
+  OwnershipTable remapSlots(int[] previousSlots) {
+    OwnershipTable table = new OwnershipTable(previousSlots.length);
+    for (int slot = 0; slot < previousSlots.length; slot++) {
+      int previous = previousSlots[slot];
+      if (previous >= 0) {
+        table.owners[slot] = owners[previous];
+        table.epochs[slot] = epochs[previous];
+        table.revokedSlots[slot] = revokedSlots[previous];
+      }
+    }
+    return table;
+  }
+
   OwnershipTable createCopy() {
     isShared = true;
     return new OwnershipTable(this);

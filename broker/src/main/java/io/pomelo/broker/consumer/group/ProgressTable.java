@@ -2,8 +2,10 @@ package io.pomelo.broker.consumer.group;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.QueueProgress;
+import java.util.BitSet;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -13,6 +15,9 @@ final class ProgressTable implements Encodable {
 
   /** Has only the slots with acknowledged ranges, which most queues lack. Lists are immutable. */
   private final Int2ObjectHashMap<List<OffsetRange>> rangesBySlot = new Int2ObjectHashMap<>();
+
+  /** The slots whose sealed predecessors an owner has seen finished. */
+  private final BitSet handedOverSlots = new BitSet();
 
   private int rangeCount;
 
@@ -27,6 +32,7 @@ final class ProgressTable implements Encodable {
       QueueProgress progress = QueueProgress.decode(source);
       table.setProgress(slot, progress.watermark(), progress.ranges());
     }
+    table.handedOverSlots.or(BitSet.valueOf(Wire.readBytes(source)));
     return table;
   }
 
@@ -35,6 +41,7 @@ final class ProgressTable implements Encodable {
     for (int slot = 0; slot < watermarks.length; slot++) {
       getProgress(slot).encode(target);
     }
+    Wire.writeBytes(target, handedOverSlots.toByteArray());
   }
 
   ProgressTable createCopy() {
@@ -43,7 +50,30 @@ final class ProgressTable implements Encodable {
       copy.rangesBySlot.putAll(rangesBySlot);
       copy.rangeCount = rangeCount;
     }
+    copy.handedOverSlots.or(handedOverSlots);
     return copy;
+  }
+
+  /** See {@link Subscription#remapSlots}. A new queue starts at offset 0. */
+  ProgressTable remapSlots(int[] previousSlots) {
+    ProgressTable table = new ProgressTable(new long[previousSlots.length]);
+    for (int slot = 0; slot < previousSlots.length; slot++) {
+      int previous = previousSlots[slot];
+      if (previous >= 0) {
+        table.setProgress(
+            slot, watermarks[previous], rangesBySlot.getOrDefault(previous, List.of()));
+        table.setHandoverComplete(slot, isHandoverComplete(previous));
+      }
+    }
+    return table;
+  }
+
+  boolean isHandoverComplete(int slot) {
+    return handedOverSlots.get(slot);
+  }
+
+  void setHandoverComplete(int slot, boolean isComplete) {
+    handedOverSlots.set(slot, isComplete);
   }
 
   long getWatermark(int slot) {

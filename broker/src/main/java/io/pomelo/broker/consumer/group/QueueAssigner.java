@@ -13,6 +13,7 @@ import java.util.Set;
  * member id order. That gives each member a quota in each broker group, and totals that differ by
  * at most one across the cluster, without communication between groups. A member keeps its queues
  * up to its quota. The excess is revoked, and granted to another member only after its release.
+ * Open and sealed queues are divided separately, because only the open ones carry new traffic.
  */
 final class QueueAssigner {
   private final Set<Member> changedMembers = new LinkedHashSet<>();
@@ -32,29 +33,32 @@ final class QueueAssigner {
 
   void rebalanceQueues(Subscription subscription) {
     int memberCount = subscription.getMembers().size();
-    if (memberCount > 0) {
-      int[] freeQuotas = computeQuotas(subscription.getQueues(), memberCount);
-      revokeExcessQueues(subscription, freeQuotas);
-      grantUnownedQueues(subscription, freeQuotas);
+    if (memberCount == 0) {
+      return;
+    }
+    for (TopicQueues.SlotSet slotSet : subscription.getQueues().listSlotSets()) {
+      int[] freeQuotas = computeQuotas(subscription.getQueues().getTopicId(), slotSet, memberCount);
+      revokeExcessQueues(subscription, slotSet.getSlots(), freeQuotas);
+      grantUnownedQueues(subscription, slotSet.getSlots(), freeQuotas);
     }
   }
 
-  private static int[] computeQuotas(TopicQueues queues, int memberCount) {
+  private static int[] computeQuotas(int topicId, TopicQueues.SlotSet slotSet, int memberCount) {
+    int slotCount = slotSet.getSlots().length;
     int[] quotas = new int[memberCount];
-    Arrays.fill(quotas, queues.getSlotCount() / memberCount);
+    Arrays.fill(quotas, slotCount / memberCount);
     // Adding the topic id gives the remainders of different topics to different members.
-    long firstRank = (long) queues.getTopicId() + queues.getPrecedingQueueCount();
-    for (int i = 0; i < queues.getSlotCount() % memberCount; i++) {
+    long firstRank = (long) topicId + slotSet.getPrecedingQueueCount();
+    for (int i = 0; i < slotCount % memberCount; i++) {
       quotas[Math.floorMod(firstRank + i, memberCount)]++;
     }
     return quotas;
   }
 
   /** Subtracts the queues that members keep from {@code freeQuotas}, and revokes the others. */
-  private void revokeExcessQueues(Subscription subscription, int[] freeQuotas) {
-
+  private void revokeExcessQueues(Subscription subscription, int[] slots, int[] freeQuotas) {
     OwnershipTable ownership = subscription.getOwnership();
-    for (int slot = 0; slot < subscription.getQueues().getSlotCount(); slot++) {
+    for (int slot : slots) {
       Member owner = ownership.findOwner(slot);
       if (owner == null || ownership.isRevoked(slot)) {
         continue;
@@ -69,11 +73,11 @@ final class QueueAssigner {
     }
   }
 
-  private void grantUnownedQueues(Subscription subscription, int[] freeQuotas) {
+  private void grantUnownedQueues(Subscription subscription, int[] slots, int[] freeQuotas) {
     OwnershipTable ownership = subscription.getOwnership();
     // The free quotas add up to the unowned and revoked queues, so the rank stays in bounds.
     int rank = 0;
-    for (int slot = 0; slot < subscription.getQueues().getSlotCount(); slot++) {
+    for (int slot : slots) {
       if (ownership.findOwner(slot) == null) {
         while (freeQuotas[rank] == 0) {
           rank++;

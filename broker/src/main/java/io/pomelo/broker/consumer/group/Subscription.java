@@ -14,8 +14,8 @@ final class Subscription {
 
   private final ConsumerGroup group;
   private final TopicQueues queues;
-  private final ProgressTable progress;
-  private final OwnershipTable ownership;
+  private ProgressTable progress;
+  private OwnershipTable ownership;
   private List<Member> members = List.of();
   private TagFilter tagFilter = TagFilter.ALL;
 
@@ -84,7 +84,19 @@ final class Subscription {
     this.tagFilter = tagFilter;
   }
 
+  /**
+   * Moves the state of {@code previousSlots[slot]} to each slot; a negative value is a new queue.
+   */
+  void remapSlots(int[] previousSlots) {
+    group.addRangeCount(-progress.getRangeCount());
+    progress = progress.remapSlots(previousSlots);
+    ownership = ownership.remapSlots(previousSlots);
+    group.addRangeCount(progress.getRangeCount());
+  }
+
   void setProgress(int slot, QueueProgress replacement) {
+    // A reset may have moved the queue's predecessors back too.
+    progress.setHandoverComplete(slot, false);
     group.addRangeCount(replacement.ranges().size() - progress.getProgress(slot).ranges().size());
     progress.setProgress(slot, replacement.watermark(), replacement.ranges());
   }

@@ -14,6 +14,29 @@ public final class TopicLookup {
    */
   public static TopicMetadata getTopic(
       QueueTable queueTable, int topicId, long requiredMetadataVersion) {
+    checkVersion(queueTable, requiredMetadataVersion);
+    TopicMetadata topic = queueTable.findTopicById(topicId);
+    if (topic == null) {
+      throw new PomeloException(ErrorCode.TOPIC_NOT_FOUND, "no topic has id " + topicId);
+    }
+    return topic;
+  }
+
+  /**
+   * Throws METADATA_STALE while the group copies the subscriptions of a topic that has moved here.
+   */
+  static void checkInherited(QueueTable queueTable, TopicMetadata topic) {
+    if (queueTable.getSeals().isInheriting(topic.topicId())) {
+      throw new PomeloException(
+          ErrorCode.METADATA_STALE,
+          "the group is still copying the subscriptions of topic '"
+              + topic.name()
+              + "' from the group that had its keys");
+    }
+  }
+
+  /** Throws METADATA_STALE unless the replica has applied {@code requiredMetadataVersion}. */
+  public static void checkVersion(QueueTable queueTable, long requiredMetadataVersion) {
     long version = queueTable.getMetadata().getVersion();
     if (version < requiredMetadataVersion) {
       throw new PomeloException(
@@ -21,10 +44,5 @@ public final class TopicLookup {
           "the request needs metadata version %d, and the replica has version %d"
               .formatted(requiredMetadataVersion, version));
     }
-    TopicMetadata topic = queueTable.findTopicById(topicId);
-    if (topic == null) {
-      throw new PomeloException(ErrorCode.TOPIC_NOT_FOUND, "no topic has id " + topicId);
-    }
-    return topic;
   }
 }

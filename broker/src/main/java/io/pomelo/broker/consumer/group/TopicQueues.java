@@ -4,26 +4,45 @@ import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The queues that a subscribed topic has in this broker group, and its subscriptions. A queue's
- * <em>slot</em> is its index among those queues, and indexes each subscription's arrays.
+ * <em>slot</em> is its index among those queues, and indexes each subscription's arrays. Slots
+ * shift when sealed queues are removed.
  */
 final class TopicQueues {
+  /** The slots of the open queues, or those of the sealed ones. */
+  static final class SlotSet {
+    private int[] slots = {};
+    private int precedingQueueCount;
+
+    int[] getSlots() {
+      return slots;
+    }
+
+    /** Returns the number of the topic's queues of this kind in broker groups with lower ids. */
+    int getPrecedingQueueCount() {
+      return precedingQueueCount;
+    }
+  }
+
   private final int topicId;
-  private final int[] queueIds;
-  private final int precedingQueueCount;
+  private final int groupId;
+  private final SlotSet openSlots = new SlotSet();
+  private final SlotSet sealedSlots = new SlotSet();
   private final List<Subscription> subscriptions = new ArrayList<>();
+  private List<QueueRange> ranges = List.of();
+
+  /** In ascending order. */
+  private int[] queueIds = {};
 
   TopicQueues(TopicMetadata topic, int groupId) {
-    topicId = topic.topicId();
-    queueIds = topic.listQueues(groupId).stream().mapToInt(QueueMetadata::queueId).toArray();
-    precedingQueueCount =
-        topic.queueRanges().stream()
-            .filter(range -> range.groupId() < groupId)
-            .mapToInt(QueueRange::queueCount)
-            .sum();
+    this.topicId = topic.topicId();
+    this.groupId = groupId;
+    changeQueues(topic);
   }
 
   int getTopicId() {
@@ -38,13 +57,54 @@ final class TopicQueues {
     return queueIds[slot];
   }
 
-  /** Returns the number of the topic's queues in broker groups with lower ids. */
-  int getPrecedingQueueCount() {
-    return precedingQueueCount;
+  List<SlotSet> listSlotSets() {
+    return List.of(openSlots, sealedSlots);
   }
 
   /** Returns the mutable list of subscriptions. */
   List<Subscription> getSubscriptions() {
     return subscriptions;
+  }
+
+  boolean hasSameQueues(TopicMetadata topic) {
+    return ranges.equals(topic.listRanges(groupId));
+  }
+
+  int[] listRemovedSlots(TopicMetadata topic) {
+    int[] keptIds = topic.listQueues(groupId).stream().mapToInt(QueueMetadata::queueId).toArray();
+    return IntStream.range(0, queueIds.length)
+        .filter(slot -> Arrays.binarySearch(keptIds, queueIds[slot]) < 0)
+        .toArray();
+  }
+
+  /**
+   * Adopts the queues of {@code topic}, and returns each slot's previous one; negative for a new
+   * queue.
+   */
+  int[] changeQueues(TopicMetadata topic) {
+    List<QueueMetadata> queues = topic.listQueues(groupId);
+    int[] previousIds = queueIds;
+    ranges = topic.listRanges(groupId);
+    queueIds = queues.stream().mapToInt(QueueMetadata::queueId).toArray();
+    openSlots.slots =
+        IntStream.range(0, queues.size()).filter(slot -> !queues.get(slot).isSealed()).toArray();
+    sealedSlots.slots =
+        IntStream.range(0, queues.size()).filter(slot -> queues.get(slot).isSealed()).toArray();
+    updateQuotaOffsets(topic);
+    return Arrays.stream(queueIds)
+        .map(queueId -> Arrays.binarySearch(previousIds, queueId))
+        .toArray();
+  }
+
+  void updateQuotaOffsets(TopicMetadata topic) {
+    openSlots.precedingQueueCount = countPrecedingQueues(topic.queueRanges());
+    sealedSlots.precedingQueueCount = countPrecedingQueues(topic.sealedRanges());
+  }
+
+  private int countPrecedingQueues(List<QueueRange> allRanges) {
+    return allRanges.stream()
+        .filter(range -> range.groupId() < groupId)
+        .mapToInt(QueueRange::queueCount)
+        .sum();
   }
 }

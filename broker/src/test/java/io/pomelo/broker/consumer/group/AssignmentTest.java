@@ -204,7 +204,7 @@ class AssignmentTest {
       }
       new QueueAssigner().rebalanceQueues(subscription);
       for (Member member : subscription.getMembers()) {
-        queueCounts[(int) member.getMemberId()] += member.getAssignmentSince(0).grants().size();
+        queueCounts[(int) member.getMemberId()] += member.getAssignmentSince(0, 0).grants().size();
       }
     }
 

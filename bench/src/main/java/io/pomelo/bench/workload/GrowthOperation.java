@@ -1,0 +1,11 @@
+package io.pomelo.bench.workload;
+
+/**
+ * The operations that a fault of a {@link FaultSchedule} can interrupt. docs/chaos.md describes
+ * them.
+ */
+public enum GrowthOperation {
+  DOUBLE_QUEUES,
+  ADD_GROUP,
+  REMOVE_GROUP
+}

@@ -1,0 +1,128 @@
+package io.pomelo.broker.consumer.group;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.core.Command;
+import io.pomelo.broker.core.Dispatcher;
+import io.pomelo.broker.queue.QueueSeals.Inheritance;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.frame.ErrorResponse;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.NodeRequestSender;
+import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.growth.CompleteHandoversRequest;
+import io.pomelo.protocol.growth.GetSubscribersRequest;
+import io.pomelo.protocol.growth.TopicSubscribers;
+import io.pomelo.protocol.metadata.NodeMetadata;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Carries subscriptions over to successor queues. A group that receives its first queues of a topic
+ * copies the topic's subscriptions, so that retention also protects consumer groups that are
+ * offline.
+ */
+public final class SubscriptionHandover {
+  // The command bodies are TopicSubscribers and CompleteHandoversRequest.
+  private static final int INHERIT_COMMAND = 74;
+  private static final int COMPLETE_HANDOVERS_COMMAND = 75;
+
+  private static final long REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final int MAX_REQUESTS_PER_INTERVAL = 64;
+
+  private final BrokerContext context;
+  private final QueueTable queueTable;
+  private final GroupState state;
+  private long nextRequestNanos;
+  private long roundCount;
+
+  public SubscriptionHandover(BrokerContext context, QueueTable queueTable, GroupState state) {
+    this.context = context;
+    this.queueTable = queueTable;
+    this.state = state;
+    nextRequestNanos = context.clock().getMonotonicNanos();
+    Dispatcher dispatcher = context.dispatcher();
+    dispatcher.registerRequestHandler(
+        FrameType.GET_SUBSCRIBERS, GetSubscribersRequest::decode, this::handleGetSubscribers);
+    dispatcher.registerRequestHandler(
+        FrameType.COMPLETE_HANDOVERS,
+        CompleteHandoversRequest::decode,
+        (request, completion) ->
+            context.proposer().proposeRequest(request, COMPLETE_HANDOVERS_COMMAND, completion));
+    dispatcher.registerCommandHandler(INHERIT_COMMAND, this::applyInheritance);
+    dispatcher.registerCommandHandler(COMPLETE_HANDOVERS_COMMAND, this::applyCompletion);
+  }
+
+  /** Returns the highest metadata version up to which no inheritance is pending. */
+  public long getInheritedVersion() {
+    return queueTable.getSeals().listInheritances().stream()
+        .mapToLong(inheritance -> inheritance.request().sealedVersion() - 1)
+        .min()
+        .orElse(queueTable.getMetadata().getVersion());
+  }
+
+  /**
+   * On the leader, asks for the subscriptions of pending inheritances, at one replica after
+   * another.
+   */
+  public void requestSubscribers(NodeRequestSender sender) {
+    if (!queueTable.getSeals().hasInheritances()
+        || !context.log().isLeader()
+        || context.clock().getMonotonicNanos() - nextRequestNanos < 0) {
+      return;
+    }
+    nextRequestNanos = context.clock().getMonotonicNanos() + REQUEST_INTERVAL_NANOS;
+    roundCount++;
+    queueTable.getSeals().listInheritances().stream()
+        .sorted(Comparator.comparingLong(inheritance -> inheritance.request().sealedVersion()))
+        .limit(MAX_REQUESTS_PER_INTERVAL)
+        .forEach(inheritance -> sendRequest(sender, inheritance));
+  }
+
+  private void sendRequest(NodeRequestSender sender, Inheritance inheritance) {
+    List<NodeMetadata> nodes = queueTable.getMetadata().listGroupNodes(inheritance.sourceGroupId());
+    sender.sendRequest(
+        nodes.get(Math.floorMod(roundCount, nodes.size())).nodeId(),
+        FrameType.GET_SUBSCRIBERS,
+        inheritance.request(),
+        new NodeRequestSender.Callback() {
+          @Override
+          public void onResponse(ByteBuf body) {
+            if (context.log().isLeader()) {
+              context.proposer().proposeCommand(INHERIT_COMMAND, TopicSubscribers.decode(body));
+            }
+          }
+
+          @Override
+          public void onFailure(ErrorCode errorCode, ErrorResponse error) {
+            // The next round asks another replica.
+          }
+        });
+  }
+
+  /** This group may itself be waiting for the topic's subscriptions, after two moves in a row. */
+  private void handleGetSubscribers(Request request, GetSubscribersRequest query) {
+    TopicLookup.checkInherited(
+        queueTable, TopicLookup.getTopic(queueTable, query.topicId(), query.sealedVersion()));
+    request.sendResponse(new TopicSubscribers(query, state.listSubscribers(query.topicId())));
+  }
+
+  private boolean applyInheritance(Command command) {
+    TopicSubscribers subscribers = TopicSubscribers.decode(command.body());
+    if (queueTable.getSeals().completeInheritance(subscribers.request())) {
+      subscribers
+          .consumerGroups()
+          .forEach(name -> state.inheritSubscription(name, subscribers.request().topicId()));
+    }
+    return true;
+  }
+
+  private boolean applyCompletion(Command command) {
+    state.completeHandovers(CompleteHandoversRequest.decode(command.body()));
+    command.sendResponse(Encodable.EMPTY);
+    return true;
+  }
+}

@@ -1,0 +1,75 @@
+package io.pomelo.broker.transaction;
+
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.KeyHash;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * Finds the held messages of sealed queues. A sealed queue gains none, so one scan for each
+ * metadata version suffices, and the send path maintains no index for this.
+ */
+public final class SealedQueueHolds {
+  /** A row is reused once its message is released, so the position is compared too. */
+  private record Hold(int row, long position) {}
+
+  private final QueueTable queues;
+  private final HeldMessages messages;
+  private final Map<Integer, List<Hold>> holdsByQueueId = new HashMap<>();
+  private long scannedVersion;
+
+  SealedQueueHolds(QueueTable queues, HeldMessages messages) {
+    this.queues = queues;
+    this.messages = messages;
+  }
+
+  /**
+   * Returns the number of half messages, and of messages behind them, by sealed queue that has any.
+   */
+  public Map<Integer, Integer> countMessages() {
+    scanIfOutdated();
+    holdsByQueueId.values().forEach(holds -> holds.removeIf(this::isReleased));
+    holdsByQueueId.values().removeIf(List::isEmpty);
+    return holdsByQueueId.entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().size()));
+  }
+
+  /**
+   * Returns the low 32 bits of the key hashes that must wait. A delayed half message blocks
+   * nothing.
+   */
+  public List<Integer> listKeys(int queueId) {
+    scanIfOutdated();
+    return holdsByQueueId.getOrDefault(queueId, List.of()).stream()
+        .filter(
+            hold ->
+                !isReleased(hold)
+                    && !messages.isDelayed(hold.row())
+                    && messages.getKeyHash(hold.row()) != KeyHash.NO_KEY)
+        .map(hold -> (int) messages.getKeyHash(hold.row()))
+        .distinct()
+        .toList();
+  }
+
+  private boolean isReleased(Hold hold) {
+    return messages.getSize(hold.row()) == 0 || messages.getPosition(hold.row()) != hold.position();
+  }
+
+  private void scanIfOutdated() {
+    if (scannedVersion == queues.getMetadata().getVersion()) {
+      return;
+    }
+    scannedVersion = queues.getMetadata().getVersion();
+    holdsByQueueId.clear();
+    for (int row = 0; row < messages.getRowLimit(); row++) {
+      if (messages.getSize(row) > 0 && queues.getSeals().isSealed(messages.getQueueId(row))) {
+        holdsByQueueId
+            .computeIfAbsent(messages.getQueueId(row), _ -> new ArrayList<>())
+            .add(new Hold(row, messages.getPosition(row)));
+      }
+    }
+  }
+}

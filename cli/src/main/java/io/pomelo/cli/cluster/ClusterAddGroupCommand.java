@@ -1,0 +1,126 @@
+package io.pomelo.cli.cluster;
+
+import io.pomelo.cli.OutputOption;
+import io.pomelo.client.GrowthAdmin;
+import io.pomelo.client.PomeloClient;
+import io.pomelo.server.cluster.ClusterBootstrap;
+import io.pomelo.server.cluster.ClusterDirectory;
+import io.pomelo.server.cluster.ClusterExtension;
+import io.pomelo.server.cluster.HostsFile;
+import io.pomelo.server.cluster.LocalCluster;
+import io.pomelo.server.cluster.NodeState;
+import io.pomelo.server.config.HostPort;
+import io.pomelo.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "add-group",
+    description = {
+      "Add broker groups to a running cluster, and give them their share of the keys.",
+      "With --directory alone, start their nodes on this machine. For several machines, write their configuration with --hosts, start them, and pass their addresses with --nodes."
+    })
+final class ClusterAddGroupCommand implements Callable<Integer> {
+  @Mixin private final ClusterSelector cluster = new ClusterSelector();
+
+  @Option(
+      names = "--groups",
+      paramLabel = "COUNT",
+      description = "The number of groups to add to --directory (default: 1).")
+  private @Nullable Integer groupCount;
+
+  @Option(
+      names = "--hosts",
+      paramLabel = "FILE",
+      description =
+          "Only write the new nodes' configuration to --directory, for the hosts in this file.")
+  private @Nullable Path hostsFile;
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      description = "Create groups from these running, empty nodes. Repeating this is safe.")
+  private List<String> nodeAddresses = new ArrayList<>();
+
+  @Option(
+      names = "--no-rebalance",
+      description = "Leave the groups without keys until 'cluster rebalance'.")
+  private boolean noRebalance;
+
+  @Mixin private final GrowthWaitOptions waitOptions = new GrowthWaitOptions();
+  @Mixin private final OutputOption output = new OutputOption();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (!nodeAddresses.isEmpty() && (hostsFile != null || groupCount != null)) {
+      throw cluster.newUsageError("--nodes excludes --hosts and --groups");
+    }
+    int count = Objects.requireNonNullElse(groupCount, 1);
+    if (hostsFile != null) {
+      writeConfiguration(HostsFile.readHosts(hostsFile), count);
+      return ExitCode.OK;
+    }
+    List<HostPort> addresses;
+    if (nodeAddresses.isEmpty()) {
+      addresses = LocalCluster.openDetached(requireDirectory()).addGroups(count);
+    } else {
+      addresses =
+          nodeAddresses.stream()
+              .map(text -> cluster.parseAddress("--nodes", text))
+              .distinct()
+              .toList();
+      ClusterBootstrap.addGroups(cluster.listAddresses(), addresses);
+    }
+    if (!noRebalance) {
+      try (PomeloClient client = cluster.openClient()) {
+        GrowthAdmin growth = client.newAdminClient().getGrowth();
+        growth.startRebalance();
+        waitOptions.awaitMoves(growth, output);
+      }
+    }
+    output.printRows(
+        "nodes",
+        NodeState.fetchAll(addresses).stream()
+            .filter(node -> addresses.contains(HostPort.parse(node.address())))
+            .toList());
+    return ExitCode.OK;
+  }
+
+  private void writeConfiguration(List<String> hosts, int count) throws IOException {
+    ClusterDirectory directory = new ClusterDirectory(requireDirectory());
+    List<NodeConfig> nodes = ClusterExtension.writeGroups(directory, hosts, count);
+    output.printRows(
+        "nodes",
+        nodes.stream().map(node -> new ClusterInitCommand.NodeRow(directory, node)).toList());
+    output
+        .getErr()
+        .println(
+            "Run 'pomelo server --config CONFIG_FILE' on each host, then 'pomelo cluster add-group --directory "
+                + directory.path()
+                + " --nodes "
+                + nodes.stream()
+                    .map(node -> node.clientAddress().toString())
+                    .collect(Collectors.joining(","))
+                + "'.");
+  }
+
+  private Path requireDirectory() {
+    return cluster
+        .findDirectory()
+        .orElseThrow(
+            () ->
+                cluster.newUsageError(
+                    "pass --directory, or the addresses of the new nodes with --nodes"));
+  }
+}

@@ -1,0 +1,114 @@
+package io.pomelo.cli.cluster;
+
+import io.pomelo.cli.CommandFailedException;
+import io.pomelo.cli.ForceOption;
+import io.pomelo.cli.OutputOption;
+import io.pomelo.client.AdminClient;
+import io.pomelo.client.PomeloClient;
+import io.pomelo.protocol.metadata.GroupMetadata;
+import io.pomelo.protocol.metadata.GroupStatus;
+import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.metadata.Topology;
+import io.pomelo.server.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "remove-group",
+    description = {
+      "Move a group's keys to the other groups, and remove it once it is empty.",
+      "It stays until its transactions are decided, its timers have fired and its messages are acknowledged. Repeating the command is safe."
+    })
+final class ClusterRemoveGroupCommand implements Callable<Integer> {
+  record Result(int groupId, String status) {}
+
+  @Parameters(paramLabel = "GROUP_ID")
+  private int groupId;
+
+  @Option(
+      names = "--await-retention",
+      description = "Keep acknowledged messages available for replay until their retention ends.")
+  private boolean awaitsRetention;
+
+  @Option(
+      names = "--cancel",
+      description = "End a removal that is not complete, and give the group keys again.")
+  private boolean cancels;
+
+  @Mixin private final ClusterSelector cluster = new ClusterSelector();
+  @Mixin private final GrowthWaitOptions waitOptions = new GrowthWaitOptions();
+  @Mixin private final ForceOption force = new ForceOption();
+  @Mixin private final OutputOption output = new OutputOption();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (cancels && awaitsRetention) {
+      throw cluster.newUsageError("--cancel and --await-retention exclude each other");
+    }
+    try (PomeloClient client = cluster.openClient()) {
+      AdminClient admin = client.newAdminClient();
+      if (cancels) {
+        admin.getGrowth().setGroupStatus(groupId, GroupStatus.ACTIVE);
+        waitOptions.awaitMoves(admin.getGrowth(), output).printTo(output);
+      } else {
+        output.printObject(new Result(groupId, removeGroup(admin) ? "removed" : "draining"));
+      }
+    }
+    return ExitCode.OK;
+  }
+
+  private boolean removeGroup(AdminClient admin) throws IOException, InterruptedException {
+    GroupStatus status = awaitsRetention ? GroupStatus.DRAINING_BY_RETENTION : GroupStatus.DRAINING;
+    Topology topology = admin.describeCluster().getTopology();
+    GroupMetadata group = topology.findGroup(groupId);
+    if (group == null && retireLocalNodes()) {
+      return true;
+    }
+    if (group != null && group.status() != status) {
+      force.requireConfirmation(
+          "Remove group "
+              + groupId
+              + (awaitsRetention
+                  ? "?"
+                  : "? Its acknowledged messages can then no longer be replayed."));
+    }
+    admin.getGrowth().setGroupStatus(groupId, status);
+    waitOptions.awaitStatus(
+        admin.getGrowth(),
+        output,
+        progress -> !progress.drainingGroupIds().contains(groupId),
+        wait -> wait.groupId() == groupId || wait.topic().isEmpty());
+    GroupMetadata remainingGroup = admin.describeCluster().getTopology().findGroup(groupId);
+    if (remainingGroup != null && remainingGroup.isActive()) {
+      throw new CommandFailedException("the removal of group " + groupId + " was cancelled");
+    }
+    if (remainingGroup == null) {
+      output
+          .getErr()
+          .println(
+              (retireLocalNodes() ? "Stopped the nodes at " : "Stop the nodes at ")
+                  + topology.listGroupNodes(groupId).stream()
+                      .map(NodeMetadata::clientAddress)
+                      .collect(Collectors.joining(", "))
+                  + ". Remove them from the clients' server lists; their data can be deleted.");
+    }
+    return remainingGroup == null;
+  }
+
+  /**
+   * Returns whether {@code --directory} now records the group as removed, and none of its nodes
+   * answers.
+   */
+  private boolean retireLocalNodes() throws IOException, InterruptedException {
+    Optional<Path> directory = cluster.findDirectory();
+    return directory.isPresent() && LocalCluster.open(directory.get()).retireGroup(groupId);
+  }
+}

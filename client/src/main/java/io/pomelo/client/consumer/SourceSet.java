@@ -1,0 +1,183 @@
+package io.pomelo.client.consumer;
+
+import io.pomelo.client.cluster.MetadataCache;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.QueueMetadata;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/**
+ * The {@link MessageSource}s of one consumer: one for each broker group that has queues of its
+ * topics. It follows the topics' layouts as queues are split, moved and removed.
+ */
+final class SourceSet {
+  private final ConsumerContext context;
+  private final MetadataCache metadataCache;
+  private final List<SubscribedTopic> topics;
+
+  /** Concurrent, because any thread may count the queues. */
+  private final Map<Integer, MessageSource> sourcesByGroupId = new ConcurrentSkipListMap<>();
+
+  /** The groups whose source has lost its last queue, and is leaving. */
+  private final Set<Integer> leavingGroupIds = new HashSet<>();
+
+  private final Map<Integer, PredecessorPoller> pollersByGroupId = new TreeMap<>();
+  private final long startVersion;
+  private long followedVersion;
+  private long requiredVersion;
+  private boolean refreshing;
+
+  SourceSet(ConsumerContext context, List<SubscribedTopic> topics) {
+    this.context = context;
+    this.topics = new ArrayList<>(topics);
+    metadataCache = context.cluster().getMetadataCache();
+    startVersion =
+        topics.stream().mapToLong(topic -> topic.metadata().layoutVersion()).max().orElseThrow();
+  }
+
+  /** Creates the first sources. */
+  void openSources() {
+    topics.forEach(this::distributeTopic);
+    dividePrefetchBudget();
+  }
+
+  /** Any thread may call this. */
+  Collection<MessageSource> listSources() {
+    return sourcesByGroupId.values();
+  }
+
+  /** Returns the metadata version up to which queues existed when the consumer started. */
+  long getStartVersion() {
+    return startVersion;
+  }
+
+  /** Returns whether the sources reflect every metadata version that a broker has reported. */
+  boolean isCurrent() {
+    return followedVersion >= requiredVersion;
+  }
+
+  /**
+   * Returns whether the sources reflect {@code version}. If not, loads it from {@code nodeId},
+   * which has it.
+   */
+  boolean requireVersion(long version, int nodeId) {
+    requiredVersion = Math.max(requiredVersion, version);
+    if (metadataCache.getMetadata().getVersion() < version && !refreshing) {
+      refreshing = true;
+      metadataCache.refreshFrom(nodeId, () -> refreshing = false);
+    }
+    return followedVersion >= version;
+  }
+
+  /** Makes {@code queue} wait for its predecessors, if it has any and the consumer is ordered. */
+  void beginHandover(OwnedQueue queue, Dispatcher dispatcher, Handover.Listener listener) {
+    Ordering ordering = context.options().ordering();
+    List<QueueMetadata> predecessors =
+        queue.getTopic().metadata().listPredecessors(queue.getMetadata());
+    if (ordering == Ordering.NONE || predecessors.isEmpty()) {
+      return;
+    }
+    Handover handover = new Handover(queue, predecessors, ordering, dispatcher, listener);
+    queue.setHandover(handover);
+    for (QueueMetadata predecessor : predecessors) {
+      pollersByGroupId
+          .computeIfAbsent(
+              predecessor.groupId(),
+              groupId -> new PredecessorPoller(context, groupId, this::findQueue))
+          .addHandover(predecessor, handover);
+    }
+  }
+
+  void beginClose() {
+    sourcesByGroupId.keySet().forEach(this::leaveGroup);
+  }
+
+  /** Applies new layouts and advances the handovers. A closing consumer must not call this. */
+  void followLayouts() {
+    leavingGroupIds.removeIf(
+        groupId ->
+            sourcesByGroupId.computeIfPresent(
+                    groupId, (key, source) -> source.isClosed() ? null : source)
+                == null);
+    ClusterMetadata metadata = metadataCache.getMetadata();
+    if (metadata.getVersion() > followedVersion && updateTopics(metadata)) {
+      followedVersion = metadata.getVersion();
+    }
+    pollersByGroupId.values().forEach(PredecessorPoller::poll);
+    pollersByGroupId.values().removeIf(PredecessorPoller::isIdle);
+  }
+
+  /**
+   * Returns false while a group that is needed again is still being left, since the pending request
+   * to leave would end the new membership too.
+   */
+  private boolean updateTopics(ClusterMetadata metadata) {
+    Map<Integer, SubscribedTopic> changesByIndex = new TreeMap<>();
+    for (int index = 0; index < topics.size(); index++) {
+      SubscribedTopic known = topics.get(index);
+      TopicMetadata current = metadata.findTopic(known.metadata().name());
+      if (current != null
+          && current.topicId() == known.metadata().topicId()
+          && current.layoutVersion() > known.metadata().layoutVersion()) {
+        if (!Collections.disjoint(leavingGroupIds, current.listGroupIds())) {
+          return false;
+        }
+        changesByIndex.put(index, new SubscribedTopic(current, known.tags(), known.isRetryTopic()));
+      }
+    }
+    if (!changesByIndex.isEmpty()) {
+      changesByIndex.forEach(topics::set);
+      changesByIndex.values().forEach(this::distributeTopic);
+      sourcesByGroupId.forEach(
+          (groupId, source) -> {
+            if (source.getTopics().listTopics().isEmpty()) {
+              leaveGroup(groupId);
+            }
+          });
+      dividePrefetchBudget();
+    }
+    return true;
+  }
+
+  private void leaveGroup(int groupId) {
+    if (leavingGroupIds.add(groupId)) {
+      Objects.requireNonNull(sourcesByGroupId.get(groupId)).beginClose();
+    }
+  }
+
+  private void distributeTopic(SubscribedTopic topic) {
+    for (int groupId : topic.metadata().listGroupIds()) {
+      sourcesByGroupId.computeIfAbsent(
+          groupId,
+          key ->
+              context.options().isReader()
+                  ? new QueueReader(context, this, groupId)
+                  : new GroupMember(context, this, groupId));
+    }
+    listSources().forEach(source -> source.updateTopic(topic));
+  }
+
+  private void dividePrefetchBudget() {
+    int byteCount =
+        Math.max(
+            1,
+            context.options().prefetchBytes() / (sourcesByGroupId.size() - leavingGroupIds.size()));
+    context.handlerPool().setReportThresholdBytes(byteCount / 4);
+    listSources().forEach(source -> source.getBudget().setLimitBytes(byteCount));
+  }
+
+  private Optional<OwnedQueue> findQueue(QueueMetadata queue) {
+    return Optional.ofNullable(sourcesByGroupId.get(queue.groupId()))
+        .map(source -> source.getQueues().findQueue(queue.queueId()));
+  }
+}

@@ -1,0 +1,109 @@
+package io.pomelo.client.producer;
+
+import io.pomelo.client.Message;
+import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.HashRange;
+import io.pomelo.protocol.metadata.QueueRange;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The metadata by which a producer routes, and the groups that are <i>outdated</i>: they may have
+ * unresolved sends to queues that have since been sealed.
+ *
+ * <p>Invariant: all unresolved sends of one topic and key are with one group, in call order. New
+ * sends of a moved key therefore stay behind the earlier ones, untransmitted, until the outdated
+ * group has no batch in flight and all its sends are routed again. The buffer's lock guards this.
+ */
+final class RoutingLayout {
+  private record Seal(int groupId, Set<HashRange> hashRanges, ClusterMetadata previous) {
+    /**
+     * A topic that was created since may share a transaction with the others, so it follows them.
+     */
+    boolean coversMessage(Message message) {
+      long keyHash = message.getContent().getKeyHash();
+      TopicMetadata topic = previous.findTopic(message.getTopic());
+      return keyHash != KeyHash.NO_KEY
+          && (topic == null || topic.routeKey(keyHash).groupId() == groupId)
+          && hashRanges.stream().anyMatch(range -> range.contains(KeyHash.getRoutingHash(keyHash)));
+    }
+  }
+
+  /** Oldest first. */
+  private final List<Seal> seals = new ArrayList<>();
+
+  private ClusterMetadata metadata = ClusterMetadata.EMPTY;
+
+  /** The version of {@link #metadata}, or -1 while any group is outdated. */
+  private volatile long settledVersion;
+
+  ClusterMetadata getMetadata() {
+    return metadata;
+  }
+
+  /** Returns whether {@code latest} is in use and no group is outdated. It needs no lock. */
+  boolean isSettledAt(ClusterMetadata latest) {
+    return settledVersion == latest.getVersion();
+  }
+
+  /**
+   * Routes by {@code latest} from now on, and returns those of {@code usedGroupIds} that this
+   * outdates.
+   */
+  Set<Integer> switchTo(ClusterMetadata latest, Set<Integer> usedGroupIds) {
+    Map<Integer, Set<HashRange>> sealedByGroup = new TreeMap<>();
+    for (TopicMetadata topic :
+        usedGroupIds.isEmpty()
+            ? List.<TopicMetadata>of()
+            : latest.listTopicsChangedAfter(metadata.getVersion())) {
+      TopicMetadata previous = metadata.findTopic(topic.name());
+      if (previous != null && previous.topicId() == topic.topicId()) {
+        Set<QueueRange> openRanges = Set.copyOf(topic.queueRanges());
+        previous.queueRanges().stream()
+            .filter(range -> usedGroupIds.contains(range.groupId()) && !openRanges.contains(range))
+            .forEach(
+                range ->
+                    sealedByGroup
+                        .computeIfAbsent(range.groupId(), groupId -> new HashSet<>())
+                        .add(range.hashRange()));
+      }
+    }
+    sealedByGroup.forEach(
+        (groupId, hashRanges) -> seals.add(new Seal(groupId, hashRanges, metadata)));
+    metadata = latest;
+    updateSettledVersion();
+    return sealedByGroup.keySet();
+  }
+
+  boolean isOutdated(int groupId) {
+    return !seals.isEmpty() && seals.stream().anyMatch(seal -> seal.groupId() == groupId);
+  }
+
+  void markCurrent(int groupId) {
+    seals.removeIf(seal -> seal.groupId() == groupId);
+    updateSettledVersion();
+  }
+
+  /**
+   * Returns the outdated group with which {@code messages} must wait, or else {@code
+   * routedGroupId}.
+   */
+  int selectGroup(List<Message> messages, int routedGroupId) {
+    for (int index = 0; index < seals.size(); index++) {
+      if (messages.stream().anyMatch(seals.get(index)::coversMessage)) {
+        return seals.get(index).groupId();
+      }
+    }
+    return routedGroupId;
+  }
+
+  private void updateSettledVersion() {
+    settledVersion = seals.isEmpty() ? metadata.getVersion() : -1;
+  }
+}

@@ -1,0 +1,254 @@
+package io.pomelo.controller;
+
+import io.pomelo.controller.GrowthStep.Action;
+import io.pomelo.controller.MetadataCatalog.UnpublishedMove;
+import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.growth.GroupReport;
+import io.pomelo.protocol.growth.GrowthStatus;
+import io.pomelo.protocol.growth.GrowthWait;
+import io.pomelo.protocol.growth.GrowthWait.Cause;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.GroupMetadata;
+import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.metadata.QueueRange;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.metadata.Topology;
+import io.pomelo.raft.machine.Proposer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Proposes the steps that bring the placement of queues to the topology's hash ranges, for one term
+ * of leadership. Each step follows from replicated state and the groups' reports, so a new leader
+ * continues where its predecessor stopped.
+ */
+final class GrowthDriver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GrowthDriver.class);
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** A removal resends whole topics, so finished ranges are collected for this long. */
+  private static final long REMOVAL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** What follows from one metadata version; computing it visits every range. */
+  private record Survey(
+      long version,
+      Map<Integer, Set<Integer>> pendingMoves,
+      Map<Integer, Long> sealedQueueCountsByGroup,
+      Map<Integer, String> refusalsByGroup) {}
+
+  private final MetadataCatalog catalog;
+  private final Proposer proposer;
+  private final Clock clock;
+  private final GroupReports reports;
+  private Survey survey = new Survey(0, Map.of(), Map.of(), Map.of());
+  private boolean isStepInFlight;
+  private long nextCheckNanos;
+  private long nextRemovalNanos;
+
+  GrowthDriver(MetadataCatalog catalog, Proposer proposer, Clock clock) {
+    this.catalog = catalog;
+    this.proposer = proposer;
+    this.clock = clock;
+    reports = new GroupReports(clock);
+    nextCheckNanos = clock.getMonotonicNanos();
+    nextRemovalNanos = nextCheckNanos;
+  }
+
+  void addReport(GroupReport report, long appliedVersion) {
+    if (catalog.getMetadata().getTopology().findGroup(report.groupId()) != null) {
+      reports.addReport(report, appliedVersion);
+    }
+  }
+
+  void poll() {
+    long nowNanos = clock.getMonotonicNanos();
+    if (isStepInFlight || nowNanos - nextCheckNanos < 0) {
+      return;
+    }
+    nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
+    UnpublishedMove move = catalog.getUnpublishedMove();
+    if (move != null) {
+      if (reports.hasApplied(move.groupId(), move.metadata().getVersion())) {
+        proposeStep(Action.PUBLISH_MOVE, List.of());
+      }
+      return;
+    }
+    proposeMove();
+    if (!isStepInFlight && nowNanos - nextRemovalNanos >= 0) {
+      nextRemovalNanos = nowNanos + REMOVAL_INTERVAL_NANOS;
+      proposeRangeRemoval();
+      proposeGroupRemoval();
+    }
+  }
+
+  /** Proposes a step unless one is in flight. */
+  void proposeStep(Action action, List<Integer> ids) {
+    if (!isStepInFlight) {
+      isStepInFlight = true;
+      proposer.proposeCommand(
+          GrowthStep.COMMAND_TYPE, new GrowthStep(catalog.getMetadata().getVersion(), action, ids));
+    }
+  }
+
+  /** A move that a limit has refused is tried again after the next change to the metadata. */
+  void onStepApplied(GrowthStep step, @Nullable String refusal) {
+    isStepInFlight = false;
+    if (refusal != null) {
+      LOGGER.warn("Cannot move the queues of group {}: {}", step.ids().getFirst(), refusal);
+      getSurvey().refusalsByGroup().put(step.ids().getFirst(), refusal);
+    }
+  }
+
+  GrowthStatus describeGrowth() {
+    ClusterMetadata metadata = catalog.getMetadata();
+    Set<Integer> movingGroupIds = new TreeSet<>(getSurvey().pendingMoves().keySet());
+    Optional.ofNullable(catalog.getUnpublishedMove())
+        .ifPresent(move -> movingGroupIds.add(move.groupId()));
+    return new GrowthStatus(
+        metadata.getVersion(),
+        List.copyOf(movingGroupIds),
+        listDrainingGroupIds(),
+        getSurvey().sealedQueueCountsByGroup().values().stream().mapToLong(Long::longValue).sum(),
+        metadata.getGroups().stream().flatMap(group -> listWaits(group).stream()).toList());
+  }
+
+  private List<GrowthWait> listWaits(GroupMetadata group) {
+    int groupId = group.groupId();
+    List<GrowthWait> waits = new ArrayList<>();
+    if (!reports.isAvailable(groupId, 0)) {
+      waits.add(
+          new GrowthWait(
+              groupId,
+              Cause.GROUP_UNAVAILABLE,
+              "",
+              "no leader of the group has reported to the controller for 2s"));
+    }
+    String refusal = getSurvey().refusalsByGroup().get(groupId);
+    if (refusal != null) {
+      waits.add(new GrowthWait(groupId, Cause.LIMIT_EXCEEDED, "", refusal));
+    }
+    if (!group.isActive()) {
+      for (int nodeId : listControllerNodeIds(groupId)) {
+        waits.add(
+            new GrowthWait(
+                groupId,
+                Cause.CONTROLLER_MEMBER,
+                "",
+                "node %d leaves the controller once the others of %s have caught up"
+                    .formatted(nodeId, catalog.getMetadata().getControllerNodeIds())));
+      }
+    }
+    waits.addAll(reports.listWaits(groupId));
+    return waits;
+  }
+
+  /** A seal refuses sends until the successors accept them, so all groups concerned must be up. */
+  private void proposeMove() {
+    Survey current = getSurvey();
+    Predicate<Integer> isAvailable = groupId -> reports.isAvailable(groupId, current.version());
+    for (Map.Entry<Integer, Set<Integer>> move : current.pendingMoves().entrySet()) {
+      if (isAvailable.test(move.getKey())
+          && move.getValue().stream().allMatch(isAvailable)
+          && !current.refusalsByGroup().containsKey(move.getKey())) {
+        LOGGER.info("Moving queues of group {} to groups {}", move.getKey(), move.getValue());
+        proposeStep(Action.MOVE_QUEUES, List.of(move.getKey()));
+        return;
+      }
+    }
+  }
+
+  /**
+   * Successors find the subscriptions to inherit through their predecessors, which must stay until
+   * then.
+   */
+  private void proposeRangeRemoval() {
+    if (!reports.hasFinishedRanges()) {
+      return;
+    }
+    List<Integer> idPairs = new ArrayList<>();
+    for (TopicMetadata topic : catalog.getMetadata().listTopics()) {
+      List<QueueRange> finishedRanges =
+          topic.sealedRanges().stream().filter(reports::isFinished).toList();
+      if (finishedRanges.isEmpty()) {
+        continue;
+      }
+      Set<Long> uninheritedVersions =
+          topic.listAllRanges().stream()
+              .filter(range -> !reports.hasInherited(range))
+              .map(QueueRange::openedVersion)
+              .collect(Collectors.toSet());
+      finishedRanges.stream()
+          .filter(range -> !uninheritedVersions.contains(range.sealedVersion()))
+          .forEach(range -> Collections.addAll(idPairs, range.groupId(), range.firstQueueId()));
+    }
+    if (!idPairs.isEmpty()) {
+      LOGGER.info("Removing {} finished ranges of sealed queues", idPairs.size() / 2);
+      proposeStep(Action.REMOVE_RANGES, idPairs);
+    }
+  }
+
+  /**
+   * Every group must first know the current topology, or it might know only nodes that are gone.
+   */
+  private void proposeGroupRemoval() {
+    Topology topology = catalog.getMetadata().getTopology();
+    for (int groupId : listDrainingGroupIds()) {
+      if (!isStepInFlight
+          && !getSurvey().pendingMoves().containsKey(groupId)
+          && !getSurvey().sealedQueueCountsByGroup().containsKey(groupId)
+          && listControllerNodeIds(groupId).isEmpty()
+          && topology.groups().stream()
+              .allMatch(
+                  group ->
+                      group.groupId() == groupId
+                          || reports.hasApplied(group.groupId(), topology.version()))) {
+        LOGGER.info("Removing the drained group {}", groupId);
+        proposeStep(Action.REMOVE_GROUP, List.of(groupId));
+      }
+    }
+  }
+
+  private List<Integer> listDrainingGroupIds() {
+    return catalog.getMetadata().getGroups().stream()
+        .filter(group -> !group.isActive())
+        .map(GroupMetadata::groupId)
+        .toList();
+  }
+
+  private List<Integer> listControllerNodeIds(int groupId) {
+    ClusterMetadata metadata = catalog.getMetadata();
+    return metadata.listGroupNodes(groupId).stream()
+        .map(NodeMetadata::nodeId)
+        .filter(metadata.getControllerNodeIds()::contains)
+        .toList();
+  }
+
+  private Survey getSurvey() {
+    ClusterMetadata metadata = catalog.getMetadata();
+    if (survey.version() != metadata.getVersion()) {
+      survey =
+          new Survey(
+              metadata.getVersion(),
+              catalog.listPendingMoves(),
+              metadata.listTopics().stream()
+                  .flatMap(topic -> topic.sealedRanges().stream())
+                  .collect(
+                      Collectors.groupingBy(
+                          QueueRange::groupId, Collectors.summingLong(QueueRange::queueCount))),
+              new HashMap<>());
+    }
+    return survey;
+  }
+}

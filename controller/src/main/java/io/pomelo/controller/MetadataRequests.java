@@ -1,0 +1,92 @@
+package io.pomelo.controller;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.controller.MetadataSynchronizer.ResponseCallback;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.frame.ErrorResponse;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.NodeRequestSender;
+import io.pomelo.protocol.growth.GroupReport;
+import io.pomelo.protocol.growth.SynchronizeGroupRequest;
+import io.pomelo.protocol.metadata.GetMetadataRequest;
+import io.pomelo.protocol.metadata.GroupMetadata;
+import io.pomelo.protocol.metadata.MetadataUpdate;
+import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.metadata.Topology;
+import io.pomelo.protocol.metadata.WatchMetadataRequest;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Encodes the requests of one group's {@link MetadataSynchronizer}, and selects the other groups to
+ * ask.
+ */
+public final class MetadataRequests implements MetadataSynchronizer.RequestSender {
+  private final int groupId;
+  private final NodeRequestSender transport;
+  private final Supplier<Topology> topology;
+  private final Supplier<GroupReport> report;
+  private long groupRequestCount;
+
+  public MetadataRequests(
+      int groupId,
+      NodeRequestSender transport,
+      Supplier<Topology> topology,
+      Supplier<GroupReport> report) {
+    this.groupId = groupId;
+    this.transport = transport;
+    this.topology = topology;
+    this.report = report;
+  }
+
+  @Override
+  public void sendWatchRequest(
+      int nodeId, WatchMetadataRequest request, ResponseCallback callback) {
+    sendRequest(
+        nodeId,
+        FrameType.SYNCHRONIZE_GROUP,
+        new SynchronizeGroupRequest(request, report.get()),
+        callback);
+  }
+
+  /**
+   * Rotates over the groups at distances 1, 2, 4 and so on. A version then reaches all groups in a
+   * logarithmic number of steps, over as few connections.
+   */
+  @Override
+  public void queryOtherGroup(long knownVersion, ResponseCallback callback) {
+    Topology current = topology.get();
+    List<Integer> groupIds = current.groups().stream().map(GroupMetadata::groupId).toList();
+    int distanceCount = Integer.SIZE - Integer.numberOfLeadingZeros(groupIds.size() - 1);
+    if (distanceCount > 0) {
+      int distance = 1 << Math.floorMod(groupRequestCount, distanceCount);
+      List<NodeMetadata> nodes =
+          current.listGroupNodes(
+              groupIds.get((groupIds.indexOf(groupId) + distance) % groupIds.size()));
+      NodeMetadata node =
+          nodes.get(Math.floorMod(groupRequestCount++ / distanceCount, nodes.size()));
+      sendRequest(
+          node.nodeId(), FrameType.GET_METADATA, new GetMetadataRequest(knownVersion), callback);
+    }
+  }
+
+  private void sendRequest(
+      int nodeId, FrameType type, Encodable request, ResponseCallback callback) {
+    transport.sendRequest(
+        nodeId,
+        type,
+        request,
+        new NodeRequestSender.Callback() {
+          @Override
+          public void onResponse(ByteBuf body) {
+            callback.onUpdate(MetadataUpdate.decode(body));
+          }
+
+          @Override
+          public void onFailure(ErrorCode errorCode, ErrorResponse error) {
+            callback.onFailure(error.leaderId());
+          }
+        });
+  }
+}

@@ -1,0 +1,36 @@
+package io.pomelo.protocol.growth;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+import java.util.List;
+
+/**
+ * What a group's leader tells the controller. Except for {@code waits}, it states committed facts
+ * that stay true, so a late report of a deposed leader is harmless.
+ *
+ * @param inheritedVersion the group has the subscriptions of all topics that it received up to this
+ *     version
+ * @param finishedQueueIds the first queue id of sealed ranges that will never hold a message again
+ */
+public record GroupReport(
+    int groupId, long inheritedVersion, List<Integer> finishedQueueIds, List<GrowthWait> waits)
+    implements Encodable {
+  public static final int MAX_FINISHED_RANGES = 4096;
+  public static final int MAX_WAITS = 32;
+
+  public static GroupReport decode(ByteBuf source) {
+    return new GroupReport(
+        Wire.readVarInt(source),
+        source.readLong(),
+        Wire.readList(source, MAX_FINISHED_RANGES, Wire::readVarInt),
+        Wire.readList(source, MAX_WAITS, GrowthWait::decode));
+  }
+
+  @Override
+  public void encode(ByteBuf target) {
+    Wire.writeVarInt(target, groupId);
+    Wire.writeList(target.writeLong(inheritedVersion), finishedQueueIds, Wire::writeVarInt);
+    Wire.writeList(target, waits);
+  }
+}

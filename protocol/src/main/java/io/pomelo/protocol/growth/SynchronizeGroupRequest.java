@@ -1,0 +1,23 @@
+package io.pomelo.protocol.growth;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.metadata.WatchMetadataRequest;
+
+/**
+ * SYNCHRONIZE_GROUP: the metadata watch of a group's leader, whose known version the group has
+ * applied.
+ */
+public record SynchronizeGroupRequest(WatchMetadataRequest watch, GroupReport report)
+    implements Encodable {
+  public static SynchronizeGroupRequest decode(ByteBuf source) {
+    return new SynchronizeGroupRequest(
+        WatchMetadataRequest.decode(source), GroupReport.decode(source));
+  }
+
+  @Override
+  public void encode(ByteBuf target) {
+    watch.encode(target);
+    report.encode(target);
+  }
+}

@@ -1,0 +1,313 @@
+package io.pomelo.simulation.scenario;
+
+import static io.pomelo.simulation.scenario.ScriptedTopic.listBodies;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.client.AdminClient;
+import io.pomelo.client.CancelResult;
+import io.pomelo.client.Consumer;
+import io.pomelo.client.ConsumerBuilder;
+import io.pomelo.client.PomeloClient;
+import io.pomelo.client.ResetTarget;
+import io.pomelo.client.SendResult;
+import io.pomelo.client.TopicSettings;
+import io.pomelo.client.Transaction;
+import io.pomelo.client.TransactionState;
+import io.pomelo.protocol.growth.GrowthWait;
+import io.pomelo.protocol.metadata.GroupStatus;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.simulation.cluster.Machine;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The topic has one queue, which a split replaces within its group, and a removal in the other
+ * group.
+ */
+class GrowthScenarioTest {
+  private static final String NAME = "moving";
+
+  private final Scenario scenario = new Scenario(2);
+  private final ScriptedTopic topic = new ScriptedTopic(scenario, NAME, 1);
+  private final int sourceGroupId = topic.metadata.queueRanges().getFirst().groupId();
+  private final AdminClient admin = new ScriptedClient(scenario).client.newAdminClient();
+  private final List<String> bodies = new ArrayList<>();
+  private final Set<String> failingBodies = new HashSet<>();
+
+  @BeforeEach
+  void expectSealedQueues() {
+    scenario.workload.getChecker().expectSealedQueues();
+  }
+
+  @Test
+  void pipelinedSendsNeitherFailNorWaitLongWhileTheirQueueIsSplitAndMoved() {
+    SteadySender sender = new SteadySender(scenario);
+    int groupId =
+        scenario
+            .awaitResult(admin.describeClusterAsync())
+            .getTopic("steady")
+            .listGroupIds()
+            .getFirst();
+
+    for (int queueCount : List.of(2, 7)) {
+      scenario.awaitResult(admin.getGrowth().raiseQueueCountAsync("steady", queueCount));
+      scenario.runForMs(300);
+    }
+    for (GroupStatus status : List.of(GroupStatus.DRAINING, GroupStatus.ACTIVE)) {
+      scenario.awaitResult(admin.getGrowth().setGroupStatusAsync(groupId, status));
+      scenario.runForMs(300);
+    }
+
+    assertThat(sender.stopAndVerify()).isLessThan(100);
+    scenario.checkPromises();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failingKeyBlocksOnlyItselfInTheSuccessor(boolean isReader) {
+    failingBodies.add("a1");
+    startConsumer(isReader ? PomeloClient::newReader : client -> client.newConsumer(NAME));
+    topic.sendBodies("a", List.of("a1", "a2"));
+    topic.sendBodies("b", List.of("b1"));
+
+    moveTopic(GroupStatus.DRAINING);
+    topic.sendBodies("a", List.of("a3", "a4"));
+    topic.sendBodies("b", List.of("b2"));
+
+    assertThat(awaitBodies(2)).containsExactly("b1", "b2");
+    failingBodies.clear();
+    assertThat(awaitBodies(6)).containsExactly("b1", "b2", "a1", "a2", "a3", "a4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void openTransactionBlocksOnlyItsKeyAndNoTimer(boolean isOrderedByQueue) {
+    startConsumer(
+        client ->
+            isOrderedByQueue
+                ? client.newConsumer(NAME).orderedByQueue()
+                : client.newConsumer(NAME));
+    Transaction transaction = prepareTransaction("created");
+    topic.sendBodies(List.of("paid"));
+
+    moveTopic(GroupStatus.DRAINING);
+    topic.sendBodies(List.of("shipped"));
+    topic.sendBodies("other", List.of("other"));
+    topic.sendMessages(List.of(topic.buildMessage("timer").delay(Duration.ofSeconds(1)).build()));
+
+    assertThat(awaitBodies(2)).containsExactly("other", "timer");
+    scenario.awaitResult(transaction.commitAsync());
+    assertThat(awaitBodies(5)).containsExactly("other", "timer", "created", "paid", "shipped");
+  }
+
+  @Test
+  void groupIsRemovedOnlyAfterItsTransactionsTimersAndBacklog() {
+    Consumer consumer = startConsumer(client -> client.newConsumer(NAME));
+    scenario.awaitResult(consumer.closeAsync());
+    topic.sendBodies(List.of("backlog"));
+    Transaction transaction = prepareTransaction("committed");
+    SendResult timer =
+        topic
+            .sendMessages(List.of(topic.buildMessage("timer").delay(Duration.ofDays(366)).build()))
+            .getFirst();
+
+    moveTopic(GroupStatus.DRAINING);
+    scenario.runForMs(20_000);
+    assertThat(listWaitCauses())
+        .containsExactly(
+            GrowthWait.Cause.OPEN_TRANSACTIONS,
+            GrowthWait.Cause.UNACKNOWLEDGED_MESSAGES,
+            GrowthWait.Cause.PENDING_TIMERS);
+
+    scenario.awaitResult(transaction.commitAsync());
+    startConsumer(client -> client.newConsumer(NAME));
+    scenario.runForMs(10_000);
+    assertThat(listWaitCauses()).containsExactly(GrowthWait.Cause.PENDING_TIMERS);
+
+    assertThat(
+            scenario.awaitResult(
+                topic.sender.producer.cancelTimerAsync(timer.getTimerHandle().orElseThrow())))
+        .isEqualTo(CancelResult.CANCELLED);
+    scenario.runUntil(
+        "the group is removed", () -> !scenario.cluster.listRemovedGroupIds().isEmpty());
+    scenario.cluster.shutDownGroup(sourceGroupId);
+    topic.sendBodies(List.of("later"));
+    assertThat(awaitBodies(3)).containsExactly("backlog", "committed", "later");
+    scenario.checkPromises();
+  }
+
+  @Test
+  void offlineSubscriptionProtectsMessagesInAGroupThatItHasNeverJoined() {
+    scenario.awaitResult(
+        admin.alterTopicAsync(NAME, TopicSettings.NONE.withRetention(Duration.ofSeconds(1))));
+    scenario.awaitResult(
+        startConsumer(client -> client.newConsumer(NAME).startAtLatest()).closeAsync());
+
+    moveTopic(GroupStatus.DRAINING);
+    topic.sendBodies(List.of("kept"));
+    scenario.runForMs(15_000);
+    startConsumer(client -> client.newConsumer(NAME).startAtLatest());
+
+    assertThat(awaitBodies(1)).containsExactly("kept");
+  }
+
+  @Test
+  void idleProducerFindsTheSuccessorOfAQueueThatIsAlreadyRemoved() {
+    scenario.awaitResult(
+        admin.getGrowth().setGroupStatusAsync(sourceGroupId, GroupStatus.DRAINING));
+    scenario.runUntil(
+        "the empty queue is removed",
+        () ->
+            scenario.cluster.allBrokersMatch(
+                broker ->
+                    !broker.getMetadata().getTopic(NAME).listGroupIds().contains(sourceGroupId)));
+
+    topic.sendBodies(List.of("first", "second"));
+
+    assertThat(topic.startConsumer().awaitBodies(2)).containsExactly("first", "second");
+  }
+
+  @Test
+  void laterSubscriptionResetAndReaderFollowTheOrderOfSeveralSeals() {
+    topic.sendBodies(listBodies(0, 300));
+    moveTopic(GroupStatus.DRAINING_BY_RETENTION);
+    topic.sendBodies(listBodies(300, 310));
+    scenario.awaitResult(admin.getGrowth().raiseQueueCountAsync(NAME, 3));
+    topic.sendBodies(listBodies(310, 320));
+    List<Runnable> replays =
+        List.of(
+            () -> startConsumer(client -> client.newConsumer(NAME)),
+            () ->
+                scenario.awaitResult(
+                    admin
+                        .getConsumerGroups()
+                        .planResetAsync(NAME, NAME, ResetTarget.toEarliest())
+                        .thenCompose(admin.getConsumerGroups()::applyResetAsync)),
+            () -> startConsumer(PomeloClient::newReader));
+
+    for (Runnable replay : replays) {
+      bodies.clear();
+      // The oldest queue is delayed, so that its successors would overtake it.
+      failingBodies.addAll(listBodies(0, 1));
+      replay.run();
+      scenario.runForMs(1000);
+      failingBodies.clear();
+      assertThat(awaitBodies(320)).isEqualTo(listBodies(0, 320));
+    }
+  }
+
+  @Test
+  void completedHandoverNoLongerNeedsThePredecessorsGroup() {
+    Consumer first = startConsumer(client -> client.newConsumer(NAME));
+    topic.sendBodies(List.of("before"));
+    moveTopic(GroupStatus.DRAINING_BY_RETENTION);
+    topic.sendBodies(List.of("after"));
+    awaitBodies(2);
+    scenario.awaitResult(first.closeAsync());
+
+    scenario.beginMajorityOutage();
+    scenario.cluster.getBrokerGroups().get(sourceGroupId).getMachines().forEach(Scenario::stopNode);
+    topic.sendBodies(List.of("without"));
+    startConsumer(client -> client.newConsumer(NAME));
+
+    assertThat(awaitBodies(3)).containsExactly("before", "after", "without");
+  }
+
+  @Test
+  void moveCompletesWithoutTheControllerOnceItsSourceHasSealed() {
+    topic.sendBodies(List.of("before"));
+    List<Machine> controllerMachines = scenario.cluster.getControllerGroup().getMachines();
+    // One controller node of each broker group, so that both groups keep a majority.
+    Deque<Machine> victims =
+        new ArrayDeque<>(List.of(controllerMachines.getFirst(), controllerMachines.getLast()));
+    scenario.beginMajorityOutage();
+    scenario.observeBrokers(
+        (_, broker) -> {
+          TopicMetadata current = broker.getMetadata().findTopic(NAME);
+          while (current != null && !current.sealedRanges().isEmpty() && !victims.isEmpty()) {
+            Machine victim = victims.remove();
+            scenario.kernel.scheduleEvent(0, () -> Scenario.stopNode(victim));
+          }
+        });
+
+    var _ = admin.getGrowth().setGroupStatusAsync(sourceGroupId, GroupStatus.DRAINING);
+    scenario.runUntil("the source has sealed its queue", victims::isEmpty);
+    topic.sendBodies(List.of("after"));
+
+    assertThat(
+            scenario.cluster.getControllerGroup().getMachines().stream()
+                .flatMap(machine -> machine.findReplicas().stream()))
+        .singleElement()
+        .matches(
+            replicas ->
+                replicas
+                    .findControllerReplica()
+                    .orElseThrow()
+                    .getStateMachine()
+                    .getMetadata()
+                    .getTopic(NAME)
+                    .sealedRanges()
+                    .isEmpty(),
+            "has not published the move");
+    assertThat(topic.startConsumer().awaitBodies(2)).containsExactly("before", "after");
+  }
+
+  private void moveTopic(GroupStatus status) {
+    scenario.awaitResult(admin.getGrowth().setGroupStatusAsync(sourceGroupId, status));
+    scenario.runUntil(
+        "the queue has moved",
+        () ->
+            scenario.cluster.allBrokersMatch(
+                broker ->
+                    broker.getMetadata().getTopic(NAME).queueRanges().getFirst().groupId()
+                        != sourceGroupId));
+  }
+
+  private Transaction prepareTransaction(String body) {
+    return scenario.awaitResult(
+        topic
+            .sender
+            .newTransactionProducer(_ -> TransactionState.UNKNOWN)
+            .prepareAsync(List.of(topic.buildMessage(body).build())));
+  }
+
+  private Consumer startConsumer(Function<PomeloClient, ConsumerBuilder> builder) {
+    return scenario.awaitResult(
+        builder
+            .apply(new ScriptedClient(scenario).client)
+            .topics(NAME)
+            .retryBackoff(Duration.ofMillis(100), Duration.ofMillis(100))
+            .startAsync(
+                message -> {
+                  if (failingBodies.contains(message.getBodyAsString())) {
+                    throw new IOException("injected handler failure");
+                  }
+                  bodies.add(message.getBodyAsString());
+                }));
+  }
+
+  /** Waits for {@code count} messages, and a further second so that one too many shows. */
+  private List<String> awaitBodies(int count) {
+    scenario.runUntil(count + " messages have arrived", () -> bodies.size() >= count);
+    scenario.runForMs(1000);
+    return bodies;
+  }
+
+  private List<GrowthWait.Cause> listWaitCauses() {
+    return scenario.awaitResult(admin.getGrowth().describeGrowthAsync()).waits().stream()
+        .filter(wait -> wait.topic().equals(NAME))
+        .map(GrowthWait::cause)
+        .toList();
+  }
+}
