@@ -14,6 +14,7 @@
     <module>broker</module>
     <module>controller</module>
     <module>client</module>
+    <module>rocketmq</module>
     <module>server</module>
     <module>bench</module>
     <module>cli</module>
@@ -22,6 +23,8 @@
     <module>simulation</module>
     <module>fuzz</module>
     <module>integration-tests</module>
+    <module>rocketmq-tests</module>
+    <module>rocketmq-4-tests</module>
   </modules>
 
   <properties>
@@ -84,6 +87,11 @@
       </dependency>
       <dependency>
         <groupId>io.pomelo</groupId>
+        <artifactId>pomelo-rocketmq</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.pomelo</groupId>
         <artifactId>pomelo-server</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -118,6 +126,12 @@
       <dependency>
         <groupId>io.pomelo</groupId>
         <artifactId>pomelo-broker</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+      </dependency>
+      <dependency>
+        <groupId>io.pomelo</groupId>
+        <artifactId>pomelo-client</artifactId>
         <version>${project.version}</version>
         <type>test-jar</type>
       </dependency>

@@ -23,6 +23,10 @@
       <artifactId>pomelo-client</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.pomelo</groupId>
+      <artifactId>pomelo-rocketmq</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-transport-classes-epoll</artifactId>
     </dependency>

@@ -24,6 +24,12 @@ public interface ConsumerBuilder {
   ConsumerBuilder topic(String topic, String... tags);
 
   /**
+   * Subscribes to the messages of {@code topic} whose tag and properties satisfy a SQL92 {@code
+   * condition}, such as {@code TAGS = 'paid' AND amount > 100}.
+   */
+  ConsumerBuilder filteredTopic(String topic, String condition);
+
+  /**
    * Handles the messages of one key serially and in order, and different keys in parallel. A
    * failing message is retried and blocks only its key. This is the default.
    */

@@ -3,8 +3,10 @@ package io.pomelo.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.protocol.record.RecordContent;
 import java.time.Duration;
@@ -20,12 +22,15 @@ public final class Message {
   private final RecordContent content;
   private final long delayMs;
   private final long deliverAtMs;
+  private final long placementHash;
 
   private Message(Builder builder, RecordContent content) {
     this.content = content;
     topic = builder.topic;
     delayMs = builder.delayMs;
     deliverAtMs = builder.deliverAtMs;
+    placementHash =
+        content.getKeyHash() != KeyHash.NO_KEY ? content.getKeyHash() : builder.queueHash;
   }
 
   public static Builder builder(String topic) {
@@ -39,6 +44,13 @@ public final class Message {
   /** Returns the key, tag, properties and body in their wire form. */
   public RecordContent getContent() {
     return content;
+  }
+
+  /**
+   * Returns the 64-bit hash that selects the queue, or {@link KeyHash#NO_KEY} if any queue will do.
+   */
+  public long getPlacementHash() {
+    return placementHash;
   }
 
   /** Returns the due time of a send at {@code sendTimeMs}, or 0 if the message is not delayed. */
@@ -55,6 +67,7 @@ public final class Message {
     private String tag = "";
     private Map<String, String> properties = Map.of();
     private byte[] body = EMPTY_BODY;
+    private long queueHash = KeyHash.NO_KEY;
     private long delayMs;
     private long deliverAtMs = MessageRecord.NOT_DELAYED;
 
@@ -65,6 +78,12 @@ public final class Message {
     /** Sets the order key. Messages with an empty key are spread over all queues, in no order. */
     public Builder key(String key) {
       this.key = Objects.requireNonNull(key, "key");
+      return this;
+    }
+
+    /** Sends a message without a key to {@code queue}, or to its successor once it is sealed. */
+    public Builder queue(QueueMetadata queue) {
+      queueHash = queue.hashRange().start() << Integer.SIZE | 1;
       return this;
     }
 

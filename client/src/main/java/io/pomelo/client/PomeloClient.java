@@ -55,7 +55,11 @@ public final class PomeloClient implements AutoCloseable {
       String producerGroup, TransactionChecker checker, ProducerOptions options) {
     Limits.checkName("producer group", producerGroup);
     return BatchingTransactionProducer.start(
-        cluster, options, producerGroup, Objects.requireNonNull(checker, "checker"));
+        cluster,
+        options,
+        producerGroup,
+        Objects.requireNonNull(checker, "checker"),
+        groupId -> true);
   }
 
   /**

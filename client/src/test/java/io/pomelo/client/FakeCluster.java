@@ -215,7 +215,15 @@ final class FakeCluster {
       NodeDescriptor descriptor =
           new NodeDescriptor(nodeId, nodeId / 3, new UUID(0, nodeId), "", "");
       return new NodeStatus(
-          descriptor, nodeId, 0, "", reportedClusterId, replica, nodeId < 3 ? null : replica, null);
+          descriptor,
+          nodeId,
+          0,
+          "",
+          "",
+          reportedClusterId,
+          replica,
+          nodeId < 3 ? null : replica,
+          null);
     }
   }
 }

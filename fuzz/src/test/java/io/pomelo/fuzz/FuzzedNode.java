@@ -45,11 +45,13 @@ final class FuzzedNode implements AutoCloseable {
 
   void dispatchRequest(FrameType type, ByteBuf body) {
     if (type != FrameType.PRODUCE || ProduceBodies.repairAndValidate(body)) {
-      RequestHandler handler =
-          type.getTarget() == FrameType.Target.CONTROLLER ? controller : broker.getBroker();
       requests.add(connection.newRequest(type));
-      handler.dispatchRequest(requests.getLast(), body);
+      getHandler(type).dispatchRequest(requests.getLast(), body);
     }
+  }
+
+  RequestHandler getHandler(FrameType type) {
+    return type.getTarget() == FrameType.Target.CONTROLLER ? controller : broker.getBroker();
   }
 
   void applyCommands() {

@@ -8,11 +8,14 @@ import io.pomelo.broker.consumer.TestMember;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.consumer.CloseStreamRequest;
+import io.pomelo.protocol.consumer.CommitOffsetsRequest;
 import io.pomelo.protocol.consumer.CommitProgressRequest;
 import io.pomelo.protocol.consumer.DescribeQueuesRequest;
 import io.pomelo.protocol.consumer.FetchRequest;
+import io.pomelo.protocol.consumer.GetOffsetsRequest;
 import io.pomelo.protocol.consumer.HeartbeatRequest;
 import io.pomelo.protocol.consumer.LeaveGroupRequest;
+import io.pomelo.protocol.consumer.LockQueuesRequest;
 import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.OpenStreamRequest;
 import io.pomelo.protocol.consumer.QueueCommit;
@@ -79,6 +82,7 @@ class RequestFuzzTest {
           createProducerScript(state),
           createDecisionScript(state),
           createGroupScript(state),
+          createSelfAssignmentScript(),
           createSearchScript(state),
           createSubscriptionScript(state),
           createStreamScript(state));
@@ -108,6 +112,25 @@ class RequestFuzzTest {
         createStep(RequestScript.APPLY_COMMANDS),
         createStep(FrameType.DELETE_TOPIC, new DeleteTopicRequest(new UUID(0, 3), "orders")),
         createStep(FrameType.GET_METADATA, new GetMetadataRequest(1)));
+  }
+
+  private static byte[] createSelfAssignmentScript() {
+    return encodeSteps(
+        createStep(
+            FrameType.LOCK_QUEUES, new LockQueuesRequest("audit", 0, 1, 1, false, List.of(0, 1))),
+        createStep(
+            FrameType.COMMIT_OFFSETS,
+            new CommitOffsetsRequest(
+                "audit", 0, List.of(new CommitOffsetsRequest.OffsetCommit(0, 1, 2, true)))),
+        createStep(
+            FrameType.LOCK_QUEUES, new LockQueuesRequest("audit", 0, 1, 2, true, List.of(0))),
+        createStep(RequestScript.APPLY_COMMANDS),
+        createStep(FrameType.GET_OFFSETS, new GetOffsetsRequest("audit", 0, 0)),
+        createStep(
+            FrameType.OPEN_STREAM, new OpenStreamRequest(1, FetchRequest.NO_MEMBERSHIP, 100)),
+        createStep(
+            FrameType.UPDATE_STREAM,
+            new UpdateStreamRequest(1, 0, List.of(), List.of(new StreamQueue(0, 0, 1)))));
   }
 
   private static byte[] createProducerScript(RequestScript state) {

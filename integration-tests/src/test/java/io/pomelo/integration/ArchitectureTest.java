@@ -37,7 +37,8 @@ class ArchitectureTest {
     "broker, protocol storage raft.machine",
     "controller, protocol storage raft.machine",
     "client, protocol",
-    "server, protocol storage raft broker controller client",
+    "rocketmq, protocol client",
+    "server, protocol storage raft broker controller client rocketmq",
     "bench, protocol client server"
   })
   void moduleDependsOnlyOnLowerModules(String module, String allowedModules) {

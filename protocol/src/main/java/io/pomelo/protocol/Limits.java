@@ -13,6 +13,7 @@ public final class Limits {
   public static final int MAX_PROPERTIES_BYTES = 32 << 10;
 
   public static final int MAX_NAME_LENGTH = 127;
+  public static final int MAX_FILTER_LENGTH = 16 << 10;
   public static final long MAX_DELAY_MS = Duration.ofDays(366).toMillis();
   public static final int MAX_TIMERS_PER_SECOND = 4_000_000;
 

@@ -12,6 +12,7 @@ import io.pomelo.server.transport.NodeConnections;
 import io.pomelo.server.transport.PeerFrameType;
 import io.pomelo.server.transport.PeerNetwork;
 import io.pomelo.server.transport.ReplicaThread;
+import io.pomelo.server.transport.RocketMqListener;
 import io.pomelo.server.transport.Sockets;
 import io.pomelo.storage.file.FileSystem;
 import java.io.IOException;
@@ -37,6 +38,7 @@ public final class Node implements AutoCloseable {
   private final ReplicaThread replicaThread;
   private final NodeRouter router;
   private final ClientListener clientListener;
+  private final RocketMqListener rocketMqListener;
   private final PeerNetwork peerNetwork;
   private final StorageThreads brokerThreads;
   private final StorageThreads controllerThreads;
@@ -70,6 +72,7 @@ public final class Node implements AutoCloseable {
                 new NodeConnections(replicaThread, this::getTopology)));
     clientListener = new ClientListener(config.budgets(), config.io(), replicaThread, router);
     peerNetwork = new PeerNetwork(config.nodeId(), config.io(), replicaThread, router);
+    rocketMqListener = new RocketMqListener(config);
   }
 
   /**
@@ -88,6 +91,7 @@ public final class Node implements AutoCloseable {
       node.peerNetwork.bindAddress(new HostPort(config.listenHost(), config.peerAddress().port()));
       node.clientListener.bindAddress(
           new HostPort(config.listenHost(), config.clientAddress().port()));
+      node.rocketMqListener.bindAddress(node.clientListener);
     } catch (IOException | RuntimeException e) {
       node.close();
       throw e;
@@ -132,6 +136,7 @@ public final class Node implements AutoCloseable {
     awaitCompletion(transferLeadership(), TRANSFER_TIMEOUT);
     awaitCompletion(CompletableFuture.runAsync(this::closeReplicas, replicaThread), CLOSE_TIMEOUT);
     clientListener.close();
+    rocketMqListener.close();
     replicaThread.close();
     // While a write is unfinished, the lock must keep another node out of the directory.
     boolean brokerFinished = brokerThreads.stopThreads(CLOSE_TIMEOUT);

@@ -19,6 +19,7 @@ import io.pomelo.storage.file.OpenMode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +42,7 @@ public final class NodeDirectory implements AutoCloseable {
   private final DataDirectory dataDirectory;
   private final ChecksummedFile planFile;
   private final NodeDescriptor descriptor;
+  private final String rocketMqAddress;
 
   private NodeDirectory(NodeConfig config, FileSystem fileSystem, DataDirectory dataDirectory) {
     this.path = config.dataDirectory();
@@ -54,6 +56,7 @@ public final class NodeDirectory implements AutoCloseable {
             dataDirectory.getDirectoryId(),
             config.clientAddress().toString(),
             config.peerAddress().toString());
+    this.rocketMqAddress = Objects.toString(config.rocketMqAddress(), "");
   }
 
   /** Locks the directory. A new one gets its id from {@code random}. */
@@ -100,6 +103,11 @@ public final class NodeDirectory implements AutoCloseable {
 
   public NodeDescriptor getDescriptor() {
     return descriptor;
+  }
+
+  /** Returns an empty string if the node has no RocketMQ port. */
+  String getRocketMqAddress() {
+    return rocketMqAddress;
   }
 
   /**

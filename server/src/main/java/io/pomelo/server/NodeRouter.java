@@ -128,6 +128,7 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
         processId,
         System.currentTimeMillis(),
         directory.getPath().toString(),
+        directory.getRocketMqAddress(),
         plan == null ? null : plan.clusterId(),
         replicas == null ? null : replicas.summarizeBroker(),
         replicas == null ? null : replicas.summarizeController(),

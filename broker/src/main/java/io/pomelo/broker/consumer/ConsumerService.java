@@ -6,6 +6,7 @@ import io.pomelo.broker.consumer.delivery.ReplicaHealth;
 import io.pomelo.broker.consumer.delivery.StreamService;
 import io.pomelo.broker.consumer.group.GroupCoordinator;
 import io.pomelo.broker.consumer.group.GroupState;
+import io.pomelo.broker.consumer.group.SelfAssignmentService;
 import io.pomelo.broker.consumer.group.SubscriptionHandover;
 import io.pomelo.broker.consumer.group.SubscriptionSummary;
 import io.pomelo.broker.core.BrokerComponent;
@@ -28,6 +29,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   private final GroupState groups;
   private final GroupCoordinator coordinator;
   private final SubscriptionHandover handover;
+  private final SelfAssignmentService selfAssignments;
   private final ReadScheduler readScheduler;
   private final StreamService streams;
   private final FetchService fetches;
@@ -37,6 +39,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
     coordinator = new GroupCoordinator(context, groups);
     handover = new SubscriptionHandover(context, queueTable, groups);
     readScheduler = new ReadScheduler(context, queueTable);
+    selfAssignments = new SelfAssignmentService(context, queueTable, groups);
     ReplicaHealth health = new ReplicaHealth(context);
     streams = new StreamService(context, queueTable, groups, readScheduler, health);
     fetches = new FetchService(context, queueTable, groups, readScheduler, health);
@@ -90,6 +93,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   @Override
   public void onTopicDeleted(TopicMetadata topic) {
     groups.deleteTopic(topic.topicId());
+    streams.onTopicDeleted(topic);
   }
 
   @Override
@@ -100,6 +104,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   @Override
   public void poll() {
     coordinator.poll();
+    selfAssignments.poll();
     // Waiting reads go first, or cached records could keep their connection unwritable forever.
     readScheduler.poll();
     streams.poll();
@@ -114,6 +119,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   @Override
   public void onLeadershipLost() {
     coordinator.onLeadershipLost();
+    selfAssignments.onLeadershipLost();
   }
 
   @Override

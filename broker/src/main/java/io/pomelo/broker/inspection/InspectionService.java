@@ -88,7 +88,10 @@ public final class InspectionService implements BrokerComponent {
 
   private void searchTransactions(FindMessagesRequest find, ResultPage page) {
     MessageFilter filter = find.filter();
-    HeldMessageScan scan = transactions.scanHeldMessages(find.cursor().major());
+    // Every check of a RocketMQ producer looks up its half message, so that must not need a scan.
+    HeldMessageScan scan =
+        transactions.scanHeldMessages(
+            Math.max(find.cursor().major(), transactions.findFirstRow(filter.position())));
     while (!page.isFull() && scan.nextMessage()) {
       if (filter.matchesReference(scan.getPosition(), scan.getKeyHash())
           && filter.matchesTopic(queues.findTopic(scan.getQueueId()))) {

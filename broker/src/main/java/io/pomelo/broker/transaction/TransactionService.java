@@ -142,6 +142,15 @@ public final class TransactionService implements BrokerComponent {
     return new HeldMessageScan(messages, fifos, firstRow);
   }
 
+  /**
+   * Returns the row of the first message of the transaction at {@code position}, or 0 if it is not
+   * open.
+   */
+  public int findFirstRow(long position) {
+    int transaction = position < 0 ? NO_ROW : transactions.findTransaction(position);
+    return transaction == NO_ROW ? 0 : transactions.getFirstMessage(transaction);
+  }
+
   /** Returns whether the transaction at {@code position} is remembered as rolled back. */
   public boolean wasRolledBack(long position) {
     return history.containsDecision(position, false);

@@ -72,6 +72,12 @@ public final class ConsumeCommand implements Callable<Integer> {
   private String[] tags = {};
 
   @Option(
+      names = "--filter",
+      paramLabel = "SQL",
+      description = "Read only messages that satisfy this condition, such as \"amount > 100\".")
+  private @Nullable String filter;
+
+  @Option(
       names = "--latest",
       description = "Skip existing messages, unless the group already subscribes to the topic.")
   private boolean startAtLatest;
@@ -82,7 +88,12 @@ public final class ConsumeCommand implements Callable<Integer> {
     try (PomeloClient client = clientOptions.openClient()) {
       MessagePrinter printer = new MessagePrinter(output.getOut(), output.isJson(), count);
       ConsumerBuilder builder = group == null ? client.newReader() : client.newConsumer(group);
-      builder.topic(topic, tags).orderedByQueue().concurrency(1).flushBeforeAcknowledging(printer);
+      if (filter == null) {
+        builder.topic(topic, tags);
+      } else {
+        builder.filteredTopic(topic, filter);
+      }
+      builder.orderedByQueue().concurrency(1).flushBeforeAcknowledging(printer);
       if (startAtLatest) {
         builder.startAtLatest();
       }
@@ -106,6 +117,9 @@ public final class ConsumeCommand implements Callable<Integer> {
   }
 
   private void checkOptions() {
+    if (filter != null && tags.length > 0) {
+      throw newUsageError("--filter excludes --tag; compare TAGS in the filter instead");
+    }
     if (count < 1) {
       throw newUsageError("--count is " + count + ", but must be positive");
     }

@@ -115,7 +115,7 @@ public final class MetadataCache {
   }
 
   /** Updates the cache in the background, from any broker. */
-  void requestRefresh() {
+  public void requestRefresh() {
     startRound();
   }
 

@@ -48,15 +48,15 @@ public final class ConsumerFactory {
   private CompletableFuture<List<SubscribedTopic>> loadApplicationTopics(ConsumerOptions options) {
     // A copy cached before this call may describe a topic that has been deleted and created again.
     long cachedVersion = cluster.getMetadataCache().getMetadata().getVersion();
-    Map<String, List<String>> tagsByTopic = options.tagsByTopic();
+    Map<String, MessageSelector> selectorsByTopic = options.selectorsByTopic();
     return loadMetadata(
             metadata ->
                 metadata.getVersion() > cachedVersion
-                    && tagsByTopic.keySet().stream()
+                    && selectorsByTopic.keySet().stream()
                         .allMatch(name -> metadata.findTopic(name) != null))
         .thenApply(
             metadata ->
-                tagsByTopic.entrySet().stream()
+                selectorsByTopic.entrySet().stream()
                     .map(
                         entry ->
                             new SubscribedTopic(
@@ -76,7 +76,8 @@ public final class ConsumerFactory {
             metadata -> {
               List<SubscribedTopic> allTopics = new ArrayList<>(topics);
               allTopics.removeIf(topic -> topic.metadata().name().equals(name));
-              allTopics.add(new SubscribedTopic(metadata.getTopic(name), List.of(), true));
+              allTopics.add(
+                  new SubscribedTopic(metadata.getTopic(name), MessageSelector.ALL, true));
               return allTopics;
             });
   }

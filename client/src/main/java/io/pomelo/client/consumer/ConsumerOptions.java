@@ -3,7 +3,6 @@ package io.pomelo.client.consumer;
 import io.pomelo.protocol.consumer.StartPosition;
 import java.io.Flushable;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +11,10 @@ import org.jspecify.annotations.Nullable;
  * The validated settings of a {@link io.pomelo.client.ConsumerBuilder}.
  *
  * @param consumerGroup empty for a reader
- * @param tagsByTopic an empty list of tags means all messages
  */
 record ConsumerOptions(
     String consumerGroup,
-    Map<String, List<String>> tagsByTopic,
+    Map<String, MessageSelector> selectorsByTopic,
     Ordering ordering,
     StartPosition startPosition,
     boolean readFromLeader,

@@ -153,7 +153,7 @@ final class DefaultConsumer implements Consumer {
       requestStop(
           new PomeloException(
               ErrorCode.TOPIC_NOT_FOUND,
-              "all topics of the consumer were deleted: " + options.tagsByTopic().keySet()));
+              "all topics of the consumer were deleted: " + options.selectorsByTopic().keySet()));
     } else if (!started) {
       checkStart();
     }

@@ -3,6 +3,7 @@ package io.pomelo.client.consumer;
 import io.pomelo.client.Consumer;
 import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.MessageHandler;
+import io.pomelo.client.filter.SqlFilter;
 import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.protocol.ErrorCode;
@@ -36,7 +37,7 @@ final class DefaultConsumerBuilder implements ConsumerBuilder {
   private final ConsumerFactory factory;
   private final ClientRuntime runtime;
   private final String consumerGroup;
-  private final Map<String, List<String>> tagsByTopic = new TreeMap<>();
+  private final Map<String, MessageSelector> selectorsByTopic = new TreeMap<>();
   private Ordering ordering = Ordering.BY_KEY;
   private StartPosition startPosition = StartPosition.EARLIEST;
   private boolean readFromLeader;
@@ -64,12 +65,25 @@ final class DefaultConsumerBuilder implements ConsumerBuilder {
 
   @Override
   public ConsumerBuilder topic(String topic, String... tags) {
-    TopicNames.checkName(topic);
     // The wire message checks the limits on tags; its topic id is not known yet.
-    tagsByTopic.put(topic, new TopicSubscription(0, List.of(tags)).tags());
+    return addTopic(
+        topic, new MessageSelector(new TopicSubscription(0, List.of(tags)).tags(), null));
+  }
+
+  @Override
+  public ConsumerBuilder filteredTopic(String topic, String condition) {
+    return addTopic(topic, new MessageSelector(List.of(), SqlFilter.parse(condition)));
+  }
+
+  private ConsumerBuilder addTopic(String topic, MessageSelector selector) {
+    TopicNames.checkName(topic);
+    selectorsByTopic.put(topic, selector);
     // One topic is reserved for retries.
     Limits.checkLimit(
-        "subscription size", tagsByTopic.size(), JoinGroupRequest.MAX_TOPIC_COUNT - 1, "topics");
+        "subscription size",
+        selectorsByTopic.size(),
+        JoinGroupRequest.MAX_TOPIC_COUNT - 1,
+        "topics");
     return this;
   }
 
@@ -161,7 +175,7 @@ final class DefaultConsumerBuilder implements ConsumerBuilder {
 
   @Override
   public CompletableFuture<Consumer> startAsync(MessageHandler handler) {
-    if (tagsByTopic.isEmpty()) {
+    if (selectorsByTopic.isEmpty()) {
       throw new PomeloException(ErrorCode.INVALID_ARGUMENT, "a consumer needs at least one topic");
     }
     int defaultAttempts =
@@ -171,7 +185,7 @@ final class DefaultConsumerBuilder implements ConsumerBuilder {
     return factory.startConsumer(
         new ConsumerOptions(
             consumerGroup,
-            new TreeMap<>(tagsByTopic),
+            new TreeMap<>(selectorsByTopic),
             ordering,
             startPosition,
             readFromLeader,

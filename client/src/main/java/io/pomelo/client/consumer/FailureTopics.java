@@ -16,6 +16,11 @@ public final class FailureTopics {
 
   /** Creates the topic {@code name} unless it exists. */
   public static CompletableFuture<?> createMissingTopic(ClusterClient cluster, String name) {
+    return createMissingTopic(cluster, name, CreateTopicRequest.DEFAULT_QUEUE_COUNT);
+  }
+
+  public static CompletableFuture<Boolean> createMissingTopic(
+      ClusterClient cluster, String name, int queueCount) {
     return cluster
         .<ClusterMetadata>submitOperation(
             callback ->
@@ -26,12 +31,13 @@ public final class FailureTopics {
             metadata ->
                 metadata.findTopic(name) != null
                     ? CompletableFuture.completedFuture(false)
-                    : createTopic(cluster, name));
+                    : createTopic(cluster, name, queueCount));
   }
 
-  private static CompletableFuture<Boolean> createTopic(ClusterClient cluster, String name) {
+  private static CompletableFuture<Boolean> createTopic(
+      ClusterClient cluster, String name, int queueCount) {
     return new ClusterAdminClient(cluster)
-        .createTopicAsync(name, CreateTopicRequest.DEFAULT_QUEUE_COUNT, TopicSettings.NONE)
+        .createTopicAsync(name, queueCount, TopicSettings.NONE)
         .thenApply(topic -> true)
         .exceptionallyCompose(
             failure ->

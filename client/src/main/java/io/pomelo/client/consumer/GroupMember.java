@@ -14,7 +14,6 @@ import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.consumer.HeartbeatRequest;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
 import io.pomelo.protocol.consumer.StartPosition;
-import io.pomelo.protocol.consumer.TopicSubscription;
 import io.pomelo.protocol.frame.FrameType;
 import java.time.Duration;
 import java.util.List;
@@ -205,7 +204,7 @@ final class GroupMember implements MessageSource, NodeListener {
             .orElseThrow(),
         startPosition,
         joinedTopics.stream()
-            .map(topic -> new TopicSubscription(topic.metadata().topicId(), topic.tags()))
+            .map(topic -> topic.selector().toSubscription(topic.metadata().topicId()))
             .toList());
   }
 

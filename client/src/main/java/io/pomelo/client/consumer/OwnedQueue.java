@@ -129,7 +129,7 @@ final class OwnedQueue {
     nextOffset = entries.getEndOffset();
     if (!entries.isRecord()
         || trySkipAcknowledged(offset)
-        || !topic.matchesTag(buffer, entries.getRecordIndex())) {
+        || !topic.selector().matchesRecord(buffer, entries.getRecordIndex())) {
       markProgressChanged();
       return false;
     }

@@ -132,7 +132,8 @@ final class SourceSet {
         if (!Collections.disjoint(leavingGroupIds, current.listGroupIds())) {
           return false;
         }
-        changesByIndex.put(index, new SubscribedTopic(current, known.tags(), known.isRetryTopic()));
+        changesByIndex.put(
+            index, new SubscribedTopic(current, known.selector(), known.isRetryTopic()));
       }
     }
     if (!changesByIndex.isEmpty()) {

@@ -6,11 +6,11 @@ import java.util.function.Supplier;
 /**
  * Repeats an asynchronous step without a chain of futures, whose depth would grow with each step.
  */
-final class AsyncLoop {
+public final class AsyncLoop {
   private AsyncLoop() {}
 
   /** Runs {@code step} again each time its result is true. */
-  static CompletableFuture<Void> repeatStep(Supplier<CompletableFuture<Boolean>> step) {
+  public static CompletableFuture<Void> repeatStep(Supplier<CompletableFuture<Boolean>> step) {
     CompletableFuture<Void> completion = new CompletableFuture<>();
     runSteps(step, completion);
     return completion;

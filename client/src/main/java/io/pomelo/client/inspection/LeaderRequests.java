@@ -31,13 +31,13 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends idempotent requests to the leaders of broker groups, with limited concurrency. */
-final class LeaderRequests {
+public final class LeaderRequests {
   /** Leaves part of a leader's limit on concurrent searches to other clients. */
   private static final int MAX_CONCURRENCY = 12;
 
   private final ClusterClient cluster;
 
-  LeaderRequests(ClusterClient cluster) {
+  public LeaderRequests(ClusterClient cluster) {
     this.cluster = cluster;
   }
 
@@ -62,7 +62,7 @@ final class LeaderRequests {
   }
 
   /** Returns the items of all pages. */
-  <T extends Encodable> CompletableFuture<List<T>> readAllPages(
+  public <T extends Encodable> CompletableFuture<List<T>> readAllPages(
       int groupId,
       FrameType type,
       Function<Cursor, Encodable> requestFactory,
@@ -71,7 +71,7 @@ final class LeaderRequests {
         .readItems(Integer.MAX_VALUE);
   }
 
-  CompletableFuture<List<QueueDescription>> describeQueues(
+  public CompletableFuture<List<QueueDescription>> describeQueues(
       int groupId, TopicMetadata topic, String consumerGroup) {
     return sendRequest(
             groupId,
@@ -83,7 +83,7 @@ final class LeaderRequests {
   }
 
   /** Applies {@code action} at the given offsets, in as many requests as their number needs. */
-  CompletableFuture<Void> changeProgress(
+  public CompletableFuture<Void> changeProgress(
       SubscriptionId subscription, Action action, List<Map.Entry<QueueMetadata, Long>> offsets) {
     Map<Integer, List<QueueOffset>> offsetsByGroupId = new TreeMap<>();
     offsets.forEach(
@@ -107,7 +107,7 @@ final class LeaderRequests {
                                 subscription, createsSubscription, action, part)))));
   }
 
-  static <T> List<List<T>> partitionList(List<T> elements, int partSize) {
+  public static <T> List<List<T>> partitionList(List<T> elements, int partSize) {
     return IntStream.iterate(0, start -> start < elements.size(), start -> start + partSize)
         .mapToObj(start -> elements.subList(start, Math.min(elements.size(), start + partSize)))
         .toList();
@@ -116,7 +116,7 @@ final class LeaderRequests {
   /**
    * Returns the operations' results in the order of {@code inputs}. None starts after a failure.
    */
-  static <T, R> CompletableFuture<List<R>> mapEach(
+  public static <T, R> CompletableFuture<List<R>> mapEach(
       List<T> inputs, Function<T, CompletableFuture<R>> operation) {
     AtomicReferenceArray<R> results = new AtomicReferenceArray<>(inputs.size());
     AtomicInteger nextIndex = new AtomicInteger();
@@ -143,13 +143,13 @@ final class LeaderRequests {
         .thenApply(completed -> IntStream.range(0, inputs.size()).mapToObj(results::get).toList());
   }
 
-  static <T, R> CompletableFuture<List<R>> flatMapEach(
+  public static <T, R> CompletableFuture<List<R>> flatMapEach(
       List<T> inputs, Function<T, CompletableFuture<List<R>>> operation) {
     return mapEach(inputs, operation)
         .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
   }
 
-  static <T> CompletableFuture<Void> runForEach(
+  public static <T> CompletableFuture<Void> runForEach(
       List<T> inputs, Function<T, CompletableFuture<?>> operation) {
     return mapEach(inputs, input -> operation.apply(input).thenApply(result -> true))
         .thenAccept(results -> {});

@@ -14,13 +14,13 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the cursors of one paged result in one broker group. */
-final class PageReader<T extends Encodable> {
+public final class PageReader<T extends Encodable> {
   private final LeaderRequests requests;
   private final int groupId;
   private final Function<Cursor, Call<Page<T>>> callFactory;
   private @Nullable Cursor cursor = Cursor.START;
 
-  PageReader(
+  public PageReader(
       LeaderRequests requests,
       int groupId,
       FrameType type,
@@ -39,7 +39,7 @@ final class PageReader<T extends Encodable> {
   }
 
   /** Reads at least one page, and continues up to {@code minCount} items or the last page. */
-  CompletableFuture<List<T>> readItems(int minCount) {
+  public CompletableFuture<List<T>> readItems(int minCount) {
     List<T> items = new ArrayList<>();
     return AsyncLoop.repeatStep(
             () ->

@@ -13,6 +13,7 @@ import io.pomelo.client.transaction.TransactionDecider;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 
 /** A producer whose sessions name a producer group, and which answers that group's checks. */
 public final class BatchingTransactionProducer extends BatchingProducer
@@ -28,13 +29,19 @@ public final class BatchingTransactionProducer extends BatchingProducer
     decider = new TransactionDecider(cluster);
   }
 
+  /**
+   * Returns a producer that answers the checks of the broker groups whose id passes {@code
+   * isCheckedGroup}.
+   */
   public static TransactionProducer start(
       ClusterClient cluster,
       ProducerOptions options,
       String producerGroup,
-      TransactionChecker checker) {
+      TransactionChecker checker,
+      IntPredicate isCheckedGroup) {
     CheckResponder responder =
-        new CheckResponder(cluster, producerGroup, checker, options.checkConcurrency());
+        new CheckResponder(
+            cluster, producerGroup, checker, options.checkConcurrency(), isCheckedGroup);
     TransactionProducer producer =
         new BatchingTransactionProducer(cluster, options, producerGroup, responder);
     responder.start();

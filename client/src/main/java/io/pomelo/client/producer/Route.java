@@ -78,7 +78,7 @@ final class Route {
     for (int i = 0; i < messages.size() && fewestRanges > 1; i++) {
       Message message = messages.get(i);
       int rangeCount =
-          message.getContent().getKeyHash() != KeyHash.NO_KEY
+          message.getPlacementHash() != KeyHash.NO_KEY
               ? 1
               : metadata.getTopic(message.getTopic()).queueRanges().size();
       if (rangeCount < fewestRanges) {
@@ -93,7 +93,7 @@ final class Route {
   private int routeMessage(ClusterMetadata metadata, List<Message> messages, int index) {
     TopicMetadata topic = metadata.getTopic(messages.get(index).getTopic());
 
-    long keyHash = messages.get(index).getContent().getKeyHash();
+    long keyHash = messages.get(index).getPlacementHash();
     if (keyHash != KeyHash.NO_KEY) {
       QueueRange range = topic.routeKey(keyHash);
       return selectQueue(index, range, range.getQueueId(keyHash));

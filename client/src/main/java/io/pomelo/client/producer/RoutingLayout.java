@@ -27,7 +27,7 @@ final class RoutingLayout {
      * A topic that was created since may share a transaction with the others, so it follows them.
      */
     boolean coversMessage(Message message) {
-      long keyHash = message.getContent().getKeyHash();
+      long keyHash = message.getPlacementHash();
       TopicMetadata topic = previous.findTopic(message.getTopic());
       return keyHash != KeyHash.NO_KEY
           && (topic == null || topic.routeKey(keyHash).groupId() == groupId)

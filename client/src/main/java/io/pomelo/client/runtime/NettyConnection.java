@@ -4,11 +4,11 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.pomelo.protocol.PomeloException;
@@ -54,14 +54,14 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   }
 
   /** Name resolution blocks, so it runs off the event loop. */
-  void resolveAndConnect(ServerAddress address) {
+  void resolveAndConnect(ServerAddress address, ChannelFactory<Channel> channelFactory) {
     runtime
         .getBlockingExecutor()
         .execute(
             () -> {
               InetSocketAddress socketAddress =
                   new InetSocketAddress(address.host(), address.port());
-              runtime.execute(() -> openChannel(socketAddress));
+              runtime.execute(() -> openChannel(socketAddress, channelFactory));
             });
   }
 
@@ -142,7 +142,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     closeAndNotify(describeFailure(cause));
   }
 
-  private void openChannel(InetSocketAddress address) {
+  private void openChannel(InetSocketAddress address, ChannelFactory<Channel> channelFactory) {
     if (closed) {
       return;
     }
@@ -153,7 +153,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     ChannelFuture connecting =
         new Bootstrap()
             .group(eventLoop)
-            .channel(NioSocketChannel.class)
+            .channelFactory(channelFactory)
             .option(ChannelOption.TCP_NODELAY, true)
             .option(ChannelOption.SO_KEEPALIVE, true)
             .option(

@@ -1,10 +1,13 @@
 package io.pomelo.client.runtime;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.pomelo.protocol.Clock;
 import java.time.Duration;
@@ -27,6 +30,7 @@ public final class NettyRuntime implements ClientRuntime {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyRuntime.class);
 
   private final EventLoop eventLoop;
+  private final ChannelFactory<Channel> channelFactory;
   private final Runnable closeListener;
 
   /** Owned by the event loop. */
@@ -54,7 +58,14 @@ public final class NettyRuntime implements ClientRuntime {
 
   /** {@code closeListener} runs once this runtime no longer needs {@code eventLoop}. */
   public NettyRuntime(EventLoop eventLoop, Runnable closeListener) {
+    this(eventLoop, NioSocketChannel::new, closeListener);
+  }
+
+  /** {@code channelFactory} creates sockets of the transport that {@code eventLoop} has. */
+  public NettyRuntime(
+      EventLoop eventLoop, ChannelFactory<Channel> channelFactory, Runnable closeListener) {
     this.eventLoop = eventLoop;
+    this.channelFactory = channelFactory;
     this.closeListener = closeListener;
     eventLoop.execute(() -> EventLoopWatchdog.watchCurrentThread(eventLoop));
   }
@@ -129,7 +140,7 @@ public final class NettyRuntime implements ClientRuntime {
         new NettyConnection(this, eventLoop, listener, openConnections::remove, compression);
     if (!blockingExecutor.isShutdown()) {
       openConnections.add(connection);
-      connection.resolveAndConnect(address);
+      connection.resolveAndConnect(address, channelFactory);
     }
     return connection;
   }

@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +48,7 @@ public final class CheckResponder implements NodeListener {
   private final TransactionChecker checker;
   private final TransactionDecider decider;
   private final int concurrency;
+  private final IntPredicate isCheckedGroup;
   private final PeriodicTask grantTask;
   private final Map<Integer, CheckCredits> creditsByGroup = new HashMap<>();
   private final ArrayDeque<Check> queuedChecks = new ArrayDeque<>();
@@ -55,11 +57,16 @@ public final class CheckResponder implements NodeListener {
   private volatile boolean stopped;
 
   public CheckResponder(
-      ClusterClient cluster, String producerGroup, TransactionChecker checker, int concurrency) {
+      ClusterClient cluster,
+      String producerGroup,
+      TransactionChecker checker,
+      int concurrency,
+      IntPredicate isCheckedGroup) {
     this.cluster = cluster;
     this.producerGroup = producerGroup;
     this.checker = checker;
     this.concurrency = concurrency;
+    this.isCheckedGroup = isCheckedGroup;
     runtime = cluster.getRuntime();
     decider = new TransactionDecider(cluster);
     grantTask = new PeriodicTask(runtime, GRANT_CHECK_INTERVAL, this::grantCredits);
@@ -131,7 +138,9 @@ public final class CheckResponder implements NodeListener {
       return false;
     }
     ClusterMetadata metadata = cluster.getMetadataCache().getMetadata();
-    metadata.getGroups().forEach(group -> getCredits(metadata, group.groupId()).sendGrantIfDue());
+    metadata.getGroups().stream()
+        .filter(group -> isCheckedGroup.test(group.groupId()))
+        .forEach(group -> getCredits(metadata, group.groupId()).sendGrantIfDue());
     return true;
   }
 

@@ -332,6 +332,7 @@ final class ScriptedBrokerGroup {
           1,
           0,
           "",
+          "",
           metadata.getClusterId(),
           replica,
           replica,

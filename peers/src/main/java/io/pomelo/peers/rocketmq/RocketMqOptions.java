@@ -40,6 +40,11 @@ public final class RocketMqOptions {
       description = "Fail on reordered and duplicated messages too, which RocketMQ permits.")
   boolean strict;
 
+  public RocketMqOptions setRouteRefreshInterval(Duration interval) {
+    routeRefreshInterval = interval;
+    return this;
+  }
+
   /** Makes every violation fail the run. */
   public RocketMqOptions enableStrictChecks() {
     strict = true;

@@ -14,6 +14,8 @@ import io.pomelo.protocol.Wire;
  * members evenly.
  *
  * @param streamId chosen by the client, and never reused on the connection
+ * @param membershipId {@link FetchRequest#NO_MEMBERSHIP} opens a reader's stream, which may add any
+ *     queue without a grant. A replica has few of them, and refuses more with OVERLOADED.
  * @param creditBytes the initial credit. Each delivered record costs its size, whether or not the
  *     client uses it. The broker sends while the credit is positive, so it may overdraw by one
  *     record, and by the disk reads in flight: at most four, each of 512 KiB plus one record.

@@ -13,8 +13,10 @@ import java.util.List;
  *
  * @param tags the tags to deliver, or empty for all messages; stored sorted and distinct. Brokers
  *     compare tag hashes, so the client must compare the tags of the records that it receives.
+ * @param conditionHash the hash of the SQL condition that the client applies, or 0 if it has none
  */
-public record TopicSubscription(int topicId, List<String> tags) implements Encodable {
+public record TopicSubscription(int topicId, List<String> tags, long conditionHash)
+    implements Encodable {
   public static final int MAX_TAG_COUNT = 64;
 
   public TopicSubscription {
@@ -25,14 +27,21 @@ public record TopicSubscription(int topicId, List<String> tags) implements Encod
     }
   }
 
+  public TopicSubscription(int topicId, List<String> tags) {
+    this(topicId, tags, 0);
+  }
+
   @Override
   public void encode(ByteBuf target) {
     Wire.writeVarInt(target, topicId);
     Wire.writeList(target, tags, Wire::writeString);
+    Wire.writeVarLong(target, conditionHash);
   }
 
   public static TopicSubscription decode(ByteBuf source) {
     return new TopicSubscription(
-        Wire.readVarInt(source), Wire.readList(source, MAX_TAG_COUNT, Wire::readString));
+        Wire.readVarInt(source),
+        Wire.readList(source, MAX_TAG_COUNT, Wire::readString),
+        Wire.readVarLong(source));
   }
 }

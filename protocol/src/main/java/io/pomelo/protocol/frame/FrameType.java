@@ -62,7 +62,11 @@ public enum FrameType {
   DELIVER(99, Target.CLIENT),
   FETCH(100, Target.BROKER),
   DESCRIBE_QUEUES(101, Target.BROKER),
-  STREAM_CLOSED(102, Target.CLIENT);
+  STREAM_CLOSED(102, Target.CLIENT),
+
+  GET_OFFSETS(120, Target.BROKER),
+  COMMIT_OFFSETS(121, Target.BROKER),
+  LOCK_QUEUES(122, Target.BROKER);
 
   /** The part of the system that handles a request or push. */
   public enum Target {

@@ -14,6 +14,14 @@ public final class TopicNames {
     return RETRY_PREFIX + consumerGroup;
   }
 
+  public static boolean isRetryTopic(String name) {
+    return name.startsWith(RETRY_PREFIX);
+  }
+
+  public static String getGroupOfRetryTopic(String retryTopic) {
+    return retryTopic.substring(RETRY_PREFIX.length());
+  }
+
   public static String getDeadLetterTopic(String consumerGroup) {
     return DEAD_LETTER_PREFIX + consumerGroup;
   }

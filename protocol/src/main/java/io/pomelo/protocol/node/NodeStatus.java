@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The response to GET_NODE_STATUS.
  *
  * @param wallTimeMs the node's clock when it answered, in Unix milliseconds
+ * @param rocketMqAddress the {@code HOST:PORT} for RocketMQ clients; empty if the node has none
  * @param clusterId null until the node has been bootstrapped
  * @param broker null until the node has been bootstrapped
  * @param controller null unless the node hosts a controller replica
@@ -20,16 +21,24 @@ public record NodeStatus(
     long pid,
     long wallTimeMs,
     String dataDirectory,
+    String rocketMqAddress,
     @Nullable UUID clusterId,
     @Nullable ReplicaSummary broker,
     @Nullable ReplicaSummary controller,
     @Nullable BootstrapPlan plan)
     implements Encodable {
+  private static final int MAX_PORT = 65_535;
+
+  public static int computeDefaultRocketMqPort(int clientPort) {
+    return Math.min(clientPort + 2, MAX_PORT);
+  }
+
   public static NodeStatus decode(ByteBuf source) {
     return new NodeStatus(
         NodeDescriptor.decode(source),
         source.readLong(),
         source.readLong(),
+        Wire.readString(source),
         Wire.readString(source),
         source.readBoolean() ? Wire.readUuid(source) : null,
         source.readBoolean() ? ReplicaSummary.decode(source) : null,
@@ -42,6 +51,7 @@ public record NodeStatus(
     node.encode(target);
     target.writeLong(pid).writeLong(wallTimeMs);
     Wire.writeString(target, dataDirectory);
+    Wire.writeString(target, rocketMqAddress);
     target.writeBoolean(clusterId != null);
     if (clusterId != null) {
       Wire.writeUuid(target, clusterId);

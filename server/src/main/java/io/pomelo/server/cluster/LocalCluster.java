@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -131,6 +132,7 @@ public final class LocalCluster implements AutoCloseable {
                   config.groupId(),
                   findPid(nodeId).orElse(null),
                   config.clientAddress().toString(),
+                  Objects.toString(config.rocketMqAddress(), null),
                   config.dataDirectory().toString()));
     }
     return states;

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * One row of {@code pomelo cluster status}.
  *
  * @param pid null if no process is known
- * @param rocketmqAddress null, because nodes have no RocketMQ listener
+ * @param rocketmqAddress null for a remote node that is down, or if the port is turned off
  * @param httpAddress null, because nodes have no HTTP listener
  * @param dataDirectory null for a remote node that is down
  * @param controllerRole null unless the node answers and hosts a controller replica
@@ -48,7 +48,7 @@ public record NodeState(
           status != null
                   && (status.clusterId() == null || plan.clusterId().equals(status.clusterId()))
               ? fromStatus(status)
-              : createDown(node.nodeId(), node.groupId(), null, node.clientAddress(), null));
+              : createDown(node.nodeId(), node.groupId(), null, node.clientAddress(), null, null));
     }
     return states;
   }
@@ -61,15 +61,20 @@ public record NodeState(
         status.broker() == null ? NodeRole.LEARNER : status.broker().role(),
         status.pid(),
         node.clientAddress(),
-        null,
+        status.rocketMqAddress().isEmpty() ? null : status.rocketMqAddress(),
         null,
         status.dataDirectory(),
         status.controller() == null ? null : status.controller().role());
   }
 
   static NodeState createDown(
-      int nodeId, int groupId, @Nullable Long pid, String address, @Nullable String dataDirectory) {
+      int nodeId,
+      int groupId,
+      @Nullable Long pid,
+      String address,
+      @Nullable String rocketmqAddress,
+      @Nullable String dataDirectory) {
     return new NodeState(
-        nodeId, groupId, NodeRole.DOWN, pid, address, null, null, dataDirectory, null);
+        nodeId, groupId, NodeRole.DOWN, pid, address, rocketmqAddress, null, dataDirectory, null);
   }
 }

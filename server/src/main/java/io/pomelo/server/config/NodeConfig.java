@@ -1,12 +1,15 @@
 package io.pomelo.server.config;
 
 import io.pomelo.protocol.Units;
+import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.raft.ScrubOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The validated configuration of a node; {@link Setting} describes the values. */
 public record NodeConfig(
@@ -16,6 +19,7 @@ public record NodeConfig(
     String listenHost,
     HostPort clientAddress,
     HostPort peerAddress,
+    @Nullable HostPort rocketMqAddress,
     Budgets budgets,
     ScrubOptions scrub,
     IoOptions io) {
@@ -23,6 +27,7 @@ public record NodeConfig(
   public static final int DEFAULT_CLIENT_PORT = 7400;
   public static final int NODES_PER_GROUP = 3;
 
+  private static final int NO_PORT = 0;
   private static final int MAX_ID = 999_999;
   private static final int MAX_THREAD_COUNT = 256;
   private static final long MIN_SCRUB_BYTES_PER_SECOND = 1 << 10;
@@ -59,6 +64,7 @@ public record NodeConfig(
       throw new ConfigurationException(
           "client-port and peer-port must differ; both are " + peerPort);
     }
+    int rocketMqPort = parseRocketMqPort(settings, clientPort, peerPort);
     return new NodeConfig(
         nodeId,
         groupId,
@@ -66,6 +72,7 @@ public record NodeConfig(
         listenHost,
         new HostPort(advertisedHost, clientPort),
         new HostPort(advertisedHost, peerPort),
+        rocketMqPort == NO_PORT ? null : new HostPort(advertisedHost, rocketMqPort),
         parseBudgets(settings, dataDirectory),
         parseScrub(settings),
         IoOptions.parse(settings));
@@ -89,6 +96,7 @@ public record NodeConfig(
     values.put("listen_host", listenHost);
     values.put("client_address", clientAddress.toString());
     values.put("peer_address", peerAddress.toString());
+    values.put("rocketmq_address", Objects.toString(rocketMqAddress, "none"));
     values.put("memory_budget", Units.formatSize(budgets.memoryBytes()));
     values.put("disk_budget", Units.formatSize(budgets.diskBytes()));
     values.put("thread_count", budgets.threadCount());
@@ -96,6 +104,22 @@ public record NodeConfig(
     values.put("scrub_interval", Units.formatDuration(Duration.ofMillis(scrub.intervalMs())));
     io.describeValues(values);
     return values;
+  }
+
+  private static int parseRocketMqPort(Settings settings, int clientPort, int peerPort) {
+    int port =
+        settings
+            .parseValue(
+                Setting.ROCKETMQ_PORT,
+                text -> text.equalsIgnoreCase("none") ? NO_PORT : HostPort.parsePort(text))
+            .orElse(NodeStatus.computeDefaultRocketMqPort(clientPort));
+    if (port == clientPort || port == peerPort) {
+      throw new ConfigurationException(
+          "rocketmq-port is "
+              + port
+              + ", but must differ from client-port and peer-port, or be none");
+    }
+    return port;
   }
 
   private static String parseListenHost(Settings settings) {

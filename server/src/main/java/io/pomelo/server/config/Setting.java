@@ -14,6 +14,7 @@ public enum Setting {
   ADVERTISED_HOST("HOST", "The host that clients and nodes connect to (default: listen-host)."),
   CLIENT_PORT("PORT", "The port for clients (default: 7400)."),
   PEER_PORT("PORT", "The port for other nodes (default: client-port + 1)."),
+  ROCKETMQ_PORT("PORT", "The port for RocketMQ clients, or none (default: client-port + 2)."),
   INSECURE("true|false", "Allow unauthenticated connections on a non-loopback address."),
   MEMORY_BUDGET("SIZE", "Memory for heap and buffers (default: half the machine's, up to 4GiB)."),
   DISK_BUDGET("SIZE", "Disk space for the data directory (default: 4/5 of its file system)."),

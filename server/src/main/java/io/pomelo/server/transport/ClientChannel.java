@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.util.NetUtil;
+import io.pomelo.protocol.ByteBudget;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.frame.ClientConnection;
 import java.net.InetSocketAddress;

@@ -5,6 +5,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.pomelo.protocol.ByteBudget;
 import io.pomelo.protocol.frame.RequestHandler;
 import io.pomelo.server.config.Budgets;
 import io.pomelo.server.config.HostPort;
@@ -20,7 +21,7 @@ import java.util.Map;
 
 /** Accepts client connections on the network threads, and serves them on the replica thread. */
 public final class ClientListener implements AutoCloseable {
-  private static final Duration UNACKNOWLEDGED_TIMEOUT = Duration.ofSeconds(30);
+  static final Duration UNACKNOWLEDGED_TIMEOUT = Duration.ofSeconds(30);
 
   private final EventLoopGroup networkThreads;
   private final ReplicaThread replicaThread;
@@ -48,6 +49,10 @@ public final class ClientListener implements AutoCloseable {
 
   public void bindAddress(HostPort address) throws IOException {
     Sockets.bindListener(networkThreads, address, Setting.CLIENT_PORT, this::initializeChannel);
+  }
+
+  EventLoopGroup getNetworkThreads() {
+    return networkThreads;
   }
 
   private void initializeChannel(Channel channel) {

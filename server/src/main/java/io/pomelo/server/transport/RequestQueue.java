@@ -2,6 +2,7 @@ package io.pomelo.server.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.pomelo.protocol.ByteBudget;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.ErrorResponse;

@@ -12,6 +12,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.ReflectiveChannelFactory;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
@@ -85,9 +86,20 @@ public final class Sockets {
   static void bindListener(
       EventLoopGroup group, HostPort address, Setting portSetting, Consumer<Channel> initializer)
       throws IOException {
+    bindListener(group, group, address, portSetting, initializer);
+  }
+
+  /** Accepts connections on {@code group}, and serves them on {@code childGroup}. */
+  static void bindListener(
+      EventLoopGroup group,
+      EventLoopGroup childGroup,
+      HostPort address,
+      Setting portSetting,
+      Consumer<Channel> initializer)
+      throws IOException {
     ChannelFuture binding =
         new ServerBootstrap()
-            .group(group)
+            .group(group, childGroup)
             .channel(SocketTransport.findByEventLoop(group).getListenerType())
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(createInitializer(initializer))
@@ -132,6 +144,17 @@ public final class Sockets {
           }
         });
     return result;
+  }
+
+  /**
+   * Returns an unconnected channel for {@code group}, which gets its options when it is registered.
+   */
+  static Channel createChannel(EventLoopGroup group) {
+    Channel channel =
+        new ReflectiveChannelFactory<>(SocketTransport.findByEventLoop(group).getConnectionType())
+            .newChannel();
+    channel.pipeline().addLast(createInitializer(_ -> {}));
+    return channel;
   }
 
   /** Closes the channel when the remote host acknowledges nothing for so long. NIO cannot. */

@@ -191,10 +191,12 @@ class NodeLifecycleTest {
   }
 
   private List<InProcessNode> startNodes(int nodeCount) throws IOException {
-    int basePort = FreePorts.findBasePort(2 * nodeCount);
+    int basePort = FreePorts.findBasePort(ClusterLayout.PORTS_PER_NODE * nodeCount);
     List<InProcessNode> nodes =
         IntStream.range(0, nodeCount)
-            .mapToObj(nodeId -> new InProcessNode(nodeId, basePort + 2 * nodeId))
+            .mapToObj(
+                nodeId ->
+                    new InProcessNode(nodeId, basePort + ClusterLayout.PORTS_PER_NODE * nodeId))
             .toList();
     allNodes.addAll(nodes);
     ConcurrentTasks.runForEach(nodes, InProcessNode::start);

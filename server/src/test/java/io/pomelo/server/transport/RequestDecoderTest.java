@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.pomelo.client.runtime.FrameCompressor;
+import io.pomelo.protocol.ByteBudget;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.compression.Lz4Codec;
 import io.pomelo.protocol.frame.ClientConnection;

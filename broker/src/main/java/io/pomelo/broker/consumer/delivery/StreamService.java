@@ -9,12 +9,14 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.CloseStreamRequest;
+import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.consumer.OpenStreamRequest;
 import io.pomelo.protocol.consumer.StreamQueue;
 import io.pomelo.protocol.consumer.UpdateStreamRequest;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.storage.index.QueueIndexStore;
 import io.pomelo.storage.queue.Prefetch;
 import java.util.ArrayList;
@@ -31,7 +33,11 @@ public final class StreamService implements AssignmentListener {
   private static final long CHECK_INTERVAL_NANOS =
       TimeUnit.MILLISECONDS.toNanos(OpenStreamRequest.KEEP_ALIVE_INTERVAL_MS / 2);
 
+  /** Each may have a cursor in every queue. A node's RocketMQ adapter needs one. */
+  static final int MAX_READER_STREAMS = 8;
+
   private final BrokerContext context;
+  private final QueueTable queueTable;
   private final QueueIndexStore indexStore;
   private final GroupState groups;
   private final ReadScheduler readScheduler;
@@ -41,6 +47,9 @@ public final class StreamService implements AssignmentListener {
   private final StreamTable streams = new StreamTable();
   private long lastCheckNanos;
 
+  /** Readers' streams are registered under negative ids, which no membership has. */
+  private long lastReaderId;
+
   public StreamService(
       BrokerContext context,
       QueueTable queueTable,
@@ -48,6 +57,7 @@ public final class StreamService implements AssignmentListener {
       ReadScheduler readScheduler,
       ReplicaHealth health) {
     this.context = context;
+    this.queueTable = queueTable;
     this.groups = groups;
     this.readScheduler = readScheduler;
     this.health = health;
@@ -75,6 +85,13 @@ public final class StreamService implements AssignmentListener {
 
   public void onMessagePublished(int queueId) {
     streams.getCursorIndex().scheduleCursors(queueId);
+  }
+
+  /** Removes the topic from readers' streams. Those of members lose it with their grants. */
+  public void onTopicDeleted(TopicMetadata topic) {
+    for (DeliveryStream stream : listReaderStreams()) {
+      topic.listQueues(context.groupId()).forEach(queue -> stream.removeQueue(queue.queueId()));
+    }
   }
 
   public void poll() {
@@ -133,9 +150,17 @@ public final class StreamService implements AssignmentListener {
   }
 
   private void handleOpen(Request request, OpenStreamRequest open) {
-    long membershipId = open.membershipId();
+    boolean isReader = open.membershipId() == FetchRequest.NO_MEMBERSHIP;
+    long membershipId = isReader ? --lastReaderId : open.membershipId();
     health.checkAvailabilityForNewStream();
-    if (groups.hasMembershipEnded(membershipId)) {
+    if (isReader && listReaderStreams().size() >= MAX_READER_STREAMS) {
+      throw new PomeloException(
+          ErrorCode.OVERLOADED,
+          "the replica has reached the limit of "
+              + MAX_READER_STREAMS
+              + " streams without a membership");
+    }
+    if (!isReader && groups.hasMembershipEnded(membershipId)) {
       throw new PomeloException(
           ErrorCode.UNKNOWN_MEMBER, GroupState.describeUnknownMember(membershipId));
     }
@@ -155,7 +180,7 @@ public final class StreamService implements AssignmentListener {
         new DeliveryStream(membershipId, output, streams, indexStore, readScheduler);
     streams.addStream(stream);
     request.sendResponse(Encodable.EMPTY);
-    if (!groups.isEpochApplied(membershipId, 0)) {
+    if (!isReader && !groups.isEpochApplied(membershipId, 0)) {
       unappliedGrants.addQueues(stream, List.of());
     }
   }
@@ -184,8 +209,26 @@ public final class StreamService implements AssignmentListener {
     request.sendResponse(Encodable.EMPTY);
   }
 
+  private List<DeliveryStream> listReaderStreams() {
+    return streams.listStreams().stream().filter(stream -> stream.getMembershipId() < 0).toList();
+  }
+
+  private void addReaderQueues(DeliveryStream stream, Collection<StreamQueue> queues) {
+    for (StreamQueue queue : queues) {
+      if (queueTable.findTopic(queue.queueId()) == null) {
+        stream.fail(ErrorCode.TOPIC_NOT_FOUND, "the replica has no queue " + queue.queueId());
+        return;
+      }
+      stream.addQueue(queue.queueId(), queue.offset(), TagFilter.ALL);
+    }
+  }
+
   private void addQueues(DeliveryStream stream, Collection<StreamQueue> queues) {
     long membershipId = stream.getMembershipId();
+    if (membershipId < 0) {
+      addReaderQueues(stream, queues);
+      return;
+    }
     List<StreamQueue> unappliedQueues = new ArrayList<>();
     for (StreamQueue queue : queues) {
       TagFilter tagFilter = groups.findGrantFilter(membershipId, queue.queueId(), queue.epoch());

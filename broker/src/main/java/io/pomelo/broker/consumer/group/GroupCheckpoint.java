@@ -24,6 +24,8 @@ final class GroupCheckpoint {
   static void captureDirectory(GroupDirectory directory, CheckpointBuilder builder) {
     long lastMembershipId = directory.getLastMembershipId();
     long subscriptionVersion = directory.getSubscriptionVersion();
+    long lastLockPosition = directory.getLastLockPosition();
+    long expiredLockPosition = directory.getExpiredLockPosition();
     List<Encodable> members =
         directory.getMembers().stream().map(GroupCheckpoint::copyMember).toList();
     List<Encodable> subscriptions =
@@ -38,7 +40,7 @@ final class GroupCheckpoint {
               .writeLong(subscriptionVersion);
           Wire.writeList(section, members);
           Wire.writeList(section, subscriptions);
-          return section;
+          return section.writeLong(lastLockPosition).writeLong(expiredLockPosition);
         });
   }
 
@@ -63,6 +65,8 @@ final class GroupCheckpoint {
     for (int remaining = Wire.readCount(section); remaining > 0; remaining--) {
       restoreSubscription(section, directory);
     }
+    directory.setLastLockPosition(section.readLong());
+    directory.setExpiredLockPosition(section.readLong());
     return directory;
   }
 
@@ -92,6 +96,8 @@ final class GroupCheckpoint {
     ProgressTable progress = subscription.getProgress().createCopy();
     OwnershipTable ownership = subscription.getOwnership().createCopy();
     TagFilter tagFilter = subscription.getTagFilter();
+    long conditionHash = subscription.getConditionHash();
+    SelfAssignment selfAssignment = new SelfAssignment(subscription.getSelfAssignment());
     List<Member> members = subscription.getMembers();
     return target -> {
       Wire.writeString(target, subscription.getGroup().getName());
@@ -99,6 +105,8 @@ final class GroupCheckpoint {
       progress.encode(target);
       ownership.encode(target);
       Wire.writeList(target, tagFilter.getTags(), Wire::writeString);
+      Wire.writeVarLong(target, conditionHash);
+      selfAssignment.encode(target);
       Wire.writeList(
           target, members.stream().map(Member::getMembershipId).toList(), Wire::writeVarLong);
     };
@@ -114,7 +122,9 @@ final class GroupCheckpoint {
             queues,
             ProgressTable.decode(source, queues.getSlotCount()),
             OwnershipTable.decode(source, queues.getSlotCount(), membersById));
-    subscription.setTagFilter(TagFilter.of(Wire.readList(source, Wire::readString)));
+    subscription.setFilters(
+        TagFilter.of(Wire.readList(source, Wire::readString)), Wire.readVarLong(source));
+    subscription.getSelfAssignment().restoreState(source);
     for (long membershipId : Wire.readList(source, Wire::readVarLong)) {
       subscription.addMember(membersById.apply(membershipId));
     }

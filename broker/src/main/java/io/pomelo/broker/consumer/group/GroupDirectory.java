@@ -27,6 +27,8 @@ final class GroupDirectory {
   private int subscribedQueueCount;
   private long lastMembershipId;
   private long subscriptionVersion;
+  private long lastLockPosition;
+  private long expiredLockPosition;
 
   GroupDirectory(
       QueueTable queueTable, int brokerGroupId, long lastMembershipId, long subscriptionVersion) {
@@ -76,6 +78,24 @@ final class GroupDirectory {
 
   void incrementSubscriptionVersion() {
     subscriptionVersion++;
+  }
+
+  /** Returns the log position of the last command that acquired or renewed queue locks. */
+  long getLastLockPosition() {
+    return lastLockPosition;
+  }
+
+  void setLastLockPosition(long position) {
+    lastLockPosition = position;
+  }
+
+  /** Returns the log position up to which acquisitions and renewals of queue locks have expired. */
+  long getExpiredLockPosition() {
+    return expiredLockPosition;
+  }
+
+  void setExpiredLockPosition(long position) {
+    expiredLockPosition = position;
   }
 
   int getSubscriptionCount() {

@@ -285,7 +285,7 @@ public final class GroupState {
         subscription = createSubscription(group, topic.topicId(), request.startPosition());
       }
       if (subscription.addMember(member)) {
-        subscription.setTagFilter(TagFilter.of(topic.tags()));
+        subscription.setFilters(TagFilter.of(topic.tags()), topic.conditionHash());
         assigner.rebalanceQueues(subscription);
       }
     }

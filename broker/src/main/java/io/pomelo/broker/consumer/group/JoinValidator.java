@@ -65,9 +65,10 @@ final class JoinValidator {
         queueCount +=
             topic.listRanges(brokerGroupId).stream().mapToInt(QueueRange::queueCount).sum();
       } else if (subscription.getMembers().isEmpty()) {
+        checkUnlocked(subscription, topic.name());
         addedTagCount += requested.tags().size() - countTags(subscription);
       } else {
-        checkSameTags(subscription, topic.name(), requested.tags());
+        checkSameFilters(subscription, topic.name(), requested);
       }
     }
     Limits.checkLimit("subscription count", subscriptionCount, MAX_SUBSCRIPTIONS, "subscriptions");
@@ -81,13 +82,29 @@ final class JoinValidator {
     }
   }
 
+  private void checkUnlocked(Subscription subscription, String topicName) {
+    if (subscription.getSelfAssignment().hasLocks(directory.getExpiredLockPosition())) {
+      throw new PomeloException(
+          ErrorCode.SUBSCRIPTION_CONFLICT,
+          "RocketMQ consumers of group '%s' hold locks on topic '%s'; stop them before joining"
+              .formatted(subscription.getGroup().getName(), topicName));
+    }
+  }
+
   private static int countTags(Subscription subscription) {
     return subscription.getTagFilter().getTags().size();
   }
 
   /** Members with different filters would each skip messages that the other one expects. */
-  private static void checkSameTags(
-      Subscription subscription, String topicName, List<String> tags) {
+  private static void checkSameFilters(
+      Subscription subscription, String topicName, TopicSubscription requested) {
+    if (subscription.getConditionHash() != requested.conditionHash()) {
+      throw new PomeloException(
+          ErrorCode.SUBSCRIPTION_CONFLICT,
+          "consumer group '%s' reads topic '%s' with another SQL filter; stop its members before joining"
+              .formatted(subscription.getGroup().getName(), topicName));
+    }
+    List<String> tags = requested.tags();
     if (!subscription.getTagFilter().getTags().equals(tags)) {
       throw new PomeloException(
           ErrorCode.SUBSCRIPTION_CONFLICT,

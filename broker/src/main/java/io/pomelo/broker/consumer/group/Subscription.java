@@ -16,8 +16,10 @@ final class Subscription {
   private final TopicQueues queues;
   private ProgressTable progress;
   private OwnershipTable ownership;
+  private final SelfAssignment selfAssignment = new SelfAssignment();
   private List<Member> members = List.of();
   private TagFilter tagFilter = TagFilter.ALL;
+  private long conditionHash;
 
   Subscription(
       ConsumerGroup group, TopicQueues queues, ProgressTable progress, OwnershipTable ownership) {
@@ -80,8 +82,18 @@ final class Subscription {
     return tagFilter;
   }
 
-  void setTagFilter(TagFilter tagFilter) {
+  /** Returns the hash of the SQL condition that the members apply themselves. */
+  long getConditionHash() {
+    return conditionHash;
+  }
+
+  void setFilters(TagFilter tagFilter, long conditionHash) {
     this.tagFilter = tagFilter;
+    this.conditionHash = conditionHash;
+  }
+
+  SelfAssignment getSelfAssignment() {
+    return selfAssignment;
   }
 
   /**

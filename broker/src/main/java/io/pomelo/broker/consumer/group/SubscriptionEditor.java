@@ -102,6 +102,11 @@ final class SubscriptionEditor {
       return true;
     }
     progressBySlot.forEach(subscription::setProgress);
+    change
+        .offsets()
+        .forEach(
+            target ->
+                subscription.getSelfAssignment().getUnstartedQueueIds().remove(target.queueId()));
     if (change.action() != Action.ACKNOWLEDGE) {
       // An expiry that was computed from the earlier watermarks must not take effect.
       directory.incrementSubscriptionVersion();

@@ -1,0 +1,75 @@
+package io.pomelo.broker.consumer.group;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+
+/** A subscription's state for consumers that divide its queues among themselves, by queue id. */
+final class SelfAssignment implements Encodable {
+  /** A lock that the command at {@code renewedPosition} has acquired or renewed. */
+  record QueueLock(long holderId, int sequence, long renewedPosition) {}
+
+  private final Int2ObjectHashMap<QueueLock> locksByQueueId;
+
+  /** The queues in which no consumer has chosen a start offset yet. Their watermark is 0. */
+  private final IntHashSet unstartedQueueIds = new IntHashSet();
+
+  SelfAssignment() {
+    locksByQueueId = new Int2ObjectHashMap<>();
+  }
+
+  SelfAssignment(SelfAssignment original) {
+    locksByQueueId = new Int2ObjectHashMap<>(original.locksByQueueId);
+    unstartedQueueIds.addAll(original.unstartedQueueIds);
+  }
+
+  void restoreState(ByteBuf source) {
+    for (int queueId : Wire.readList(source, Wire::readVarInt)) {
+      locksByQueueId.put(
+          queueId, new QueueLock(source.readLong(), source.readInt(), source.readLong()));
+    }
+    unstartedQueueIds.addAll(Wire.readList(source, Wire::readVarInt));
+  }
+
+  /** Sorts the queues, so that equal states have equal checkpoints. */
+  @Override
+  public void encode(ByteBuf target) {
+    Set<Integer> lockedQueueIds = new TreeSet<>(locksByQueueId.keySet());
+    Wire.writeList(target, lockedQueueIds, Wire::writeVarInt);
+    for (int queueId : lockedQueueIds) {
+      QueueLock lock = Objects.requireNonNull(locksByQueueId.get(queueId));
+      target.writeLong(lock.holderId()).writeInt(lock.sequence()).writeLong(lock.renewedPosition());
+    }
+    Wire.writeList(target, new TreeSet<>(unstartedQueueIds), Wire::writeVarInt);
+  }
+
+  /** Returns the queue's lock, unless it was last renewed at or below {@code expiredPosition}. */
+  @Nullable QueueLock findLock(int queueId, long expiredPosition) {
+    QueueLock lock = locksByQueueId.get(queueId);
+    return lock != null && lock.renewedPosition() > expiredPosition ? lock : null;
+  }
+
+  boolean hasLocks(long expiredPosition) {
+    return locksByQueueId.values().stream()
+        .anyMatch(lock -> lock.renewedPosition() > expiredPosition);
+  }
+
+  void setLock(int queueId, QueueLock lock) {
+    locksByQueueId.put(queueId, lock);
+  }
+
+  void removeLock(int queueId) {
+    locksByQueueId.remove(queueId);
+  }
+
+  /** Returns the mutable set of queues without a start offset. */
+  IntHashSet getUnstartedQueueIds() {
+    return unstartedQueueIds;
+  }
+}

@@ -1,0 +1,279 @@
+package io.pomelo.broker.consumer.group;
+
+import io.pomelo.broker.consumer.group.SelfAssignment.QueueLock;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.core.Command;
+import io.pomelo.broker.core.Dispatcher;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.consumer.CommitOffsetsRequest;
+import io.pomelo.protocol.consumer.CommitOffsetsRequest.OffsetCommit;
+import io.pomelo.protocol.consumer.GetOffsetsRequest;
+import io.pomelo.protocol.consumer.LockQueuesRequest;
+import io.pomelo.protocol.consumer.LockQueuesResponse;
+import io.pomelo.protocol.consumer.QueueDescription;
+import io.pomelo.protocol.consumer.QueueProgress;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.inspection.SubscriptionId;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.storage.index.QueueIndexStore;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores the offsets and queue locks of consumers that do not join their group, as RocketMQ clients
+ * do not. They use the same subscriptions as members, so retention and inspection treat both alike.
+ *
+ * <p>Every renewal is a command. Each replica notes when it applied them, which is after the holder
+ * sent them, and the leader expires all locks up to a log position once a whole lease has passed
+ * since.
+ */
+public final class SelfAssignmentService {
+  private static final int COMMIT_OFFSETS_COMMAND = 77;
+  private static final int LOCK_QUEUES_COMMAND = 78;
+
+  /** The body is the i64 position up to which renewals have expired. */
+  private static final int EXPIRE_LOCKS_COMMAND = 79;
+
+  private static final long LEASE_NANOS = TimeUnit.MILLISECONDS.toNanos(LockQueuesRequest.LEASE_MS);
+
+  /** The renewals of one such interval expire with one command. */
+  private static final long EXPIRY_RESOLUTION_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private record Expiry(long deadlineNanos, long position) {}
+
+  private final BrokerContext context;
+  private final QueueTable queueTable;
+  private final GroupState state;
+  private final GroupDirectory directory;
+
+  /**
+   * In ascending order. An element stays until its command is applied, since leadership may change.
+   */
+  private final ArrayDeque<Expiry> expiries = new ArrayDeque<>();
+
+  private long proposedExpiryPosition;
+
+  public SelfAssignmentService(BrokerContext context, QueueTable queueTable, GroupState state) {
+    this.context = context;
+    this.queueTable = queueTable;
+    this.state = state;
+    directory = state.getDirectory();
+    if (directory.getLastLockPosition() > directory.getExpiredLockPosition()) {
+      scheduleExpiry(directory.getLastLockPosition());
+    }
+    Dispatcher dispatcher = context.dispatcher();
+    dispatcher.registerLeaderHandler(
+        FrameType.GET_OFFSETS, GetOffsetsRequest::decode, this::handleGetOffsets);
+    dispatcher.registerLeaderHandler(
+        FrameType.COMMIT_OFFSETS,
+        CommitOffsetsRequest::decode,
+        (request, commit) ->
+            proposeRequest(
+                request, COMMIT_OFFSETS_COMMAND, commit, commit.requiredMetadataVersion()));
+    dispatcher.registerLeaderHandler(
+        FrameType.LOCK_QUEUES,
+        LockQueuesRequest::decode,
+        (request, lock) ->
+            proposeRequest(request, LOCK_QUEUES_COMMAND, lock, lock.requiredMetadataVersion()));
+    dispatcher.registerCommandHandler(
+        COMMIT_OFFSETS_COMMAND, command -> applyRequest(command, this::commitOffsets));
+    dispatcher.registerCommandHandler(
+        LOCK_QUEUES_COMMAND, command -> applyRequest(command, this::changeLocks));
+    dispatcher.registerCommandHandler(EXPIRE_LOCKS_COMMAND, this::applyExpiry);
+  }
+
+  public void poll() {
+    Expiry next = expiries.peek();
+    if (next != null
+        && next.position() > proposedExpiryPosition
+        && context.log().isLeader()
+        && context.clock().getMonotonicNanos() - next.deadlineNanos() >= 0) {
+      proposedExpiryPosition = next.position();
+      context
+          .proposer()
+          .proposeCommand(EXPIRE_LOCKS_COMMAND, body -> body.writeLong(next.position()));
+    }
+  }
+
+  public void onLeadershipLost() {
+    proposedExpiryPosition = 0;
+  }
+
+  private void handleGetOffsets(Request request, GetOffsetsRequest query) {
+    TopicLookup.checkVersion(queueTable, query.requiredMetadataVersion());
+    context
+        .log()
+        .confirmLeadership(
+            confirmed -> {
+              int queueId = query.queueId();
+              if (!confirmed || !context.log().isLeader()) {
+                request.sendError(
+                    ErrorCode.NOT_LEADER,
+                    context.log().getLeaderId(),
+                    "the node lost leadership before a majority confirmed the offsets");
+              } else if (queueTable.findTopic(queueId) == null) {
+                request.sendError(
+                    ErrorCode.TOPIC_NOT_FOUND, "the topic of queue " + queueId + " was deleted");
+              } else {
+                QueueIndexStore index = queueTable.getIndexStore();
+                request.sendResponse(
+                    new QueueDescription(
+                        queueId,
+                        index.getStartOffset(queueId),
+                        index.getEndOffset(queueId),
+                        getChosenWatermark(query.consumerGroup(), queueId)));
+              }
+            });
+  }
+
+  private long getChosenWatermark(String consumerGroup, int queueId) {
+    long watermark = state.getWatermark(consumerGroup, queueId);
+    Subscription subscription = findSubscription(consumerGroup, queueId);
+    return watermark == 0
+            && subscription != null
+            && subscription.getSelfAssignment().getUnstartedQueueIds().contains(queueId)
+        ? QueueDescription.NO_SUBSCRIPTION
+        : watermark;
+  }
+
+  private void proposeRequest(
+      Request request, int commandType, Encodable body, long requiredMetadataVersion) {
+    TopicLookup.checkVersion(queueTable, requiredMetadataVersion);
+    context.proposer().proposeRequest(request, commandType, body);
+  }
+
+  /** {@code change} throws if it would exceed a limit on subscriptions, equally on all replicas. */
+  private static boolean applyRequest(Command command, Function<Command, Encodable> change) {
+    try {
+      command.sendResponse(change.apply(command));
+    } catch (PomeloException refusal) {
+      command.sendError(refusal.getErrorCode(), refusal.getMessage());
+    }
+    return true;
+  }
+
+  private Encodable commitOffsets(Command command) {
+    CommitOffsetsRequest request = CommitOffsetsRequest.decode(command.body());
+    for (OffsetCommit commit : request.commits()) {
+      int queueId = commit.queueId();
+      Subscription subscription =
+          findAvailableSubscription(request.consumerGroup(), queueId, commit.holderId());
+      if (subscription == null
+          || commit.offset() > queueTable.getIndexStore().getEndOffset(queueId)) {
+        continue;
+      }
+      int slot = directory.getSlot(queueId);
+      subscription.getSelfAssignment().getUnstartedQueueIds().remove(queueId);
+      if (commit.allowsRewind()
+          && commit.offset() < subscription.getProgress().getWatermark(slot)) {
+        subscription.setProgress(slot, new QueueProgress(commit.offset(), List.of()));
+        directory.incrementSubscriptionVersion();
+      } else {
+        subscription.mergeProgress(slot, commit.offset(), List.of());
+      }
+    }
+    return Encodable.EMPTY;
+  }
+
+  private Encodable changeLocks(Command command) {
+    LockQueuesRequest request = LockQueuesRequest.decode(command.body());
+    QueueLock lock = new QueueLock(request.holderId(), request.sequence(), command.position());
+    if (!request.release()) {
+      directory.setLastLockPosition(command.position());
+      scheduleExpiry(command.position());
+    }
+    List<Integer> changedQueueIds = new IntArrayList();
+    for (int queueId : request.queueIds()) {
+      if (request.release()
+          ? releaseLock(request, queueId)
+          : acquireLock(request.consumerGroup(), queueId, lock)) {
+        changedQueueIds.add(queueId);
+      }
+    }
+    return new LockQueuesResponse(changedQueueIds);
+  }
+
+  private boolean acquireLock(String consumerGroup, int queueId, QueueLock lock) {
+    Subscription subscription = findAvailableSubscription(consumerGroup, queueId, lock.holderId());
+    if (subscription != null) {
+      subscription.getSelfAssignment().setLock(queueId, lock);
+    }
+    return subscription != null;
+  }
+
+  private boolean releaseLock(LockQueuesRequest request, int queueId) {
+    Subscription subscription = findSubscription(request.consumerGroup(), queueId);
+    if (subscription == null) {
+      return false;
+    }
+    QueueLock lock = findLock(subscription, queueId);
+    if (lock == null
+        || lock.holderId() != request.holderId()
+        || request.sequence() - lock.sequence() < 0) {
+      return false;
+    }
+    subscription.getSelfAssignment().removeLock(queueId);
+    return true;
+  }
+
+  /**
+   * Returns the queue's subscription, created if necessary, if {@code holderId} may use the queue.
+   */
+  private @Nullable Subscription findAvailableSubscription(
+      String consumerGroup, int queueId, long holderId) {
+    TopicMetadata topic = queueTable.findTopic(queueId);
+    if (topic == null) {
+      return null;
+    }
+    Subscription subscription = findSubscription(consumerGroup, queueId);
+    if (subscription == null) {
+      subscription = state.addSubscription(new SubscriptionId(consumerGroup, topic.topicId()));
+      for (int slot = 0; slot < subscription.getQueues().getSlotCount(); slot++) {
+        subscription
+            .getSelfAssignment()
+            .getUnstartedQueueIds()
+            .add(subscription.getQueues().getQueueId(slot));
+      }
+    }
+    QueueLock lock = findLock(subscription, queueId);
+    return subscription.getMembers().isEmpty() && (lock == null || lock.holderId() == holderId)
+        ? subscription
+        : null;
+  }
+
+  private @Nullable Subscription findSubscription(String consumerGroup, int queueId) {
+    ConsumerGroup group = directory.findGroup(consumerGroup);
+    return group == null ? null : directory.findSubscription(group, queueId);
+  }
+
+  private @Nullable QueueLock findLock(Subscription subscription, int queueId) {
+    return subscription.getSelfAssignment().findLock(queueId, directory.getExpiredLockPosition());
+  }
+
+  private void scheduleExpiry(long position) {
+    long earliestNanos = context.clock().getMonotonicNanos() + LEASE_NANOS;
+    boolean joinsLastExpiry =
+        !expiries.isEmpty() && expiries.getLast().deadlineNanos() - earliestNanos >= 0;
+    expiries.add(
+        new Expiry(
+            joinsLastExpiry
+                ? expiries.removeLast().deadlineNanos()
+                : earliestNanos + EXPIRY_RESOLUTION_NANOS,
+            position));
+  }
+
+  private boolean applyExpiry(Command command) {
+    long position = command.body().readLong();
+    directory.setExpiredLockPosition(Math.max(position, directory.getExpiredLockPosition()));
+    expiries.removeIf(expiry -> expiry.position() <= position);
+    return true;
+  }
+}

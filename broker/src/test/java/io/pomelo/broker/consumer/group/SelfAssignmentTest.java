@@ -1,0 +1,142 @@
+package io.pomelo.broker.consumer.group;
+
+import static io.pomelo.broker.consumer.TestMember.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.broker.BrokerFixture;
+import io.pomelo.broker.TestMessage;
+import io.pomelo.broker.consumer.TestMember;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.consumer.CommitOffsetsRequest;
+import io.pomelo.protocol.consumer.CommitOffsetsRequest.OffsetCommit;
+import io.pomelo.protocol.consumer.GetOffsetsRequest;
+import io.pomelo.protocol.consumer.LockQueuesRequest;
+import io.pomelo.protocol.consumer.LockQueuesResponse;
+import io.pomelo.protocol.consumer.QueueDescription;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.RecordingConnection;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SelfAssignmentTest {
+  private static final String GROUP = "stock";
+  private static final long HOLDER = 11;
+  private static final long OTHER = 22;
+
+  @AutoClose private final BrokerFixture fixture = new BrokerFixture();
+  private final TopicMetadata orders = fixture.createTopic("orders", 2);
+  private int sequence;
+
+  @BeforeEach
+  void fillFirstQueue() {
+    TestMessage message = TestMessage.of(orders, "", "body").withQueueId(0);
+    fixture.newProducer("").send(message, message, message, message);
+  }
+
+  @Test
+  void lockLastsOneLeaseFromTheLastRenewalOfItsOwnQueue() {
+    assertThat(lockQueues(HOLDER, 0, 1)).containsExactly(0, 1);
+    fixture.advanceMs(20_000);
+    lockQueues(HOLDER, 0);
+    fixture.advanceMs(LockQueuesRequest.LEASE_MS - 10);
+    assertThat(lockQueues(OTHER, 0, 1)).containsExactly(1);
+    fixture.advanceMs(1020);
+    assertThat(lockQueues(OTHER, 0)).containsExactly(0);
+    assertThat(lockQueues(HOLDER, 0, 1)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartKeepsLocksForAWholeLease(boolean hasCheckpoint) {
+    lockQueues(HOLDER, 0);
+    commitOffset(HOLDER, 3, false);
+    fixture.advanceMs(30_000);
+    if (hasCheckpoint) {
+      fixture.publishCheckpoint();
+    }
+    fixture.restart();
+
+    assertThat(List.of(getWatermark(0), getWatermark(1)))
+        .containsExactly(3L, QueueDescription.NO_SUBSCRIPTION);
+    fixture.advanceMs(LockQueuesRequest.LEASE_MS - 10);
+    assertThat(lockQueues(OTHER, 0)).isEmpty();
+    fixture.advanceMs(1020);
+    assertThat(lockQueues(OTHER, 0)).containsExactly(0);
+  }
+
+  @Test
+  void releaseNeedsTheHolderAndMustNotPrecedeItsLastRenewal() {
+    lockQueues(HOLDER, 0);
+    assertThat(changeLocks(OTHER, sequence + 1, true, 0)).isEmpty();
+    assertThat(changeLocks(HOLDER, sequence - 1, true, 0)).isEmpty();
+    assertThat(changeLocks(HOLDER, sequence + 1, true, 0)).containsExactly(0);
+    assertThat(lockQueues(OTHER, 0, 99)).containsExactly(0);
+  }
+
+  @Test
+  void commitRewindsOnlyOnRequestAndNeverPassesTheEndOrALock() {
+    commitOffset(OTHER, 3, false);
+    commitOffset(OTHER, 2, false);
+    commitOffset(OTHER, 5, false);
+    lockQueues(HOLDER, 0);
+    commitOffset(OTHER, 4, false);
+    assertThat(getWatermark(0)).isEqualTo(3);
+
+    long version = fixture.getBroker().getConsumers().getSubscriptionVersion();
+    commitOffset(HOLDER, 0, true);
+    assertThat(getWatermark(0)).isZero();
+    assertThat(fixture.getBroker().getConsumers().getLowestUnacknowledgedOffset(0)).isZero();
+    assertThat(fixture.getBroker().getConsumers().getSubscriptionVersion()).isGreaterThan(version);
+  }
+
+  @Test
+  void locksAndMembersExcludeEachOther() {
+    TestMember member = TestMember.joinGroup(fixture, GROUP, 1, orders);
+    commitOffset(HOLDER, 3, false);
+    assertThat(lockQueues(HOLDER, 0)).isEmpty();
+    assertThat(getWatermark(0)).isZero();
+
+    member.leaveGroup();
+    assertThat(lockQueues(HOLDER, 0)).containsExactly(0);
+    assertRefused(ErrorCode.SUBSCRIPTION_CONFLICT, member::sendJoin);
+  }
+
+  private List<Integer> lockQueues(long holderId, Integer... queueIds) {
+    return changeLocks(holderId, ++sequence, false, queueIds);
+  }
+
+  private List<Integer> changeLocks(
+      long holderId, int requestSequence, boolean release, Integer... queueIds) {
+    return executeRequest(
+            FrameType.LOCK_QUEUES,
+            new LockQueuesRequest(GROUP, 0, holderId, requestSequence, release, List.of(queueIds)))
+        .decodeBody(LockQueuesResponse::decode)
+        .queueIds();
+  }
+
+  private void commitOffset(long holderId, long offset, boolean allowsRewind) {
+    assertThat(
+            executeRequest(
+                    FrameType.COMMIT_OFFSETS,
+                    new CommitOffsetsRequest(
+                        GROUP, 0, List.of(new OffsetCommit(0, holderId, offset, allowsRewind))))
+                .errorCode())
+        .isEqualTo(ErrorCode.NONE);
+  }
+
+  private long getWatermark(int queueId) {
+    return executeRequest(FrameType.GET_OFFSETS, new GetOffsetsRequest(GROUP, 0, queueId))
+        .decodeBody(QueueDescription::decode)
+        .watermark();
+  }
+
+  private RecordingConnection.Frame executeRequest(FrameType type, Encodable body) {
+    return fixture.executeRequest(new RecordingConnection(), type, body);
+  }
+}

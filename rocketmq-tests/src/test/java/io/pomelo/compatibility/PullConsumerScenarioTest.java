@@ -1,0 +1,103 @@
+package io.pomelo.compatibility;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.rocketmq.client.consumer.DefaultLitePullConsumer;
+import org.apache.rocketmq.client.consumer.DefaultMQPullConsumer;
+import org.apache.rocketmq.client.consumer.PullResult;
+import org.apache.rocketmq.client.consumer.PullStatus;
+import org.apache.rocketmq.client.consumer.store.OffsetStore;
+import org.apache.rocketmq.client.consumer.store.ReadOffsetType;
+import org.apache.rocketmq.client.consumer.store.RemoteBrokerOffsetStore;
+import org.apache.rocketmq.client.producer.DefaultMQProducer;
+import org.apache.rocketmq.common.message.MessageExt;
+import org.apache.rocketmq.common.message.MessageQueue;
+import org.junit.jupiter.api.Test;
+
+@SuppressWarnings("deprecation")
+class PullConsumerScenarioTest extends Scenario {
+  @Test
+  void pullReportsEachStatus() throws Exception {
+    DefaultMQProducer producer = createTopic(1);
+    MessageQueue queue =
+        producer.send(createBodies(5).stream().map(this::createMessage).toList()).getMessageQueue();
+    DefaultMQPullConsumer consumer = startPullConsumer(group);
+    awaitAssertion(() -> assertThat(consumer.maxOffset(queue)).isEqualTo(5));
+
+    PullResult found = consumer.pull(queue, "*", 1, 2);
+    assertThat(getBodies(found.getMsgFoundList())).containsExactly("body-1", "body-2");
+    assertThat(
+            List.of(
+                found.getMinOffset(),
+                found.getNextBeginOffset(),
+                found.getMaxOffset(),
+                consumer.minOffset(queue)))
+        .containsExactly(0L, 3L, 5L, 0L);
+    assertStatus(consumer.pull(queue, "absent", 0, 32), PullStatus.NO_MATCHED_MSG);
+    assertStatus(consumer.pull(queue, "*", 5, 32), PullStatus.NO_NEW_MSG);
+    assertStatus(consumer.pull(queue, "*", 9, 32), PullStatus.OFFSET_ILLEGAL);
+  }
+
+  @Test
+  void offsetIsFoundByTime() throws Exception {
+    DefaultMQProducer producer = createTopic(1);
+    MessageQueue queue = producer.send(createMessage("first")).getMessageQueue();
+    long firstMs = readTopic(topic, 1).getFirst().getStoreTimestamp();
+    producer.send(createMessage("second"), queue);
+    long secondMs = readTopic(topic, 2).getLast().getStoreTimestamp();
+
+    assertThat(producer.searchOffset(queue, firstMs)).isZero();
+    assertThat(producer.searchOffset(queue, firstMs + 1)).isEqualTo(1);
+    assertThat(producer.searchOffset(queue, secondMs + 1)).isEqualTo(2);
+    assertThat(producer.earliestMsgStoreTime(queue)).isEqualTo(firstMs);
+  }
+
+  @Test
+  void litePullConsumerPollsCommitsAndSeeks() throws Exception {
+    DefaultMQProducer producer = createTopic(1);
+    List<String> bodies = createBodies(6);
+    MessageQueue queue =
+        producer.send(bodies.stream().map(this::createMessage).toList()).getMessageQueue();
+    DefaultLitePullConsumer consumer = new DefaultLitePullConsumer(group);
+    configureClient(consumer);
+    consumer.setAutoCommit(false);
+    consumer.setPullBatchSize(1);
+    consumer.subscribe(topic, "*");
+    consumer.start();
+    addResource(consumer::shutdown);
+    DefaultMQPullConsumer observer = startPullConsumer(createName("observers"));
+    OffsetStore storedOffsets =
+        new RemoteBrokerOffsetStore(
+            observer.getDefaultMQPullConsumerImpl().getRebalanceImpl().getmQClientFactory(), group);
+
+    assertThat(pollAndCommit(consumer, queue, 6)).isEqualTo(bodies);
+    awaitAssertion(
+        () ->
+            assertThat(storedOffsets.readOffset(queue, ReadOffsetType.READ_FROM_STORE))
+                .isEqualTo(6));
+    consumer.seek(queue, 2);
+    assertThat(pollAndCommit(consumer, queue, 2)).isEqualTo(bodies.subList(2, 4));
+    awaitAssertion(
+        () ->
+            assertThat(storedOffsets.readOffset(queue, ReadOffsetType.READ_FROM_STORE))
+                .isEqualTo(4));
+  }
+
+  private static List<String> pollAndCommit(
+      DefaultLitePullConsumer consumer, MessageQueue queue, int count) {
+    List<MessageExt> received = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      received.addAll(consumer.poll(TIMEOUT.toMillis()));
+    }
+    consumer.commitSync();
+    consumer.getOffsetStore().persist(queue);
+    return getBodies(received);
+  }
+
+  private static void assertStatus(PullResult result, PullStatus expected) {
+    assertThat(result.getPullStatus()).isEqualTo(expected);
+    assertThat(result.getNextBeginOffset()).isEqualTo(5);
+  }
+}

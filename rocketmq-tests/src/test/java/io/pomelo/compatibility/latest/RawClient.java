@@ -1,0 +1,89 @@
+package io.pomelo.compatibility.latest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.pomelo.compatibility.TestCluster;
+import io.pomelo.server.config.HostPort;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import org.apache.rocketmq.remoting.protocol.RemotingCommand;
+
+/** One connection to one node, on which a test orders requests itself. It uses RocketMQ's codec. */
+final class RawClient implements AutoCloseable {
+  private static final int READ_TIMEOUT_MS = 60_000;
+
+  private final Socket socket;
+  private final DataInputStream input;
+  private final Deque<RemotingCommand> serverRequests = new ArrayDeque<>();
+
+  RawClient(int nodeId) throws IOException {
+    HostPort address = HostPort.parse(TestCluster.getAddress(nodeId));
+    socket = new Socket(address.host(), address.port());
+    socket.setSoTimeout(READ_TIMEOUT_MS);
+    socket.setTcpNoDelay(true);
+    input = new DataInputStream(socket.getInputStream());
+  }
+
+  static RemotingCommand createRequest(int code, Map<String, ?> fields, String body) {
+    RemotingCommand request = RemotingCommand.createRequestCommand(code, null);
+    request.setVersion(org.apache.rocketmq.common.MQVersion.CURRENT_VERSION);
+    fields.forEach((name, value) -> request.addExtField(name, value.toString()));
+    request.setBody(body.getBytes(UTF_8));
+    return request;
+  }
+
+  RemotingCommand invokeRequest(int code, Map<String, ?> fields, String body) throws Exception {
+    return invokeRequest(createRequest(code, fields, body));
+  }
+
+  RemotingCommand invokeRequest(RemotingCommand request) throws Exception {
+    writeRequest(request);
+    return readResponse();
+  }
+
+  void writeRequest(RemotingCommand request) throws IOException {
+    ByteBuffer frame = request.encode();
+    byte[] bytes = new byte[frame.remaining()];
+    frame.get(bytes);
+    writeBytes(bytes);
+  }
+
+  void writeBytes(byte[] bytes) throws IOException {
+    socket.getOutputStream().write(bytes);
+  }
+
+  RemotingCommand readResponse() throws Exception {
+    RemotingCommand command = readCommand();
+    for (; !command.isResponseType(); command = readCommand()) {
+      serverRequests.add(command);
+    }
+    return command;
+  }
+
+  RemotingCommand readServerRequest() throws Exception {
+    return serverRequests.isEmpty() ? readCommand() : serverRequests.remove();
+  }
+
+  /** Returns the number of unread requests that preceded the last response. */
+  int getServerRequestCount() {
+    return serverRequests.size();
+  }
+
+  boolean isClosedByServer() throws IOException {
+    return input.read() < 0;
+  }
+
+  private RemotingCommand readCommand() throws Exception {
+    return RemotingCommand.decode(input.readNBytes(input.readInt()));
+  }
+
+  @Override
+  public void close() throws IOException {
+    socket.close();
+  }
+}

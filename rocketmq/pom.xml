@@ -1,0 +1,27 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.pomelo</groupId>
+    <artifactId>pomelo-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>pomelo-rocketmq</artifactId>
+  <description>Adapter from the RocketMQ Remoting protocol to the native client</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.pomelo</groupId>
+      <artifactId>pomelo-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+      <version>1.6.0-1</version>
+    </dependency>
+  </dependencies>
+</project>

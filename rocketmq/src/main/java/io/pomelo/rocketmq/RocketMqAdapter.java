@@ -1,0 +1,97 @@
+package io.pomelo.rocketmq;
+
+import io.netty.channel.Channel;
+import io.pomelo.client.ProducerOptions;
+import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.client.runtime.ClientRuntime;
+import io.pomelo.client.runtime.ServerAddress;
+import io.pomelo.rocketmq.admin.ConnectionAdminService;
+import io.pomelo.rocketmq.admin.GroupAdminService;
+import io.pomelo.rocketmq.admin.MessageAdminService;
+import io.pomelo.rocketmq.admin.TopicAdminService;
+import io.pomelo.rocketmq.cluster.BrokerDirectory;
+import io.pomelo.rocketmq.cluster.Gateway;
+import io.pomelo.rocketmq.cluster.MessageReader;
+import io.pomelo.rocketmq.cluster.RouteService;
+import io.pomelo.rocketmq.consumer.ConsumerServices;
+import io.pomelo.rocketmq.message.HostAddress;
+import io.pomelo.rocketmq.producer.SendService;
+import io.pomelo.rocketmq.remoting.ConnectionBudgets;
+import io.pomelo.rocketmq.remoting.RemotingConnection;
+import io.pomelo.rocketmq.remoting.RequestDispatcher;
+import io.pomelo.rocketmq.session.SessionRegistry;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+
+/** One node's RocketMQ name server and broker. All of it runs on the event loop of its runtime. */
+public final class RocketMqAdapter {
+  /**
+   * Below the clients' default of 3 s, so that they learn whether a failed request took effect.
+   * After a timeout of their own they would also reconnect, and their next send could overtake the
+   * previous one.
+   */
+  private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(2500);
+
+  /** Connections are paused long before this many buffers' worth of sends would be refused. */
+  private static final int PRODUCER_BUFFER_FACTOR = 8;
+
+  /**
+   * The node that an adapter belongs to.
+   *
+   * @param clientAddress the node's native port
+   * @param rocketMqAddress the resolved address at which clients reach the adapter
+   * @param bufferBytes the size of each of four buffers: partial frames, requests, responses and
+   *     recent messages
+   */
+  public record Options(
+      int nodeId,
+      int groupId,
+      ServerAddress clientAddress,
+      InetSocketAddress rocketMqAddress,
+      long bufferBytes) {}
+
+  private final RequestDispatcher dispatcher = new RequestDispatcher();
+  private final ConnectionBudgets budgets;
+  private final Gateway gateway;
+  private int connectionCount;
+
+  public RocketMqAdapter(ClientRuntime runtime, Options options) {
+    budgets = new ConnectionBudgets(options.bufferBytes());
+    gateway =
+        new Gateway(
+            new ClusterClient(runtime, List.of(options.clientAddress()), REQUEST_TIMEOUT),
+            options.nodeId(),
+            options.groupId(),
+            HostAddress.of(options.rocketMqAddress()),
+            () -> connectionCount > 0);
+    BrokerDirectory brokers = new BrokerDirectory(gateway);
+    MessageReader reader = new MessageReader(gateway);
+    SessionRegistry sessions = new SessionRegistry(gateway);
+    ConsumerServices consumers =
+        new ConsumerServices(gateway, sessions, reader, options.bufferBytes());
+    ProducerOptions producerOptions =
+        ProducerOptions.DEFAULT
+            .withSendTimeout(REQUEST_TIMEOUT)
+            .withBlockWhenFull(false)
+            .withBufferBytes(PRODUCER_BUFFER_FACTOR * options.bufferBytes());
+
+    sessions.registerHandlers(dispatcher);
+    consumers.registerHandlers(dispatcher);
+    new RouteService(gateway, brokers).registerHandlers(dispatcher);
+    new SendService(gateway, brokers, sessions, reader, producerOptions)
+        .registerHandlers(dispatcher);
+    new TopicAdminService(gateway, reader).registerHandlers(dispatcher);
+    new GroupAdminService(gateway, sessions, reader, consumers).registerHandlers(dispatcher);
+    new ConnectionAdminService(sessions).registerHandlers(dispatcher);
+    new MessageAdminService(gateway, reader).registerHandlers(dispatcher);
+  }
+
+  /** Starts to serve a client's {@code channel}, which must belong to the adapter's event loop. */
+  public void serveChannel(Channel channel) {
+    connectionCount++;
+    channel.closeFuture().addListener(_ -> connectionCount--);
+    gateway.startMetadataRefresh();
+    RemotingConnection.serveChannel(channel, budgets, dispatcher);
+  }
+}

@@ -1,0 +1,311 @@
+package io.pomelo.rocketmq.admin;
+
+import io.pomelo.client.cluster.Call;
+import io.pomelo.client.inspection.LeaderRequests;
+import io.pomelo.protocol.consumer.QueueDescription;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.inspection.ListSubscriptionsRequest;
+import io.pomelo.protocol.inspection.SubscriptionId;
+import io.pomelo.protocol.inspection.SubscriptionStatus;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.metadata.TopicNames;
+import io.pomelo.rocketmq.admin.OffsetTables.Row;
+import io.pomelo.rocketmq.cluster.Gateway;
+import io.pomelo.rocketmq.cluster.LocalQueue;
+import io.pomelo.rocketmq.cluster.MessageReader;
+import io.pomelo.rocketmq.consumer.ConsumerServices;
+import io.pomelo.rocketmq.remoting.RemotingException;
+import io.pomelo.rocketmq.remoting.RemotingRequest;
+import io.pomelo.rocketmq.remoting.RemotingResponse;
+import io.pomelo.rocketmq.remoting.RequestCode;
+import io.pomelo.rocketmq.remoting.RequestDispatcher;
+import io.pomelo.rocketmq.remoting.ResponseCode;
+import io.pomelo.rocketmq.session.ConsumerData;
+import io.pomelo.rocketmq.session.SessionRegistry;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Administers consumer groups. A group exists while it has a retry topic or a subscription. */
+public final class GroupAdminService {
+  /** As a time or an offset in a reset: the queue's end, or no explicit offset. */
+  private static final long UNSPECIFIED = -1;
+
+  private record OffsetWrapper(
+      long brokerOffset, long consumerOffset, long pullOffset, long lastTimestamp) {}
+
+  private record GroupTopic(String group, TopicMetadata topic) {}
+
+  private final Gateway gateway;
+  private final SessionRegistry sessions;
+  private final MessageReader reader;
+  private final ConsumerServices consumers;
+  private final OffsetTables tables;
+  private final LeaderRequests requests;
+
+  public GroupAdminService(
+      Gateway gateway, SessionRegistry sessions, MessageReader reader, ConsumerServices consumers) {
+    this.gateway = gateway;
+    this.sessions = sessions;
+    this.reader = reader;
+    this.consumers = consumers;
+    tables = new OffsetTables(gateway, reader);
+    requests = new LeaderRequests(gateway.getCluster());
+  }
+
+  public void registerHandlers(RequestDispatcher dispatcher) {
+    dispatcher.registerHandler(RequestCode.UPDATE_AND_CREATE_SUBSCRIPTIONGROUP, this::createGroup);
+    dispatcher.registerHandler(RequestCode.GET_ALL_SUBSCRIPTIONGROUP_CONFIG, _ -> listGroups());
+    dispatcher.registerHandler(
+        RequestCode.DELETE_SUBSCRIPTIONGROUP,
+        request -> deleteGroup(ConsumerData.checkGroupName(request.getGroup())));
+    dispatcher.registerHandler(
+        RequestCode.QUERY_TOPIC_CONSUME_BY_WHO, request -> listGroupsOfTopic(request.getTopic()));
+    dispatcher.registerHandler(
+        RequestCode.QUERY_TOPICS_BY_CONSUMER,
+        request ->
+            listTopicsOfGroup(request.getGroup())
+                .thenApply(topics -> RemotingResponse.ofJson(Map.of("topicList", topics))));
+    dispatcher.registerHandler(RequestCode.GET_CONSUME_STATS, this::readStatistics);
+    dispatcher.registerHandler(RequestCode.INVOKE_BROKER_TO_RESET_OFFSET, this::resetOffsets);
+  }
+
+  private CompletableFuture<RemotingResponse> createGroup(RemotingRequest request) {
+    tools.jackson.databind.JsonNode body = request.parseBody();
+    if (!body.path("consumeEnable").asBoolean(true)) {
+      throw new RemotingException(
+          ResponseCode.INVALID_PARAMETER, "consumeEnable=false is not supported");
+    }
+    String group = ConsumerData.checkGroupName(body.path("groupName").asString(""));
+    return gateway
+        .loadLatestMetadata()
+        .thenCompose(_ -> gateway.createMissingTopic(TopicNames.getRetryTopic(group), 1))
+        .thenApply(_ -> RemotingResponse.EMPTY);
+  }
+
+  private CompletableFuture<RemotingResponse> listGroups() {
+    return listSubscriptions("")
+        .thenCompose(
+            subscriptions ->
+                gateway
+                    .loadMetadata()
+                    .thenApply(
+                        metadata -> {
+                          Set<String> groups = new TreeSet<>();
+                          subscriptions.forEach(subscription -> groups.add(subscription.group()));
+                          metadata.listTopics().stream()
+                              .map(TopicMetadata::name)
+                              .filter(TopicNames::isRetryTopic)
+                              .forEach(topic -> groups.add(TopicNames.getGroupOfRetryTopic(topic)));
+                          return RemotingResponse.ofJson(
+                              Map.of(
+                                  "subscriptionGroupTable",
+                                  groups.stream()
+                                      .collect(
+                                          Collectors.toMap(
+                                              Function.identity(),
+                                              group -> Map.of("groupName", group)))));
+                        }));
+  }
+
+  /** Offsets hold back retention, so they are deleted whether or not the request asks for that. */
+  private CompletableFuture<RemotingResponse> deleteGroup(String group) {
+    int memberCount = sessions.listConsumers(group).size();
+    if (memberCount > 0) {
+      throw new RemotingException(
+          ResponseCode.ILLEGAL_OPERATION,
+          "consumer group '%s' still has %d members; stop them first"
+              .formatted(group, memberCount));
+    }
+    return consumers
+        .flushCommits(group)
+        .thenCompose(_ -> listSubscriptions(group))
+        .thenCompose(
+            subscriptions ->
+                LeaderRequests.runForEach(
+                    subscriptions,
+                    subscription ->
+                        gateway.callLeader(
+                            Call.withEmptyResponse(
+                                FrameType.DELETE_SUBSCRIPTION,
+                                new SubscriptionId(group, subscription.topic().topicId())))))
+        .thenCompose(_ -> TopicAdminService.deleteTopic(gateway, TopicNames.getRetryTopic(group)));
+  }
+
+  private CompletableFuture<RemotingResponse> listGroupsOfTopic(String topic) {
+    return listSubscriptions("")
+        .thenApply(
+            subscriptions ->
+                RemotingResponse.ofJson(
+                    Map.of(
+                        "groupList",
+                        subscriptions.stream()
+                            .filter(subscription -> subscription.topic().name().equals(topic))
+                            .map(GroupTopic::group)
+                            .toList())));
+  }
+
+  private CompletableFuture<List<String>> listTopicsOfGroup(String group) {
+    return consumers
+        .flushCommits(group)
+        .thenCompose(_ -> listSubscriptions(group))
+        .thenApply(
+            subscriptions ->
+                subscriptions.stream().map(subscription -> subscription.topic().name()).toList());
+  }
+
+  /**
+   * Returns the subscriptions in this broker group: those of {@code group}, or all if it is empty.
+   */
+  private CompletableFuture<List<GroupTopic>> listSubscriptions(String group) {
+    return gateway
+        .loadLatestMetadata()
+        .thenCompose(
+            metadata -> {
+              Map<Integer, TopicMetadata> topicsById =
+                  metadata.listTopics().stream()
+                      .collect(Collectors.toMap(TopicMetadata::topicId, Function.identity()));
+              return requests
+                  .readAllPages(
+                      gateway.getGroupId(),
+                      FrameType.LIST_SUBSCRIPTIONS,
+                      cursor -> new ListSubscriptionsRequest(group, cursor),
+                      SubscriptionStatus::decode)
+                  .thenApply(
+                      statuses ->
+                          statuses.stream()
+                              .flatMap(
+                                  status ->
+                                      Optional.ofNullable(topicsById.get(status.topicId()))
+                                          .map(
+                                              topic ->
+                                                  new GroupTopic(status.consumerGroup(), topic))
+                                          .stream())
+                              .toList());
+            });
+  }
+
+  private CompletableFuture<RemotingResponse> readStatistics(RemotingRequest request) {
+    String group = request.getGroup();
+    Set<String> requestedTopics =
+        new HashSet<>(
+            List.of(
+                (request.getTopic() + ";" + request.getString("topicList", "")).split(";", -1)));
+    requestedTopics.remove("");
+    return listTopicsOfGroup(group)
+        .thenCompose(
+            topics ->
+                LeaderRequests.flatMapEach(
+                    topics.stream()
+                        .filter(
+                            topic -> requestedTopics.isEmpty() || requestedTopics.contains(topic))
+                        .toList(),
+                    topic -> tables.readRows(topic, group)))
+        .thenCompose(
+            rows ->
+                tables.createResponse(
+                    rows,
+                    GroupAdminService::getConsumerOffset,
+                    row ->
+                        new OffsetWrapper(
+                            row.offsets().endOffset(),
+                            getConsumerOffset(row.offsets()),
+                            getConsumerOffset(row.offsets()),
+                            row.previousTimeMs())));
+  }
+
+  /** Expired messages do not count as lag. */
+  private static long getConsumerOffset(QueueDescription offsets) {
+    return Math.max(offsets.startOffset(), offsets.watermark());
+  }
+
+  private CompletableFuture<RemotingResponse> resetOffsets(RemotingRequest request) {
+    String group = request.getGroup();
+    int queueNumber = request.getInt("queueId", -1);
+    return checkGroupExists(group)
+        .thenCompose(_ -> tables.readRows(request.getTopic(), group))
+        .thenCompose(
+            rows -> {
+              List<Row> selected =
+                  queueNumber < 0
+                      ? rows
+                      : List.of(
+                          rows.get(gateway.getQueue(request.getTopic(), queueNumber).number()));
+              return LeaderRequests.mapEach(
+                  selected,
+                  row ->
+                      computeResetOffset(request, row)
+                          .thenApply(offset -> Map.entry(row.queue(), offset)));
+            })
+        .thenCompose(
+            entries ->
+                applyReset(
+                    group,
+                    entries.stream()
+                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue))));
+  }
+
+  /**
+   * A reset creates a missing subscription, which for a mistyped name would retain messages
+   * forever.
+   */
+  private CompletableFuture<Void> checkGroupExists(String group) {
+    return listTopicsOfGroup(group)
+        .thenCompose(
+            topics ->
+                gateway
+                    .loadMetadata()
+                    .thenAccept(
+                        metadata -> {
+                          if (topics.isEmpty()
+                              && metadata.findTopic(TopicNames.getRetryTopic(group)) == null) {
+                            throw new RemotingException(
+                                ResponseCode.SUBSCRIPTION_GROUP_NOT_EXIST,
+                                "consumer group '" + group + "' does not exist");
+                          }
+                        }));
+  }
+
+  private CompletableFuture<Long> computeResetOffset(RemotingRequest request, Row row) {
+    long offset = request.getLong("offset", UNSPECIFIED);
+    long endOffset = row.offsets().endOffset();
+    if (offset != UNSPECIFIED) {
+      if (offset < 0 || offset > endOffset) {
+        throw new RemotingException(
+            ResponseCode.INVALID_PARAMETER,
+            "offset " + offset + " is not from 0 to the queue's end, " + endOffset);
+      }
+      return CompletableFuture.completedFuture(offset);
+    }
+    long timeMs = request.getLong("timestamp");
+    CompletableFuture<Long> target =
+        timeMs == UNSPECIFIED
+            ? CompletableFuture.completedFuture(endOffset)
+            : reader.searchOffset(row.queue(), timeMs);
+    // Without force, a reset replays messages but skips none.
+    return request.getBoolean("isForce", true)
+        ? target
+        : target.thenApply(found -> Math.min(found, getConsumerOffset(row.offsets())));
+  }
+
+  private CompletableFuture<RemotingResponse> applyReset(
+      String group, Map<LocalQueue, Long> offsets) {
+    RemotingResponse response =
+        RemotingResponse.ofOffsetTable(
+            offsets.entrySet().stream()
+                .collect(
+                    Collectors.toMap(
+                        entry -> entry.getKey().toMessageQueue(), Map.Entry::getValue)));
+    return offsets.isEmpty()
+        ? CompletableFuture.completedFuture(response)
+        : consumers
+            .resetOffsets(group, offsets.keySet().iterator().next().topic(), offsets)
+            .thenApply(_ -> response);
+  }
+}

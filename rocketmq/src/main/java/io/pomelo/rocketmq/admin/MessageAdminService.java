@@ -1,0 +1,44 @@
+package io.pomelo.rocketmq.admin;
+
+import io.pomelo.rocketmq.cluster.Gateway;
+import io.pomelo.rocketmq.cluster.MessageReader;
+import io.pomelo.rocketmq.remoting.RemotingResponse;
+import io.pomelo.rocketmq.remoting.RequestCode;
+import io.pomelo.rocketmq.remoting.RequestDispatcher;
+import io.pomelo.rocketmq.remoting.ResponseCode;
+import java.util.List;
+import java.util.Map;
+
+/** Looks up messages by offset id, by key and by unique key. */
+public final class MessageAdminService {
+  private final Gateway gateway;
+  private final MessageReader reader;
+  private final OffsetTables tables;
+
+  public MessageAdminService(Gateway gateway, MessageReader reader) {
+    this.gateway = gateway;
+    this.reader = reader;
+    tables = new OffsetTables(gateway, reader);
+  }
+
+  public void registerHandlers(RequestDispatcher dispatcher) {
+    dispatcher.registerHandler(
+        RequestCode.VIEW_MESSAGE_BY_ID,
+        request ->
+            reader
+                .readMessage(request.getLong("offset"))
+                .thenApply(
+                    message ->
+                        new RemotingResponse(
+                            ResponseCode.SUCCESS,
+                            "",
+                            Map.of(),
+                            List.of(message.encodeMessage().getBytes()))));
+    dispatcher.registerHandler(
+        RequestCode.QUERY_MESSAGE,
+        request -> {
+          KeySearch search = new KeySearch(gateway, reader, request);
+          return tables.readRows(request.getTopic(), "").thenCompose(search::searchQueues);
+        });
+  }
+}

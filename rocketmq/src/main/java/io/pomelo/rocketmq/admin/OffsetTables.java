@@ -1,0 +1,104 @@
+package io.pomelo.rocketmq.admin;
+
+import io.pomelo.client.inspection.LeaderRequests;
+import io.pomelo.protocol.consumer.QueueDescription;
+import io.pomelo.rocketmq.cluster.Gateway;
+import io.pomelo.rocketmq.cluster.LocalQueue;
+import io.pomelo.rocketmq.cluster.MessageReader;
+import io.pomelo.rocketmq.remoting.RemotingResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Builds the per-queue tables of topic and consumer statistics. */
+final class OffsetTables {
+  /** Each time costs a read, so a table has them only for this many of its queues. */
+  private static final int MAX_TIME_COUNT = 1024;
+
+  /**
+   * A queue, its offsets, and the store time of the message before the offset of interest, or 0.
+   */
+  record Row(LocalQueue queue, QueueDescription offsets, long previousTimeMs) {}
+
+  private final Gateway gateway;
+  private final MessageReader reader;
+  private final LeaderRequests requests;
+
+  OffsetTables(Gateway gateway, MessageReader reader) {
+    this.gateway = gateway;
+    this.reader = reader;
+    requests = new LeaderRequests(gateway.getCluster());
+  }
+
+  /**
+   * Returns a row without a time for each of the topic's queues here. {@code group} may be empty.
+   */
+  CompletableFuture<List<Row>> readRows(String topic, String group) {
+    return gateway
+        .loadQueues(topic)
+        .thenCompose(
+            queues -> {
+              if (queues.isEmpty()) {
+                return CompletableFuture.completedFuture(List.of());
+              }
+              Map<Integer, LocalQueue> queuesById =
+                  queues.stream()
+                      .collect(Collectors.toMap(LocalQueue::getQueueId, Function.identity()));
+              return requests
+                  .describeQueues(gateway.getGroupId(), queues.getFirst().topic(), group)
+                  .thenApply(
+                      descriptions -> {
+                        List<Row> rows = new ArrayList<>();
+                        for (QueueDescription offsets : descriptions) {
+                          LocalQueue queue = queuesById.get(offsets.queueId());
+                          if (queue != null) {
+                            rows.add(new Row(queue, offsets, 0));
+                          }
+                        }
+                        return rows;
+                      });
+            });
+  }
+
+  /**
+   * Returns the table of {@code rows}, after reading the time of the message before each one's
+   * offset.
+   */
+  CompletableFuture<RemotingResponse> createResponse(
+      List<Row> rows,
+      java.util.function.ToLongFunction<QueueDescription> offsetSelector,
+      Function<Row, Object> formatter) {
+    return LeaderRequests.mapEach(
+            IntStream.range(0, rows.size()).boxed().toList(),
+            index -> {
+              Row row = rows.get(index);
+              long offset = offsetSelector.applyAsLong(row.offsets());
+              return index < MAX_TIME_COUNT && offset > row.offsets().startOffset()
+                  ? addPreviousTime(row, offset)
+                  : CompletableFuture.completedFuture(row);
+            })
+        .thenApply(
+            timedRows ->
+                RemotingResponse.ofOffsetTable(
+                    timedRows.stream()
+                        .collect(
+                            Collectors.toMap(row -> row.queue().toMessageQueue(), formatter))));
+  }
+
+  private CompletableFuture<Row> addPreviousTime(Row row, long offset) {
+    return reader
+        .fetchRange(row.queue(), offset - 1, offset, 1)
+        .thenApply(
+            range ->
+                range.messages().isEmpty()
+                    ? row
+                    : new Row(
+                        row.queue(),
+                        row.offsets(),
+                        range.messages().getFirst().location().storedAtMs()));
+  }
+}

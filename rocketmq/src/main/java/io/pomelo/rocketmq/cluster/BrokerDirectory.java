@@ -1,0 +1,150 @@
+package io.pomelo.rocketmq.cluster;
+
+import io.pomelo.client.cluster.Call;
+import io.pomelo.client.runtime.ClientFuture;
+import io.pomelo.client.runtime.ServerAddress;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.node.NodeRole;
+import io.pomelo.protocol.node.NodeStatus;
+import io.pomelo.protocol.node.NodeStatusRequest;
+import io.pomelo.protocol.node.ReplicaSummary;
+import io.pomelo.rocketmq.message.HostAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Finds the RocketMQ addresses of broker groups, by asking their nodes when a client needs them.
+ */
+public final class BrokerDirectory {
+  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
+  private static final long MAX_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long MAX_STORE_HOST_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final Call<NodeStatus> PROBE =
+      new Call<>(FrameType.GET_NODE_STATUS, new NodeStatusRequest(false), NodeStatus::decode);
+
+  /** {@code addresses} is not empty, and {@code storeHost} is its first element, resolved. */
+  private record Snapshot(List<String> addresses, HostAddress storeHost, long createdNanos) {}
+
+  private final Gateway gateway;
+  private final Map<Integer, Snapshot> snapshotsByGroup = new HashMap<>();
+  private final Map<Integer, CompletableFuture<Snapshot>> probesByGroup = new HashMap<>();
+
+  public BrokerDirectory(Gateway gateway) {
+    this.gateway = gateway;
+  }
+
+  public static String formatBrokerName(int groupId) {
+    return "group-" + groupId;
+  }
+
+  /**
+   * Returns the addresses of the group's reachable nodes, the leader first. The list is never
+   * empty, because a client that sees a broker without a master maps its keys to other queues.
+   */
+  public CompletableFuture<List<String>> loadAddresses(int groupId) {
+    Snapshot snapshot = snapshotsByGroup.get(groupId);
+    return snapshot != null && gateway.getMonotonicNanos() - snapshot.createdNanos() < MAX_AGE_NANOS
+        ? CompletableFuture.completedFuture(snapshot.addresses())
+        : probeGroup(groupId).thenApply(Snapshot::addresses);
+  }
+
+  /**
+   * Returns a node that can look up the group's messages. Only the first call for a group waits.
+   */
+  public CompletableFuture<HostAddress> loadStoreHost(int groupId) {
+    if (groupId == gateway.getGroupId()) {
+      return CompletableFuture.completedFuture(gateway.getStoreHost());
+    }
+    Snapshot snapshot = snapshotsByGroup.get(groupId);
+    if (snapshot == null) {
+      return probeGroup(groupId).thenApply(Snapshot::storeHost);
+    }
+    if (gateway.getMonotonicNanos() - snapshot.createdNanos() > MAX_STORE_HOST_AGE_NANOS) {
+      var _ = probeGroup(groupId);
+    }
+    return CompletableFuture.completedFuture(snapshot.storeHost());
+  }
+
+  private CompletableFuture<Snapshot> probeGroup(int groupId) {
+    CompletableFuture<Snapshot> probe = probesByGroup.get(groupId);
+    if (probe == null || probe.isDone()) {
+      probe =
+          gateway
+              .loadMetadata()
+              .thenCompose(metadata -> probeNodes(groupId, metadata.listGroupNodes(groupId)))
+              .thenCompose(addresses -> storeSnapshot(groupId, addresses));
+      probesByGroup.put(groupId, probe);
+    }
+    return probe;
+  }
+
+  private CompletableFuture<List<String>> probeNodes(int groupId, List<NodeMetadata> nodes) {
+    List<NodeStatus> statuses = new ArrayList<>();
+    return ClientFuture.afterAll(
+            gateway.getRuntime(),
+            nodes.stream()
+                .map(
+                    node ->
+                        gateway
+                            .callNode(node.nodeId(), PROBE, PROBE_TIMEOUT)
+                            .thenAccept(statuses::add))
+                .toList())
+        .thenApply(
+            _ -> {
+              List<String> addresses =
+                  statuses.stream()
+                      .filter(
+                          status -> status.broker() != null && !status.rocketMqAddress().isEmpty())
+                      .sorted(
+                          Comparator.comparingLong(BrokerDirectory::getLeaderTerm)
+                              .reversed()
+                              .thenComparingInt(status -> status.node().nodeId()))
+                      .map(NodeStatus::rocketMqAddress)
+                      .toList();
+              return addresses.isEmpty()
+                  ? List.of(guessAddress(groupId, nodes.getFirst()))
+                  : addresses;
+            });
+  }
+
+  /** Returns -1 unless the node claims to lead. */
+  private static long getLeaderTerm(NodeStatus status) {
+    ReplicaSummary replica = Objects.requireNonNull(status.broker());
+    return replica.role() == NodeRole.LEADER ? replica.term() : -1;
+  }
+
+  private String guessAddress(int groupId, NodeMetadata node) {
+    Snapshot previous = snapshotsByGroup.get(groupId);
+    if (previous != null) {
+      return previous.addresses().getFirst();
+    }
+    ServerAddress client = ServerAddress.parse(node.clientAddress());
+    return new ServerAddress(client.host(), NodeStatus.computeDefaultRocketMqPort(client.port()))
+        .toString();
+  }
+
+  private CompletableFuture<Snapshot> storeSnapshot(int groupId, List<String> addresses) {
+    ServerAddress master = ServerAddress.parse(addresses.getFirst());
+    // Name resolution blocks.
+    return CompletableFuture.supplyAsync(
+            () -> new InetSocketAddress(master.host(), master.port()),
+            gateway.getRuntime().getBlockingExecutor())
+        .thenApplyAsync(
+            resolved -> {
+              Snapshot snapshot =
+                  new Snapshot(addresses, HostAddress.of(resolved), gateway.getMonotonicNanos());
+              snapshotsByGroup.put(groupId, snapshot);
+              return snapshot;
+            },
+            gateway.getRuntime());
+  }
+}

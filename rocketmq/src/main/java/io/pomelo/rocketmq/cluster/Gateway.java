@@ -1,0 +1,221 @@
+package io.pomelo.rocketmq.cluster;
+
+import io.pomelo.client.cluster.Call;
+import io.pomelo.client.cluster.Callback;
+import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.client.cluster.MessageId;
+import io.pomelo.client.cluster.MetadataCache;
+import io.pomelo.client.consumer.FailureTopics;
+import io.pomelo.client.runtime.ClientRuntime;
+import io.pomelo.client.runtime.PeriodicTask;
+import io.pomelo.protocol.consumer.GetOffsetsRequest;
+import io.pomelo.protocol.consumer.QueueDescription;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.QueueMetadata;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.rocketmq.message.HostAddress;
+import io.pomelo.rocketmq.remoting.RemotingException;
+import io.pomelo.rocketmq.remoting.RemotingRequest;
+import io.pomelo.rocketmq.remoting.ResponseCode;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * The adapter's access to the cluster, as one node of one broker group. The native client behind it
+ * finds leaders and retries, so a node forwards requests whether or not it leads. Used on the event
+ * loop.
+ */
+public final class Gateway {
+  private static final Duration METADATA_REFRESH_INTERVAL = Duration.ofSeconds(1);
+
+  private final ClusterClient cluster;
+  private final MetadataCache metadataCache;
+  private final int nodeId;
+  private final int groupId;
+  private final HostAddress storeHost;
+  private final PeriodicTask metadataRefresh;
+  private final Map<String, List<LocalQueue>> queuesByTopic = new HashMap<>();
+  private long queuesVersion;
+
+  /** {@code storeHost} is the address of this node's RocketMQ port. */
+  public Gateway(
+      ClusterClient cluster,
+      int nodeId,
+      int groupId,
+      HostAddress storeHost,
+      BooleanSupplier hasClients) {
+    this.cluster = cluster;
+    this.nodeId = nodeId;
+    this.groupId = groupId;
+    this.storeHost = storeHost;
+    metadataCache = cluster.getMetadataCache();
+    metadataRefresh =
+        new PeriodicTask(
+            cluster.getRuntime(),
+            METADATA_REFRESH_INTERVAL,
+            () -> {
+              cluster.getMetadataCache().requestRefresh();
+              return hasClients.getAsBoolean();
+            });
+  }
+
+  /** Refreshes the metadata every second, for as long as clients are connected. */
+  public void startMetadataRefresh() {
+    metadataRefresh.ensureScheduled();
+  }
+
+  public ClusterClient getCluster() {
+    return cluster;
+  }
+
+  public ClientRuntime getRuntime() {
+    return cluster.getRuntime();
+  }
+
+  public int getNodeId() {
+    return nodeId;
+  }
+
+  public int getGroupId() {
+    return groupId;
+  }
+
+  public HostAddress getStoreHost() {
+    return storeHost;
+  }
+
+  public long getWallTimeMs() {
+    return getRuntime().getClock().getWallTimeMs();
+  }
+
+  public long getMonotonicNanos() {
+    return getRuntime().getClock().getMonotonicNanos();
+  }
+
+  /** Returns the id of the record at {@code position} in this group's log. */
+  public MessageId getMessageId(long position) {
+    return new MessageId(metadataCache.getMetadata().getClusterId(), groupId, position);
+  }
+
+  public CompletableFuture<ClusterMetadata> loadMetadata() {
+    return startOperation(callback -> metadataCache.loadAny(cluster.getRequestTimeout(), callback));
+  }
+
+  public CompletableFuture<ClusterMetadata> loadLatestMetadata() {
+    return startOperation(
+        callback -> metadataCache.loadLatest(cluster.getRequestTimeout(), callback));
+  }
+
+  /**
+   * Returns metadata that has the topic if it exists. The futures of one topic complete in call
+   * order.
+   */
+  public CompletableFuture<ClusterMetadata> loadMetadataWithTopic(String name) {
+    ClusterMetadata cached = metadataCache.getMetadata();
+    return cached.findTopic(name) != null
+        ? CompletableFuture.completedFuture(cached)
+        : startOperation(
+            callback ->
+                metadataCache.loadTopics(List.of(name), cluster.getRequestTimeout(), callback));
+  }
+
+  /** Returns the topic's queues in this group, by number, or fails with TOPIC_NOT_FOUND. */
+  public CompletableFuture<List<LocalQueue>> loadQueues(String topic) {
+    return loadMetadataWithTopic(topic).thenApply(_ -> listQueues(topic));
+  }
+
+  /** Returns the queue that a request names by its topic and its field {@code queueId}. */
+  public CompletableFuture<LocalQueue> loadQueue(RemotingRequest request) {
+    String topic = request.getTopic();
+    long number = request.getLong("queueId");
+    return loadMetadataWithTopic(topic).thenApply(_ -> getQueue(topic, number));
+  }
+
+  /** Returns a queue of the cached metadata, or throws. */
+  public LocalQueue getQueue(String topic, long number) {
+    List<LocalQueue> queues = listQueues(topic);
+    if (number < 0 || number >= queues.size()) {
+      throw new RemotingException(
+          ResponseCode.INVALID_PARAMETER,
+          "queueId is %d, but topic '%s' has %d queues on broker %s"
+              .formatted(number, topic, queues.size(), BrokerDirectory.formatBrokerName(groupId)));
+    }
+    return queues.get((int) number);
+  }
+
+  /** Like {@link #loadQueues}, with the cached metadata. */
+  public List<LocalQueue> listQueues(String topicName) {
+    ClusterMetadata metadata = metadataCache.getMetadata();
+    if (queuesVersion != metadata.getVersion()) {
+      queuesVersion = metadata.getVersion();
+      queuesByTopic.clear();
+    }
+    return queuesByTopic.computeIfAbsent(topicName, name -> numberQueues(metadata.getTopic(name)));
+  }
+
+  /** Creates a topic with {@code queuesPerGroup} queues in each broker group, unless it exists. */
+  public CompletableFuture<Boolean> createMissingTopic(String name, int queuesPerGroup) {
+    return loadMetadataWithTopic(name)
+        .thenCompose(
+            metadata ->
+                FailureTopics.createMissingTopic(
+                    cluster,
+                    name,
+                    Math.clamp(
+                        (long) queuesPerGroup * metadata.getGroups().size(),
+                        1,
+                        Integer.MAX_VALUE)));
+  }
+
+  /** Repeats an idempotent call until this group's leader answers or the request timeout ends. */
+  public <T> CompletableFuture<T> callLeader(Call<T> call) {
+    return startOperation(
+        callback ->
+            cluster
+                .getGroupLeader(groupId)
+                .sendWithRetries(call, cluster.getRequestTimeout(), callback));
+  }
+
+  /** Sends a call once, to this node's own replica. */
+  public <T> CompletableFuture<T> callLocalReplica(Call<T> call) {
+    return callNode(nodeId, call, cluster.getRequestTimeout());
+  }
+
+  <T> CompletableFuture<T> callNode(int targetNodeId, Call<T> call, Duration timeout) {
+    return startOperation(
+        callback -> cluster.getConnections().sendRequest(targetNodeId, call, timeout, callback));
+  }
+
+  /** Returns the queue's current offsets. {@code consumerGroup} may be empty. */
+  public CompletableFuture<QueueDescription> readOffsets(LocalQueue queue, String consumerGroup) {
+    return callLeader(
+        new Call<>(
+            FrameType.GET_OFFSETS,
+            new GetOffsetsRequest(consumerGroup, queue.topic().layoutVersion(), queue.getQueueId()),
+            QueueDescription::decode));
+  }
+
+  private List<LocalQueue> numberQueues(TopicMetadata topic) {
+    List<QueueMetadata> queues =
+        topic.listQueues(groupId).stream()
+            .sorted(Comparator.comparingInt(QueueMetadata::queueId))
+            .toList();
+    return IntStream.range(0, queues.size())
+        .mapToObj(number -> new LocalQueue(topic, queues.get(number), number))
+        .toList();
+  }
+
+  private static <T> CompletableFuture<T> startOperation(Consumer<Callback<T>> operation) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    operation.accept(Callback.of(future::complete, future::completeExceptionally));
+    return future;
+  }
+}

@@ -1,0 +1,34 @@
+package io.pomelo.rocketmq.cluster;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.consumer.DeliveryEntries;
+import io.pomelo.rocketmq.message.EncodedMessage;
+import io.pomelo.rocketmq.message.RocketMqMessage;
+import io.pomelo.rocketmq.message.StoreLocation;
+
+/** A message that was read from this node's broker group. */
+public record LocatedMessage(RocketMqMessage message, StoreLocation location) {
+  /** Converts the record at {@code index}, which belongs to {@code queue}. */
+  public static LocatedMessage fromRecord(
+      Gateway gateway, LocalQueue queue, ByteBuf buffer, int index, long offset, long position) {
+    return new LocatedMessage(
+        RocketMqMessage.fromRecord(buffer, index, gateway.getMessageId(position)),
+        queue.locateRecord(buffer, index, offset, position, gateway.getStoreHost()));
+  }
+
+  /** Converts the current record of {@code entries}, which iterates over {@code buffer}. */
+  public static LocatedMessage fromEntry(
+      Gateway gateway, LocalQueue queue, ByteBuf buffer, DeliveryEntries entries) {
+    return fromRecord(
+        gateway,
+        queue,
+        buffer,
+        entries.getRecordIndex(),
+        entries.getStartOffset(),
+        entries.getPosition());
+  }
+
+  public EncodedMessage encodeMessage() {
+    return new EncodedMessage(message, location);
+  }
+}

@@ -1,0 +1,155 @@
+package io.pomelo.rocketmq.cluster;
+
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.TopicNames;
+import io.pomelo.rocketmq.remoting.RemotingHeader;
+import io.pomelo.rocketmq.remoting.RemotingResponse;
+import io.pomelo.rocketmq.remoting.RequestCode;
+import io.pomelo.rocketmq.remoting.RequestDispatcher;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The name server: it tells clients which brokers hold a topic's queues, and where they listen. */
+public final class RouteService {
+  public static final String CLUSTER_NAME = "DefaultCluster";
+  public static final int READ_WRITE_PERMISSION = 6;
+
+  private static final int READ_PERMISSION = 4;
+
+  /**
+   * Clients find all brokers through the routes of these names. They are not writable, or a
+   * producer would send along the route of TBW102 to create a topic, with another mapping of keys
+   * to queues.
+   */
+  private static final Set<String> CLUSTER_ROUTE_NAMES = Set.of("TBW102", CLUSTER_NAME);
+
+  /** {@code brokerAddrs} has the master at key 0. */
+  private record BrokerData(String cluster, String brokerName, Map<Integer, String> brokerAddrs) {}
+
+  private record QueueData(String brokerName, int readQueueNums, int writeQueueNums, int perm) {}
+
+  private final Gateway gateway;
+  private final BrokerDirectory brokers;
+
+  public RouteService(Gateway gateway, BrokerDirectory brokers) {
+    this.gateway = gateway;
+    this.brokers = brokers;
+  }
+
+  public void registerHandlers(RequestDispatcher dispatcher) {
+    dispatcher.registerHandler(
+        RequestCode.GET_ROUTEINFO_BY_TOPIC, request -> loadRoute(request.getTopic()));
+    dispatcher.registerHandler(RequestCode.GET_BROKER_CLUSTER_INFO, _ -> describeCluster());
+    dispatcher.registerSynchronousHandler(RequestCode.GET_BROKER_RUNTIME_INFO, _ -> describeNode());
+  }
+
+  private CompletableFuture<RemotingResponse> loadRoute(String topic) {
+    if (CLUSTER_ROUTE_NAMES.contains(topic)) {
+      return gateway
+          .loadMetadata()
+          .thenCompose(metadata -> createRoute(assignQueueCount(metadata, 1), READ_PERMISSION));
+    }
+    return gateway
+        .loadMetadataWithTopic(topic)
+        .thenCompose(
+            metadata -> {
+              // Tools add up a group's lag over the brokers in the route of its retry topic.
+              Map<Integer, Integer> queueCounts =
+                  TopicNames.isRetryTopic(topic) ? assignQueueCount(metadata, 0) : new TreeMap<>();
+              metadata
+                  .getTopic(topic)
+                  .queueRanges()
+                  .forEach(
+                      range ->
+                          queueCounts.merge(range.groupId(), range.queueCount(), Integer::sum));
+              return createRoute(queueCounts, READ_WRITE_PERMISSION);
+            });
+  }
+
+  private static Map<Integer, Integer> assignQueueCount(ClusterMetadata metadata, int queueCount) {
+    Map<Integer, Integer> queueCountsByGroup = new TreeMap<>();
+    metadata.getGroups().forEach(group -> queueCountsByGroup.put(group.groupId(), queueCount));
+    return queueCountsByGroup;
+  }
+
+  private CompletableFuture<RemotingResponse> createRoute(
+      Map<Integer, Integer> queueCountsByGroup, int permission) {
+    List<QueueData> queues = new ArrayList<>();
+    queueCountsByGroup.forEach(
+        (groupId, count) ->
+            queues.add(
+                new QueueData(
+                    BrokerDirectory.formatBrokerName(groupId), count, count, permission)));
+    return loadBrokers(queueCountsByGroup.keySet())
+        .thenApply(
+            brokerList ->
+                RemotingResponse.ofJson(
+                    Map.of(
+                        "brokerDatas",
+                        brokerList,
+                        "queueDatas",
+                        queues,
+                        "filterServerTable",
+                        Map.of())));
+  }
+
+  private CompletableFuture<RemotingResponse> describeCluster() {
+    return gateway
+        .loadMetadata()
+        .thenCompose(metadata -> loadBrokers(assignQueueCount(metadata, 0).keySet()))
+        .thenApply(
+            brokerList -> {
+              Map<String, BrokerData> brokersByName =
+                  brokerList.stream()
+                      .collect(Collectors.toMap(BrokerData::brokerName, Function.identity()));
+              return RemotingResponse.ofJson(
+                  Map.of(
+                      "brokerAddrTable",
+                      brokersByName,
+                      "clusterAddrTable",
+                      Map.of(CLUSTER_NAME, brokersByName.keySet())));
+            });
+  }
+
+  private RemotingResponse describeNode() {
+    return RemotingResponse.ofJson(
+        Map.of(
+            "table",
+            Map.of(
+                "brokerActive",
+                "true",
+                "brokerVersion",
+                Integer.toString(RemotingHeader.VERSION_5_5_1),
+                "brokerVersionDesc",
+                "Pomelo",
+                "nodeId",
+                Integer.toString(gateway.getNodeId()))));
+  }
+
+  private CompletableFuture<List<BrokerData>> loadBrokers(Collection<Integer> groupIds) {
+    List<CompletableFuture<BrokerData>> futures = groupIds.stream().map(this::loadBroker).toList();
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> futures.stream().map(CompletableFuture::resultNow).toList());
+  }
+
+  private CompletableFuture<BrokerData> loadBroker(int groupId) {
+    return brokers
+        .loadAddresses(groupId)
+        .thenApply(
+            addresses ->
+                new BrokerData(
+                    CLUSTER_NAME,
+                    BrokerDirectory.formatBrokerName(groupId),
+                    IntStream.range(0, addresses.size())
+                        .boxed()
+                        .collect(Collectors.toMap(Function.identity(), addresses::get))));
+  }
+}

@@ -1,0 +1,46 @@
+package io.pomelo.rocketmq.consumer;
+
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.rocketmq.cluster.Gateway;
+import io.pomelo.rocketmq.cluster.LocalQueue;
+import io.pomelo.rocketmq.cluster.MessageReader;
+import io.pomelo.rocketmq.remoting.RequestDispatcher;
+import io.pomelo.rocketmq.session.SessionRegistry;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Assembles the services of consumers, and offers their offsets to the administrative requests. */
+public final class ConsumerServices {
+  private final OffsetService offsets;
+  private final LockService locks;
+  private final PullService pulls;
+
+  /** {@code cacheBytes} limits the recent messages that are kept for pulls. */
+  public ConsumerServices(
+      Gateway gateway, SessionRegistry sessions, MessageReader reader, long cacheBytes) {
+    offsets = new OffsetService(gateway, sessions, reader);
+    locks = new LockService(gateway, sessions, offsets);
+    pulls = new PullService(gateway, sessions, reader, offsets, cacheBytes);
+  }
+
+  public void registerHandlers(RequestDispatcher dispatcher) {
+    offsets.registerHandlers(dispatcher);
+    locks.registerHandlers(dispatcher);
+    pulls.registerHandlers(dispatcher);
+  }
+
+  /**
+   * Returns a future that succeeds once the offsets that the group has reported here are durable.
+   */
+  public CompletableFuture<?> flushCommits(String group) {
+    return offsets.flushCommits(group);
+  }
+
+  /** Sets a group's offsets in queues of {@code topic}, and moves its connected members there. */
+  public CompletableFuture<?> resetOffsets(
+      String group, TopicMetadata topic, Map<LocalQueue, Long> newOffsets) {
+    CompletableFuture<?> reset = offsets.resetOffsets(group, topic, newOffsets);
+    newOffsets.keySet().forEach(pulls::wakePulls);
+    return reset;
+  }
+}

@@ -1,0 +1,120 @@
+package io.pomelo.rocketmq.consumer;
+
+import io.pomelo.client.cluster.Call;
+import io.pomelo.client.inspection.LeaderRequests;
+import io.pomelo.client.runtime.PeriodicTask;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.consumer.CommitOffsetsRequest;
+import io.pomelo.protocol.consumer.CommitOffsetsRequest.OffsetCommit;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.rocketmq.cluster.ConcurrencyLimit;
+import io.pomelo.rocketmq.cluster.Gateway;
+import io.pomelo.rocketmq.cluster.LocalQueue;
+import io.pomelo.rocketmq.session.ConsumerData;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Collects the offsets that clients report with every pull, and commits each group's in batches. A
+ * failed batch is dropped, because clients report all their offsets again every 5 s.
+ */
+final class OffsetCommitter {
+  private static final Duration FLUSH_INTERVAL = Duration.ofMillis(500);
+
+  /** The broker may accept one client's commit and not another's, so they are not merged. */
+  private record CommitKey(int queueId, long holderId) {}
+
+  private static final class PendingCommits {
+    final Map<CommitKey, OffsetCommit> commits = new LinkedHashMap<>();
+    final ConcurrencyLimit operations = new ConcurrencyLimit(1);
+    long requiredMetadataVersion;
+  }
+
+  private final Gateway gateway;
+  private final PeriodicTask flushTask;
+  private final Map<String, PendingCommits> pendingByGroup = new HashMap<>();
+
+  OffsetCommitter(Gateway gateway) {
+    this.gateway = gateway;
+    flushTask = new PeriodicTask(gateway.getRuntime(), FLUSH_INTERVAL, this::flushIdleGroups);
+  }
+
+  void addCommit(String group, LocalQueue queue, long holderId, long offset, boolean allowsRewind) {
+    PendingCommits pending = getPending(group);
+    pending.requiredMetadataVersion =
+        Math.max(pending.requiredMetadataVersion, queue.topic().layoutVersion());
+    pending.commits.merge(
+        new CommitKey(queue.getQueueId(), holderId),
+        new OffsetCommit(queue.getQueueId(), holderId, offset, allowsRewind),
+        (earlier, later) ->
+            later.allowsRewind()
+                ? later
+                : new OffsetCommit(
+                    later.queueId(),
+                    later.holderId(),
+                    Math.max(earlier.offset(), later.offset()),
+                    earlier.allowsRewind()));
+  }
+
+  /** Returns a future that succeeds once the group's collected offsets are durable. */
+  CompletableFuture<?> flushCommits(String group) {
+    PendingCommits pending = getPending(group);
+    List<OffsetCommit> commits = List.copyOf(pending.commits.values());
+    pending.commits.clear();
+    return pending.operations.submitOperation(
+        () -> {
+          CompletableFuture<Encodable> result = CompletableFuture.completedFuture(Encodable.EMPTY);
+          for (List<OffsetCommit> part :
+              LeaderRequests.partitionList(commits, CommitOffsetsRequest.MAX_COMMITS)) {
+            result =
+                result.thenCompose(
+                    _ ->
+                        gateway.callLeader(
+                            Call.withEmptyResponse(
+                                FrameType.COMMIT_OFFSETS,
+                                new CommitOffsetsRequest(
+                                    group, pending.requiredMetadataVersion, part))));
+          }
+          return result;
+        });
+  }
+
+  /**
+   * Runs {@code operation} after the group's earlier commits have ended, and before any later one
+   * starts.
+   */
+  <T> CompletableFuture<T> runBetweenCommits(
+      String group, Supplier<CompletableFuture<T>> operation) {
+    var _ = flushCommits(group);
+    return getPending(group).operations.submitOperation(operation);
+  }
+
+  private PendingCommits getPending(String group) {
+    flushTask.ensureScheduled();
+    return pendingByGroup.computeIfAbsent(
+        group,
+        name -> {
+          ConsumerData.checkGroupName(name);
+          return new PendingCommits();
+        });
+  }
+
+  private boolean flushIdleGroups() {
+    pendingByGroup
+        .values()
+        .removeIf(pending -> pending.commits.isEmpty() && pending.operations.isIdle());
+    Map.copyOf(pendingByGroup)
+        .forEach(
+            (group, pending) -> {
+              if (pending.operations.isIdle()) {
+                var _ = flushCommits(group);
+              }
+            });
+    return !pendingByGroup.isEmpty();
+  }
+}

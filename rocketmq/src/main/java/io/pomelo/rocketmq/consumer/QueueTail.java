@@ -1,0 +1,114 @@
+package io.pomelo.rocketmq.consumer;
+
+import io.pomelo.protocol.consumer.QueueDescription;
+import io.pomelo.rocketmq.cluster.LocalQueue;
+import io.pomelo.rocketmq.message.EncodedMessage;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The newest messages of one queue, and the pulls that wait for the next one. */
+final class QueueTail {
+  private final LocalQueue queue;
+
+  /**
+   * From {@link #headIndex} on, the retained messages from {@link #startOffset} to {@link
+   * #endOffset}.
+   */
+  private final List<EncodedMessage> messages = new ArrayList<>();
+
+  private List<Pull> waitingPulls = new ArrayList<>();
+  private int headIndex;
+  private long startOffset;
+  private long endOffset;
+  private long minOffset;
+
+  /** The queue's end at the leader when it was last asked. The local replica can be behind that. */
+  private long leaderEndOffset;
+
+  /** Whether a pull has used this tail since the last {@link #takeUsage}. */
+  private boolean isUsed = true;
+
+  QueueTail(LocalQueue queue, long offset) {
+    this.queue = queue;
+    startOffset = offset;
+    endOffset = offset;
+  }
+
+  LocalQueue getQueue() {
+    return queue;
+  }
+
+  long getEndOffset() {
+    return endOffset;
+  }
+
+  /** Returns the start of the whole queue, when the leader was last asked. */
+  long getMinOffset() {
+    return minOffset;
+  }
+
+  void recordLeaderOffsets(QueueDescription offsets) {
+    minOffset = offsets.startOffset();
+    leaderEndOffset = Math.max(leaderEndOffset, offsets.endOffset());
+  }
+
+  /** Returns whether {@code offset} is valid, and every message from it on is or will be here. */
+  boolean coversOffset(long offset) {
+    return offset >= startOffset && offset <= Math.max(endOffset, leaderEndOffset);
+  }
+
+  /** Returns a view of the messages from {@code offset} on. */
+  List<EncodedMessage> getMessagesFrom(long offset) {
+    isUsed = true;
+    // Offsets are consecutive except around expired messages, so the search rarely moves.
+    int index = Math.clamp(messages.size() - (endOffset - offset), headIndex, messages.size());
+    while (index < messages.size() && messages.get(index).getOffset() < offset) {
+      index++;
+    }
+    return messages.subList(index, messages.size());
+  }
+
+  void addMessage(EncodedMessage message) {
+    messages.add(message);
+  }
+
+  void setEndOffset(long endOffset) {
+    this.endOffset = endOffset;
+  }
+
+  /** Removes and returns the oldest message. */
+  EncodedMessage evictMessage() {
+    EncodedMessage message = messages.set(headIndex++, messages.getLast());
+    startOffset = message.getOffset() + 1;
+    if (2 * headIndex >= messages.size()) {
+      messages.subList(0, headIndex).clear();
+      headIndex = 0;
+    }
+    return message;
+  }
+
+  void addWaitingPull(Pull pull) {
+    waitingPulls.add(pull);
+  }
+
+  /** Returns false if {@code pull} was not waiting here. */
+  boolean removeWaitingPull(Pull pull) {
+    return waitingPulls.remove(pull);
+  }
+
+  List<Pull> takeWaitingPulls() {
+    if (waitingPulls.isEmpty()) {
+      return List.of();
+    }
+    List<Pull> pulls = waitingPulls;
+    waitingPulls = new ArrayList<>(pulls.size());
+    return pulls;
+  }
+
+  /** Returns whether a pull waits here, or has read here since the previous call. */
+  boolean takeUsage() {
+    boolean wasUsed = isUsed || !waitingPulls.isEmpty();
+    isUsed = false;
+    return wasUsed;
+  }
+}

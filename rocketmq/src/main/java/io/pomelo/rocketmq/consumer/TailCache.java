@@ -1,0 +1,216 @@
+package io.pomelo.rocketmq.consumer;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.client.cluster.Call;
+import io.pomelo.client.cluster.NodeListener;
+import io.pomelo.client.runtime.PeriodicTask;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.consumer.CloseStreamRequest;
+import io.pomelo.protocol.consumer.DeliveryEntries;
+import io.pomelo.protocol.consumer.FetchRequest;
+import io.pomelo.protocol.consumer.OpenStreamRequest;
+import io.pomelo.protocol.consumer.QueueDescription;
+import io.pomelo.protocol.consumer.StreamClosed;
+import io.pomelo.protocol.consumer.StreamQueue;
+import io.pomelo.protocol.consumer.UpdateStreamRequest;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.rocketmq.cluster.Gateway;
+import io.pomelo.rocketmq.cluster.LocalQueue;
+import io.pomelo.rocketmq.cluster.LocatedMessage;
+import io.pomelo.rocketmq.message.EncodedMessage;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the queues whose end some consumer has reached, on one delivery stream from the local
+ * replica. Each new message crosses from the replica thread and is converted once, however many
+ * groups pull it, and a pull that finds or awaits it here costs that thread nothing.
+ */
+final class TailCache implements NodeListener {
+  private static final int CREDIT_BYTES = 2 << 20;
+  private static final int NO_STREAM = 0;
+  private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(2);
+
+  /** The heap objects of a cached message, besides its bytes. */
+  private static final int MESSAGE_OVERHEAD_BYTES = 128;
+
+  private final Gateway gateway;
+  private final long maxBytes;
+  private final Consumer<Pull> messageListener;
+  private final Consumer<Pull> failureListener;
+  private final PeriodicTask sweepTask;
+  private final Map<Integer, QueueTail> tailsByQueueId = new HashMap<>();
+
+  /** The tail of each cached message, oldest message first. */
+  private final ArrayDeque<QueueTail> evictionOrder = new ArrayDeque<>();
+
+  private long cachedBytes;
+  private int addedSinceSweepCount;
+  private int streamId = NO_STREAM;
+  private int lastStreamId;
+  private int spentCreditBytes;
+
+  /**
+   * A waiting pull goes to {@code messageListener} when its tail grows, or to {@code
+   * failureListener} when the stream ends.
+   */
+  TailCache(
+      Gateway gateway,
+      long maxBytes,
+      Consumer<Pull> messageListener,
+      Consumer<Pull> failureListener) {
+    this.gateway = gateway;
+    this.maxBytes = maxBytes;
+    this.messageListener = messageListener;
+    this.failureListener = failureListener;
+    sweepTask = new PeriodicTask(gateway.getRuntime(), SWEEP_INTERVAL, this::releaseUnusedTails);
+    gateway.getCluster().getConnections().addListener(this);
+  }
+
+  @Nullable QueueTail findTail(LocalQueue queue) {
+    return tailsByQueueId.get(queue.getQueueId());
+  }
+
+  /** Returns the queue's tail. A new one starts at the end of {@code offsets}. */
+  QueueTail followQueue(LocalQueue queue, QueueDescription offsets) {
+    QueueTail tail = findTail(queue);
+    if (tail == null) {
+      if (streamId == NO_STREAM) {
+        openStream();
+      }
+      tail = new QueueTail(queue, offsets.endOffset());
+      tailsByQueueId.put(queue.getQueueId(), tail);
+      updateStream(List.of(), List.of(new StreamQueue(queue.getQueueId(), 0, offsets.endOffset())));
+      sweepTask.ensureScheduled();
+    }
+    tail.recordLeaderOffsets(offsets);
+    return tail;
+  }
+
+  @Override
+  public void onPush(int nodeId, FrameType type, ByteBuf body) {
+    if (type == FrameType.DELIVER && body.readInt() == streamId) {
+      addEntries(body);
+    } else if (type == FrameType.STREAM_CLOSED) {
+      endStream(StreamClosed.decode(body).streamId());
+    }
+  }
+
+  @Override
+  public void onDisconnected(int nodeId) {
+    if (nodeId == gateway.getNodeId()) {
+      endStream(streamId);
+    }
+  }
+
+  private void openStream() {
+    int openedId = ++lastStreamId;
+    streamId = openedId;
+    spentCreditBytes = 0;
+    var _ =
+        gateway
+            .callLocalReplica(
+                Call.withEmptyResponse(
+                    FrameType.OPEN_STREAM,
+                    new OpenStreamRequest(openedId, FetchRequest.NO_MEMBERSHIP, CREDIT_BYTES)))
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null) {
+                    endStream(openedId);
+                  }
+                });
+  }
+
+  private void updateStream(List<Integer> removedQueueIds, List<StreamQueue> addedQueues) {
+    sendOneWay(
+        FrameType.UPDATE_STREAM,
+        new UpdateStreamRequest(streamId, spentCreditBytes, removedQueueIds, addedQueues));
+    spentCreditBytes = 0;
+  }
+
+  private void endStream(int endedId) {
+    if (endedId != streamId || streamId == NO_STREAM) {
+      return;
+    }
+    sendOneWay(FrameType.CLOSE_STREAM, new CloseStreamRequest(streamId));
+    streamId = NO_STREAM;
+    List<QueueTail> tails = List.copyOf(tailsByQueueId.values());
+    tailsByQueueId.clear();
+    evictionOrder.clear();
+    cachedBytes = 0;
+    tails.forEach(tail -> tail.takeWaitingPulls().forEach(failureListener));
+  }
+
+  private void sendOneWay(FrameType type, Encodable body) {
+    gateway.getCluster().getConnections().sendOneWay(gateway.getNodeId(), type, body);
+  }
+
+  private void addEntries(ByteBuf body) {
+    List<Pull> wokenPulls = new ArrayList<>();
+    for (DeliveryEntries entries = new DeliveryEntries(body); entries.readNext(); ) {
+      if (entries.isRecord()) {
+        spentCreditBytes += MessageRecord.getSize(body, entries.getRecordIndex());
+      }
+      QueueTail tail = tailsByQueueId.get(entries.getQueueId());
+      if (tail == null
+          || tail.getEndOffset() < entries.getStartOffset()
+          || tail.getEndOffset() >= entries.getEndOffset()) {
+        continue;
+      }
+      if (entries.isRecord()) {
+        addMessage(
+            tail,
+            LocatedMessage.fromEntry(gateway, tail.getQueue(), body, entries).encodeMessage());
+      }
+      tail.setEndOffset(entries.getEndOffset());
+      wokenPulls.addAll(tail.takeWaitingPulls());
+    }
+    wokenPulls.forEach(messageListener);
+    while (cachedBytes > maxBytes) {
+      evictMessage();
+    }
+    if (spentCreditBytes >= CREDIT_BYTES / 4) {
+      updateStream(List.of(), List.of());
+    }
+  }
+
+  private void addMessage(QueueTail tail, EncodedMessage message) {
+    tail.addMessage(message);
+    evictionOrder.add(tail);
+    cachedBytes += message.getBytes().length + MESSAGE_OVERHEAD_BYTES;
+    addedSinceSweepCount++;
+  }
+
+  private void evictMessage() {
+    cachedBytes -= evictionOrder.remove().evictMessage().getBytes().length + MESSAGE_OVERHEAD_BYTES;
+  }
+
+  /** Drops the messages and tails that have been here for a whole interval without being needed. */
+  private boolean releaseUnusedTails() {
+    while (evictionOrder.size() > addedSinceSweepCount) {
+      evictMessage();
+    }
+    addedSinceSweepCount = 0;
+    List<Integer> unusedQueueIds = new ArrayList<>();
+    tailsByQueueId.forEach(
+        (queueId, tail) -> {
+          if (!tail.takeUsage()) {
+            unusedQueueIds.add(queueId);
+          }
+        });
+    unusedQueueIds.forEach(tailsByQueueId::remove);
+    if (tailsByQueueId.isEmpty()) {
+      endStream(streamId);
+    } else if (!unusedQueueIds.isEmpty()) {
+      updateStream(unusedQueueIds, List.of());
+    }
+    return !tailsByQueueId.isEmpty();
+  }
+}

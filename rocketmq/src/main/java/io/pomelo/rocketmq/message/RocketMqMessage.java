@@ -1,0 +1,151 @@
+package io.pomelo.rocketmq.message;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.pomelo.client.Message;
+import io.pomelo.client.cluster.MessageId;
+import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.rocketmq.remoting.RemotingException;
+import io.pomelo.rocketmq.remoting.ResponseCode;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A message as RocketMQ models it, in which the tag and the order key are properties. */
+public final class RocketMqMessage {
+  /** The size, magic number and checksum of a batch item, of which clients set only the first. */
+  private static final int BATCH_ITEM_PREFIX_SIZE = 3 * Integer.BYTES;
+
+  private static final int MAX_BATCH_MESSAGES = 1 << 16;
+
+  private final Envelope envelope;
+  private final Map<String, String> properties;
+  private final byte[] body;
+
+  /** Takes ownership of the mutable map {@code properties}. */
+  public RocketMqMessage(Envelope envelope, Map<String, String> properties, byte[] body) {
+    this.envelope = envelope;
+    this.properties = properties;
+    this.body = body;
+  }
+
+  /** Converts the native record at {@code index}, which has the id {@code messageId}. */
+  public static RocketMqMessage fromRecord(ByteBuf buffer, int index, MessageId messageId) {
+    Map<String, String> properties =
+        new LinkedHashMap<>(MessageRecord.getProperties(buffer, index));
+    Envelope envelope = Envelope.tryParse(properties.remove(Envelope.PROPERTY));
+    String tag = MessageRecord.getTag(buffer, index);
+    if (!tag.isEmpty()) {
+      properties.put(MessageProperties.TAGS, tag);
+    }
+    String key = MessageRecord.getKey(buffer, index);
+    if (!key.isEmpty()) {
+      properties.put(MessageProperties.SHARDING_KEY, key);
+      if (envelope == null) {
+        properties.putIfAbsent(MessageProperties.KEYS, key);
+      }
+    }
+    properties.computeIfAbsent(MessageProperties.UNIQUE_KEY, _ -> messageId.toString());
+    if (envelope == null) {
+      envelope =
+          new Envelope(MessageRecord.getCreatedAtMs(buffer, index), HostAddress.UNKNOWN, 0, 0);
+    }
+    return new RocketMqMessage(envelope, properties, MessageRecord.getBody(buffer, index));
+  }
+
+  /**
+   * Returns the messages in the body of a batch.
+   *
+   * <pre>
+   * item: i32 size | i32 0 | i32 0 | i32 flag | i32 + body | i16 + properties
+   * </pre>
+   */
+  public List<RocketMqMessage> splitBatch() {
+    ByteBuf source = Unpooled.wrappedBuffer(body);
+    List<RocketMqMessage> messages = new ArrayList<>();
+    try {
+      do {
+        Limits.checkLimit("batch size", messages.size() + 1L, MAX_BATCH_MESSAGES, "messages");
+        int flag = source.skipBytes(BATCH_ITEM_PREFIX_SIZE).readInt();
+        byte[] itemBody = ByteBufUtil.getBytes(source.readSlice(source.readInt()));
+        String itemProperties = source.readSlice(source.readShort()).toString(UTF_8);
+        messages.add(
+            new RocketMqMessage(
+                new Envelope(envelope.bornAtMs(), envelope.bornHost(), flag, 0),
+                MessageProperties.parseProperties(itemProperties),
+                itemBody));
+      } while (source.isReadable());
+    } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
+      throw new RemotingException(
+          ResponseCode.MESSAGE_ILLEGAL,
+          "message " + messages.size() + " of the batch is truncated or has a negative length");
+    }
+    return messages;
+  }
+
+  public Envelope getEnvelope() {
+    return envelope;
+  }
+
+  public Map<String, String> getProperties() {
+    return properties;
+  }
+
+  /** Returns the property {@code name}, or an empty string. */
+  public String getProperty(String name) {
+    return properties.getOrDefault(name, "");
+  }
+
+  public boolean isTransactional() {
+    return Boolean.parseBoolean(properties.get(MessageProperties.TRANSACTIONAL));
+  }
+
+  /**
+   * Returns the copy to store after a consumer has failed to handle this message of {@code topic}.
+   */
+  public RocketMqMessage createRetryCopy(String topic) {
+    Map<String, String> copied = new LinkedHashMap<>(properties);
+    copied.putIfAbsent(MessageProperties.RETRY_TOPIC, topic);
+    copied.putIfAbsent(
+        MessageProperties.ORIGIN_MESSAGE_ID, getProperty(MessageProperties.UNIQUE_KEY));
+    return new RocketMqMessage(
+        new Envelope(
+            envelope.bornAtMs(),
+            envelope.bornHost(),
+            envelope.flag(),
+            envelope.reconsumeCount() + 1),
+        copied,
+        body);
+  }
+
+  /** Starts the native message. A tag that is too long for a native record stays a property. */
+  public Message.Builder toBuilder(String topic, long dueTimeMs) {
+    Message.Builder builder = Message.builder(topic).body(body);
+    properties.forEach(
+        (name, value) -> {
+          if (name.equals(MessageProperties.SHARDING_KEY)) {
+            builder.key(value);
+          } else if (name.equals(MessageProperties.TAGS)
+              && ByteBufUtil.utf8Bytes(value) <= Limits.MAX_TAG_BYTES) {
+            builder.tag(value);
+          } else if (!name.equals(MessageProperties.WAIT_FOR_STORE)
+              && !name.equals(MessageProperties.DELAY_LEVEL)) {
+            builder.property(name, value);
+          }
+        });
+    builder.property(Envelope.PROPERTY, envelope.formatProperty());
+    return dueTimeMs == MessageRecord.NOT_DELAYED
+        ? builder
+        : builder.deliverAt(Instant.ofEpochMilli(dueTimeMs));
+  }
+
+  byte[] getBody() {
+    return body;
+  }
+}

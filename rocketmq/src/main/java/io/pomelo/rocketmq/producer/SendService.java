@@ -1,0 +1,218 @@
+package io.pomelo.rocketmq.producer;
+
+import io.pomelo.client.CancelResult;
+import io.pomelo.client.Message;
+import io.pomelo.client.Producer;
+import io.pomelo.client.ProducerOptions;
+import io.pomelo.client.SendRefusedException;
+import io.pomelo.client.SendResult;
+import io.pomelo.client.cluster.MessageId;
+import io.pomelo.client.inspection.LeaderRequests;
+import io.pomelo.client.producer.BatchingProducer;
+import io.pomelo.client.producer.StoredMessage;
+import io.pomelo.client.runtime.ClientFuture;
+import io.pomelo.protocol.metadata.TopicNames;
+import io.pomelo.rocketmq.cluster.BrokerDirectory;
+import io.pomelo.rocketmq.cluster.Gateway;
+import io.pomelo.rocketmq.cluster.MessageReader;
+import io.pomelo.rocketmq.message.DueTimes;
+import io.pomelo.rocketmq.message.HostAddress;
+import io.pomelo.rocketmq.message.MessageProperties;
+import io.pomelo.rocketmq.message.RocketMqMessage;
+import io.pomelo.rocketmq.message.StoreLocation;
+import io.pomelo.rocketmq.remoting.RemotingException;
+import io.pomelo.rocketmq.remoting.RemotingRequest;
+import io.pomelo.rocketmq.remoting.RemotingResponse;
+import io.pomelo.rocketmq.remoting.RequestCode;
+import io.pomelo.rocketmq.remoting.RequestDispatcher;
+import io.pomelo.rocketmq.remoting.ResponseCode;
+import io.pomelo.rocketmq.session.SessionRegistry;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Serves sends and recalls. All connections share one native producer, which batches their
+ * messages, keeps them in arrival order, and stores each once however often it has to retry.
+ */
+public final class SendService {
+  private final Gateway gateway;
+  private final BrokerDirectory brokers;
+  private final SessionRegistry sessions;
+  private final Producer producer;
+  private final TransactionRelay transactions;
+  private final RetryService retries;
+
+  public SendService(
+      Gateway gateway,
+      BrokerDirectory brokers,
+      SessionRegistry sessions,
+      MessageReader reader,
+      ProducerOptions options) {
+    this.gateway = gateway;
+    this.brokers = brokers;
+    this.sessions = sessions;
+    producer = new BatchingProducer(gateway.getCluster(), options);
+    transactions = new TransactionRelay(gateway, sessions, reader, options);
+    retries = new RetryService(gateway, reader, producer);
+  }
+
+  public void registerHandlers(RequestDispatcher dispatcher) {
+    for (RequestCode code :
+        List.of(
+            RequestCode.SEND_MESSAGE,
+            RequestCode.SEND_MESSAGE_V2,
+            RequestCode.SEND_BATCH_MESSAGE)) {
+      dispatcher.registerHandler(code, this::handleSend);
+    }
+    dispatcher.registerHandler(RequestCode.RECALL_MESSAGE, this::handleRecall);
+    dispatcher.registerHandler(RequestCode.END_TRANSACTION, transactions::handleDecision);
+    dispatcher.registerHandler(RequestCode.CONSUMER_SEND_MSG_BACK, retries::handleSendBack);
+  }
+
+  private CompletableFuture<RemotingResponse> handleSend(RemotingRequest request) {
+    SendRequest send = SendRequest.decode(request);
+    CompletableFuture<List<SendResult>> results;
+    if (TopicNames.isRetryTopic(send.topic())) {
+      results = retries.storeResentMessage(send).thenApply(List::of);
+    } else {
+      for (RocketMqMessage message : send.messages()) {
+        if (message.isTransactional()) {
+          checkTransaction(send, message);
+          sessions.addProducer(sessions.getSession(request), send.producerGroup());
+        }
+      }
+      results = gateway.loadMetadataWithTopic(send.topic()).thenCompose(_ -> storeMessages(send));
+    }
+    return results.thenCompose(stored -> createResponse(send, stored));
+  }
+
+  private static void checkTransaction(SendRequest send, RocketMqMessage message) {
+    if (send.messages().size() > 1) {
+      throw new RemotingException(
+          ResponseCode.MESSAGE_ILLEGAL, "a batch cannot contain a transactional message");
+    }
+    String checkedGroup = message.getProperty(MessageProperties.PRODUCER_GROUP);
+    if (!checkedGroup.equals(send.producerGroup())) {
+      throw new RemotingException(
+          ResponseCode.MESSAGE_ILLEGAL,
+          "producer group '%s' sent a message with TRAN_MSG=true and PGROUP='%s'; clear TRAN_MSG before forwarding a received message"
+              .formatted(send.producerGroup(), checkedGroup));
+    }
+  }
+
+  private CompletableFuture<List<SendResult>> storeMessages(SendRequest send) {
+    RocketMqMessage first = send.messages().getFirst();
+    if (first.isTransactional()) {
+      return transactions.prepareMessage(send.producerGroup(), convertMessage(send, first));
+    }
+    if (send.messages().size() == 1) {
+      return producer.sendAsync(convertMessage(send, first)).thenApply(List::of);
+    }
+    // Converting checks the limits, so an invalid message refuses its batch before any is sent.
+    List<Message> converted =
+        send.messages().stream().map(message -> convertMessage(send, message)).toList();
+    List<CompletableFuture<SendResult>> results =
+        converted.stream().map(producer::sendAsync).toList();
+    return ClientFuture.afterAll(gateway.getRuntime(), results)
+        .thenApply(_ -> collectResults(results));
+  }
+
+  /** A message with an order key is routed by that key, whatever queue the client selected. */
+  private Message convertMessage(SendRequest send, RocketMqMessage message) {
+    Message.Builder builder =
+        message.toBuilder(
+            send.topic(),
+            DueTimes.computeDueTimeMs(message.getProperties(), gateway.getWallTimeMs()));
+    if (send.queueNumber() >= 0 && message.getProperty(MessageProperties.SHARDING_KEY).isEmpty()) {
+      builder.queue(gateway.getQueue(send.topic(), send.queueNumber()).metadata());
+    }
+    return builder.build();
+  }
+
+  /**
+   * A batch counts as refused only if all its messages were, since the client then sends it again.
+   */
+  private static List<SendResult> collectResults(List<CompletableFuture<SendResult>> results) {
+    List<Throwable> failures =
+        results.stream()
+            .filter(CompletableFuture::isCompletedExceptionally)
+            .map(CompletableFuture::exceptionNow)
+            .toList();
+    if (!failures.isEmpty()
+        && failures.stream().filter(SendRefusedException.class::isInstance).count()
+            < results.size()) {
+      throw new RemotingException(
+          ResponseCode.OUTCOME_UNKNOWN,
+          "%d of the batch's %d messages failed: %s"
+              .formatted(failures.size(), results.size(), failures.getFirst().getMessage()));
+    }
+    return results.stream().map(CompletableFuture::join).toList();
+  }
+
+  private CompletableFuture<RemotingResponse> createResponse(
+      SendRequest send, List<SendResult> results) {
+    CompletableFuture<String> offsetIds =
+        results.size() == 1
+            ? formatOffsetId(results.getFirst())
+            : LeaderRequests.mapEach(results, this::formatOffsetId)
+                .thenApply(ids -> String.join(",", ids));
+    return offsetIds.thenApply(
+        ids -> {
+          RocketMqMessage message = send.messages().getFirst();
+          SendResult result = results.getFirst();
+          Map<String, String> fields = new HashMap<>();
+          fields.put("msgId", ids);
+          fields.put("queueId", Integer.toString(send.queueNumber()));
+          fields.put("queueOffset", Long.toString(StoreLocation.NO_OFFSET));
+          if (message.isTransactional()) {
+            fields.put("transactionId", result.getMessageId());
+          }
+          result
+              .getTimerHandle()
+              .ifPresent(
+                  timerHandle ->
+                      fields.put(
+                          "recallHandle",
+                          new RecallHandle(
+                                  send.topic(),
+                                  BrokerDirectory.formatBrokerName(gateway.getGroupId()),
+                                  timerHandle,
+                                  message.getProperty(MessageProperties.UNIQUE_KEY))
+                              .formatText()));
+          return RemotingResponse.ofFields(fields);
+        });
+  }
+
+  private CompletableFuture<String> formatOffsetId(SendResult result) {
+    MessageId id = ((StoredMessage) result).id();
+    // The message is stored, so nothing may fail its send any more.
+    return brokers
+        .loadStoreHost(id.groupId())
+        .handle(
+            (host, _) ->
+                Objects.requireNonNullElse(host, HostAddress.UNKNOWN)
+                    .formatOffsetMessageId(id.position()));
+  }
+
+  private CompletableFuture<RemotingResponse> handleRecall(RemotingRequest request) {
+    RecallHandle handle = RecallHandle.parse(request.getString("recallHandle"));
+    if (!handle.topic().equals(request.getTopic())) {
+      throw new RemotingException(
+          ResponseCode.ILLEGAL_OPERATION,
+          "the recall handle belongs to topic '%s', not '%s'"
+              .formatted(handle.topic(), request.getTopic()));
+    }
+    return producer
+        .cancelTimerAsync(handle.timerHandle())
+        .thenApply(
+            result ->
+                result == CancelResult.CANCELLED
+                    ? RemotingResponse.ofFields(Map.of("msgId", handle.uniqueKey()))
+                    : RemotingResponse.ofError(
+                        ResponseCode.ILLEGAL_OPERATION,
+                        "message " + handle.uniqueKey() + " is already due"));
+  }
+}

@@ -1,0 +1,197 @@
+package io.pomelo.rocketmq.producer;
+
+import io.pomelo.client.Message;
+import io.pomelo.client.OpenTransaction;
+import io.pomelo.client.ProducerOptions;
+import io.pomelo.client.SendResult;
+import io.pomelo.client.Transaction;
+import io.pomelo.client.TransactionConflictException;
+import io.pomelo.client.TransactionProducer;
+import io.pomelo.client.TransactionState;
+import io.pomelo.client.cluster.MessageId;
+import io.pomelo.client.producer.BatchingTransactionProducer;
+import io.pomelo.client.transaction.TransactionDecider;
+import io.pomelo.rocketmq.cluster.Gateway;
+import io.pomelo.rocketmq.cluster.LocatedMessage;
+import io.pomelo.rocketmq.cluster.MessageReader;
+import io.pomelo.rocketmq.message.MessageProperties;
+import io.pomelo.rocketmq.message.RocketMqMessage;
+import io.pomelo.rocketmq.message.StoreLocation;
+import io.pomelo.rocketmq.remoting.RemotingConnection;
+import io.pomelo.rocketmq.remoting.RemotingException;
+import io.pomelo.rocketmq.remoting.RemotingRequest;
+import io.pomelo.rocketmq.remoting.RemotingResponse;
+import io.pomelo.rocketmq.remoting.ResponseCode;
+import io.pomelo.rocketmq.session.ClientSession;
+import io.pomelo.rocketmq.session.SessionRegistry;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Joins each producer group that has a client on this node with a native transaction producer, and
+ * relays half messages, decisions and the leader's checks between the two.
+ */
+final class TransactionRelay {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TransactionRelay.class);
+
+  private static final int CHECK_TRANSACTION_STATE = 39;
+  private static final int COMMIT = 8;
+  private static final int ROLLBACK = 12;
+
+  /** RocketMQ's minimum age of a checked transaction, on which applications may rely. */
+  private static final long DEFAULT_IMMUNITY_MS = 6000;
+
+  /** A check holds one of its group's limited slots until the client answers, or for this long. */
+  private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(15);
+
+  private final Gateway gateway;
+  private final SessionRegistry sessions;
+  private final MessageReader reader;
+  private final ProducerOptions options;
+  private final TransactionDecider decider;
+  private final Map<String, TransactionProducer> producersByGroup = new HashMap<>();
+  private final Map<String, CompletableFuture<Boolean>> answersByTransactionId = new HashMap<>();
+
+  TransactionRelay(
+      Gateway gateway, SessionRegistry sessions, MessageReader reader, ProducerOptions options) {
+    this.gateway = gateway;
+    this.sessions = sessions;
+    this.reader = reader;
+    this.options = options;
+    decider = new TransactionDecider(gateway.getCluster());
+    sessions.setProducerListener(this::updateProducer);
+  }
+
+  CompletableFuture<List<SendResult>> prepareMessage(String group, Message message) {
+    TransactionProducer producer = producersByGroup.get(group);
+    if (producer == null) {
+      throw new RemotingException(
+          ResponseCode.SERVICE_NOT_AVAILABLE, "the sender has left producer group '" + group + "'");
+    }
+    return producer.prepareAsync(message).thenApply(Transaction::getSendResults);
+  }
+
+  /**
+   * The transaction id names the broker group, which is not this node's if the key routed
+   * elsewhere.
+   */
+  CompletableFuture<RemotingResponse> handleDecision(RemotingRequest request) {
+    String transactionId = request.getString("transactionId");
+    long decision = request.getLong("commitOrRollback");
+    CompletableFuture<Boolean> answer = answersByTransactionId.get(transactionId);
+    if (answer != null) {
+      answer.complete(true);
+    }
+    if (decision != COMMIT && decision != ROLLBACK) {
+      return CompletableFuture.completedFuture(RemotingResponse.EMPTY);
+    }
+    return decider
+        .decideTransaction(transactionId, decision == COMMIT)
+        .whenComplete(
+            (_, failure) -> {
+              // The request is one-way, so the log is the only place to report this.
+              if (failure != null
+                  && failure.getCause() instanceof TransactionConflictException conflict) {
+                LOGGER.warn(
+                    "Ignored a contradicting decision of RocketMQ client {}: {}",
+                    request.getConnection().getRemoteAddress(),
+                    conflict.getMessage());
+              }
+            })
+        .thenApply(_ -> RemotingResponse.EMPTY);
+  }
+
+  /**
+   * A client is connected to every broker of its topics, so each node relays only its own group's
+   * checks.
+   */
+  private void updateProducer(String group) {
+    if (sessions.listProducers(group).isEmpty()) {
+      var _ = Objects.requireNonNull(producersByGroup.remove(group)).closeAsync();
+    } else {
+      producersByGroup.computeIfAbsent(
+          group,
+          _ ->
+              BatchingTransactionProducer.start(
+                  gateway.getCluster(),
+                  options,
+                  group,
+                  this::checkTransaction,
+                  groupId -> groupId == gateway.getGroupId()));
+    }
+  }
+
+  /** Runs on a virtual thread. The client's answer is a request of its own, which decides. */
+  private TransactionState checkTransaction(OpenTransaction check)
+      throws InterruptedException, ExecutionException {
+    long position = Objects.requireNonNull(MessageId.tryParse(check.transactionId())).position();
+    Optional<LocatedMessage> half = callOnEventLoop(() -> reader.findHalfMessage(position));
+    if (half.isPresent()) {
+      long remainingMs =
+          getImmunityMs(half.get().message())
+              - Math.max(0, gateway.getWallTimeMs() - check.preparedAtMs());
+      // A longer immunity is left to a later check.
+      if (remainingMs <= DEFAULT_IMMUNITY_MS) {
+        Thread.sleep(Math.max(0, remainingMs));
+        callOnEventLoop(() -> sendCheck(check, half.get()));
+      }
+    }
+    return TransactionState.UNKNOWN;
+  }
+
+  private <T> T callOnEventLoop(Supplier<CompletableFuture<T>> operation)
+      throws InterruptedException, ExecutionException {
+    return CompletableFuture.completedFuture(operation)
+        .thenComposeAsync(Supplier::get, gateway.getRuntime())
+        .get();
+  }
+
+  private static long getImmunityMs(RocketMqMessage message) {
+    String seconds = message.getProperty(MessageProperties.CHECK_IMMUNITY_SECONDS);
+    return seconds.matches("\\d{1,9}")
+        ? TimeUnit.SECONDS.toMillis(Long.parseLong(seconds))
+        : DEFAULT_IMMUNITY_MS;
+  }
+
+  /** Returns a future of whether a member has answered in time. */
+  private CompletableFuture<Boolean> sendCheck(OpenTransaction check, LocatedMessage half) {
+    List<RemotingConnection> members =
+        sessions.listProducers(check.producerGroup()).stream()
+            .map(ClientSession::getConnection)
+            .filter(RemotingConnection::isWritable)
+            .toList();
+    if (members.isEmpty()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    half.message().getProperties().put(MessageProperties.PRODUCER_GROUP, check.producerGroup());
+    members
+        .get(gateway.getRuntime().getRandom().nextInt(members.size()))
+        .sendOneWay(
+            CHECK_TRANSACTION_STATE,
+            Map.of(
+                "transactionId",
+                check.transactionId(),
+                "topic",
+                half.location().topic(),
+                "commitLogOffset",
+                Long.toString(half.location().position()),
+                "tranStateTableOffset",
+                Long.toString(StoreLocation.NO_OFFSET)),
+            List.of(half.encodeMessage().getBytes()));
+    CompletableFuture<Boolean> answer = new CompletableFuture<>();
+    answersByTransactionId.put(check.transactionId(), answer);
+    gateway.getRuntime().schedule(ANSWER_TIMEOUT, () -> answer.complete(false));
+    return answer.whenComplete(
+        (_, _) -> answersByTransactionId.remove(check.transactionId(), answer));
+  }
+}

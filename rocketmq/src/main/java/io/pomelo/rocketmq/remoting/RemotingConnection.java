@@ -1,0 +1,231 @@
+package io.pomelo.rocketmq.remoting;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's connection, used on its event loop. Requests are dispatched in arrival order. The
+ * frames that one pass of the loop sends share a buffer and a system call.
+ */
+public final class RemotingConnection {
+  /** A connection that holds less than this is served even while a shared budget is exceeded. */
+  private static final int RESERVED_BYTES = 64 << 10;
+
+  /** Above this many unsent bytes, a connection is neither read nor given messages. */
+  private static final int MAX_UNSENT_BYTES = 2 << 20;
+
+  /** The heap objects of an unanswered request. */
+  private static final int REQUEST_OVERHEAD_BYTES = 1024;
+
+  private static final long RESPONSE_TIMEOUT_SECONDS = 10;
+
+  private final Channel channel;
+  private final InetSocketAddress remoteAddress;
+  private final ConnectionBudgets budgets;
+  private final RequestDispatcher dispatcher;
+  private final ArrayDeque<Runnable> blockedTasks = new ArrayDeque<>();
+  private final Map<Integer, CompletableFuture<RemotingResponse>> awaitedResponses =
+      new HashMap<>();
+  private @Nullable ByteBuf output;
+  private long requestBytes;
+  private long unsentBytes;
+  private int lastOpaque;
+
+  private RemotingConnection(
+      Channel channel, ConnectionBudgets budgets, RequestDispatcher dispatcher) {
+    this.channel = channel;
+    this.budgets = budgets;
+    this.dispatcher = dispatcher;
+    remoteAddress =
+        channel.remoteAddress() instanceof InetSocketAddress address
+            ? address
+            : new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+  }
+
+  /** Starts to pass the requests of {@code channel} to {@code dispatcher}. */
+  public static void serveChannel(
+      Channel channel, ConnectionBudgets budgets, RequestDispatcher dispatcher) {
+    channel
+        .pipeline()
+        .addLast(
+            new RemotingDecoder(
+                new RemotingConnection(channel, budgets, dispatcher), budgets.partialFrames()));
+  }
+
+  public InetSocketAddress getRemoteAddress() {
+    return remoteAddress;
+  }
+
+  public boolean isOpen() {
+    return channel.isOpen();
+  }
+
+  public void close() {
+    var _ = channel.close();
+  }
+
+  public void addCloseListener(Runnable listener) {
+    channel.closeFuture().addListener(_ -> listener.run());
+  }
+
+  /** Returns false while large responses must wait for the client to read earlier ones. */
+  public boolean isWritable() {
+    return unsentBytes < RESERVED_BYTES
+        || (unsentBytes < MAX_UNSENT_BYTES && !budgets.responses().isExceeded());
+  }
+
+  /** Runs {@code task} once a connection that is not writable has become so, or has closed. */
+  public void runWhenWritable(Runnable task) {
+    blockedTasks.add(task);
+  }
+
+  public void sendOneWay(int code, Map<String, String> fields, List<byte[]> bodyParts) {
+    sendFrame(
+        HeaderFormat.JSON,
+        createRequestHeader(code, RemotingHeader.ONE_WAY_FLAG, fields),
+        bodyParts);
+  }
+
+  /** Sends a request to the client, and returns its response or an error that reports a timeout. */
+  public CompletableFuture<RemotingResponse> sendRequest(int code, Map<String, String> fields) {
+    RemotingHeader header = createRequestHeader(code, 0, fields);
+    CompletableFuture<RemotingResponse> response = new CompletableFuture<>();
+    awaitedResponses.put(header.opaque(), response);
+    sendFrame(HeaderFormat.JSON, header, List.of());
+    RemotingResponse timeout =
+        RemotingResponse.ofError(
+            ResponseCode.SERVICE_NOT_AVAILABLE,
+            "client "
+                + remoteAddress
+                + " did not answer within "
+                + RESPONSE_TIMEOUT_SECONDS
+                + " s");
+    var _ =
+        channel
+            .eventLoop()
+            .schedule(
+                () -> completeRequest(header.opaque(), timeout),
+                RESPONSE_TIMEOUT_SECONDS,
+                TimeUnit.SECONDS);
+    return response;
+  }
+
+  void handleFrame(HeaderFormat format, RemotingHeader header, byte[] body, int frameSize) {
+    if (header.isResponse()) {
+      completeRequest(
+          header.opaque(),
+          new RemotingResponse(header.code(), header.remark(), header.fields(), List.of(body)));
+      return;
+    }
+    // The callback must not retain the header: a consumer keeps one pull waiting for each queue.
+    // Those pulls have their own limit.
+    int opaque = header.opaque();
+    boolean isOneWay = header.isOneWay();
+    int heldBytes = RequestCode.isPull(header.code()) ? 0 : frameSize + REQUEST_OVERHEAD_BYTES;
+    addRequestBytes(heldBytes);
+    var _ =
+        dispatcher
+            .dispatchRequest(this, header, body)
+            .thenAccept(
+                response -> {
+                  addRequestBytes(-heldBytes);
+                  if (!isOneWay) {
+                    sendResponse(format, opaque, response);
+                  }
+                });
+  }
+
+  void refuseFrame(HeaderFormat format, RemotingHeader header, String reason) {
+    if (!header.isOneWay() && !header.isResponse()) {
+      sendResponse(
+          format,
+          header.opaque(),
+          RemotingResponse.ofError(ResponseCode.SERVICE_NOT_AVAILABLE, reason));
+    }
+  }
+
+  private RemotingHeader createRequestHeader(int code, int flags, Map<String, String> fields) {
+    return new RemotingHeader(code, RemotingHeader.VERSION_5_5_1, ++lastOpaque, flags, "", fields);
+  }
+
+  private void completeRequest(int opaque, RemotingResponse response) {
+    CompletableFuture<RemotingResponse> future = awaitedResponses.remove(opaque);
+    if (future != null) {
+      future.complete(response);
+    }
+  }
+
+  private void sendResponse(HeaderFormat format, int opaque, RemotingResponse response) {
+    sendFrame(
+        format,
+        new RemotingHeader(
+            response.code(),
+            RemotingHeader.VERSION_5_5_1,
+            opaque,
+            RemotingHeader.RESPONSE_FLAG,
+            response.remark(),
+            response.fields()),
+        response.bodyParts());
+  }
+
+  private void sendFrame(HeaderFormat format, RemotingHeader header, List<byte[]> bodyParts) {
+    if (!isOpen()) {
+      return;
+    }
+    if (output == null) {
+      output = channel.alloc().ioBuffer(RESERVED_BYTES / 4);
+    }
+    int start = output.writerIndex();
+    format.writeFrame(output, header, bodyParts);
+    addUnsentBytes(output.writerIndex() - start);
+    if (start == 0) {
+      channel.eventLoop().execute(this::flushOutput);
+    }
+  }
+
+  private void flushOutput() {
+    ByteBuf frames = Objects.requireNonNull(output);
+    output = null;
+    int byteCount = frames.readableBytes();
+    channel
+        .writeAndFlush(frames)
+        .addListener(
+            _ -> {
+              addUnsentBytes(-byteCount);
+              while (isWritable() && !blockedTasks.isEmpty()) {
+                blockedTasks.remove().run();
+              }
+            });
+  }
+
+  private void addRequestBytes(int byteCount) {
+    requestBytes += byteCount;
+    budgets.requests().addBytes(byteCount);
+    updateReading();
+  }
+
+  private void addUnsentBytes(int byteCount) {
+    unsentBytes += byteCount;
+    budgets.responses().addBytes(byteCount);
+    updateReading();
+  }
+
+  /** A paused connection holds bytes of its own, whose release calls this again. */
+  private void updateReading() {
+    boolean mayRead =
+        isWritable() && (requestBytes < RESERVED_BYTES || !budgets.requests().isExceeded());
+    if (channel.config().isAutoRead() != mayRead) {
+      channel.config().setAutoRead(mayRead);
+    }
+  }
+}

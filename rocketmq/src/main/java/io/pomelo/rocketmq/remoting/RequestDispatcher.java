@@ -1,0 +1,97 @@
+package io.pomelo.rocketmq.remoting;
+
+import io.pomelo.client.SendOutcomeUnknownException;
+import io.pomelo.client.SendRefusedException;
+import io.pomelo.client.cluster.RequestException;
+import io.pomelo.protocol.PomeloException;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
+
+/** Passes every request to its handler, and turns failures into responses. */
+public final class RequestDispatcher {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RequestDispatcher.class);
+
+  private final Map<RequestCode, Function<RemotingRequest, CompletableFuture<RemotingResponse>>>
+      handlers = new EnumMap<>(RequestCode.class);
+
+  /** The handler runs on the event loop, and its future must complete there. */
+  public void registerHandler(
+      RequestCode code, Function<RemotingRequest, CompletableFuture<RemotingResponse>> handler) {
+    handlers.put(code, handler);
+  }
+
+  public void registerSynchronousHandler(
+      RequestCode code, Function<RemotingRequest, RemotingResponse> handler) {
+    registerHandler(code, request -> CompletableFuture.completedFuture(handler.apply(request)));
+  }
+
+  /** Returns the cause that a future's dependent stage has wrapped. */
+  public static Throwable unwrapFailure(Throwable failure) {
+    return failure instanceof CompletionException
+        ? Objects.requireNonNullElse(failure.getCause(), failure)
+        : failure;
+  }
+
+  /** Returns a future that never fails. */
+  CompletableFuture<RemotingResponse> dispatchRequest(
+      RemotingConnection connection, RemotingHeader header, byte[] body) {
+    try {
+      RemotingRequest request = new RemotingRequest(connection, header, body);
+      if (LOGGER.isTraceEnabled()) {
+        LOGGER.trace(
+            "{} from {}: {} topic '{}', group '{}'",
+            request.getCode(),
+            connection.getRemoteAddress(),
+            request.getCode().getAction(),
+            request.getTopic(),
+            request.getGroup());
+      }
+      return Objects.requireNonNull(handlers.get(request.getCode()))
+          .apply(request)
+          .exceptionally(RequestDispatcher::convertFailure);
+    } catch (RuntimeException e) {
+      return CompletableFuture.completedFuture(convertFailure(e));
+    }
+  }
+
+  private static RemotingResponse convertFailure(Throwable failure) {
+    return switch (unwrapFailure(failure)) {
+      case RemotingException e ->
+          RemotingResponse.ofError(e.getResponseCode(), String.valueOf(e.getMessage()));
+      case PomeloException e -> RemotingResponse.ofError(selectResponseCode(e), e.getMessage());
+      case JacksonException e ->
+          RemotingResponse.ofError(
+              ResponseCode.INVALID_PARAMETER,
+              "the JSON body is invalid: " + e.getOriginalMessage());
+      case Throwable e -> {
+        LOGGER.error("A RocketMQ request failed unexpectedly", e);
+        yield RemotingResponse.ofError(ResponseCode.SYSTEM_ERROR, e.toString());
+      }
+    };
+  }
+
+  private static int selectResponseCode(PomeloException failure) {
+    if (failure instanceof SendOutcomeUnknownException
+        || (failure instanceof RequestException e && e.isOutcomeUnknown())) {
+      return ResponseCode.OUTCOME_UNKNOWN;
+    }
+    return switch (failure.getErrorCode()) {
+      case TOPIC_NOT_FOUND -> ResponseCode.TOPIC_NOT_EXIST;
+      case INVALID_ARGUMENT, LIMIT_EXCEEDED, MALFORMED_FRAME, CLUSTER_MISMATCH ->
+          failure instanceof SendRefusedException
+              ? ResponseCode.MESSAGE_ILLEGAL
+              : ResponseCode.INVALID_PARAMETER;
+      case SUBSCRIPTION_NOT_FOUND -> ResponseCode.SUBSCRIPTION_GROUP_NOT_EXIST;
+      case SUBSCRIPTION_CONFLICT, TIMER_NOT_FOUND, TRANSACTION_CONFLICT, TRANSACTION_NOT_FOUND ->
+          ResponseCode.ILLEGAL_OPERATION;
+      default -> ResponseCode.SERVICE_NOT_AVAILABLE;
+    };
+  }
+}

@@ -1,0 +1,48 @@
+package io.pomelo.rocketmq.session;
+
+import io.pomelo.protocol.Limits;
+import java.util.HashMap;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+
+/** One consumer in a heartbeat, with the field names of RocketMQ's JSON bodies. */
+public record ConsumerData(
+    String groupName,
+    String consumeType,
+    String messageModel,
+    String consumeFromWhere,
+    Map<String, SubscriptionData> subscriptionTable) {
+  /**
+   * Leaves space for the retry prefix in the 127 bytes that a delivered message has for its topic.
+   */
+  private static final int MAX_GROUP_LENGTH = 120;
+
+  /** Returns {@code name} if a RocketMQ consumer group can have it, or throws. */
+  public static String checkGroupName(String name) {
+    Limits.checkLimit("consumer group name length", name.length(), MAX_GROUP_LENGTH, "characters");
+    Limits.checkName("consumer group", name);
+    return name;
+  }
+
+  static ConsumerData fromJson(JsonNode json) {
+    Map<String, SubscriptionData> subscriptions = new HashMap<>();
+    for (JsonNode element : json.path("subscriptionDataSet")) {
+      SubscriptionData subscription = SubscriptionData.fromJson(element);
+      subscriptions.put(subscription.topic(), subscription);
+    }
+    return new ConsumerData(
+        checkGroupName(json.path("groupName").asString("")),
+        json.path("consumeType").asString(""),
+        json.path("messageModel").asString(""),
+        json.path("consumeFromWhere").asString(""),
+        subscriptions);
+  }
+
+  public boolean isPushConsumer() {
+    return consumeType.equals("CONSUME_PASSIVELY");
+  }
+
+  boolean isClustering() {
+    return messageModel.equalsIgnoreCase("CLUSTERING");
+  }
+}

@@ -1,0 +1,244 @@
+package io.pomelo.rocketmq.session;
+
+import io.pomelo.client.inspection.LeaderRequests;
+import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.metadata.TopicNames;
+import io.pomelo.rocketmq.cluster.Gateway;
+import io.pomelo.rocketmq.remoting.RemotingConnection;
+import io.pomelo.rocketmq.remoting.RemotingException;
+import io.pomelo.rocketmq.remoting.RemotingRequest;
+import io.pomelo.rocketmq.remoting.RemotingResponse;
+import io.pomelo.rocketmq.remoting.RequestCode;
+import io.pomelo.rocketmq.remoting.RequestDispatcher;
+import io.pomelo.rocketmq.remoting.ResponseCode;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The members of producer and consumer groups, as this node sees them. Nothing is replicated: a
+ * consumer sends its heartbeats to every node in its routes, so all of them learn the same members.
+ */
+public final class SessionRegistry {
+  private static final int NOTIFY_CONSUMER_IDS_CHANGED = 40;
+
+  /**
+   * Lets a member's heartbeats reach all brokers before the others ask one of them for the list.
+   */
+  private static final Duration NOTIFICATION_DELAY = Duration.ofMillis(50);
+
+  /** Every client declares this producer group, which only sends retries. */
+  private static final String INNER_PRODUCER_GROUP = "CLIENT_INNER_PRODUCER";
+
+  private static final int MAX_GROUPS_PER_CONNECTION = 1024;
+
+  private final Gateway gateway;
+  private final Map<RemotingConnection, ClientSession> sessions = new HashMap<>();
+  private final Map<String, Set<ClientSession>> consumersByGroup = new HashMap<>();
+  private final Map<String, Set<ClientSession>> producersByGroup = new HashMap<>();
+  private final Set<String> groupsToNotify = new HashSet<>();
+  private java.util.function.Consumer<String> producerListener = _ -> {};
+
+  public SessionRegistry(Gateway gateway) {
+    this.gateway = gateway;
+  }
+
+  public void registerHandlers(RequestDispatcher dispatcher) {
+    dispatcher.registerHandler(RequestCode.HEART_BEAT, this::handleHeartbeat);
+    dispatcher.registerSynchronousHandler(
+        RequestCode.UNREGISTER_CLIENT, this::handleUnregistration);
+    dispatcher.registerSynchronousHandler(
+        RequestCode.GET_CONSUMER_LIST_BY_GROUP, this::listMemberIds);
+    dispatcher.registerSynchronousHandler(
+        RequestCode.CHECK_CLIENT_CONFIG, SessionRegistry::checkFilter);
+  }
+
+  /** {@code listener} receives each producer group whose members have changed. */
+  public void setProducerListener(java.util.function.Consumer<String> listener) {
+    producerListener = listener;
+  }
+
+  /** Returns the session of the request's connection. Call it before the handler's first wait. */
+  public ClientSession getSession(RemotingRequest request) {
+    RemotingConnection connection = request.getConnection();
+    ClientSession session = sessions.get(connection);
+    return session != null ? session : addSession(connection);
+  }
+
+  public List<ClientSession> listConsumers(String group) {
+    return List.copyOf(consumersByGroup.getOrDefault(group, Set.of()));
+  }
+
+  public List<ClientSession> listProducers(String group) {
+    return List.copyOf(producersByGroup.getOrDefault(group, Set.of()));
+  }
+
+  /** Adds a member of a producer group, which may send long before its first heartbeat. */
+  public void addProducer(ClientSession session, String group) {
+    if (session.getProducerGroups().contains(group)) {
+      return;
+    }
+    Limits.checkName("producer group", group);
+    Limits.checkLimit(
+        "the connection's producer group count",
+        session.getProducerGroups().size() + 1L,
+        MAX_GROUPS_PER_CONNECTION,
+        "groups");
+    session.getProducerGroups().add(group);
+    addMember(producersByGroup, group, session);
+    producerListener.accept(group);
+  }
+
+  /** Makes the members of a consumer group rebalance now, instead of within 20 s. */
+  public void requestRebalance(String group) {
+    if (groupsToNotify.add(group)) {
+      gateway
+          .getRuntime()
+          .schedule(
+              NOTIFICATION_DELAY,
+              () -> {
+                groupsToNotify.remove(group);
+                listConsumers(group)
+                    .forEach(
+                        member ->
+                            member
+                                .getConnection()
+                                .sendOneWay(
+                                    NOTIFY_CONSUMER_IDS_CHANGED,
+                                    Map.of("consumerGroup", group),
+                                    List.of()));
+              });
+    }
+  }
+
+  private ClientSession addSession(RemotingConnection connection) {
+    ClientSession session = new ClientSession(connection);
+    sessions.put(connection, session);
+    connection.addCloseListener(
+        () -> {
+          sessions.remove(connection);
+          retainGroups(session, Set.of(), Set.of());
+        });
+    return session;
+  }
+
+  /** A heartbeat lists all groups of its client, and so replaces the previous one. */
+  private CompletableFuture<RemotingResponse> handleHeartbeat(RemotingRequest request) {
+    JsonNode body = request.parseBody();
+    Map<String, ConsumerData> consumers = new HashMap<>();
+    body.path("consumerDataSet")
+        .valueStream()
+        .map(ConsumerData::fromJson)
+        .forEach(consumer -> consumers.put(consumer.groupName(), consumer));
+    Limits.checkLimit(
+        "the connection's consumer group count",
+        consumers.size(),
+        MAX_GROUPS_PER_CONNECTION,
+        "groups");
+    Set<String> producerGroups =
+        body.path("producerDataSet")
+            .valueStream()
+            .map(producer -> producer.path("groupName").asString(""))
+            .filter(group -> !group.equals(INNER_PRODUCER_GROUP))
+            .collect(Collectors.toSet());
+
+    ClientSession session = getSession(request);
+    session.identifyClient(body.path("clientID").asString(""), request.getHeader().version());
+    retainGroups(session, producerGroups, consumers.keySet());
+    consumers.values().forEach(consumer -> addConsumer(session, consumer));
+    producerGroups.forEach(group -> addProducer(session, group));
+    // Consumption works without the controller, so a failure is left to the next heartbeat.
+    return LeaderRequests.runForEach(
+            List.copyOf(consumers.keySet()),
+            group -> gateway.createMissingTopic(TopicNames.getRetryTopic(group), 1))
+        .handle((_, _) -> RemotingResponse.EMPTY);
+  }
+
+  private RemotingResponse handleUnregistration(RemotingRequest request) {
+    ClientSession session = getSession(request);
+    removeProducer(session, request.getString("producerGroup", ""));
+    removeConsumer(session, request.getString("consumerGroup", ""));
+    return RemotingResponse.EMPTY;
+  }
+
+  /**
+   * A consumer that is missing from the list would drop its queues. After an error it keeps them.
+   */
+  private RemotingResponse listMemberIds(RemotingRequest request) {
+    String group = request.getGroup();
+    if (getSession(request).findConsumer(group) == null) {
+      throw new RemotingException(
+          ResponseCode.CONSUMER_NOT_ONLINE,
+          "this connection has sent no heartbeat for consumer group '" + group + "'");
+    }
+    return RemotingResponse.ofJson(
+        Map.of(
+            "consumerIdList",
+            listConsumers(group).stream().map(ClientSession::getClientId).distinct().toList()));
+  }
+
+  private static RemotingResponse checkFilter(RemotingRequest request) {
+    SubscriptionData subscription =
+        SubscriptionData.fromJson(request.parseBody().path("subscriptionData"));
+    TopicFilter.parse(subscription.expressionType(), subscription.subString());
+    return RemotingResponse.EMPTY;
+  }
+
+  private void retainGroups(
+      ClientSession session, Set<String> producerGroups, Set<String> consumerGroups) {
+    for (String group : List.copyOf(session.getProducerGroups())) {
+      if (!producerGroups.contains(group)) {
+        removeProducer(session, group);
+      }
+    }
+    for (String group : List.copyOf(session.getConsumersByGroup().keySet())) {
+      if (!consumerGroups.contains(group)) {
+        removeConsumer(session, group);
+      }
+    }
+  }
+
+  private void addConsumer(ClientSession session, ConsumerData consumer) {
+    if (session.getConsumersByGroup().put(consumer.groupName(), consumer) == null) {
+      addMember(consumersByGroup, consumer.groupName(), session);
+      if (consumer.isClustering()) {
+        requestRebalance(consumer.groupName());
+      }
+    }
+  }
+
+  private void removeConsumer(ClientSession session, String group) {
+    ConsumerData consumer = session.getConsumersByGroup().remove(group);
+    if (consumer != null) {
+      removeMember(consumersByGroup, group, session);
+      if (consumer.isClustering()) {
+        requestRebalance(group);
+      }
+    }
+  }
+
+  private void removeProducer(ClientSession session, String group) {
+    if (session.getProducerGroups().remove(group)) {
+      removeMember(producersByGroup, group, session);
+      producerListener.accept(group);
+    }
+  }
+
+  private static void addMember(
+      Map<String, Set<ClientSession>> membersByGroup, String group, ClientSession session) {
+    membersByGroup.computeIfAbsent(group, _ -> new LinkedHashSet<>()).add(session);
+  }
+
+  private static void removeMember(
+      Map<String, Set<ClientSession>> membersByGroup, String group, ClientSession session) {
+    membersByGroup.computeIfPresent(
+        group, (_, members) -> members.remove(session) && members.isEmpty() ? null : members);
+  }
+}

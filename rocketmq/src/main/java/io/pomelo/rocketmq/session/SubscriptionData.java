@@ -1,0 +1,19 @@
+package io.pomelo.rocketmq.session;
+
+import tools.jackson.databind.JsonNode;
+
+/**
+ * One topic of a consumer, with the field names of RocketMQ's JSON bodies.
+ *
+ * @param subVersion increases when the expression changes, and at each rebalance
+ */
+public record SubscriptionData(
+    String topic, String expressionType, String subString, long subVersion) {
+  static SubscriptionData fromJson(JsonNode json) {
+    return new SubscriptionData(
+        json.path("topic").asString(""),
+        json.path("expressionType").asString(""),
+        json.path("subString").asString(""),
+        json.path("subVersion").asLong(0));
+  }
+}
