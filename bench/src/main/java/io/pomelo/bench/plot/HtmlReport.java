@@ -41,6 +41,7 @@ public final class HtmlReport {
             .addFragment(
                 "<table><tr><th>Run<th>Groups<th>Queues<th>Body<th>Messages/s<th>Ack p99<th>Delivery p99<th>Violations<th>Verdict");
     runs.forEach(run -> addRow(page, run));
+    page.addFragment("</table>");
     for (Plot plot : Plot.values()) {
       plot.renderSvg(runs).ifPresent(page::addFragment);
     }

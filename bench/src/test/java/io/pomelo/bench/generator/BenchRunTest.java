@@ -8,6 +8,7 @@ import io.pomelo.bench.checker.SendOutcome;
 import io.pomelo.bench.checker.ViolationType;
 import io.pomelo.bench.report.BenchReport;
 import io.pomelo.bench.workload.WorkloadFiles;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -196,6 +197,45 @@ class BenchRunTest {
       assertThat(run.awaitReport().outages())
           .containsOnlyOnce(new OutageInterval(null, 1700000000000L, 1700000005000L));
     }
+  }
+
+  @Test
+  void closedLoopIgnoresTheRateAndWaitsForSlowConsumers() throws Exception {
+    // 64 bodies of 1 MiB are the lag limit.
+    String workload = ONE_CALLER.replace("{name: stock}", "{name: stock, handler-time: 10ms}");
+    RunOptions options =
+        createOptions(workload)
+            .rate(1)
+            .duration(Duration.ofSeconds(100))
+            .bodySize(1 << 20)
+            .saturate(true);
+    try (BenchRun run = BenchRun.start(driver, options)) {
+      run.awaitAcknowledgements(200);
+      run.stopSending();
+      BenchReport report = run.awaitReport();
+      assertThat(report.run().hasOfferedRate()).isFalse();
+      assertThat(report.limitFailures()).isEmpty();
+      assertThat(report.counts().delivered()).isEqualTo(report.counts().acknowledged());
+      assertThat(report.windows()).allMatch(window -> window.maxLag() < 2 * 64);
+    }
+  }
+
+  @Test
+  void failsTheLimitsIfThePreloadTimeIsTooShort() throws Exception {
+    stallFirstSend();
+    BenchReport report =
+        BenchRun.runWorkload(
+            driver, createOptions(ONE_CALLER + "timers: {count: 1000, preload-time: 500ms}"));
+    assertThat(report.limitFailures())
+        .anyMatch(
+            failure -> failure.endsWith("of 1000 timers were stored within the preload time"));
+  }
+
+  @Test
+  void cleansUpIfTheSetUpMissesTheStartTime() {
+    assertThatThrownBy(() -> BenchRun.start(driver, createOptions(ONE_CALLER).startAtMs(0)))
+        .isInstanceOf(IOException.class)
+        .hasMessageEndingWith("after the start time 1970-01-01T00:00:00Z");
   }
 
   private void stallFirstSend() {

@@ -2,6 +2,9 @@ package io.pomelo.bench.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pomelo.bench.report.BenchReport.PreloadReport;
+import io.pomelo.bench.report.BenchReport.RestartReport;
+import io.pomelo.bench.workload.Workload.Thresholds;
 import io.pomelo.bench.workload.WorkloadFiles;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -35,6 +38,34 @@ class LimitsVerdictTest {
   void failsOnViolationsAndFailedSends() {
     assertThat(findFailures(AT_THE_LIMITS, 3, 2))
         .containsExactly("2 promise violations", "3 failed sends");
+  }
+
+  @Test
+  void appliesTheStormsLimitsOnlyToPlainSends() {
+    Thresholds thresholds = WorkloadFiles.loadWorkload("check-back-storm").thresholds();
+    assertThat(LimitsVerdict.findFailures(List.of(createWindow(99, 999, 99, 0)), thresholds, 0, 0))
+        .hasSize(3)
+        .allMatch(failure -> failure.startsWith("event_"));
+  }
+
+  @Test
+  void limitsTheBurstAndTheResolution() {
+    Thresholds thresholds = WorkloadFiles.loadWorkload("timer-burst").thresholds();
+    PreloadReport late = new PreloadReport(9, 9, 1, 1, new Percentiles(1, 1, 1, 1, 5_001));
+    assertThat(
+            LimitsVerdict.findScenarioFailures(
+                late, new RestartReport(0, 0, 1, 5_001.0), thresholds))
+        .containsExactly(
+            "burst_lateness_ms max is 5001.0 ms, above 5s", "resolution_ms is 5001.0 ms, above 5s");
+    assertThat(
+            LimitsVerdict.findScenarioFailures(null, new RestartReport(0, 0, 1, null), thresholds))
+        .singleElement()
+        .asString()
+        .contains("still open");
+    assertThat(
+            LimitsVerdict.findScenarioFailures(
+                null, new RestartReport(0, 0, 1, 5_000.0), thresholds))
+        .isEmpty();
   }
 
   private static List<String> findFailures(

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,6 +99,37 @@ class WorkloadFilesTest {
         .hasMessageContaining("non-breaking space");
     assertThatThrownBy(() -> WorkloadFiles.parseWorkload("w.yaml", "- ".repeat(200_000)))
         .hasMessageContaining("nested too deeply");
+  }
+
+  @Test
+  void inheritsTopLevelKeysAndNamesTheirSourceInErrors() {
+    Workload workload = WorkloadFiles.parseWorkload("w.yaml", "extends: timer-burst\nrate: 7");
+    assertThat(workload.rate()).isEqualTo(7);
+    assertThat(workload.flows()).isEqualTo(WorkloadFiles.loadWorkload("flash-sale").flows());
+    assertThatThrownBy(
+            () ->
+                WorkloadFiles.parseWorkload(
+                    "w.yaml", "extends: check-back-storm\nflows: [{steps: [{type: event}]}]"))
+        .hasMessageMatching(
+            "check-back-storm line \\d+: producer-restart: needs a flow with a transaction step");
+  }
+
+  @Test
+  void scalesTheBurstAndThePreloadTimeWithTheTimerCount() {
+    TimerPreload preload = WorkloadFiles.loadWorkload("timer-burst").timerPreload();
+    assertThat(preload.withCount(60_000_000).burstCount()).isEqualTo(3_000_000);
+    assertThat(preload.withCount(6_000_000).burstCount()).isEqualTo(300_000);
+    assertThat(preload.scaleTime(30_000_000)).isEqualTo(preload.time().dividedBy(2));
+    assertThat(preload.scaleTime(1)).isEqualTo(Duration.ofSeconds(5));
+  }
+
+  @Test
+  void loadsTheWorkloadOfEveryBenchmarkCase() throws IOException {
+    try (Stream<Path> files = Files.list(Path.of("../benchmarks/workloads"))) {
+      assertThat(files.map(file -> WorkloadFiles.loadWorkload(file.toString())))
+          .isNotEmpty()
+          .allMatch(workload -> workload.rate() > 0);
+    }
   }
 
   @Test

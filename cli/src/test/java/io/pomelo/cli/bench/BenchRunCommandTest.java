@@ -79,6 +79,10 @@ class BenchRunCommandTest {
   @ParameterizedTest
   @CsvSource({
     "flashsale,--seed=1,neither a file nor one of flash-sale",
+    "plain,--timers=5,needs the key",
+    "plain,--shard=0/2,--shard needs --start-at",
+    "plain,--start-at=1800000000,is in the past",
+    "timer-burst,--duration=30s,must be above 30s",
     "plain,--rate=0,rate 0 must be from 1",
     "plain,--duration=0s,duration 0s must be above 0",
     "plain,--duration=30,followed by one of the units",
