@@ -24,10 +24,10 @@ trap end_measurement EXIT
 trap 'exit 130' INT TERM
 
 # Usage: measure_run LABEL WORKLOAD [--OPTION=VALUE...]
-# SHARDS generator processes share the run. If BACKGROUND_WORKLOAD is set, another process runs it
-# over the same period.
+# SHARDS generator processes share the run. If BACKGROUND_WORKLOAD is set, BACKGROUND_SHARDS more
+# run it over the same period.
 measure_run() {
-  local label=$1 workload=$2 status=0 background_pid=
+  local label=$1 workload=$2 status=0
   begin_measurement "$label" "${@:3}"
   "$pomelo" cluster start --directory "$work_directory/cluster" "${cluster_options[@]}" >/dev/null 2>>"$result.log" ||
     { cat "$result.log" >&2 && exit 1; }
@@ -37,18 +37,18 @@ measure_run() {
   fi
   options+=("${common_options[@]}")
   if [ -n "${BACKGROUND_WORKLOAD:-}" ]; then
-    start_generator "$result-background" run "$BACKGROUND_WORKLOAD" "${common_options[@]}"
-    background_pid=$!
+    start_shards "$result-background" "$BACKGROUND_SHARDS" "$BACKGROUND_WORKLOAD" "${common_options[@]}"
   fi
   if [ -n "${SHARDS:-}" ]; then
-    run_shards "$workload" || status=$?
+    start_shards "$result" "$SHARDS" "$workload" "${options[@]}"
+    merge_shards "$result" || status=$?
   else
     start_generator "$result" run "$workload" "${options[@]}"
     wait $! || status=$?
   fi
   print_summary "$label" "$result" "$status"
-  if [ -n "$background_pid" ]; then
-    wait "$background_pid" && status=0 || status=$?
+  if [ -n "${BACKGROUND_WORKLOAD:-}" ]; then
+    merge_shards "$result-background" && status=0 || status=$?
     print_summary "$label-background" "$result-background" "$status"
   fi
   end_measurement
@@ -70,7 +70,7 @@ begin_measurement() {
   "$pomelo" --version >/dev/null # Builds before anything is measured.
   mkdir -p "$RESULT_DIRECTORY" "$DATA_DIRECTORY"
   result=$RESULT_DIRECTORY/${1//[^[:alnum:]._-]/_}
-  rm -f "$result".{json,html,txt,log} "$result"-{shard-*,background}.*
+  rm -f "$result".{json,html,txt,log} "$result"-{shard-*,background*}.*
   work_directory=$(mktemp -d "$DATA_DIRECTORY/pomelo-benchmark-XXXXXX")
   select_options "${@:2}"
   # CLUSTER_OPTIONS is unquoted so that it can hold several options.
@@ -78,6 +78,7 @@ begin_measurement() {
     --memory-budget "${MEMORY_BUDGET:-4GiB}" --disk-budget "${DISK_BUDGET:-8GiB}" ${CLUSTER_OPTIONS:-})
   "${generator_prefix[@]}" "$benchmark_directory/sample-nodes" "$work_directory" >"$result.csv" &
   background_pids=($!)
+  shard_pids=()
 }
 
 end_measurement() {
@@ -113,14 +114,19 @@ start_generator() {
   background_pids+=($!)
 }
 
-run_shards() {
-  local index pids=()
-  for ((index = 0; index < SHARDS; index++)); do
-    start_generator "$result-shard-$index" run "$1" --shard "$index/$SHARDS" "${options[@]}"
-    pids+=($!)
+# Usage: start_shards RESULT COUNT WORKLOAD [OPTION...]
+start_shards() {
+  local index
+  for ((index = 0; index < $2; index++)); do
+    start_generator "$1-shard-$index" run "${@:3}" --shard "$index/$2"
+    shard_pids+=($!)
   done
-  wait "${pids[@]}" # The merge fails if a shard has.
-  start_generator "$result" merge "$result"-shard-*.json
+}
+
+# Usage: merge_shards RESULT
+merge_shards() {
+  wait "${shard_pids[@]}" || true # The merge fails if a shard has.
+  start_generator "$1" merge "$1"-shard-*.json
   wait $!
 }
 
