@@ -1,5 +1,6 @@
 package io.pomelo.bench.generator;
 
+import io.pomelo.bench.report.CountMetric;
 import java.time.Duration;
 
 /**
@@ -11,6 +12,9 @@ final class LagLimiter {
   // pause of a consumer does not idle the broker.
   private static final long MAX_LAG_COUNT = 200_000;
   private static final long MAX_LAG_BYTES = 64 << 20;
+
+  /** Slow consumers get a lower limit, or the backlog would make their timers late. */
+  private static final Duration MAX_LAG_TIME = Duration.ofMillis(500);
 
   /** Reading the lag takes a lock of every recording thread, so it is not read for each step. */
   private static final int CHECKS_PER_LIMIT = 128;
@@ -33,11 +37,20 @@ final class LagLimiter {
     boolean checksLag = stepCount++ % stepsPerCheck == 0;
     while (context.timeline().getNowNanos() < context.timeline().getEndNanos()) {
       if (!checksLag
-          || (context.measurements().getLag() <= maxLag && !context.sendingSuspended().get())) {
+          || (context.measurements().getLag() <= computeLimit()
+              && !context.sendingSuspended().get())) {
         return true;
       }
       Thread.sleep(POLL_INTERVAL);
     }
     return false;
+  }
+
+  private double computeLimit() {
+    double deliveredCount =
+        (double) context.measurements().getTotalCount(CountMetric.DELIVERED)
+            / context.options().consumerGroups.size();
+    long elapsedNanos = context.timeline().getNowNanos() - context.timeline().getStartNanos();
+    return Math.min(maxLag, deliveredCount * MAX_LAG_TIME.toNanos() / Math.max(1, elapsedNanos));
   }
 }

@@ -225,7 +225,8 @@ class BenchRunTest {
     stallFirstSend();
     BenchReport report =
         BenchRun.runWorkload(
-            driver, createOptions(ONE_CALLER + "timers: {count: 1000, preload-time: 500ms}"));
+            driver,
+            createOptions(ONE_CALLER + "timers: {count: 1000, queues: 1, preload-time: 500ms}"));
     assertThat(report.limitFailures())
         .anyMatch(
             failure -> failure.endsWith("of 1000 timers were stored within the preload time"));
