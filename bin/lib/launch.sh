@@ -13,6 +13,10 @@ jvm_options=(
 # Page faults of a growing heap would slow the load generator and count as broker latency.
 generator_jvm_options=(-XX:+UseZGC -XX:InitialRAMPercentage=25 -XX:ErgoHeapSizeLimit=8g
   -XX:+AlwaysPreTouch -XX:-ZUncommit)
+# Carrier threads on every core would compete with the generator's event loops and pacers.
+if command -v nproc >/dev/null; then
+  generator_jvm_options+=("-Djdk.virtualThreadScheduler.parallelism=$(($(nproc) / 2 + 1))")
+fi
 
 # Patterns for everything that the jars are built from.
 source_paths="pom.xml */pom.xml */src/main"

@@ -45,12 +45,13 @@ final class QueueTails {
   void prefetchTails(Prefetch prefetch) {
     prefetch.loadElements(lastChunkIds);
     prefetch.loadElements(startOffsets);
+prefetch.loadElements(rings);
     for (int i = 0; i < prefetch.getCount(); i++) {
       int queueId = prefetch.getQueueId(i);
       if (!isEmpty(queueId)) {
-        prefetch.consume(
-            pool.loadWord(
-                ChunkPool.getAddress(lastChunkIds[queueId], catalog.getEndOffset(queueId))));
+long offset = catalog.getEndOffset(queueId);
+// Both loads, because a branch on the chunk boundary would be mispredicted.
+prefetch.consume(getChunkId(queueId, offset) + pool.loadWord(ChunkPool.getAddress(lastChunkIds[queueId], offset)));
       }
     }
   }
