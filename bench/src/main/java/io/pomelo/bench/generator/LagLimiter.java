@@ -51,6 +51,7 @@ final class LagLimiter {
         (double) context.measurements().getTotalCount(CountMetric.DELIVERED)
             / context.options().consumerGroups.size();
     long elapsedNanos = context.timeline().getNowNanos() - context.timeline().getStartNanos();
-    return Math.min(maxLag, deliveredCount * MAX_LAG_TIME.toNanos() / Math.max(1, elapsedNanos));
+    return Math.min(
+        (double) maxLag, deliveredCount * MAX_LAG_TIME.toNanos() / Math.max(1, elapsedNanos));
   }
 }
