@@ -7,18 +7,26 @@ import java.util.OptionalLong;
 
 /** Decides, for one term of leadership, when to fire timers and to split coarse buckets. */
 final class TimerProposer {
+  /**
+   * Does not apply to a burst, whose commands are frequent so that each occupies apply only
+   * briefly.
+   */
   private static final long FIRE_INTERVAL_MS = 5;
 
   /** An idle replica is polled this often. A longer pause does not make the next command larger. */
   private static final long MAX_CREDITED_MS = 10;
 
-  // The firing rate rises linearly with the lateness of the first timer.
+  // The firing rate rises with the fourth power of the first timer's lateness: a burst leaves most
+  // of the replica thread to live traffic until the deadline nears.
   private static final long MIN_TIMERS_PER_MS = 1000;
   private static final long MAX_TIMERS_PER_MS = 3000;
   private static final long MAX_RATE_LATENESS_MS = 3000;
 
-  /** Pipelining keeps the rate independent of the commit latency, up to 40 ms. */
-  private static final int MAX_UNAPPLIED_FIRE_COMMANDS = 8;
+  // The window of proposed, unapplied timers rises with the eighth power. At its minimum, firing
+  // slows down once commits take 12 ms; at its maximum, once they take 80 ms.
+  private static final long MIN_WINDOW_TIMERS = 12_000;
+  private static final long MAX_WINDOW_TIMERS = 240_000;
+  private static final int MIN_COMMANDS_PER_WINDOW = 8;
 
   private static final long SPLIT_LEAD_MS = Duration.ofMinutes(30).toMillis();
   private static final long URGENT_SPLIT_LEAD_MS = Duration.ofMinutes(2).toMillis();
@@ -28,13 +36,22 @@ final class TimerProposer {
   private final ScheduleStore store;
   private long lastFireMs;
   private long lastSplitMs;
-  private int unappliedFireCount;
+  private long unappliedTimerCount;
+
+  // A token bucket of timers.
+  private long tokenCount;
+  private long refillMs;
+
+  /** Whether the latest applied command has reached its count. */
+  private boolean isBurst;
+
   private boolean hasUnappliedSplit;
 
   TimerProposer(BrokerContext context, ScheduleStore store, long monotonicMs) {
     this.context = context;
     this.store = store;
     lastFireMs = monotonicMs - FIRE_INTERVAL_MS;
+    refillMs = lastFireMs;
     lastSplitMs = monotonicMs - SPLIT_INTERVAL_MS;
   }
 
@@ -46,8 +63,9 @@ final class TimerProposer {
     }
   }
 
-  void onFireApplied() {
-    unappliedFireCount--;
+  void onFireApplied(FireCommand command, long firedCount) {
+    unappliedTimerCount -= command.maxCount();
+    isBurst = firedCount == command.maxCount();
   }
 
   void onSplitApplied() {
@@ -55,25 +73,37 @@ final class TimerProposer {
   }
 
   private void proposeFire(long monotonicMs, long majorityTimeMs) {
-    long elapsedMs = monotonicMs - lastFireMs;
-    if (elapsedMs < FIRE_INTERVAL_MS || unappliedFireCount == MAX_UNAPPLIED_FIRE_COMMANDS) {
+    if (!isBurst && monotonicMs - lastFireMs < FIRE_INTERVAL_MS) {
       return;
     }
     OptionalLong earliestDueMs = store.findEarliestDueMs(majorityTimeMs);
     // Firing also deletes expired history, which must not keep its disk space until the next timer.
     if (earliestDueMs.isEmpty()
-        && (unappliedFireCount > 0 || !store.hasExpiredHistory(majorityTimeMs))) {
+        && (unappliedTimerCount > 0 || !store.hasExpiredHistory(majorityTimeMs))) {
       return;
     }
     long latenessMs =
         Math.min(majorityTimeMs - earliestDueMs.orElse(majorityTimeMs), MAX_RATE_LATENESS_MS);
-    long timersPerMs =
-        MIN_TIMERS_PER_MS
-            + (MAX_TIMERS_PER_MS - MIN_TIMERS_PER_MS) * latenessMs / MAX_RATE_LATENESS_MS;
-    int maxCount = (int) (timersPerMs * Math.min(elapsedMs, MAX_CREDITED_MS));
-    context.proposer().proposeCommand(FireCommand.TYPE, new FireCommand(majorityTimeMs, maxCount));
-    unappliedFireCount++;
-    lastFireMs = monotonicMs;
+    double urgency = StrictMath.pow((double) latenessMs / MAX_RATE_LATENESS_MS, 4);
+    long timersPerMs = interpolateValue(MIN_TIMERS_PER_MS, MAX_TIMERS_PER_MS, urgency);
+    long windowTimers = interpolateValue(MIN_WINDOW_TIMERS, MAX_WINDOW_TIMERS, urgency * urgency);
+    tokenCount =
+        Math.min(
+            tokenCount + timersPerMs * (monotonicMs - refillMs), timersPerMs * MAX_CREDITED_MS);
+    refillMs = monotonicMs;
+    int maxCount = (int) Math.min(tokenCount, windowTimers / MIN_COMMANDS_PER_WINDOW);
+    if (maxCount > 0 && unappliedTimerCount + maxCount <= windowTimers) {
+      context
+          .proposer()
+          .proposeCommand(FireCommand.TYPE, new FireCommand(majorityTimeMs, maxCount));
+      unappliedTimerCount += maxCount;
+      tokenCount -= maxCount;
+      lastFireMs = monotonicMs;
+    }
+  }
+
+  private static long interpolateValue(long minimum, long maximum, double fraction) {
+    return minimum + (long) ((double) (maximum - minimum) * fraction);
   }
 
   private void proposeSplit(long monotonicMs, long majorityTimeMs) {

@@ -187,13 +187,14 @@ public final class TimerService implements BrokerComponent {
 
   private boolean applyFire(Command command) {
     FireCommand fire = FireCommand.decode(command.body().duplicate());
+    long pendingCount = store.getPendingCount();
     if (!queueTable.hasCapacity()
         || !store.hasCapacity()
         || !store.tryFireTimers(fire.throughMs(), fire.maxCount(), queueTable::publishMessage)) {
       return false;
     }
     if (timerProposer != null) {
-      timerProposer.onFireApplied();
+      timerProposer.onFireApplied(fire, pendingCount - store.getPendingCount());
     }
     return true;
   }

@@ -24,6 +24,9 @@ final class WriteBackCache {
   private static final int MAX_WRITING_BATCHES = 2;
   private static final int MAX_BATCH_FILES = 32;
 
+  /** Bounds the copying in one poll. A batch ends with the file that reaches this count. */
+  private static final int MAX_BATCH_ENTRIES = 16_384;
+
   private final QueueDirectory directory;
   private final QueueCatalog catalog;
   private final QueueLimits limits;
@@ -146,7 +149,8 @@ final class WriteBackCache {
       return;
     }
     List<FileAppend> batch = new ArrayList<>();
-    while (batch.size() < MAX_BATCH_FILES) {
+    int entryCount = 0;
+    while (batch.size() < MAX_BATCH_FILES && entryCount < MAX_BATCH_ENTRIES) {
       boolean needsMemory =
           pool.getUsedBytes() - evictableBytes - writingBytes > limits.getWriteThresholdBytes();
       int queueId = scheduler.startWrite(journal.getEndOffset(), needsMemory);
@@ -155,6 +159,7 @@ final class WriteBackCache {
       }
       FileAppend append = planWrite(queueId);
       writingBytes += WrittenRange.of(append).memoryBytes();
+      entryCount += append.entries().getCount();
       batch.add(append);
     }
     if (!batch.isEmpty()) {

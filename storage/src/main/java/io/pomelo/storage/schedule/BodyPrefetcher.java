@@ -33,10 +33,12 @@ final class BodyPrefetcher {
   /** The position and size of each body that awaits its read. */
   private final LongArrayQueue missingBodies = new LongArrayQueue();
 
-  private final long startMs;
-  private final double bodiesPerMs;
-  private long allowedBodyCount;
-  private long requestedBodyCount;
+  private final long deadlineMs;
+  private long latestCallMs;
+
+  /** How many more bodies may be requested now; it may be negative. */
+  private double allowedBodyCount;
+
   private int inFlightCount;
 
   BodyPrefetcher(
@@ -51,10 +53,8 @@ final class BodyPrefetcher {
     eventReader =
         new EventReader(
             queues, bucket.getQueueId(), bucket.getReplayOffset(), this::collectMissingBodies);
-    startMs = nowMs;
-    bodiesPerMs =
-        (double) countUncopiedBodies(bucket, bodies)
-            / Math.max(1, PACED_SHARE * (double) (bucket.getStartMs() - RESERVE_MS - nowMs));
+    latestCallMs = nowMs;
+    deadlineMs = nowMs + (long) (PACED_SHARE * (double) (bucket.getStartMs() - RESERVE_MS - nowMs));
   }
 
   static long countUncopiedBodies(Bucket bucket, TimerBodyStore bodies) {
@@ -64,10 +64,19 @@ final class BodyPrefetcher {
   /** Does a bounded amount of the work that is due at {@code nowMs}. */
   void advancePrefetch(long nowMs) {
     if (bodies.advanceLoad(bucket.getStartMs())) {
-      allowedBodyCount =
-          nowMs >= bucket.getStartMs() - RESERVE_MS
-              ? Long.MAX_VALUE
-              : (long) (bodiesPerMs * (double) Math.max(0, nowMs - startMs));
+      // The rate follows the remaining count, because the bucket may still be growing.
+      double remainingCount =
+          (double)
+              Math.min(
+                  countUncopiedBodies(bucket, bodies),
+                  eventReader.countRemainingEvents() + missingBodies.size() / 2);
+      allowedBodyCount +=
+          nowMs >= deadlineMs
+              ? Double.POSITIVE_INFINITY
+              : remainingCount
+                  * (double) Math.max(0, nowMs - latestCallMs)
+                  / (double) (deadlineMs - Math.min(nowMs, latestCallMs));
+      latestCallMs = nowMs;
       startReads();
     }
   }
@@ -83,7 +92,7 @@ final class BodyPrefetcher {
     }
     while (!missingBodies.isEmpty()
         && inFlightCount < MAX_IN_FLIGHT_READS
-        && requestedBodyCount <= allowedBodyCount) {
+        && allowedBodyCount >= 0) {
       readBodies(Math.min(missingBodies.size() / 2, BODIES_PER_READ));
     }
   }
@@ -107,7 +116,7 @@ final class BodyPrefetcher {
       positions[i] = missingBodies.pollLong();
       sizes[i] = (int) missingBodies.pollLong();
     }
-    requestedBodyCount += count;
+    allowedBodyCount -= count;
     inFlightCount++;
     bodies.readBodies(
         bucket.getStartMs(),

@@ -28,6 +28,10 @@ final class EventReader {
     return offset;
   }
 
+  long countRemainingEvents() {
+    return queues.getEndOffset(queueId) - offset;
+  }
+
   /** Returns whether the bucket was deleted before its events were read. Reading then stops. */
   boolean hasLostEvents() {
     return offset < queues.getStartOffset(queueId);

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 final class StagingFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(StagingFile.class);
   private static final String FILE_NAME = "timer-bodies";
-  private static final int MAX_PAGES_PER_WRITE = 16;
+  private static final int MAX_PAGES_PER_WRITE = 8;
 
   /** A page in the file. */
   record Slot(int index, int length, int recordCount, int checksum) {}
@@ -66,7 +66,7 @@ final class StagingFile {
     path = context.stateDirectory().resolve(FILE_NAME);
     this.limits = limits;
     this.cache = cache;
-    alignedBuffer = Blocks.allocateAligned(limits.getPageSize());
+    alignedBuffer = Blocks.allocateAligned(MAX_PAGES_PER_WRITE * limits.getPageSize());
     if (fileSystem.exists(path)) {
       executors.executeIo(executors.background(), () -> fileSystem.delete(path));
     }
@@ -76,9 +76,17 @@ final class StagingFile {
     return getFileOffset(fileSlotCount);
   }
 
-  /** Returns the share of the size limit that is in use, from 0 to 1. */
+  /**
+   * Returns how close the file is to refusing pages, which it does from 1 on. That is the share of
+   * its size limit in use, or how far waiting writes have grown from a quarter toward half of the
+   * memory.
+   */
   double getUsedShare() {
-    return limits.getMaxSlotCount() == 0 ? 1 : (double) usedSlotCount / limits.getMaxSlotCount();
+    double backlogShare =
+        4.0 * waitingWrites.size() / (double) Math.max(1, limits.getMaxPageCount()) - 1;
+    return limits.getMaxSlotCount() == 0
+        ? 1
+        : Math.max(backlogShare, (double) usedSlotCount / limits.getMaxSlotCount());
   }
 
   /** Takes ownership of {@code page}. The used share must be below 1. */
@@ -112,7 +120,8 @@ final class StagingFile {
         (handle, buffer) -> {
           for (int i = 0; i < slots.size(); i++) {
             Slot slot = slots.get(i);
-            handle.readFully(buffer.clear(), getFileOffset(slot.index()));
+            handle.readFully(
+                buffer.clear().limit(limits.getPageSize()), getFileOffset(slot.index()));
             pages.get(i).restoreRecords(buffer.flip().limit(slot.length()), slot.recordCount());
             if (computeChecksum(pages.get(i)) == slot.checksum()) {
               intactPages.add(pages.get(i));
@@ -158,16 +167,31 @@ final class StagingFile {
     isWriting = !writes.isEmpty();
     if (isWriting) {
       submitTask(
-          (handle, buffer) -> {
-            for (Transfer write : writes) {
-              write.page().getBuffer().getBytes(0, buffer.clear().limit(write.slot().length()));
-              handle.writeFully(buffer.clear(), getFileOffset(write.slot().index()));
-            }
-          },
+          (handle, buffer) -> writePages(writes, handle, buffer),
           () -> {
             writes.forEach(write -> cache.releasePage(write.page()));
             submitWrites();
           });
+    }
+  }
+
+  /** Makes one write for each run of adjacent slots. Blocks. */
+  private void writePages(List<Transfer> writes, FileHandle handle, ByteBuffer buffer)
+      throws IOException {
+    int runLength = 0;
+    for (int i = 0; i < writes.size(); i++) {
+      Slot slot = writes.get(i).slot();
+      writes
+          .get(i)
+          .page()
+          .getBuffer()
+          .getBytes(0, buffer.clear().slice(runLength++ * limits.getPageSize(), slot.length()));
+      if (i + 1 == writes.size() || writes.get(i + 1).slot().index() != slot.index() + 1) {
+        handle.writeFully(
+            buffer.limit(runLength * limits.getPageSize()),
+            getFileOffset(slot.index() + 1 - runLength));
+        runLength = 0;
+      }
     }
   }
 

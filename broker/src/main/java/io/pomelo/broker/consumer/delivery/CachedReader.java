@@ -25,6 +25,9 @@ final class CachedReader implements QueueCursor.EntryVisitor {
   private static final int QUANTUM_ENTRY_COUNT = 128;
   private static final int QUANTUM_BYTES = 64 << 10;
 
+  /** The cache misses of finding a record take about as long as copying this many bytes. */
+  private static final int RECORD_OVERHEAD_BYTES = 512;
+
   private final QueueTable queueTable;
   private final QueueIndexStore indexStore;
   private final RecordReader recordReader;
@@ -82,7 +85,7 @@ final class CachedReader implements QueueCursor.EntryVisitor {
     }
     target.consumeCredit(size);
     remainingBytes -= size;
-    processedBytes += size;
+    processedBytes += size + RECORD_OVERHEAD_BYTES;
     return true;
   }
 

@@ -22,6 +22,9 @@ final class IndexMerge {
 
   private static final int MAX_INDEX_READS = 8;
 
+  /** Entries that are in memory are cheap to get again, so a cursor copies few at a time. */
+  private static final int MAX_CACHED_ENTRIES = 32;
+
   /** The merge waits for index reads while more than one in this many cursors needs one. */
   private static final int UNLOADED_CURSOR_RATIO = 8;
 
@@ -141,7 +144,7 @@ final class IndexMerge {
   }
 
   private void loadEntries(Source source) {
-    int count = countNextEntries(source);
+    int count = Math.min(countNextEntries(source), MAX_CACHED_ENTRIES);
     IndexEntries entries =
         source.entries != null && source.entries.getCapacity() == count
             ? source.entries

@@ -11,6 +11,9 @@ import java.util.List;
 final class ReadPipeline {
   static final int MAX_PENDING_READS = 4;
 
+  /** Selecting the records of a read, or sending them, then takes a fraction of a millisecond. */
+  private static final int MAX_READ_BYTES = 256 << 10;
+
   private final DeliveryStream stream;
   private final StreamOutput output;
   private final ReadScheduler readScheduler;
@@ -39,9 +42,7 @@ final class ReadPipeline {
         && availableBytes > 0) {
       isAwaitingScheduler = true;
       readScheduler.submitRead(
-          output.getConnection(),
-          (int) Math.min(availableBytes, BatchRead.MAX_BYTES),
-          this::startRead);
+          output.getConnection(), (int) Math.min(availableBytes, MAX_READ_BYTES), this::startRead);
     }
   }
 

@@ -1,7 +1,6 @@
 package io.pomelo.broker.consumer.delivery;
 
 import io.pomelo.broker.core.BrokerContext;
-import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.record.MessageRecord;
@@ -29,7 +28,7 @@ public final class ReadScheduler {
   private static final int ENTRY_BUDGET_DIVISOR = 8;
 
   private final QueueTable queueTable;
-  private final Dispatcher dispatcher;
+  private final BrokerContext context;
   private final long entryBudget;
   private final RecordReader recordReader;
   private final LogReadAhead readAhead;
@@ -42,7 +41,7 @@ public final class ReadScheduler {
   public ReadScheduler(BrokerContext context, QueueTable queueTable) {
     this.queueTable = queueTable;
     recordReader = context.recordReader();
-    dispatcher = context.dispatcher();
+    this.context = context;
     entryBudget =
         context.options().getDeliveryMemoryBytes()
             / IndexEntries.ENTRY_BYTES
@@ -55,7 +54,7 @@ public final class ReadScheduler {
             MAX_CONCURRENT_READS);
   }
 
-  /** Starts the reads of writable connections. A poll follows every completion. */
+  /** Starts one read of a writable connection, and asks for another poll if it has. */
   public void poll() {
     readAhead.poll();
     int consecutiveBlockedCount = 0;
@@ -70,10 +69,10 @@ public final class ReadScheduler {
       if (start != null) {
         runningCount++;
         start.run();
-        consecutiveBlockedCount = 0;
-      } else {
-        consecutiveBlockedCount++;
+        context.requestPoll();
+        return;
       }
+      consecutiveBlockedCount++;
     }
   }
 
@@ -97,7 +96,7 @@ public final class ReadScheduler {
   }
 
   long getAppliedPosition() {
-    return dispatcher.getCommandPosition();
+    return context.dispatcher().getCommandPosition();
   }
 
   /** Counts cursors that enter an {@link IndexMerge}, or leave one if {@code count} is negative. */
