@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -102,13 +103,15 @@ public final class ConsumerGroupRunner implements AutoCloseable {
 
   /** Waits until the members own all queues, and each owns one if there are enough. */
   public void awaitAssignment() throws InterruptedException {
-    awaitAssignment(groupName, members, topics.getQueueCount());
+    awaitAssignment(groupName, members, topics::getQueueCount);
   }
 
-  static void awaitAssignment(String groupName, List<GroupMember> members, long queueCount)
+  static void awaitAssignment(
+      String groupName, List<GroupMember> members, LongSupplier currentQueueCount)
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + ASSIGNMENT_TIMEOUT.toNanos();
     while (true) {
+      long queueCount = currentQueueCount.getAsLong();
       int[] counts = members.stream().mapToInt(GroupMember::getAssignedQueueCount).toArray();
       long activeMemberCount = Arrays.stream(counts).filter(count -> count > 0).count();
       if (Arrays.stream(counts).sum() == queueCount

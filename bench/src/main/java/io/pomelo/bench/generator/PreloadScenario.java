@@ -72,7 +72,7 @@ final class PreloadScenario implements Scenario {
         () ->
             producers.add(
                 driver.openProducer(group, context.options().workload.sendTimeout(), null)));
-    ConsumerGroupRunner.awaitAssignment(group, members, topic.queueCount());
+    ConsumerGroupRunner.awaitAssignment(group, members, topic::queueCount);
   }
 
   @Override

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Feeds a checker with two consumer groups, on one topic and queue, under a manual clock. */
+/** Feeds a checker with two consumer groups, on one topic, under a manual clock. */
 final class History {
   static final String TOPIC = "orders";
   static final int RUN_ID = 7;
@@ -26,6 +26,7 @@ final class History {
           RECENT_MESSAGE_COUNT);
   KeyHistory key = checker.createKey(TOPIC, "order-1");
   int firstDeliveryCount;
+  int queue;
   private final Map<Long, Long> offsetsById = new HashMap<>();
 
   TrackedMessage startSend(Sender sender, long dueAtMs, TrackedTransaction transaction) {
@@ -73,7 +74,7 @@ final class History {
   void deliverAt(int groupIndex, long offset, TrackedMessage message) {
     checker.recordDelivery(
         groupIndex,
-        new Delivery(TOPIC, message.key.getKey(), 0, offset, checker.createBody(message, 37)));
+        new Delivery(TOPIC, message.key.getKey(), queue, offset, checker.createBody(message, 37)));
   }
 
   Set<ViolationType> finishHistory() {

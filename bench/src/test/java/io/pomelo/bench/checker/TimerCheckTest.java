@@ -126,6 +126,35 @@ class TimerCheckTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"false,1,REORDERED", "true,0,REORDERED", "true,1,"})
+  void ordersTimersOnlyWithinTheirQueueOnceQueuesMayBeSealed(
+      boolean expectsSeals, int laterQueue, ViolationType expected) {
+    if (expectsSeals) {
+      history.checker.expectSealedQueues();
+    }
+    TrackedMessage earlier = history.sendTimer(DELAY_MS - 1);
+    TrackedMessage later = history.sendTimer(DELAY_MS);
+    history.nowMs += DELAY_MS;
+    history.queue = laterQueue;
+    history.deliverToAll(later);
+    history.queue = 0;
+    history.deliverToAll(earlier);
+    assertThat(history.finishHistory()).isEqualTo(expected == null ? Set.of() : Set.of(expected));
+  }
+
+  @Test
+  void rejectsAnEventThatOvertakesOneInASealedQueue() {
+    history.checker.expectSealedQueues();
+    TrackedMessage first = history.sendMessage();
+    TrackedMessage second = history.sendMessage();
+    history.queue = 1;
+    history.deliverToAll(second);
+    history.queue = 0;
+    history.deliverToAll(first);
+    history.assertViolations(ViolationType.REORDERED);
+  }
+
+  @ParameterizedTest
   @CsvSource({"true,5000,", "true,5001,LATE", "false,5000,", "false,5001,LATE"})
   void countsLatenessFromACommitAfterTheDueTime(
       boolean reported, long latenessMs, ViolationType expected) {

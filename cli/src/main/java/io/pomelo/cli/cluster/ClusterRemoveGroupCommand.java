@@ -1,5 +1,7 @@
 package io.pomelo.cli.cluster;
 
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.cli.CommandFailedException;
 import io.pomelo.cli.ForceOption;
 import io.pomelo.cli.OutputOption;
@@ -69,9 +71,7 @@ final class ClusterRemoveGroupCommand implements Callable<Integer> {
     GroupStatus status = awaitsRetention ? GroupStatus.DRAINING_BY_RETENTION : GroupStatus.DRAINING;
     Topology topology = admin.describeCluster().getTopology();
     GroupMetadata group = topology.findGroup(groupId);
-    if (group == null && retireLocalNodes()) {
-      return true;
-    }
+    
     if (group != null && group.status() != status) {
       force.requireConfirmation(
           "Remove group "
@@ -80,7 +80,10 @@ final class ClusterRemoveGroupCommand implements Callable<Integer> {
                   ? "?"
                   : "? Its acknowledged messages can then no longer be replayed."));
     }
-    admin.getGrowth().setGroupStatus(groupId, status);
+    try { admin.getGrowth().setGroupStatus(groupId, status); } catch (PomeloException e) {
+// An earlier command may have returned before the removal ended.
+if (e.getErrorCode() == ErrorCode.GROUP_NOT_FOUND && retireLocalNodes()) { return true; }
+throw e; }
     waitOptions.awaitStatus(
         admin.getGrowth(),
         output,

@@ -52,14 +52,14 @@ final class ProducerSession {
   private static final int PARTIAL_BATCH_WINDOW = 4;
 
   /**
- * The same once batches hold this many sends. A request costs both ends as much as ten messages,
- * so a busy producer gains more from larger batches than from a shorter wait.
- */
-private static final int BUSY_BATCH_WINDOW = 2;
+   * The same once batches hold this many sends. A request costs both ends as much as ten messages,
+   * so a busy producer gains more from larger batches than from a shorter wait.
+   */
+  private static final int BUSY_BATCH_WINDOW = 2;
 
-private static final int BUSY_BATCH_SEND_COUNT = 3;
+  private static final int BUSY_BATCH_SEND_COUNT = 3;
 
-private static final int FULL_BATCH_WINDOW = ProduceBatch.MAX_UNANSWERED_BATCHES / 2;
+  private static final int FULL_BATCH_WINDOW = ProduceBatch.MAX_UNANSWERED_BATCHES / 2;
   private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofMillis(25);
 
   private static final class SequencedBatch {
@@ -151,7 +151,8 @@ private static final int FULL_BATCH_WINDOW = ProduceBatch.MAX_UNANSWERED_BATCHES
     while (failedSends.isEmpty() && window.size() < windowLimit) {
       Optional<Batch> batch =
           buffer.takeBatch(
-              groupId, window.size() < getPartialBatchWindow() ? Demand.ANY_BATCH : Demand.FULL_BATCH);
+              groupId,
+              window.size() < getPartialBatchWindow() ? Demand.ANY_BATCH : Demand.FULL_BATCH);
       if (batch.isEmpty()) {
         return;
       }
@@ -176,10 +177,12 @@ private static final int FULL_BATCH_WINDOW = ProduceBatch.MAX_UNANSWERED_BATCHES
   }
 
   private int getPartialBatchWindow() {
-  return !window.isEmpty() && window.getLast().batch.getSends().size() >= BUSY_BATCH_SEND_COUNT ? BUSY_BATCH_WINDOW : PARTIAL_BATCH_WINDOW;
-}
+    return !window.isEmpty() && window.getLast().batch.getSends().size() >= BUSY_BATCH_SEND_COUNT
+        ? BUSY_BATCH_WINDOW
+        : PARTIAL_BATCH_WINDOW;
+  }
 
-private void openSession() {
+  private void openSession() {
     Call<OpenSessionResponse> call =
         new Call<>(
             FrameType.OPEN_SESSION,

@@ -13,7 +13,9 @@ import io.pomelo.client.SendResult;
 import io.pomelo.client.TopicSettings;
 import io.pomelo.client.Transaction;
 import io.pomelo.client.TransactionState;
+import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.growth.GrowthWait;
+import io.pomelo.protocol.growth.SynchronizeGroupRequest;
 import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.simulation.cluster.Machine;
@@ -261,6 +263,47 @@ class GrowthScenarioTest {
                     .isEmpty(),
             "has not published the move");
     assertThat(topic.startConsumer().awaitBodies(2)).containsExactly("before", "after");
+  }
+
+  @Test
+  void successorAcceptsNoSendWhileItsPredecessorIsStillOpen() {
+    Scenario larger = new Scenario(3);
+    larger.workload.getChecker().expectSealedQueues();
+    larger.beginMajorityOutage();
+    ScriptedTopic wide = new ScriptedTopic(larger, NAME, 3);
+    int groupId =
+        (larger.cluster.getControllerGroup().findLeader().orElseThrow().getConfig().groupId() + 1)
+            % 3;
+    String key = wide.listKeys().get(groupId);
+    List<Machine> source = larger.cluster.getBrokerGroups().get(groupId).getMachines();
+    List<Machine> others =
+        larger.cluster.getMachines().stream().filter(machine -> !source.contains(machine)).toList();
+    List<Runnable> unblocks = new ArrayList<>();
+    // The source is cut off after the report that lets its move begin.
+    larger.observeRequests(
+        FrameType.SYNCHRONIZE_GROUP,
+        body -> {
+          SynchronizeGroupRequest request = SynchronizeGroupRequest.decode(body);
+          long drainVersion = larger.cluster.getTopology().version();
+          if (request.report().groupId() == groupId
+              && drainVersion > 1
+              && request.watch().knownVersion() >= drainVersion
+              && unblocks.isEmpty()) {
+            source.forEach(machine -> unblocks.add(Scenario.blockLinks(machine, others)));
+          }
+        });
+    ScriptedClient informed = new ScriptedClient(larger);
+    AdminClient operator = informed.client.newAdminClient();
+    larger.awaitResult(operator.getGrowth().setGroupStatusAsync(groupId, GroupStatus.DRAINING));
+    larger.runForMs(1000);
+    assertThat(larger.listLogLines("Moving queues of group " + groupId)).hasSize(1);
+
+    larger.awaitResult(operator.describeClusterAsync());
+    larger.awaitResult(informed.producer.sendAsync(wide.buildMessage("first").key(key).build()));
+    wide.sendBodies(key, List.of("second"));
+    unblocks.forEach(Runnable::run);
+
+    assertThat(wide.startConsumer().awaitBodies(2)).containsExactly("first", "second");
   }
 
   private void moveTopic(GroupStatus status) {

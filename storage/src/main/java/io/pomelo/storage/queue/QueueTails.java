@@ -45,13 +45,15 @@ final class QueueTails {
   void prefetchTails(Prefetch prefetch) {
     prefetch.loadElements(lastChunkIds);
     prefetch.loadElements(startOffsets);
-prefetch.loadElements(rings);
+    prefetch.loadElements(rings);
     for (int i = 0; i < prefetch.getCount(); i++) {
       int queueId = prefetch.getQueueId(i);
       if (!isEmpty(queueId)) {
-long offset = catalog.getEndOffset(queueId);
-// Both loads, because a branch on the chunk boundary would be mispredicted.
-prefetch.consume(getChunkId(queueId, offset) + pool.loadWord(ChunkPool.getAddress(lastChunkIds[queueId], offset)));
+        long offset = catalog.getEndOffset(queueId);
+        // Both loads, because a branch on the chunk boundary would be mispredicted.
+        prefetch.consume(
+            getChunkId(queueId, offset)
+                + pool.loadWord(ChunkPool.getAddress(lastChunkIds[queueId], offset)));
       }
     }
   }
