@@ -24,6 +24,7 @@ import io.pomelo.protocol.frame.RequestHandler;
 import io.pomelo.protocol.growth.GroupReport;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.MetadataUpdate;
+import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.raft.machine.Proposer;
 import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.raft.machine.StateMachine;
@@ -37,6 +38,7 @@ import io.pomelo.storage.repair.RepairableStore;
 import io.pomelo.storage.staging.TimerBodyStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 
 /** One replica's broker: it assembles the components and passes the replica's events to them. */
@@ -144,6 +146,12 @@ public final class Broker implements StateMachine, RequestHandler {
   /** Returns what the leader tells the controller about sealed queues. */
   public GroupReport createReport() {
     return growth.createReport();
+  }
+
+  public List<HealthIssue> listHealthIssues() {
+    List<HealthIssue> issues = new ArrayList<>();
+    components.forEach(component -> component.collectHealthIssues(issues));
+    return issues;
   }
 
   public QueueTable getQueues() {

@@ -27,6 +27,12 @@ public final class MetadataSynchronizer {
 
   static final int RETRY_DELAY_MS = 50;
 
+  /** More failures in a row than an election explains. */
+  static final int OUTAGE_FAILURE_COUNT = 60;
+
+  /** Keeps hundreds of groups from flooding the broker on the last running controller node. */
+  static final int OUTAGE_RETRY_DELAY_MS = 500;
+
   /** An update that the group has not applied after this long is requested again. */
   static final int APPLY_TIMEOUT_MS = 2_000;
 
@@ -62,6 +68,7 @@ public final class MetadataSynchronizer {
   private final Consumer<MetadataUpdate> updateListener;
 
   private int controllerIndex;
+  private long failureCount;
   private long requestSequence;
   private boolean requestInFlight;
   private long proposedVersion;
@@ -138,6 +145,7 @@ public final class MetadataSynchronizer {
       }
       if (sequence == requestSequence) {
         nextGossipNanos = getTimeAfter(GOSSIP_DELAY_MS);
+        failureCount = 0;
         finishRequest(0);
       }
     }
@@ -147,7 +155,8 @@ public final class MetadataSynchronizer {
       if (sequence == requestSequence) {
         int leaderIndex = controllerNodeIds.get().indexOf(leaderId);
         controllerIndex = leaderIndex >= 0 ? leaderIndex : controllerIndex + 1;
-        finishRequest(RETRY_DELAY_MS);
+        boolean isOutage = ++failureCount > OUTAGE_FAILURE_COUNT && leaderIndex < 0;
+        finishRequest(isOutage ? OUTAGE_RETRY_DELAY_MS : RETRY_DELAY_MS);
       }
     }
 

@@ -5,6 +5,7 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.MetadataUpdateCache;
 import io.pomelo.protocol.metadata.WatchMetadataRequest;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,15 +18,12 @@ final class MetadataWatches {
   /** The precision of timeouts. Between scans, a poll without a metadata change costs O(1). */
   private static final long SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private record Watch(Request request, int groupId, long knownVersion, long deadlineNanos) {
-    void sendUpdate(ClusterMetadata metadata) {
-      request.sendResponse(metadata.getUpdateSince(knownVersion));
-    }
-  }
+  private record Watch(Request request, int groupId, long knownVersion, long deadlineNanos) {}
 
   private final Clock clock;
   private final IntFunction<ClusterMetadata> metadataByGroup;
   private final Map<ClientConnection, Watch> watches = new LinkedHashMap<>();
+  private final MetadataUpdateCache updates = new MetadataUpdateCache();
   private boolean isScanRequested;
   private long lastScanNanos;
 
@@ -40,13 +38,13 @@ final class MetadataWatches {
     ClusterMetadata metadata = metadataByGroup.apply(groupId);
     Watch earlierWatch = watches.remove(request.connection());
     if (earlierWatch != null) {
-      earlierWatch.sendUpdate(metadata);
+      sendUpdate(earlierWatch, metadata);
     }
     long deadlineNanos =
         clock.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(body.timeoutMs());
     Watch watch = new Watch(request, groupId, body.knownVersion(), deadlineNanos);
     if (watch.knownVersion() < metadata.getVersion()) {
-      watch.sendUpdate(metadata);
+      sendUpdate(watch, metadata);
     } else {
       watches.put(request.connection(), watch);
     }
@@ -73,9 +71,13 @@ final class MetadataWatches {
       ClusterMetadata metadata = metadataByGroup.apply(watch.groupId());
       if (watch.knownVersion() < metadata.getVersion() || nowNanos - watch.deadlineNanos() >= 0) {
         removeWatch(watch.request().connection());
-        watch.sendUpdate(metadata);
+        sendUpdate(watch, metadata);
       }
     }
+  }
+
+  private void sendUpdate(Watch watch, ClusterMetadata metadata) {
+    watch.request().sendResponse(updates.getUpdateSince(metadata, watch.knownVersion()));
   }
 
   void failAllWatches() {

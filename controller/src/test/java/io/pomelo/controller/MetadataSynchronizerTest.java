@@ -103,6 +103,18 @@ class MetadataSynchronizerTest {
   }
 
   @Test
+  void retriesSlowlyDuringAnOutage() {
+    for (int count = 0; count <= MetadataSynchronizer.OUTAGE_FAILURE_COUNT; count++) {
+      pollAfter(MetadataSynchronizer.RETRY_DELAY_MS).callback().onFailure(-1);
+    }
+    assertThat(pollAfter(MetadataSynchronizer.OUTAGE_RETRY_DELAY_MS - 1)).isNull();
+
+    pollAfter(1).callback().onUpdate(metadata.getUpdateSince(1));
+    pollAfter(0).callback().onFailure(-1);
+    assertThat(pollAfter(MetadataSynchronizer.RETRY_DELAY_MS)).isNotNull();
+  }
+
+  @Test
   void leavesSilentNodeAndIgnoresItsLateFailure() {
     SentWatch unanswered = pollAfter(0);
     assertThat(pollAfter(MetadataSynchronizer.RESPONSE_TIMEOUT_MS).nodeId()).isEqualTo(3);

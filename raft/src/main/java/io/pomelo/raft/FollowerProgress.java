@@ -112,8 +112,8 @@ final class FollowerProgress {
     return response.isRebuilding();
   }
 
-  boolean isUnfitToLead() {
-    return response.isUnfitToLead();
+  boolean isReadyToLead() {
+    return isVoter() && isCaughtUp() && !response.isUnfitToLead();
   }
 
   boolean isUsingDiskReserve() {

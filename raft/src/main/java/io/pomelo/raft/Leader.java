@@ -89,6 +89,10 @@ final class Leader implements RoleState {
     clockSkewMonitor.recordReading(sender.nodeId(), response.wallTimeMs());
   }
 
+  boolean isClockSkewed(int followerId) {
+    return clockSkewMonitor.isSkewed(followerId);
+  }
+
   void advanceCommitPosition() {
     long position = quorum.computeDurablePosition();
     if (position >= firstEntryEndPosition) {
@@ -156,9 +160,7 @@ final class Leader implements RoleState {
       if (progress != null
           && (targetId == RaftNode.NO_NODE || targetId == progress.getVoter().nodeId())
           && replicator.hasSentWholeLog()
-          && progress.isVoter()
-          && progress.isCaughtUp()
-          && !progress.isUnfitToLead()
+          && progress.isReadyToLead()
           && (successor == null || progress.getCaughtUpTimeMs() > successor.getCaughtUpTimeMs())) {
         successor = progress;
       }

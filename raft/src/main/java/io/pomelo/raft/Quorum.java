@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's replicators, and the facts that follow from a majority of their responses. */
 final class Quorum {
@@ -42,6 +43,12 @@ final class Quorum {
 
   Collection<Replicator> getReplicators() {
     return replicators.values();
+  }
+
+  /** Returns null unless {@code nodeId} is a follower that has responded. */
+  @Nullable FollowerProgress findProgress(int nodeId) {
+    Replicator replicator = replicators.get(nodeId);
+    return replicator == null ? null : replicator.getProgress();
   }
 
   void onPeerDisconnected(int nodeId) {

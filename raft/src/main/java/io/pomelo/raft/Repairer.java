@@ -65,6 +65,10 @@ final class Repairer {
     return isRecovered;
   }
 
+  boolean hasDamage() {
+    return stores.stream().anyMatch(store -> !store.getDamageQueue().isEmpty());
+  }
+
   /** Returns whether the damage that interrupted the recovery is repaired. */
   boolean canRepeatRecovery() {
     return !isRecovered

@@ -2,6 +2,7 @@ package io.pomelo.raft;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.raft.message.MessageHeader;
@@ -24,9 +25,12 @@ import org.slf4j.LoggerFactory;
 /**
  * One replica of a Raft group: its log, its consensus state and its state machine. Every method is
  * called on the replica thread. The owner calls {@link #poll} after each batch of events, executor
- * completions included, and at least every 10 ms.
+ * completions included, and after {@link #getMaxPollDelayMs} at the latest.
  */
 public final class Replica<M extends StateMachine> implements ReplicatedLog, AutoCloseable {
+  /** The longest time between two polls of a replica that is not idle. */
+  public static final long POLL_INTERVAL_MS = 10;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
   /** The objects that belong to one state directory; a snapshot replaces them together. */
@@ -50,6 +54,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   private final CatchUpThrottle catchUpThrottle;
   private final Repairer repairer;
   private final Scrubber scrubber;
+  private final PollSchedule pollSchedule;
   private Generation<M> generation;
 
   /** The leadership that the state machine was told about. */
@@ -75,6 +80,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     leadershipTransfer = new LeadershipTransfer(node);
     catchUpThrottle = new CatchUpThrottle(node);
     repairer = new Repairer(node);
+    pollSchedule = new PollSchedule(node);
     scrubber = new Scrubber(node, directory);
     scrubber.addMetadataTask(stateLoader.getDirectories()::repairPointer);
     generation = startGeneration(state);
@@ -278,6 +284,12 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     node.endPoll();
     leadershipTransfer.poll();
     announceLeadership();
+    pollSchedule.recordPoll(getAppliedPosition());
+  }
+
+  /** Returns how long the next poll may be delayed if no event arrives. */
+  public long getMaxPollDelayMs() {
+    return pollSchedule.getMaxDelayMs();
   }
 
   private void updateRecoveryEnd() {
@@ -331,6 +343,19 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
         node.log.getDurable().endPosition(),
         node.log.getEndPosition(),
         node.getMembership());
+  }
+
+  /** Adds the replica's current problems to {@code issues}. */
+  public void collectHealthIssues(List<HealthIssue> issues) {
+    new ReplicaDiagnosis(node, issues)
+        .collectIssues(getStatus(), isRecovering(), repairer.hasDamage());
+  }
+
+  /** Returns whether this replica leads, and the follower {@code nodeId} could take over now. */
+  public boolean isFollowerReadyToLead(int nodeId) {
+    Leader leader = findLeader();
+    FollowerProgress progress = leader == null ? null : leader.getQuorum().findProgress(nodeId);
+    return progress != null && progress.isReadyToLead();
   }
 
   /**

@@ -123,7 +123,11 @@ public final class Node implements AutoCloseable {
   }
 
   private void poll() {
-    router.getReplicas().ifPresent(NodeReplicas::poll);
+    NodeReplicas replicas = router.getReplicas().orElse(null);
+    if (replicas != null) {
+      replicas.poll();
+      replicaThread.setMaxPollDelayMs(replicas.getMaxPollDelayMs());
+    }
     clientListener.flushResponses();
   }
 

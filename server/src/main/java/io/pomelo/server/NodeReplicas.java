@@ -6,12 +6,18 @@ import io.pomelo.controller.Controller;
 import io.pomelo.controller.MetadataRequests;
 import io.pomelo.controller.MetadataSynchronizer;
 import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.frame.NodeRequestSender;
+import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.metadata.Topology;
+import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.protocol.node.NodeRole;
 import io.pomelo.protocol.node.ReplicaSummary;
+import io.pomelo.protocol.node.TransferLeadershipRequest;
 import io.pomelo.raft.Replica;
 import io.pomelo.raft.ReplicaStatus;
+import io.pomelo.server.leadership.LeaderBalancer;
+import io.pomelo.server.leadership.TransferHandler;
 import io.pomelo.server.transport.PeerFrameType;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +36,7 @@ public final class NodeReplicas {
   private final NodeRequestSender requestSender;
   private final List<Replica<?>> replicas = new ArrayList<>();
   private final MetadataSynchronizer synchronizer;
+  private final LeaderBalancer balancer;
 
   NodeReplicas(
       int groupId,
@@ -43,6 +50,8 @@ public final class NodeReplicas {
     this.requestSender = requestSender;
     replicas.add(broker);
     Optional.ofNullable(controllerHost.getOpenReplica()).ifPresent(replicas::add);
+
+    balancer = new LeaderBalancer(broker, groupId, topology, clock);
     synchronizer =
         new MetadataSynchronizer(
             clock,
@@ -90,7 +99,32 @@ public final class NodeReplicas {
     }
     synchronizer.poll();
     getBroker().getConsumers().getHandover().requestSubscribers(requestSender);
+    balancer.poll();
     replicas.forEach(Replica::poll);
+  }
+
+  long getMaxPollDelayMs() {
+    Replica<Controller> controller = controllerHost.getOpenReplica();
+    long delayMs = broker.getMaxPollDelayMs();
+    return controller == null ? delayMs : Math.min(delayMs, controller.getMaxPollDelayMs());
+  }
+
+  void handleTransferRequest(Request request, TransferLeadershipRequest transfer) {
+    Replica<?> replica = transfer.controller() ? controllerHost.getListedReplica() : broker;
+    if (replica == null) {
+      request.sendError(ErrorCode.NOT_LEADER, "the node hosts no controller replica");
+    } else if (TransferHandler.handleRequest(request, replica, transfer.targetNodeId())
+        && !transfer.controller()) {
+      balancer.pinLeadership();
+    }
+  }
+
+  List<HealthIssue> listHealthIssues() {
+    List<HealthIssue> issues = new ArrayList<>();
+    broker.collectHealthIssues(issues);
+    findControllerReplica().ifPresent(replica -> replica.collectHealthIssues(issues));
+    issues.addAll(getBroker().listHealthIssues());
+    return issues;
   }
 
   void handlePeerMessage(PeerFrameType type, int sourceNodeId, ByteBuf message) {

@@ -8,12 +8,15 @@ import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.frame.RequestHandler;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.protocol.node.NodeHealth;
 import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.protocol.node.NodeStatusRequest;
+import io.pomelo.protocol.node.TransferLeadershipRequest;
 import io.pomelo.server.transport.PeerFrameType;
 import io.pomelo.server.transport.PeerHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -112,6 +115,14 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
       case GET_NODE_STATUS ->
           request.sendResponse(
               getStatus(request.decodeBody(body, NodeStatusRequest::decode).includePlan()));
+      case GET_NODE_HEALTH ->
+          request.sendResponse(
+              new NodeHealth(
+                  getStatus(false), replicas == null ? List.of() : replicas.listHealthIssues()));
+      case TRANSFER_LEADERSHIP ->
+          requireReplicas()
+              .handleTransferRequest(
+                  request, request.decodeBody(body, TransferLeadershipRequest::decode));
       case BOOTSTRAP -> {
         acceptPlan(request.decodeBody(body, BootstrapPlan::decode));
         request.sendResponse(_ -> {});

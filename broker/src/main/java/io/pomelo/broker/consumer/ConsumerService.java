@@ -124,6 +124,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
 
   @Override
   public void onConnectionClosed(ClientConnection connection) {
+    coordinator.onConnectionClosed(connection);
     streams.onConnectionClosed(connection);
     fetches.onConnectionClosed(connection);
     readScheduler.onConnectionClosed(connection);

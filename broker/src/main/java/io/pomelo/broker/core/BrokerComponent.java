@@ -1,7 +1,9 @@
 package io.pomelo.broker.core;
 
 import io.pomelo.protocol.frame.ClientConnection;
+import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import java.util.List;
 
 /** One responsibility of the broker. Every method runs on the replica thread. */
 public interface BrokerComponent {
@@ -10,6 +12,9 @@ public interface BrokerComponent {
 
   /** Does a bounded amount of pending work, in constant time when there is none. */
   default void poll() {}
+
+  /** Adds the problems that an operator should know of. */
+  default void collectHealthIssues(List<HealthIssue> issues) {}
 
   default void onLeadershipGained() {}
 

@@ -15,6 +15,7 @@ import io.pomelo.protocol.metadata.GetMetadataRequest;
 import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.metadata.MetadataUpdate;
+import io.pomelo.protocol.metadata.MetadataUpdateCache;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -42,6 +43,7 @@ public final class QueueTable implements BrokerComponent {
   private static final String SECTION = "queues";
 
   private final BrokerContext context;
+  private final MetadataUpdateCache metadataUpdates = new MetadataUpdateCache();
   private final Dispatcher dispatcher;
   private final QueueIndexStore indexStore;
   private final VisibilityTimeline timeline = new VisibilityTimeline();
@@ -95,7 +97,7 @@ public final class QueueTable implements BrokerComponent {
           ErrorCode.REPLICA_UNAVAILABLE,
           "the replica is catching up, and has no current metadata yet");
     }
-    request.sendResponse(metadata.getUpdateSince(query.knownVersion()));
+    request.sendResponse(metadataUpdates.getUpdateSince(metadata, query.knownVersion()));
   }
 
   public void addListener(QueueListener listener) {

@@ -5,6 +5,11 @@ import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.node.HealthCause;
+import io.pomelo.protocol.node.HealthIssue;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +55,28 @@ public final class RetentionService implements BrokerComponent {
   @Override
   public void onLeadershipLost() {
     proposer = null;
+  }
+
+  @Override
+  public void collectHealthIssues(List<HealthIssue> issues) {
+    if (!context.log().isLeader()) {
+      return;
+    }
+    try {
+      diskUsage.checkSendSpace();
+    } catch (PomeloException refusal) {
+      issues.add(
+          new HealthIssue(HealthCause.DISK_FULL, "Sends are refused: " + refusal.getMessage()));
+    }
+    for (TopicMetadata topic : queues.getMetadata().listTopics()) {
+      String refusal = quotas.findRefusalMessage(topic.topicId());
+      if (refusal != null) {
+        issues.add(
+            new HealthIssue(
+                HealthCause.BACKLOG_QUOTA_EXCEEDED,
+                "Sends to '" + topic.name() + "' are refused: " + refusal));
+      }
+    }
   }
 
   /** Returns a replicated number that increases whenever more messages may have to be kept. */

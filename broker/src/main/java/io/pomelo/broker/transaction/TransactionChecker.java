@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -139,7 +140,7 @@ final class TransactionChecker {
     }
     if (nowNanos - nextAlertNanos >= 0) {
       nextAlertNanos = nowNanos + ALERT_INTERVAL_NANOS;
-      alertOnLongOpenTransaction();
+      describeLongOpenTransaction().ifPresent(LOGGER::warn);
     }
   }
 
@@ -204,14 +205,17 @@ final class TransactionChecker {
     }
   }
 
-  private void alertOnLongOpenTransaction() {
+  /** Returns an alert if the oldest transaction has been open for too long. */
+  Optional<String> describeLongOpenTransaction() {
     int oldest = transactions.getOldest();
-    if (oldest != NO_ROW && getAgeMs(oldest) >= LONG_OPEN_MS) {
-      LOGGER.warn(
-          "A transaction of producer group {} has been open for {} minutes and may block its key; see 'pomelo transaction list'",
-          transactions.getProducerGroup(oldest),
-          TimeUnit.MILLISECONDS.toMinutes(getAgeMs(oldest)));
+    if (oldest == NO_ROW || getAgeMs(oldest) < LONG_OPEN_MS) {
+      return Optional.empty();
     }
+    return Optional.of(
+        "A transaction of producer group %s has been open for %d minutes and may block its key; see 'pomelo transaction list'"
+            .formatted(
+                transactions.getProducerGroup(oldest),
+                TimeUnit.MILLISECONDS.toMinutes(getAgeMs(oldest))));
   }
 
   private long getAgeMs(int transaction) {

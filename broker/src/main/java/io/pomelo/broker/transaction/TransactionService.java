@@ -19,6 +19,8 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.metadata.TransactionOrder;
+import io.pomelo.protocol.node.HealthCause;
+import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.protocol.transaction.DecideTransactionsRequest;
 import io.pomelo.protocol.transaction.DecideTransactionsResponse;
@@ -201,6 +203,16 @@ public final class TransactionService implements BrokerComponent {
     if (fifos.hasReleasableMessage() && !releaseProposed) {
       releaseProposed = true;
       context.proposer().proposeCommand(RELEASE_MESSAGES, Encodable.EMPTY);
+    }
+  }
+
+  @Override
+  public void collectHealthIssues(List<HealthIssue> issues) {
+    if (checker != null) {
+      checker
+          .describeLongOpenTransaction()
+          .ifPresent(
+              alert -> issues.add(new HealthIssue(HealthCause.TRANSACTION_UNRESOLVED, alert)));
     }
   }
 

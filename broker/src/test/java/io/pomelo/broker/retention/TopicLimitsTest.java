@@ -11,6 +11,8 @@ import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.node.HealthCause;
+import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.protocol.producer.ProduceResponse;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.storage.compaction.ScanStatus;
@@ -54,8 +56,13 @@ class TopicLimitsTest {
                 ErrorCode.BACKLOG_QUOTA_EXCEEDED,
                 "the topic exceeds its backlog-quota of 16KiB: consumer group 'stock' is behind"));
 
+    assertThat(fixture.getBroker().listHealthIssues())
+        .extracting(HealthIssue::cause)
+        .containsExactly(HealthCause.BACKLOG_QUOTA_EXCEEDED);
+
     stock.acknowledgeUpTo(2);
     fixture.advanceMs(1100);
+    assertThat(fixture.getBroker().listHealthIssues()).isEmpty();
     sendNumbers(orders, 6, 7);
     // Replay repeats both the refusal and the acceptance, without measuring anything.
     fixture.restart();

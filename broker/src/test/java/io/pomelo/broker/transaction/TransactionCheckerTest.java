@@ -9,6 +9,8 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.node.HealthCause;
+import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.protocol.transaction.GrantCheckCreditsRequest;
 import io.pomelo.protocol.transaction.ListTransactionsRequest;
 import io.pomelo.protocol.transaction.TransactionDescription;
@@ -46,6 +48,20 @@ class TransactionCheckerTest {
         .extracting(TransactionDescription::checkCount)
         .containsExactly(2, 3, 4);
     assertThat(fixture.log.getEndPosition()).isEqualTo(endPosition);
+  }
+
+  @Test
+  void transactionOpenForFifteenMinutesIsAHealthIssue() {
+    long position = prepareOrder("order-1");
+    assertThat(fixture.getBroker().listHealthIssues()).isEmpty();
+
+    fixture.clock.advanceMs(15 * 60_000);
+    assertThat(fixture.getBroker().listHealthIssues())
+        .extracting(HealthIssue::cause)
+        .containsExactly(HealthCause.TRANSACTION_UNRESOLVED);
+
+    producer.commit(position);
+    assertThat(fixture.getBroker().listHealthIssues()).isEmpty();
   }
 
   @Test

@@ -5,10 +5,13 @@ import picocli.CommandLine.Command;
 /** Groups the commands that manage a cluster's nodes. */
 @Command(
     name = "cluster",
-    description = "Create, start, inspect and stop a cluster.",
+    description = "Create, start, inspect, operate and stop a cluster.",
     subcommands = {
       ClusterStartCommand.class,
       ClusterStatusCommand.class,
+      ClusterHealthCommand.class,
+      ClusterTransferLeadershipCommand.class,
+      ClusterReplaceNodeCommand.class,
       ClusterStopCommand.class,
       ClusterInitCommand.class,
       ClusterBootstrapCommand.class,

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -25,6 +26,21 @@ import picocli.CommandLine.Option;
       "On an existing directory, start the nodes that are not running."
     })
 final class ClusterStartCommand implements Callable<Integer> {
+  /** The options that start a part of the cluster. */
+  static final class Selection {
+    @Option(
+        names = "--node",
+        paramLabel = "ID",
+        description = "Start only this node, and do not wait for a majority.")
+    private @Nullable Integer nodeId;
+
+    @Option(
+        names = "--host",
+        paramLabel = "HOST",
+        description = "Start only the nodes that 'cluster init' assigned to this host.")
+    private @Nullable String host;
+  }
+
   @Mixin private final OutputOption output = new OutputOption();
   @Mixin private final BudgetOptions budgets = new BudgetOptions();
 
@@ -47,11 +63,7 @@ final class ClusterStartCommand implements Callable<Integer> {
       description = "The first node's client port; each node takes four ports (default: 7400).")
   private @Nullable Integer basePort;
 
-  @Option(
-      names = "--node",
-      paramLabel = "ID",
-      description = "Start only this node, and do not wait for a majority.")
-  private @Nullable Integer nodeId;
+  @ArgGroup private Selection selection = new Selection();
 
   @Option(
       names = "--pin-cpus",
@@ -67,22 +79,25 @@ final class ClusterStartCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    LocalCluster cluster = buildCluster();
-    if (nodeId == null) {
-      output
-          .getErr()
-          .println("Starting " + cluster.getNodeCount() + " nodes in " + directory + "...");
-      cluster.startNodes();
-    } else {
-      cluster.startNode(nodeId);
-    }
-    List<NodeState> states = cluster.getNodeStates();
-    output.printRows(
-        "nodes",
-        nodeId == null
-            ? states
-            : states.stream().filter(state -> nodeId.equals(state.nodeId())).toList());
+    output.printRows("nodes", startNodes(buildCluster()));
     return ExitCode.OK;
+  }
+
+  private List<NodeState> startNodes(LocalCluster cluster)
+      throws IOException, InterruptedException {
+    if (selection.host != null) {
+      return cluster.startNodesOfHost(selection.host);
+    }
+    if (selection.nodeId != null) {
+      int nodeId = selection.nodeId;
+cluster.startNode(nodeId);
+      return cluster.getNodeStates().stream().filter(state -> state.nodeId() == nodeId).toList();
+    }
+    output
+        .getErr()
+        .println("Starting " + cluster.getNodeCount() + " nodes in " + directory + "...");
+    cluster.startNodes();
+    return cluster.getNodeStates();
   }
 
   private LocalCluster buildCluster() throws IOException {

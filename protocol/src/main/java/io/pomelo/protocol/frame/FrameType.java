@@ -11,6 +11,8 @@ import java.util.stream.Collectors;
 public enum FrameType {
   GET_NODE_STATUS(1, Target.NODE),
   BOOTSTRAP(2, Target.NODE),
+  TRANSFER_LEADERSHIP(3, Target.NODE),
+  GET_NODE_HEALTH(4, Target.NODE),
 
   CREATE_TOPIC(16, Target.CONTROLLER),
   ALTER_TOPIC(17, Target.CONTROLLER),

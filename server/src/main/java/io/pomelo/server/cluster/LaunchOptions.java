@@ -1,7 +1,10 @@
 package io.pomelo.server.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.pomelo.server.config.Budgets;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.Reader;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -9,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Properties;
 
 /**
@@ -17,6 +21,9 @@ import java.util.Properties;
  * @param cpuList the CPUs to pin the process to, in taskset's list format; empty for no pinning
  */
 record LaunchOptions(String cpuList, List<String> jvmOptions) {
+  /** Partly used huge pages would be a large share of a smaller node's memory. */
+  private static final long MIN_HUGE_PAGE_MEMORY_BYTES = 1L << 30;
+
   private static final String CPU_LIST_KEY = "cpu-list";
   private static final String JVM_OPTIONS_KEY = "jvm-options";
 
@@ -42,7 +49,7 @@ record LaunchOptions(String cpuList, List<String> jvmOptions) {
   }
 
   /** Returns the command line up to the main class. */
-  List<String> buildJavaCommand(Budgets budgets) {
+  List<String> buildJavaCommand(Budgets budgets) throws IOException {
     List<String> command = new ArrayList<>();
     if (!cpuList.isEmpty()) {
       Collections.addAll(command, "taskset", "--cpu-list", cpuList);
@@ -53,17 +60,29 @@ record LaunchOptions(String cpuList, List<String> jvmOptions) {
         "--enable-native-access=ALL-UNNAMED",
         "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow",
-        "-Dio.netty.leakDetection.level=disabled",
-        "-XX:+UseZGC",
-        "-XX:+ExitOnOutOfMemoryError",
-        // Updating the memory-mapped statistics file can stall a safepoint while the disk is busy.
-        "-XX:+PerfDisableSharedMem",
+        "-Dio.netty.leakDetection.level=disabled");
+    command.addAll(readNodeJvmOptions());
+    Collections.addAll(
+        command,
         "-XX:ActiveProcessorCount=" + budgets.threadCount(),
-        // The budget is enforced by the buffers' own limits. The JVM's limits only catch defects.
-        "-XX:SoftMaxHeapSize=" + budgets.getHeapBytes(),
+        "-Xms" + budgets.getHeapBytes(),
+        "-XX:MaxNewSize=" + budgets.getHeapBytes() / 4,
         "-Xmx" + budgets.memoryBytes(),
         "-XX:MaxDirectMemorySize=" + 2 * budgets.memoryBytes());
+    if (budgets.memoryBytes() < MIN_HUGE_PAGE_MEMORY_BYTES) {
+      command.add("-XX:-UseTransparentHugePages");
+    }
     command.addAll(jvmOptions);
     return command;
+  }
+
+  private static List<String> readNodeJvmOptions() throws IOException {
+    try (InputStream options =
+        Objects.requireNonNull(LaunchOptions.class.getResourceAsStream("node-jvm.options"))) {
+      return new String(options.readAllBytes(), UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("-"))
+          .toList();
+    }
   }
 }

@@ -269,6 +269,22 @@ public final class LocalCluster implements AutoCloseable {
     return nodeIds.stream().map(nodeId -> configs.get(nodeId).clientAddress()).toList();
   }
 
+  /** Starts the nodes that advertise {@code host}, and returns their states when they answer. */
+  public List<NodeState> startNodesOfHost(String host) throws IOException, InterruptedException {
+    List<Integer> nodeIds =
+        listNodeIds().stream()
+            .filter(nodeId -> configs.get(nodeId).clientAddress().host().equalsIgnoreCase(host))
+            .toList();
+    if (nodeIds.isEmpty()) {
+      throw new IllegalArgumentException(
+          "no node in " + directory.path() + " has the advertised-host '" + host + "'");
+    }
+    return startProcesses(nodeIds).stream()
+        .map(NodeState::fromStatus)
+        .sorted(Comparator.comparingInt(NodeState::nodeId))
+        .toList();
+  }
+
   /** Stops a node gracefully and waits for its exit. Returns whether it was running. */
   public boolean stopNode(int nodeId) throws IOException {
     return stopProcesses(List.of(nodes.get(checkNodeId(nodeId)))) > 0;

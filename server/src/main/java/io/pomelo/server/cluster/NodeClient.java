@@ -11,6 +11,7 @@ import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Frames;
 import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.protocol.node.NodeHealth;
 import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.protocol.node.NodeStatusRequest;
 import io.pomelo.server.config.HostPort;
@@ -40,6 +41,11 @@ public record NodeClient(HostPort address) {
   NodeStatus fetchStatus(boolean includePlan, Duration timeout) throws IOException {
     return NodeStatus.decode(
         sendRequest(FrameType.GET_NODE_STATUS, new NodeStatusRequest(includePlan), timeout));
+  }
+
+  NodeHealth fetchHealth() throws IOException {
+    return NodeHealth.decode(
+        sendRequest(FrameType.GET_NODE_HEALTH, Encodable.EMPTY, STATUS_TIMEOUT));
   }
 
   void sendPlan(BootstrapPlan plan) throws IOException {

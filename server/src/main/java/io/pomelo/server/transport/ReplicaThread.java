@@ -3,11 +3,13 @@ package io.pomelo.server.transport;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import io.pomelo.raft.Replica;
 import io.pomelo.server.config.IoOptions;
 import io.pomelo.server.config.IoOptions.ThreadRole;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,7 +23,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class ReplicaThread implements Executor, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaThread.class);
-  private static final long MAX_POLL_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
 
   /** Bounds how long a backlog of requests can delay peer messages and the next poll. */
   private static final long MAX_TASK_BATCH_NANOS = Duration.ofMillis(1).toNanos();
@@ -30,6 +31,7 @@ public final class ReplicaThread implements Executor, AutoCloseable {
   private final ManualIoEventLoop eventLoop;
   private final Runnable pollAction;
   private final Consumer<Throwable> failureHandler;
+  private long maxPollDelayMs = Replica.POLL_INTERVAL_MS;
   private boolean halted;
 
   public ReplicaThread(IoOptions options, Runnable pollAction, Consumer<Throwable> failureHandler) {
@@ -46,7 +48,7 @@ public final class ReplicaThread implements Executor, AutoCloseable {
   private void runLoop() {
     try {
       while (!eventLoop.isTerminated()) {
-        eventLoop.run(MAX_POLL_INTERVAL_NANOS, MAX_TASK_BATCH_NANOS);
+        eventLoop.run(TimeUnit.MILLISECONDS.toNanos(maxPollDelayMs), MAX_TASK_BATCH_NANOS);
         runGuarded(pollAction);
       }
     } catch (Throwable failure) {
@@ -75,6 +77,11 @@ public final class ReplicaThread implements Executor, AutoCloseable {
       halted = true;
       failureHandler.accept(failure);
     }
+  }
+
+  /** Sets how long an iteration waits for events before it polls anyway. Called on this thread. */
+  public void setMaxPollDelayMs(long maxPollDelayMs) {
+    this.maxPollDelayMs = maxPollDelayMs;
   }
 
   /** Makes the current task the last replica code that runs. Called on this thread. */

@@ -72,12 +72,14 @@ final class GroupCheckpoint {
 
   private static Encodable copyMember(Member member) {
     int version = member.getVersion();
+    boolean isSuspended = member.isSuspended();
     List<Integer> deletedTopicIds = List.copyOf(member.getDeletedTopicIds());
     return target -> {
       target.writeLong(member.getMembershipId()).writeLong(member.getMemberId());
       Wire.writeString(target, member.getGroup().getName());
       Wire.writeVarInt(target, version);
       Wire.writeList(target, deletedTopicIds, Wire::writeVarInt);
+      target.writeBoolean(isSuspended);
     };
   }
 
@@ -89,6 +91,7 @@ final class GroupCheckpoint {
             directory.getOrAddGroup(Wire.readString(source)),
             Wire.readVarInt(source));
     member.getDeletedTopicIds().addAll(Wire.readList(source, Wire::readVarInt));
+    member.setSuspended(source.readBoolean());
     directory.addMember(member);
   }
 

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
 import io.pomelo.broker.core.Dispatcher;
+import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
@@ -11,12 +12,14 @@ import io.pomelo.protocol.consumer.CommitProgressRequest;
 import io.pomelo.protocol.consumer.HeartbeatRequest;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
 import io.pomelo.protocol.consumer.LeaveGroupRequest;
+import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.inspection.GroupDelivery;
 import io.pomelo.raft.machine.Proposer;
 import io.pomelo.raft.machine.ReplicatedLog;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.agrona.collections.LongHashSet;
 
 /**
@@ -29,6 +32,16 @@ public final class GroupCoordinator {
   private static final int COMMIT_COMMAND = 65;
   private static final int REMOVE_MEMBER_COMMAND = 66;
 
+  // The command bodies are an i64 membership id and a HeartbeatRequest.
+  private static final int SUSPEND_MEMBER_COMMAND = 67;
+  private static final int RESUME_MEMBER_COMMAND = 68;
+
+  /** A new leader suspends the members that have not reached it after this long. */
+  private static final long CONTACT_TIMEOUT_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(2L * HeartbeatRequest.INTERVAL_MS);
+
+  private final Clock clock;
+
   private final ReplicatedLog log;
   private final Proposer proposer;
   private final GroupState state;
@@ -38,7 +51,14 @@ public final class GroupCoordinator {
   /** Members whose removal this leader has proposed. They must not be given another lease. */
   private final LongHashSet expiredMembershipIds = new LongHashSet();
 
+  /** Members whose suspension this leader has proposed and not yet applied. */
+  private final LongHashSet suspendingMembershipIds = new LongHashSet();
+
+  private long contactDeadlineNanos;
+  private boolean isAwaitingContact;
+
   public GroupCoordinator(BrokerContext context, GroupState state) {
+    clock = context.clock();
     this.state = state;
     log = context.log();
     proposer = context.proposer();
@@ -56,6 +76,8 @@ public final class GroupCoordinator {
     dispatcher.registerCommandHandler(JOIN_COMMAND, this::applyJoin);
     dispatcher.registerCommandHandler(COMMIT_COMMAND, this::applyCommit);
     dispatcher.registerCommandHandler(REMOVE_MEMBER_COMMAND, this::applyRemoval);
+    dispatcher.registerCommandHandler(SUSPEND_MEMBER_COMMAND, this::applySuspension);
+    dispatcher.registerCommandHandler(RESUME_MEMBER_COMMAND, this::applyResumption);
     FailureReports reports = new FailureReports(context.clock());
     inspector = new GroupInspector(dispatcher, state, leases, reports);
     new SubscriptionEditor(proposer, state, reports).registerHandlers(dispatcher);
@@ -68,16 +90,42 @@ public final class GroupCoordinator {
   public void poll() {
     if (log.isLeader()) {
       leases.expireLeases(this::proposeExpiry);
+      if (isAwaitingContact && clock.getMonotonicNanos() - contactDeadlineNanos >= 0) {
+        isAwaitingContact = false;
+        leases.listMembershipIds(null).forEach(this::proposeSuspension);
+      }
+    }
+  }
+
+  public void onConnectionClosed(ClientConnection connection) {
+    if (log.isLeader()) {
+      leases.listMembershipIds(connection).forEach(this::proposeSuspension);
     }
   }
 
   public void onLeadershipGained() {
-    state.getMembers().forEach(member -> leases.startLease(member.getMembershipId(), null));
+    leases.inheritLeases(state.getMembers());
+    contactDeadlineNanos = clock.getMonotonicNanos() + CONTACT_TIMEOUT_NANOS;
+    isAwaitingContact = true;
   }
 
   public void onLeadershipLost() {
     leases.clearLeases();
     expiredMembershipIds.clear();
+    suspendingMembershipIds.clear();
+  }
+
+  private void proposeSuspension(long membershipId) {
+    if (!isSuspended(membershipId)) {
+      suspendingMembershipIds.add(membershipId);
+      proposer.proposeCommand(SUSPEND_MEMBER_COMMAND, target -> target.writeLong(membershipId));
+    }
+  }
+
+  private boolean isSuspended(long membershipId) {
+    Member member = state.findMember(membershipId);
+    return member != null
+        && (member.isSuspended() || suspendingMembershipIds.contains(membershipId));
   }
 
   private void proposeExpiry(long membershipId) {
@@ -91,6 +139,10 @@ public final class GroupCoordinator {
 
   private void handleHeartbeat(Request request, HeartbeatRequest heartbeat) {
     if (!proposer.checkLeadership(request)) {
+      return;
+    }
+    if (isSuspended(heartbeat.membershipId())) {
+      proposer.proposeRequest(request, RESUME_MEMBER_COMMAND, heartbeat);
       return;
     }
     log.confirmLeadership(
@@ -111,6 +163,10 @@ public final class GroupCoordinator {
     Member member = state.findMember(membershipId);
     if (member == null || expiredMembershipIds.contains(membershipId)) {
       request.sendError(ErrorCode.UNKNOWN_MEMBER, GroupState.describeUnknownMember(membershipId));
+    } else if (isSuspended(membershipId)) {
+      request.sendError(
+          ErrorCode.OVERLOADED,
+          "membership " + membershipId + " was suspended after this request arrived");
     } else {
       leases.startLease(membershipId, request.connection());
       request.sendResponse(member.getAssignmentSince(knownVersion, state.getMetadataVersion()));
@@ -135,10 +191,34 @@ public final class GroupCoordinator {
       return true;
     }
     Member member = state.joinGroup(join);
+    leases.setSuspended(member, false);
     if (command.request() != null) {
       renewLease(command.request(), member.getMembershipId(), 0);
     }
     return true;
+  }
+
+  private boolean applySuspension(Command command) {
+    long membershipId = command.body().readLong();
+    suspendingMembershipIds.remove(membershipId);
+    setSuspended(membershipId, true);
+    return true;
+  }
+
+  private boolean applyResumption(Command command) {
+    HeartbeatRequest heartbeat = HeartbeatRequest.decode(command.body());
+    setSuspended(heartbeat.membershipId(), false);
+    if (command.request() != null) {
+      renewLease(command.request(), heartbeat.membershipId(), heartbeat.knownVersion());
+    }
+    return true;
+  }
+
+  private void setSuspended(long membershipId, boolean isSuspended) {
+    Member member = state.findMember(membershipId);
+    if (member != null) {
+      leases.setSuspended(member, isSuspended);
+    }
   }
 
   private boolean applyCommit(Command command) {

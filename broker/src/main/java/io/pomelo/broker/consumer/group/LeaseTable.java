@@ -5,7 +5,11 @@ import io.pomelo.protocol.consumer.AssignmentChanged;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Frames;
+import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The leader's leases. They are not replicated: a new leader starts a full lease for every member,
  * which ends after any lease that an earlier leader could have confirmed.
+ *
+ * <p>The exception is a suspended member, whose lease no leader renews until a later command
+ * resumes it. Its last renewal precedes the time at which any replica applied the suspension, so a
+ * new leader counts from that time, and elections do not prolong the lease of a crashed consumer.
  */
 final class LeaseTable implements AssignmentListener {
   /** Covers a heartbeat interval and a 2 s failover, with time left for a second election. */
@@ -32,6 +40,9 @@ final class LeaseTable implements AssignmentListener {
   /** In order of deadline, because all leases have the same length. */
   private final LinkedHashMap<Long, Lease> leasesByMembershipId = new LinkedHashMap<>();
 
+  /** The lease deadlines of the members whose suspension this replica has applied, in order. */
+  private final Map<Long, Long> suspendedDeadlinesNanos = new LinkedHashMap<>();
+
   private long lastCheckNanos;
 
   LeaseTable(Clock clock) {
@@ -49,6 +60,41 @@ final class LeaseTable implements AssignmentListener {
   String getAddress(long membershipId) {
     ClientConnection connection = findConnection(membershipId);
     return connection == null ? "" : connection.getRemoteAddress();
+  }
+
+  /** Starts the leases of a new leader. */
+  void inheritLeases(Collection<Member> members) {
+    lastCheckNanos = clock.getMonotonicNanos();
+    suspendedDeadlinesNanos.forEach(
+        (membershipId, deadlineNanos) ->
+            leasesByMembershipId.put(membershipId, new Lease(deadlineNanos, null)));
+    for (Member member : members) {
+      if (!suspendedDeadlinesNanos.containsKey(member.getMembershipId())) {
+        startLease(member.getMembershipId(), null);
+      }
+    }
+  }
+
+  /** Applies a suspension or a resumption, on every replica. */
+  void setSuspended(Member member, boolean isSuspended) {
+    member.setSuspended(isSuspended);
+    if (isSuspended) {
+      suspendedDeadlinesNanos.putIfAbsent(
+          member.getMembershipId(), clock.getMonotonicNanos() + EXPIRY_NANOS);
+    } else {
+      suspendedDeadlinesNanos.remove(member.getMembershipId());
+    }
+  }
+
+  /**
+   * Lists the leases that were last renewed on {@code connection}; with null, those not yet
+   * renewed.
+   */
+  List<Long> listMembershipIds(@Nullable ClientConnection connection) {
+    return leasesByMembershipId.entrySet().stream()
+        .filter(entry -> Objects.equals(entry.getValue().connection(), connection))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   void clearLeases() {
@@ -87,6 +133,7 @@ final class LeaseTable implements AssignmentListener {
   @Override
   public void onMembershipEnded(long membershipId) {
     leasesByMembershipId.remove(membershipId);
+    suspendedDeadlinesNanos.remove(membershipId);
   }
 
   private @Nullable ClientConnection findConnection(long membershipId) {

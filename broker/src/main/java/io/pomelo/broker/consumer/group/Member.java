@@ -14,6 +14,7 @@ final class Member {
   private final List<Subscription> subscriptions = new ArrayList<>();
   private final List<Integer> deletedTopicIds = new ArrayList<>();
   private int version;
+  private boolean isSuspended;
 
   Member(long membershipId, long memberId, ConsumerGroup group, int version) {
     this.membershipId = membershipId;
@@ -52,6 +53,17 @@ final class Member {
 
   void incrementVersion() {
     version++;
+  }
+
+  /**
+   * Returns whether the log forbids leaders to renew the member's lease; see {@link LeaseTable}.
+   */
+  boolean isSuspended() {
+    return isSuspended;
+  }
+
+  void setSuspended(boolean isSuspended) {
+    this.isSuspended = isSuspended;
   }
 
   AssignmentUpdate getAssignmentSince(int knownVersion, long metadataVersion) {

@@ -55,6 +55,52 @@ class LeaseTest {
   }
 
   @Test
+  void electionsDoNotProlongTheLeaseOfADisconnectedMember() {
+    fixture.closeConnection(owner.connection);
+    fixture.runUntilIdle();
+    for (int election = 0; election < 2; election++) {
+      advanceWithHeartbeats(fixture, LeaseTable.LEASE_MS / 2, standby);
+      changeLeader();
+    }
+
+    assertQueueMovesAfter(LeaseTable.EXPIRY_MARGIN_MS);
+  }
+
+  @Test
+  void onlyTheFirstElectionProlongsTheLeaseOfASilentMember() {
+    changeLeader();
+    advanceWithHeartbeats(fixture, 3000, standby);
+    changeLeader();
+
+    // The first leader suspended the member after 1,000 ms.
+    assertQueueMovesAfter(EXPIRY_MS - 2000);
+  }
+
+  @Test
+  void memberThatResumedGetsAFullLeaseFromTheNextLeader() {
+    changeLeader();
+    advanceWithHeartbeats(fixture, 3000, standby);
+    owner.sendHeartbeat();
+    changeLeader();
+
+    assertQueueMovesAfter(EXPIRY_MS);
+  }
+
+  @Test
+  void heartbeatThatASuspensionOvertakesRenewsNoLease() {
+    Request heartbeat =
+        fixture.sendRequest(
+            standby.connection,
+            FrameType.HEARTBEAT,
+            new HeartbeatRequest(owner.getMembershipId(), 0));
+    fixture.closeConnection(owner.connection);
+    fixture.runUntilIdle();
+
+    assertThat(standby.connection.takeResponse(heartbeat).orElseThrow().errorCode())
+        .isEqualTo(ErrorCode.OVERLOADED);
+  }
+
+  @Test
   void heartbeatsWriteNothingToTheLog() {
     long endPosition = fixture.log.getEndPosition();
 
@@ -138,5 +184,17 @@ class LeaseTest {
             owner.getMembershipId(), owner.getGrant(0).epoch(), 0, 0, 1, KeyHash.NO_KEY, 1);
     assertRefused(ErrorCode.UNKNOWN_MEMBER, () -> TestEntry.fetchEntries(fixture, fetch));
     assertThat(standby.openStream(1).takeBodies()).containsExactly("created");
+  }
+
+  private void changeLeader() {
+    fixture.setLeader(false);
+    fixture.setLeader(true);
+  }
+
+  private void assertQueueMovesAfter(int delayMs) {
+    advanceWithHeartbeats(fixture, delayMs - 1, standby);
+    assertThat(standby.getQueueIds()).isEmpty();
+    advanceWithHeartbeats(fixture, 1, standby);
+    assertThat(standby.getQueueIds()).containsExactly(0);
   }
 }

@@ -1,0 +1,24 @@
+package io.pomelo.protocol.node;
+
+import java.util.Locale;
+
+/** The kinds of problems that make a cluster unhealthy. The ordinal is the wire value. */
+public enum HealthCause {
+  NODE_DOWN,
+  NOT_BOOTSTRAPPED,
+  NO_LEADER,
+  NO_CONTROLLER_LEADER,
+  REPLICA_RECOVERING,
+  REPLICA_LAGGING,
+  DISK_STALLED,
+  DISK_FULL,
+  DATA_DAMAGED,
+  CLOCK_SKEW,
+  BACKLOG_QUOTA_EXCEEDED,
+  TRANSACTION_UNRESOLVED;
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,98 @@
+package io.pomelo.server.cluster;
+
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.protocol.node.NodeHealth;
+import io.pomelo.protocol.node.NodeRole;
+import io.pomelo.protocol.node.ReplicaSummary;
+import io.pomelo.server.config.HostPort;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * What all nodes of a running cluster reported at about one time.
+ *
+ * @param reports by node id; a node that did not answer has none
+ */
+public record ClusterView(BootstrapPlan plan, Map<Integer, NodeHealth> reports) {
+  /** Stands for the controller wherever a group id is expected. */
+  public static final int CONTROLLER = -1;
+
+  /** Queries every node of the cluster that one of {@code servers} belongs to. */
+  public static ClusterView fetchView(Collection<HostPort> servers) throws IOException {
+    BootstrapPlan plan = NodeClient.fetchPlan(servers, NodeClient.STATUS_TIMEOUT);
+    return fetchReports(plan, plan.topology().nodes());
+  }
+
+  private static ClusterView fetchReports(BootstrapPlan plan, List<NodeMetadata> nodes) {
+    Map<Integer, NodeHealth> reports = new ConcurrentHashMap<>();
+    ConcurrentTasks.tryForEach(
+        nodes,
+        node -> {
+          NodeHealth report = createClient(node).fetchHealth();
+          UUID clusterId = report.status().clusterId();
+          if (clusterId == null || clusterId.equals(plan.clusterId())) {
+            reports.put(node.nodeId(), report);
+          }
+        });
+    return new ClusterView(plan, reports);
+  }
+
+  static NodeClient createClient(NodeMetadata node) {
+    return new NodeClient(HostPort.parse(node.clientAddress()));
+  }
+
+  static String describeGroup(int groupId) {
+    return groupId == CONTROLLER ? "the controller" : "group " + groupId;
+  }
+
+  /** Returns a new view that has reports of one group's nodes only. */
+  ClusterView fetchGroup(int groupId) {
+    return fetchReports(plan, listMembers(groupId));
+  }
+
+  public NodeMetadata getNode(int nodeId) {
+    NodeMetadata node = plan.topology().findNode(nodeId);
+    if (node == null) {
+      throw new PomeloException(ErrorCode.INVALID_ARGUMENT, "the cluster has no node " + nodeId);
+    }
+    return node;
+  }
+
+  List<NodeMetadata> listMembers(int groupId) {
+    return groupId == CONTROLLER
+        ? plan.topology().controllerNodeIds().stream().map(this::getNode).toList()
+        : plan.topology().nodes().stream().filter(node -> node.groupId() == groupId).toList();
+  }
+
+  /** Returns the role of a member of the group; a node without a replica counts as down. */
+  NodeRole getRole(int groupId, NodeMetadata member) {
+    return findReplica(groupId, member).map(ReplicaSummary::role).orElse(NodeRole.DOWN);
+  }
+
+  NodeMetadata getLeader(int groupId) throws IOException {
+    return findLeader(groupId)
+        .orElseThrow(() -> new IOException(describeGroup(groupId) + " has no leader"));
+  }
+
+  Optional<NodeMetadata> findLeader(int groupId) {
+    return listMembers(groupId).stream()
+        .filter(member -> getRole(groupId, member) == NodeRole.LEADER)
+        .max(Comparator.comparingLong(member -> findReplica(groupId, member).orElseThrow().term()));
+  }
+
+  private Optional<ReplicaSummary> findReplica(int groupId, NodeMetadata member) {
+    return Optional.ofNullable(reports.get(member.nodeId()))
+        .map(
+            report ->
+                groupId == CONTROLLER ? report.status().controller() : report.status().broker());
+  }
+}

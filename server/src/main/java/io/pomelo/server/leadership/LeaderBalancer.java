@@ -1,0 +1,87 @@
+package io.pomelo.server.leadership;
+
+import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.metadata.Topology;
+import io.pomelo.raft.Replica;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Returns a group's leadership to its {@linkplain PreferredLeaders preferred node}, once that node
+ * has been ready for a while. Used on the replica thread.
+ */
+public final class LeaderBalancer {
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Gives a restarted node time to replay its log and to compile its hot code. */
+  private static final int MIN_READY_CHECKS = 10;
+
+  /**
+   * The wait doubles with each transfer, so a node that keeps failing interrupts its group rarely.
+   */
+  private static final int MAX_READY_CHECKS = 640;
+
+  private static final long BACKOFF_RESET_NANOS = TimeUnit.MINUTES.toNanos(30);
+
+  private final Replica<?> replica;
+  private final int groupId;
+  private final Supplier<Topology> topology;
+  private final Clock clock;
+
+  private long topologyVersion = -1;
+  private @Nullable Integer preferredNodeId;
+  private long pinnedTerm = -1;
+  private long lastCheckNanos;
+  private long lastTransferNanos;
+  private int readyCheckCount;
+  private int requiredCheckCount = MIN_READY_CHECKS;
+
+  public LeaderBalancer(Replica<?> replica, int groupId, Supplier<Topology> topology, Clock clock) {
+    this.replica = replica;
+    this.groupId = groupId;
+    this.topology = topology;
+    this.clock = clock;
+    lastCheckNanos = clock.getMonotonicNanos();
+    lastTransferNanos = lastCheckNanos;
+  }
+
+  /** Keeps the leadership on this node for the current term, because an operator chose it. */
+  public void pinLeadership() {
+    pinnedTerm = replica.getStatus().term();
+  }
+
+  public void poll() {
+    long nowNanos = clock.getMonotonicNanos();
+    if (nowNanos - lastCheckNanos < CHECK_INTERVAL_NANOS) {
+      return;
+    }
+    lastCheckNanos = nowNanos;
+    Integer successorId = findSuccessorId();
+    if (successorId == null || !replica.isFollowerReadyToLead(successorId)) {
+      readyCheckCount = 0;
+      return;
+    }
+    if (nowNanos - lastTransferNanos > BACKOFF_RESET_NANOS) {
+      requiredCheckCount = MIN_READY_CHECKS;
+    }
+    if (++readyCheckCount >= requiredCheckCount) {
+      readyCheckCount = 0;
+      requiredCheckCount = Math.min(2 * requiredCheckCount, MAX_READY_CHECKS);
+      lastTransferNanos = nowNanos;
+      replica.transferLeadership(successorId, _ -> {});
+    }
+  }
+
+  private @Nullable Integer findSuccessorId() {
+    if (!replica.isLeader() || replica.getStatus().term() == pinnedTerm) {
+      return null;
+    }
+    Topology current = topology.get();
+    if (current.version() != topologyVersion) {
+      topologyVersion = current.version();
+      preferredNodeId = PreferredLeaders.selectLeaders(current.nodes()).get(groupId);
+    }
+    return preferredNodeId;
+  }
+}
