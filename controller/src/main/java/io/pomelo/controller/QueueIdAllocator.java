@@ -14,7 +14,10 @@ import java.util.TreeMap;
 /** Allocates queue ids, and enforces the limits on queues. */
 final class QueueIdAllocator implements Encodable {
   /** Counts open queues only, so that retention never delays a split or a move. */
-  static final int MAX_QUEUES_PER_GROUP = 100_000;
+  static final int MAX_QUEUES_PER_GROUP = 400_000;
+
+  /** Bounds the work of one command that creates, subscribes to or deletes a topic. */
+  static final int MAX_TOPIC_QUEUES_PER_GROUP = 100_000;
 
   /**
    * Queue ids are never reused, and each one, live or deleted, costs every replica about 100 bytes.

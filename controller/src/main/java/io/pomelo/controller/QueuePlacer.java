@@ -249,7 +249,7 @@ final class QueuePlacer implements Encodable {
     Limits.checkLimit(
         "queue count",
         queueCount,
-        (long) QueueIdAllocator.MAX_QUEUES_PER_GROUP * groupCount,
+        (long) QueueIdAllocator.MAX_TOPIC_QUEUES_PER_GROUP * groupCount,
         "queues");
   }
 }

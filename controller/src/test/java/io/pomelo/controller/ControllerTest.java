@@ -72,9 +72,9 @@ class ControllerTest {
 
   @Test
   void deletedQueuesCountTowardTheLimitOfQueueIds() {
-    int queueCount = 3 * QueueIdAllocator.MAX_QUEUES_PER_GROUP;
+    int queueCount = 3 * QueueIdAllocator.MAX_TOPIC_QUEUES_PER_GROUP;
     for (int i = 0;
-        i < QueueIdAllocator.MAX_QUEUE_IDS_PER_GROUP / QueueIdAllocator.MAX_QUEUES_PER_GROUP;
+        i < QueueIdAllocator.MAX_QUEUE_IDS_PER_GROUP / QueueIdAllocator.MAX_TOPIC_QUEUES_PER_GROUP;
         i++) {
       createTopic("orders", queueCount);
       changeTopic(FrameType.DELETE_TOPIC, new DeleteTopicRequest(newOperationId(), "orders"));
@@ -82,6 +82,14 @@ class ControllerTest {
 
     assertThatThrownBy(() -> createTopic("orders", 3))
         .hasMessageContaining("queues ever created in group 0 is 2000001");
+  }
+
+  @Test
+  void topicsOfAGroupShareItsQueueLimit() {
+    IntStream.range(0, 4).forEach(i -> createTopic("large-" + i, 300_000));
+
+    assertThatThrownBy(() -> createTopic("orders", 3))
+        .hasMessageContaining("group 0 is 400001 queues");
   }
 
   @Test
@@ -150,8 +158,7 @@ class ControllerTest {
     assertThatThrownBy(() -> createTopic("orders", 3)).hasMessage("topic 'orders' already exists");
     assertThatThrownBy(() -> createTopic("large", Integer.MAX_VALUE))
         .hasMessageContaining("2147483647 queues, above the limit of 300000");
-    assertThatThrownBy(() -> createTopic("large", 300_000))
-        .hasMessageContaining("group 0 is 100001 queues");
+
     assertThatThrownBy(
             () ->
                 changeTopic(

@@ -94,7 +94,11 @@ public final class VisibilityTimeline implements Encodable {
 
   /** Returns a lower bound of the retained messages' record positions, or Long.MAX_VALUE. */
   long findLowestRecordPosition() {
-    return spans.stream().mapToLong(span -> span.lowestRecordPosition).min().orElse(Long.MAX_VALUE);
+    long lowestPosition = Long.MAX_VALUE;
+    for (Span span : spans) {
+      lowestPosition = Math.min(lowestPosition, span.lowestRecordPosition);
+    }
+    return lowestPosition;
   }
 
   /** Returns a visible position below which every message became visible before {@code timeMs}. */

@@ -21,7 +21,10 @@ final class CheckSchedule {
 
   private final OpenTransactions transactions;
 
-  /** Each holds pairs of a monotonic due time and a transaction position. */
+  /**
+   * Each holds triples of a monotonic due time, a transaction position and a session id. The last
+   * saves a lookup of every transaction when a session closes.
+   */
   private final List<LongArrayQueue> levels =
       Arrays.stream(DELAYS_SECONDS).mapToObj(_ -> new LongArrayQueue()).toList();
 
@@ -54,6 +57,7 @@ final class CheckSchedule {
           count++) {
         level.pollLong();
         int transaction = transactions.findTransaction(level.pollLong());
+        level.pollLong();
         if (transaction != NO_ROW) {
           consumer.accept(transaction);
         }
@@ -64,18 +68,19 @@ final class CheckSchedule {
   /** Removes and passes on the transactions of {@code sessionIds} that await their first check. */
   void takeUncheckedTransactions(LongHashSet sessionIds, IntConsumer consumer) {
     LongArrayQueue level = levels.getFirst();
-    for (int remaining = level.size() / 2; remaining > 0; remaining--) {
+    for (int remaining = level.size() / 3; remaining > 0; remaining--) {
       long dueNanos = level.pollLong();
       long position = level.pollLong();
-      int transaction = transactions.findTransaction(position);
-      if (transaction == NO_ROW) {
-        continue;
-      }
-      if (sessionIds.contains(transactions.getSessionId(transaction))) {
-        consumer.accept(transaction);
-      } else {
+      long sessionId = level.pollLong();
+      if (!sessionIds.contains(sessionId)) {
         level.addLong(dueNanos);
         level.addLong(position);
+        level.addLong(sessionId);
+        continue;
+      }
+      int transaction = transactions.findTransaction(position);
+      if (transaction != NO_ROW) {
+        consumer.accept(transaction);
       }
     }
   }
@@ -83,5 +88,6 @@ final class CheckSchedule {
   private void addEntry(int level, long startNanos, int transaction) {
     levels.get(level).addLong(startNanos + TimeUnit.SECONDS.toNanos(DELAYS_SECONDS[level]));
     levels.get(level).addLong(transactions.getPosition(transaction));
+    levels.get(level).addLong(transactions.getSessionId(transaction));
   }
 }

@@ -6,8 +6,6 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
 import io.pomelo.storage.ShardedLongMap;
-import java.util.ArrayList;
-import java.util.List;
 import org.agrona.collections.Long2LongHashMap;
 
 /** The undecided transactions, in log order. A transaction is a row number. */
@@ -17,13 +15,14 @@ final class OpenTransactions implements Encodable {
   private static final int PREPARED_AT = 2;
   private static final int PREVIOUS = 3;
   private static final int NEXT = 4;
+  private static final int PRODUCER_GROUP = 5;
 
   /** Local to the leader; not replicated. */
-  private static final int CHECK_COUNT = 5;
+  private static final int CHECK_COUNT = 6;
 
   private final HeldMessages messages;
   private final RowPool rows;
-  private final List<String> producerGroups;
+  private final ProducerGroupIds producerGroups;
   private final ShardedLongMap rowsByPosition;
   private int oldest = NO_ROW;
   private int newest = NO_ROW;
@@ -31,7 +30,7 @@ final class OpenTransactions implements Encodable {
   OpenTransactions(HeldMessages messages) {
     this.messages = messages;
     rows = new RowPool(CHECK_COUNT + 1);
-    producerGroups = new ArrayList<>();
+    producerGroups = new ProducerGroupIds();
     rowsByPosition = new ShardedLongMap();
   }
 
@@ -39,7 +38,7 @@ final class OpenTransactions implements Encodable {
   OpenTransactions(OpenTransactions original, HeldMessages messages) {
     this.messages = messages;
     rows = original.rows.takeSnapshot();
-    producerGroups = new ArrayList<>(original.producerGroups);
+    producerGroups = original.producerGroups.takeSnapshot();
     rowsByPosition = original.rowsByPosition.takeSnapshot();
     oldest = original.oldest;
     newest = original.newest;
@@ -52,11 +51,7 @@ final class OpenTransactions implements Encodable {
     rows.set(transaction, SESSION_ID, sessionId);
     rows.set(transaction, PREPARED_AT, preparedAtMs);
     rows.set(transaction, CHECK_COUNT, 0);
-    if (transaction == producerGroups.size()) {
-      producerGroups.add(producerGroup);
-    } else {
-      producerGroups.set(transaction, producerGroup);
-    }
+    rows.set(transaction, PRODUCER_GROUP, producerGroups.acquireId(producerGroup));
     linkRows(newest, transaction);
     linkRows(transaction, NO_ROW);
     rowsByPosition.put(getPosition(transaction), transaction);
@@ -67,6 +62,7 @@ final class OpenTransactions implements Encodable {
   void removeTransaction(int transaction) {
     rowsByPosition.remove(getPosition(transaction));
     linkRows(rows.getInt(transaction, PREVIOUS), getNext(transaction));
+    producerGroups.releaseId(rows.getInt(transaction, PRODUCER_GROUP));
     rows.freeRow(transaction);
   }
 
@@ -122,7 +118,7 @@ final class OpenTransactions implements Encodable {
   }
 
   String getProducerGroup(int transaction) {
-    return producerGroups.get(transaction);
+    return producerGroups.getName(rows.getInt(transaction, PRODUCER_GROUP));
   }
 
   long getPreparedAtMs(int transaction) {
