@@ -3,6 +3,6 @@
 extends: check-back-storm
 warm-up: 15s
 duration: 50s
-transactions: {commit: 0, unreported: 100}
+transactions: {unreported: 100}
 producer-restart: {clients: 25, at: 10s, duration: 5s, check-stall: 25s}
 thresholds: {scope: events, resolution-time: 30s}

@@ -245,7 +245,7 @@ public final class Measurements {
     samplesBySecond.forEachInt(
         (second, samples) -> {
           if (second != Timeline.NOT_MEASURED) {
-            getSecond(second).addSamples(samples);
+            getSecond(second).addSamples(samples, SecondReport.METRICS::contains);
             getWindow(second / WindowReport.SECONDS).addSamples(samples);
           }
         });

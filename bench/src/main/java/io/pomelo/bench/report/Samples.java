@@ -10,6 +10,7 @@ import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 
@@ -81,8 +82,15 @@ public final class Samples {
   }
 
   void addSamples(Samples other) {
+    addSamples(other, _ -> true);
+  }
+
+  /** Adds all counts of {@code other}, and the histograms that match {@code filter}. */
+  void addSamples(Samples other, Predicate<LatencyMetric> filter) {
     Arrays.setAll(counts, index -> counts[index] + other.counts[index]);
-    other.histograms.forEach((metric, histogram) -> getHistogram(metric).add(histogram));
+    other.histograms.keySet().stream()
+        .filter(filter)
+        .forEach(metric -> getHistogram(metric).add(other.getHistogram(metric)));
   }
 
   public long getCount(CountMetric metric) {

@@ -1,5 +1,7 @@
 package io.pomelo.bench.report;
 
+import java.util.Set;
+
 /** The figures of one second. Its latencies are rounded up, by at most 7%. */
 public record SecondReport(
     int startS,
@@ -9,4 +11,13 @@ public record SecondReport(
     long lag,
     Percentiles sendAckMs,
     Percentiles deliveryMs,
-    Percentiles timerLatenessMs) {}
+    Percentiles timerLatenessMs) {
+  /** The only latencies that are kept for each second. */
+  static final Set<LatencyMetric> METRICS =
+      Set.of(
+          LatencyMetric.SEND_ACK,
+          LatencyMetric.EVENT_ACK,
+          LatencyMetric.DELIVERY,
+          LatencyMetric.EVENT_DELIVERY,
+          LatencyMetric.TIMER_LATENESS);
+}
