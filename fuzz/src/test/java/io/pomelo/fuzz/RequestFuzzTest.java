@@ -121,7 +121,7 @@ class RequestFuzzTest {
         createStep(
             FrameType.COMMIT_OFFSETS,
             new CommitOffsetsRequest(
-                "audit", 0, List.of(new CommitOffsetsRequest.OffsetCommit(0, 1, 2, true)))),
+                "audit", 0, List.of(new CommitOffsetsRequest.OffsetCommit(0, 1, 2, true, false)))),
         createStep(
             FrameType.LOCK_QUEUES, new LockQueuesRequest("audit", 0, 1, 2, true, List.of(0))),
         createStep(RequestScript.APPLY_COMMANDS),

@@ -16,8 +16,9 @@ import org.apache.rocketmq.client.producer.SendStatus;
 import org.apache.rocketmq.common.message.Message;
 import org.apache.rocketmq.common.message.MessageQueue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 
-@org.junit.jupiter.api.parallel.Isolated
+@Isolated
 @SuppressWarnings("deprecation")
 class MajorityLossTest extends Scenario {
   /**

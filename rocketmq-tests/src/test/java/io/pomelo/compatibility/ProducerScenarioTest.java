@@ -18,6 +18,7 @@ import org.apache.rocketmq.client.producer.DefaultMQProducer;
 import org.apache.rocketmq.client.producer.SendCallback;
 import org.apache.rocketmq.client.producer.SendResult;
 import org.apache.rocketmq.client.producer.SendStatus;
+import org.apache.rocketmq.common.UtilAll;
 import org.apache.rocketmq.common.message.Message;
 import org.apache.rocketmq.common.message.MessageDecoder;
 import org.apache.rocketmq.common.message.MessageExt;
@@ -77,8 +78,7 @@ class ProducerScenarioTest extends Scenario {
     assertThat(received.getUserProperty("名前")).isEqualTo("柚子 \"🍊\"\n");
     assertThat(received.getFlag()).isEqualTo(42);
     assertThat(getBody(received)).isEqualTo("正文 🍊");
-    assertThat(received.getBodyCRC())
-        .isEqualTo(org.apache.rocketmq.common.UtilAll.crc32(message.getBody()));
+    assertThat(received.getBodyCRC()).isEqualTo(UtilAll.crc32(message.getBody()));
     assertThat(received.getMsgId()).isEqualTo(result.getMsgId());
     assertThat(received.getCommitLogOffset())
         .isEqualTo(MessageDecoder.decodeMessageId(result.getOffsetMsgId()).getOffset());

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.rocketmq.client.consumer.DefaultMQPushConsumer;
 import org.apache.rocketmq.client.consumer.MessageSelector;
@@ -70,13 +69,7 @@ class PushConsumerScenarioTest extends Scenario {
     }
 
     awaitBodies(received, bodies);
-    received.stream()
-        .collect(Collectors.groupingBy(MessageExt::getKeys))
-        .values()
-        .forEach(
-            messages ->
-                assertThat(getBodies(messages).stream().distinct().map(bodies::indexOf).toList())
-                    .isSorted());
+    assertOrderPerKey(received, "KEYS", bodies);
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.rocketmq.client.ClientConfig;
 import org.apache.rocketmq.client.consumer.DefaultMQPullConsumer;
@@ -27,6 +28,8 @@ import org.apache.rocketmq.common.message.Message;
 import org.apache.rocketmq.common.message.MessageAccessor;
 import org.apache.rocketmq.common.message.MessageExt;
 import org.apache.rocketmq.common.message.MessageQueue;
+import org.awaitility.Awaitility;
+import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -192,14 +195,27 @@ public abstract class Scenario {
     return messages.stream().map(Scenario::getBody).toList();
   }
 
-  protected static void awaitAssertion(org.awaitility.core.ThrowingRunnable assertion) {
-    org.awaitility.Awaitility.await()
+  protected static void awaitAssertion(ThrowingRunnable assertion) {
+    Awaitility.await()
         .atMost(TIMEOUT)
         .pollDelay(Duration.ZERO)
         .pollInSameThread()
         .dontCatchUncaughtExceptions()
         .ignoreExceptions()
         .untilAsserted(assertion);
+  }
+
+  /** Asserts that each key's first deliveries have the order of {@code sentBodies}. */
+  protected static void assertOrderPerKey(
+      List<MessageExt> received, String keyProperty, List<String> sentBodies) {
+    received.stream()
+        .collect(Collectors.groupingBy(message -> message.getProperty(keyProperty)))
+        .values()
+        .forEach(
+            messages ->
+                assertThat(
+                        getBodies(messages).stream().distinct().map(sentBodies::indexOf).toList())
+                    .isSorted());
   }
 
   protected static void awaitBodies(List<MessageExt> received, List<String> expected) {

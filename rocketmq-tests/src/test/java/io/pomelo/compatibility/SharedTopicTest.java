@@ -3,8 +3,14 @@ package io.pomelo.compatibility;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pomelo.client.AdminClient;
+import io.pomelo.client.ConsumerGroupAdmin;
 import io.pomelo.client.PomeloClient;
+import io.pomelo.client.Producer;
 import io.pomelo.client.ReceivedMessage;
+import io.pomelo.client.ResetTarget;
+import io.pomelo.client.TopicSettings;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.rocketmq.client.consumer.DefaultMQPushConsumer;
@@ -28,7 +34,7 @@ class SharedTopicTest extends Scenario {
   @Test
   void keyOrderHoldsAcrossBothKindsOfClient() throws Exception {
     DefaultMQProducer producer = createTopic(4);
-    io.pomelo.client.Producer nativeProducer = client.newProducer();
+    Producer nativeProducer = client.newProducer();
     List<String> bodies = createBodies(40);
     for (int i = 0; i < bodies.size(); i += 2) {
       producer.send(createMessage(bodies.get(i), SHARDING_KEY, "订单-1"));
@@ -113,6 +119,53 @@ class SharedTopicTest extends Scenario {
         .filteredTopic(topic, "amount > 100")
         .start(message -> received.add(message.getBodyAsString()));
     awaitAssertion(() -> assertThat(received).containsExactly("large"));
+  }
+
+  @Test
+  void nativeResetMovesARunningRocketMqConsumer() throws Exception {
+    List<String> bodies = createBodies(3);
+    createTopic(1).send(bodies.stream().map(this::createMessage).toList());
+    DefaultMQPushConsumer consumer = createPushConsumer(group);
+    consumer.setPersistConsumerOffsetInterval(500);
+    List<MessageExt> received = consumeOrderly(consumer, new CopyOnWriteArrayList<>());
+    awaitBodies(received, bodies);
+
+    ConsumerGroupAdmin groups = client.newAdminClient().getConsumerGroups();
+    groups.applyReset(groups.planReset(group, topic, ResetTarget.toEarliest()));
+    awaitAssertion(() -> assertThat(received).hasSize(6));
+    assertThat(getBodies(received).subList(3, 6)).isEqualTo(bodies);
+  }
+
+  @Test
+  void shardingKeyOrderHoldsThroughAQueueSplit() throws Exception {
+    DefaultMQProducer producer = createTopic(1);
+    AdminClient admin = client.newAdminClient();
+    List<String> bodies = createBodies(2000);
+    for (int start = 0; start < bodies.size(); start += 500) {
+      if (start == 1500) {
+        admin.getGrowth().raiseQueueCount(topic, 2 * TestCluster.GROUP_COUNT);
+      }
+      producer.send(
+          bodies.subList(start, start + 500).stream()
+              .map(body -> createMessage(body, SHARDING_KEY, body.charAt(body.length() - 1)))
+              .toList());
+    }
+    awaitAssertion(
+        () ->
+            assertThat(producer.fetchPublishMessageQueues(topic))
+                .hasSizeGreaterThan(TestCluster.GROUP_COUNT));
+
+    List<MessageExt> received = consumeOrderly();
+    awaitAssertion(() -> assertThat(received.size()).isEqualTo(bodies.size()));
+    assertOrderPerKey(received, SHARDING_KEY, bodies);
+
+    admin.alterTopic(topic, TopicSettings.NONE.withRetention(Duration.ofSeconds(1)));
+    awaitAssertion(() -> assertThat(admin.describeTopic(topic).sealedRanges()).isEmpty());
+    List<MessageQueue> queues = producer.fetchPublishMessageQueues(topic);
+    for (MessageQueue queue : queues) {
+      producer.send(createMessage(queue.toString()), queue);
+    }
+    awaitBodies(received, queues.stream().map(MessageQueue::toString).toList());
   }
 
   private List<ReceivedMessage> consumeNatively(int count) {

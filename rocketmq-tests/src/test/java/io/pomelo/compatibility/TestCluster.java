@@ -6,6 +6,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.rocketmq.common.UtilAll;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
@@ -41,7 +43,7 @@ public final class TestCluster implements BeforeAllCallback {
 
   /** Returns the cluster, or skips the calling test on a real RocketMQ. */
   public static LocalCluster getCluster() {
-    org.junit.jupiter.api.Assumptions.assumeTrue(isPomelo(), "the scenario needs Pomelo");
+    Assumptions.assumeTrue(isPomelo(), "the scenario needs Pomelo");
     return cluster;
   }
 
@@ -81,7 +83,7 @@ public final class TestCluster implements BeforeAllCallback {
     @Override
     public void close() throws IOException {
       cluster.close();
-      org.apache.rocketmq.common.UtilAll.deleteFile(directory.toFile());
+      UtilAll.deleteFile(directory.toFile());
     }
   }
 }

@@ -12,6 +12,7 @@ import org.apache.rocketmq.client.producer.TransactionListener;
 import org.apache.rocketmq.client.producer.TransactionMQProducer;
 import org.apache.rocketmq.common.message.Message;
 import org.apache.rocketmq.common.message.MessageExt;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 class TransactionScenarioTest extends Scenario {
@@ -64,8 +65,7 @@ class TransactionScenarioTest extends Scenario {
 
   @Test
   void shardingKeyOrdersTransactionsAndTheSendsBehindThem() throws Exception {
-    org.junit.jupiter.api.Assumptions.assumeTrue(
-        TestCluster.isPomelo(), "RocketMQ spreads them over all queues");
+    Assumptions.assumeTrue(TestCluster.isPomelo(), "RocketMQ spreads them over all queues");
     DefaultMQProducer plainProducer = createTopic(4);
     TransactionMQProducer producer = startTransactionProducer();
     List<MessageExt> received = consumeOrderly();

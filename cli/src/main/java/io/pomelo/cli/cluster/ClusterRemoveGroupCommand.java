@@ -1,12 +1,12 @@
 package io.pomelo.cli.cluster;
 
-import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.PomeloException;
 import io.pomelo.cli.CommandFailedException;
 import io.pomelo.cli.ForceOption;
 import io.pomelo.cli.OutputOption;
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.PomeloClient;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.metadata.NodeMetadata;
@@ -71,7 +71,7 @@ final class ClusterRemoveGroupCommand implements Callable<Integer> {
     GroupStatus status = awaitsRetention ? GroupStatus.DRAINING_BY_RETENTION : GroupStatus.DRAINING;
     Topology topology = admin.describeCluster().getTopology();
     GroupMetadata group = topology.findGroup(groupId);
-    
+
     if (group != null && group.status() != status) {
       force.requireConfirmation(
           "Remove group "
@@ -80,10 +80,15 @@ final class ClusterRemoveGroupCommand implements Callable<Integer> {
                   ? "?"
                   : "? Its acknowledged messages can then no longer be replayed."));
     }
-    try { admin.getGrowth().setGroupStatus(groupId, status); } catch (PomeloException e) {
-// An earlier command may have returned before the removal ended.
-if (e.getErrorCode() == ErrorCode.GROUP_NOT_FOUND && retireLocalNodes()) { return true; }
-throw e; }
+    try {
+      admin.getGrowth().setGroupStatus(groupId, status);
+    } catch (PomeloException e) {
+      // An earlier command may have returned before the removal ended.
+      if (e.getErrorCode() == ErrorCode.GROUP_NOT_FOUND && retireLocalNodes()) {
+        return true;
+      }
+      throw e;
+    }
     waitOptions.awaitStatus(
         admin.getGrowth(),
         output,

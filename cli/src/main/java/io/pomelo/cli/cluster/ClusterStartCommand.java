@@ -90,7 +90,7 @@ final class ClusterStartCommand implements Callable<Integer> {
     }
     if (selection.nodeId != null) {
       int nodeId = selection.nodeId;
-cluster.startNode(nodeId);
+      cluster.startNode(nodeId);
       return cluster.getNodeStates().stream().filter(state -> state.nodeId() == nodeId).toList();
     }
     output

@@ -8,30 +8,38 @@ import java.util.List;
 
 /**
  * COMMIT_OFFSETS: stores watermarks for consumers that divide queues among themselves instead of
- * joining, and creates missing subscriptions. The response is empty, METADATA_STALE or
- * LIMIT_EXCEEDED.
+ * joining, and creates missing subscriptions. The response is a {@link CommitOffsetsResponse},
+ * METADATA_STALE or LIMIT_EXCEEDED.
  *
  * <p>A commit is ignored if its queue does not exist or ends below it, if another holder has locked
- * the queue, or if the subscription has members.
+ * the queue, or if the subscription has members. After CHANGE_PROGRESS, holders' commits are also
+ * ignored until one confirms the new watermark.
  */
 public record CommitOffsetsRequest(
     String consumerGroup, long requiredMetadataVersion, List<OffsetCommit> commits)
     implements Encodable {
   public static final int MAX_COMMITS = 2048;
 
+  /** The holder id of a client that has not identified itself, such as an operator's tool. */
+  public static final long NO_HOLDER = 0;
+
   /**
    * The watermark of one queue.
    *
    * @param holderId as in {@link LockQueuesRequest}
    * @param allowsRewind whether {@code offset} also replaces a higher watermark
+   * @param confirmsReset whether the consumer starts at {@code offset} because it has learned of a
+   *     reset
    */
-  public record OffsetCommit(int queueId, long holderId, long offset, boolean allowsRewind)
+  public record OffsetCommit(
+      int queueId, long holderId, long offset, boolean allowsRewind, boolean confirmsReset)
       implements Encodable {
     static OffsetCommit decode(ByteBuf source) {
       return new OffsetCommit(
           Wire.readVarInt(source),
           source.readLong(),
           QueueProgress.readOffset(source),
+          source.readBoolean(),
           source.readBoolean());
     }
 
@@ -39,7 +47,7 @@ public record CommitOffsetsRequest(
     public void encode(ByteBuf target) {
       Wire.writeVarInt(target, queueId);
       Wire.writeVarLong(target.writeLong(holderId), offset);
-      target.writeBoolean(allowsRewind);
+      target.writeBoolean(allowsRewind).writeBoolean(confirmsReset);
     }
   }
 

@@ -5,7 +5,7 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
 
 /**
- * GET_OFFSETS: asks the leader for one {@link QueueDescription}, once a majority has confirmed it.
+ * GET_OFFSETS: asks the leader for a {@link GetOffsetsResponse}, once a majority has confirmed it.
  * The watermark is {@link QueueDescription#NO_SUBSCRIPTION} until the group has a start offset in
  * the queue.
  *

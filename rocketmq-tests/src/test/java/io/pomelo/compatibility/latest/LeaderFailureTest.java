@@ -16,12 +16,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /**
  * Kills leaders under the load of stock clients, while the checker verifies P1 to P4 for every
  * message.
  */
-@org.junit.jupiter.api.parallel.Isolated
+@Isolated
 class LeaderFailureTest extends Scenario {
   private static final int MESSAGES_PER_PHASE = 1000;
 

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
+import org.apache.rocketmq.common.MQVersion;
 import org.apache.rocketmq.remoting.protocol.RemotingCommand;
 
 /** One connection to one node, on which a test orders requests itself. It uses RocketMQ's codec. */
@@ -31,7 +32,7 @@ final class RawClient implements AutoCloseable {
 
   static RemotingCommand createRequest(int code, Map<String, ?> fields, String body) {
     RemotingCommand request = RemotingCommand.createRequestCommand(code, null);
-    request.setVersion(org.apache.rocketmq.common.MQVersion.CURRENT_VERSION);
+    request.setVersion(MQVersion.CURRENT_VERSION);
     fields.forEach((name, value) -> request.addExtField(name, value.toString()));
     request.setBody(body.getBytes(UTF_8));
     return request;

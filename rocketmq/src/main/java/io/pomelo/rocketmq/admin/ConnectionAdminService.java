@@ -1,5 +1,6 @@
 package io.pomelo.rocketmq.admin;
 
+import io.netty.util.NetUtil;
 import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.remoting.RemotingResponse;
@@ -65,8 +66,7 @@ public final class ConnectionAdminService {
             member ->
                 new ConnectionDescription(
                     member.getClientId(),
-                    io.netty.util.NetUtil.toSocketAddressString(
-                        member.getConnection().getRemoteAddress()),
+                    NetUtil.toSocketAddressString(member.getConnection().getRemoteAddress()),
                     member.getVersion()))
         .toList();
   }

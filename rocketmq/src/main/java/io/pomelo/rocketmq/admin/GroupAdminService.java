@@ -31,6 +31,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
 
 /** Administers consumer groups. A group exists while it has a retry topic or a subscription. */
 public final class GroupAdminService {
@@ -77,7 +78,7 @@ public final class GroupAdminService {
   }
 
   private CompletableFuture<RemotingResponse> createGroup(RemotingRequest request) {
-    tools.jackson.databind.JsonNode body = request.parseBody();
+    JsonNode body = request.parseBody();
     if (!body.path("consumeEnable").asBoolean(true)) {
       throw new RemotingException(
           ResponseCode.INVALID_PARAMETER, "consumeEnable=false is not supported");
@@ -235,8 +236,15 @@ public final class GroupAdminService {
               List<Row> selected =
                   queueNumber < 0
                       ? rows
-                      : List.of(
-                          rows.get(gateway.getQueue(request.getTopic(), queueNumber).number()));
+                      : rows.stream()
+                          .filter(row -> row.queue().getNumber() == queueNumber)
+                          .toList();
+              if (queueNumber >= 0 && selected.isEmpty()) {
+                throw new RemotingException(
+                    ResponseCode.INVALID_PARAMETER,
+                    "topic '%s' has no queue %d on this broker"
+                        .formatted(request.getTopic(), queueNumber));
+              }
               return LeaderRequests.mapEach(
                   selected,
                   row ->

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -70,7 +71,7 @@ final class OffsetTables {
    */
   CompletableFuture<RemotingResponse> createResponse(
       List<Row> rows,
-      java.util.function.ToLongFunction<QueueDescription> offsetSelector,
+      ToLongFunction<QueueDescription> offsetSelector,
       Function<Row, Object> formatter) {
     return LeaderRequests.mapEach(
             IntStream.range(0, rows.size()).boxed().toList(),

@@ -91,7 +91,7 @@ public final class TopicAdminService {
         .thenCompose(_ -> gateway.createMissingTopic(name, queueCount))
         .thenApply(
             _ -> {
-              int existingCount = gateway.listQueues(name).size();
+              int existingCount = gateway.getTopic(name).getOpenQueueCount();
               if (existingCount != queueCount) {
                 throw new RemotingException(
                     ResponseCode.ILLEGAL_OPERATION,
@@ -144,7 +144,7 @@ public final class TopicAdminService {
   }
 
   private TopicDescription describeTopic(String name) {
-    int queueCount = gateway.listQueues(name).size();
+    int queueCount = gateway.getTopic(name).getOpenQueueCount();
     return new TopicDescription(name, queueCount, queueCount, RouteService.READ_WRITE_PERMISSION);
   }
 

@@ -9,24 +9,21 @@ import io.pomelo.client.consumer.FailureTopics;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.client.runtime.PeriodicTask;
 import io.pomelo.protocol.consumer.GetOffsetsRequest;
+import io.pomelo.protocol.consumer.GetOffsetsResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.ClusterMetadata;
-import io.pomelo.protocol.metadata.QueueMetadata;
-import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.rocketmq.message.HostAddress;
-import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
-import io.pomelo.rocketmq.remoting.ResponseCode;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The adapter's access to the cluster, as one node of one broker group. The native client behind it
@@ -42,8 +39,8 @@ public final class Gateway {
   private final int groupId;
   private final HostAddress storeHost;
   private final PeriodicTask metadataRefresh;
-  private final Map<String, List<LocalQueue>> queuesByTopic = new HashMap<>();
-  private long queuesVersion;
+  private final Map<String, LocalTopic> topicsByName = new HashMap<>();
+  private long topicsVersion;
 
   /** {@code storeHost} is the address of this node's RocketMQ port. */
   public Gateway(
@@ -129,36 +126,43 @@ public final class Gateway {
 
   /** Returns the topic's queues in this group, by number, or fails with TOPIC_NOT_FOUND. */
   public CompletableFuture<List<LocalQueue>> loadQueues(String topic) {
-    return loadMetadataWithTopic(topic).thenApply(_ -> listQueues(topic));
+    return loadMetadataWithTopic(topic).thenApply(_ -> getTopic(topic).getQueues());
   }
 
-  /** Returns the queue that a request names by its topic and its field {@code queueId}. */
-  public CompletableFuture<LocalQueue> loadQueue(RemotingRequest request) {
-    String topic = request.getTopic();
-    long number = request.getLong("queueId");
-    return loadMetadataWithTopic(topic).thenApply(_ -> getQueue(topic, number));
+  /**
+   * Applies {@code operation} to the queue that {@code request} names, or returns {@code
+   * resultIfRemoved}.
+   */
+  public <T> CompletableFuture<T> applyToQueue(
+      RemotingRequest request,
+      Function<LocalQueue, CompletableFuture<T>> operation,
+      T resultIfRemoved) {
+    return loadMetadataWithTopic(request.getTopic())
+        .thenCompose(
+            _ -> {
+              LocalQueue queue = findQueue(request);
+              return queue == null
+                  ? CompletableFuture.completedFuture(resultIfRemoved)
+                  : operation.apply(queue);
+            });
   }
 
-  /** Returns a queue of the cached metadata, or throws. */
-  public LocalQueue getQueue(String topic, long number) {
-    List<LocalQueue> queues = listQueues(topic);
-    if (number < 0 || number >= queues.size()) {
-      throw new RemotingException(
-          ResponseCode.INVALID_PARAMETER,
-          "queueId is %d, but topic '%s' has %d queues on broker %s"
-              .formatted(number, topic, queues.size(), BrokerDirectory.formatBrokerName(groupId)));
-    }
-    return queues.get((int) number);
+  /**
+   * Returns the queue that {@code request} names in the cached metadata, or null if it was removed.
+   */
+  public @Nullable LocalQueue findQueue(RemotingRequest request) {
+    return getTopic(request.getTopic()).findQueue(request.getLong("queueId"));
   }
 
-  /** Like {@link #loadQueues}, with the cached metadata. */
-  public List<LocalQueue> listQueues(String topicName) {
+  /** Returns a topic of the cached metadata, or throws TOPIC_NOT_FOUND. */
+  public LocalTopic getTopic(String name) {
     ClusterMetadata metadata = metadataCache.getMetadata();
-    if (queuesVersion != metadata.getVersion()) {
-      queuesVersion = metadata.getVersion();
-      queuesByTopic.clear();
+    if (topicsVersion != metadata.getVersion()) {
+      topicsVersion = metadata.getVersion();
+      topicsByName.clear();
     }
-    return queuesByTopic.computeIfAbsent(topicName, name -> numberQueues(metadata.getTopic(name)));
+    return topicsByName.computeIfAbsent(
+        name, _ -> new LocalTopic(metadata.getTopic(name), groupId));
   }
 
   /** Creates a topic with {@code queuesPerGroup} queues in each broker group, unless it exists. */
@@ -170,7 +174,10 @@ public final class Gateway {
                     cluster,
                     name,
                     Math.clamp(
-                        (long) queuesPerGroup * metadata.getGroups().size(),
+                        queuesPerGroup
+                            * metadata.getGroups().stream()
+                                .filter(group -> group.hashRange() != null)
+                                .count(),
                         1,
                         Integer.MAX_VALUE)));
   }
@@ -194,23 +201,18 @@ public final class Gateway {
         callback -> cluster.getConnections().sendRequest(targetNodeId, call, timeout, callback));
   }
 
-  /** Returns the queue's current offsets. {@code consumerGroup} may be empty. */
-  public CompletableFuture<QueueDescription> readOffsets(LocalQueue queue, String consumerGroup) {
+  public CompletableFuture<QueueDescription> readOffsets(LocalQueue queue) {
+    return readOffsets(queue, "").thenApply(GetOffsetsResponse::offsets);
+  }
+
+  /** Returns the offsets of the queue and of a group in it, as a majority confirms them now. */
+  public CompletableFuture<GetOffsetsResponse> readOffsets(LocalQueue queue, String consumerGroup) {
     return callLeader(
         new Call<>(
             FrameType.GET_OFFSETS,
-            new GetOffsetsRequest(consumerGroup, queue.topic().layoutVersion(), queue.getQueueId()),
-            QueueDescription::decode));
-  }
-
-  private List<LocalQueue> numberQueues(TopicMetadata topic) {
-    List<QueueMetadata> queues =
-        topic.listQueues(groupId).stream()
-            .sorted(Comparator.comparingInt(QueueMetadata::queueId))
-            .toList();
-    return IntStream.range(0, queues.size())
-        .mapToObj(number -> new LocalQueue(topic, queues.get(number), number))
-        .toList();
+            new GetOffsetsRequest(
+                consumerGroup, queue.metadata().openedVersion(), queue.getQueueId()),
+            GetOffsetsResponse::decode));
   }
 
   private static <T> CompletableFuture<T> startOperation(Consumer<Callback<T>> operation) {

@@ -1,24 +1,28 @@
 package io.pomelo.rocketmq.cluster;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.inspection.MessageFilter;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.rocketmq.message.HostAddress;
 import io.pomelo.rocketmq.message.StoreLocation;
 
-/**
- * A queue in this node's broker group.
- *
- * @param number what RocketMQ calls the queue id: it counts from 0 in each topic and broker group
- */
-public record LocalQueue(TopicMetadata topic, QueueMetadata metadata, int number) {
+/** A queue in this node's broker group. */
+public record LocalQueue(TopicMetadata topic, QueueMetadata metadata) {
+  /**
+   * Returns what RocketMQ calls the queue id, which counts from 0 in each topic and broker group.
+   */
+  public int getNumber() {
+    return metadata.ordinal();
+  }
+
   public int getQueueId() {
     return metadata.queueId();
   }
 
   public MessageQueue toMessageQueue() {
     return new MessageQueue(
-        topic.name(), BrokerDirectory.formatBrokerName(metadata.groupId()), number);
+        topic.name(), BrokerDirectory.formatBrokerName(metadata.groupId()), getNumber());
   }
 
   /** Returns the location of the native record at {@code index}. */
@@ -26,10 +30,10 @@ public record LocalQueue(TopicMetadata topic, QueueMetadata metadata, int number
       ByteBuf buffer, int index, long offset, long position, HostAddress storeHost) {
     return new StoreLocation(
         topic.name(),
-        number,
+        getNumber(),
         offset,
         position,
         storeHost,
-        io.pomelo.protocol.inspection.MessageFilter.getTimeMs(buffer, index));
+        MessageFilter.getTimeMs(buffer, index));
   }
 }

@@ -126,7 +126,7 @@ public final class MessageReader {
    */
   public CompletableFuture<Long> searchOffset(LocalQueue queue, long timeMs) {
     return gateway
-        .readOffsets(queue, "")
+        .readOffsets(queue)
         .thenCompose(
             offsets ->
                 findFirstSince(queue, timeMs)
@@ -213,7 +213,8 @@ public final class MessageReader {
           .forEach(
               topic ->
                   gateway
-                      .listQueues(topic.name())
+                      .getTopic(topic.name())
+                      .getQueues()
                       .forEach(queue -> queuesById.put(queue.getQueueId(), queue)));
     }
     LocalQueue queue = queuesById.get(queueId);

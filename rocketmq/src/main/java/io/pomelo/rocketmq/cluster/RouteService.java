@@ -1,6 +1,7 @@
 package io.pomelo.rocketmq.cluster;
 
 import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicNames;
 import io.pomelo.rocketmq.remoting.RemotingHeader;
 import io.pomelo.rocketmq.remoting.RemotingResponse;
@@ -55,7 +56,7 @@ public final class RouteService {
     if (CLUSTER_ROUTE_NAMES.contains(topic)) {
       return gateway
           .loadMetadata()
-          .thenCompose(metadata -> createRoute(assignQueueCount(metadata, 1), READ_PERMISSION));
+          .thenCompose(metadata -> createRoute(assignQueueCount(metadata, 1), Map.of()));
     }
     return gateway
         .loadMetadataWithTopic(topic)
@@ -64,30 +65,37 @@ public final class RouteService {
               // Tools add up a group's lag over the brokers in the route of its retry topic.
               Map<Integer, Integer> queueCounts =
                   TopicNames.isRetryTopic(topic) ? assignQueueCount(metadata, 0) : new TreeMap<>();
-              metadata
-                  .getTopic(topic)
-                  .queueRanges()
-                  .forEach(
-                      range ->
-                          queueCounts.merge(range.groupId(), range.queueCount(), Integer::sum));
-              return createRoute(queueCounts, READ_WRITE_PERMISSION);
+              Map<Integer, Integer> writableCounts = new TreeMap<>();
+              for (QueueRange range : metadata.getTopic(topic).listAllRanges()) {
+                int endNumber = range.firstOrdinal() + range.queueCount();
+                queueCounts.merge(range.groupId(), endNumber, Math::max);
+                writableCounts.merge(range.groupId(), range.isSealed() ? 0 : endNumber, Math::max);
+              }
+              return createRoute(queueCounts, writableCounts);
             });
   }
 
   private static Map<Integer, Integer> assignQueueCount(ClusterMetadata metadata, int queueCount) {
     Map<Integer, Integer> queueCountsByGroup = new TreeMap<>();
-    metadata.getGroups().forEach(group -> queueCountsByGroup.put(group.groupId(), queueCount));
+    metadata.getGroups().stream()
+        .filter(group -> group.hashRange() != null)
+        .forEach(group -> queueCountsByGroup.put(group.groupId(), queueCount));
     return queueCountsByGroup;
   }
 
   private CompletableFuture<RemotingResponse> createRoute(
-      Map<Integer, Integer> queueCountsByGroup, int permission) {
+      Map<Integer, Integer> queueCountsByGroup, Map<Integer, Integer> writableCountsByGroup) {
     List<QueueData> queues = new ArrayList<>();
     queueCountsByGroup.forEach(
-        (groupId, count) ->
-            queues.add(
-                new QueueData(
-                    BrokerDirectory.formatBrokerName(groupId), count, count, permission)));
+        (groupId, count) -> {
+          int writableCount = writableCountsByGroup.getOrDefault(groupId, 0);
+          queues.add(
+              new QueueData(
+                  BrokerDirectory.formatBrokerName(groupId),
+                  count,
+                  writableCount,
+                  writableCount > 0 ? READ_WRITE_PERMISSION : READ_PERMISSION));
+        });
     return loadBrokers(queueCountsByGroup.keySet())
         .thenApply(
             brokerList ->

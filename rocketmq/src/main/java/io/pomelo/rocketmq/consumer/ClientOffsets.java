@@ -1,7 +1,6 @@
 package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.protocol.Limits;
-import io.pomelo.rocketmq.cluster.LocalQueue;
 import io.pomelo.rocketmq.session.ClientSession;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,20 +20,16 @@ final class ClientOffsets {
   /** An operator has reset the queue. The client's commits predate that, and are ignored. */
   record Reset(long offset, boolean isAnnounced) implements State {}
 
-  private record GroupQueue(String group, int queueId) {}
-
   private static final int MAX_STATES_PER_CONNECTION = 1 << 18;
 
   private final Map<ClientSession, Map<GroupQueue, State>> statesBySession = new HashMap<>();
 
-  @Nullable State findState(ClientSession session, String group, LocalQueue queue) {
+  @Nullable State findState(ClientSession session, String group, int queueId) {
     Map<GroupQueue, State> states = statesBySession.get(session);
-    return states == null || states.isEmpty()
-        ? null
-        : states.get(new GroupQueue(group, queue.getQueueId()));
+    return states == null || states.isEmpty() ? null : states.get(new GroupQueue(group, queueId));
   }
 
-  void setState(ClientSession session, String group, LocalQueue queue, State state) {
+  void setState(ClientSession session, String group, int queueId, State state) {
     Map<GroupQueue, State> states = statesBySession.get(session);
     if (states == null) {
       states = new HashMap<>();
@@ -46,13 +41,13 @@ final class ClientOffsets {
         states.size(),
         MAX_STATES_PER_CONNECTION,
         "queues");
-    states.put(new GroupQueue(group, queue.getQueueId()), state);
+    states.put(new GroupQueue(group, queueId), state);
   }
 
-  void clearState(ClientSession session, String group, LocalQueue queue) {
+  void clearState(ClientSession session, String group, int queueId) {
     Map<GroupQueue, State> states = statesBySession.get(session);
     if (states != null) {
-      states.remove(new GroupQueue(group, queue.getQueueId()));
+      states.remove(new GroupQueue(group, queueId));
     }
   }
 }

@@ -21,6 +21,7 @@ public final class ConsumerServices {
     offsets = new OffsetService(gateway, sessions, reader);
     locks = new LockService(gateway, sessions, offsets);
     pulls = new PullService(gateway, sessions, reader, offsets, cacheBytes);
+    offsets.setResetListener(pulls::wakePulls);
   }
 
   public void registerHandlers(RequestDispatcher dispatcher) {
@@ -39,8 +40,6 @@ public final class ConsumerServices {
   /** Sets a group's offsets in queues of {@code topic}, and moves its connected members there. */
   public CompletableFuture<?> resetOffsets(
       String group, TopicMetadata topic, Map<LocalQueue, Long> newOffsets) {
-    CompletableFuture<?> reset = offsets.resetOffsets(group, topic, newOffsets);
-    newOffsets.keySet().forEach(pulls::wakePulls);
-    return reset;
+    return offsets.resetOffsets(group, topic, newOffsets);
   }
 }

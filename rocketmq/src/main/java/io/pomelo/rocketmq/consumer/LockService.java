@@ -1,12 +1,15 @@
 package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.client.cluster.Call;
+import io.pomelo.client.consumer.HandoverQuery;
 import io.pomelo.client.inspection.LeaderRequests;
 import io.pomelo.protocol.consumer.LockQueuesRequest;
 import io.pomelo.protocol.consumer.LockQueuesResponse;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.rocketmq.cluster.BrokerDirectory;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.cluster.LocalQueue;
+import io.pomelo.rocketmq.cluster.LocalTopic;
 import io.pomelo.rocketmq.cluster.MessageQueue;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.remoting.RemotingResponse;
@@ -15,6 +18,8 @@ import io.pomelo.rocketmq.remoting.RequestDispatcher;
 import io.pomelo.rocketmq.session.ClientSession;
 import io.pomelo.rocketmq.session.ConsumerData;
 import io.pomelo.rocketmq.session.SessionRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,11 +28,25 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
 
-/** Passes the queue locks of orderly consumers to the leader, which replicates them. */
+/**
+ * Passes the queue locks of orderly consumers to the leader, which replicates them. A queue that
+ * has replaced others is locked only once the group has finished those, which keeps each key in
+ * order.
+ */
 final class LockService {
+  private static final Duration HANDOVER_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final int MAX_REMEMBERED_HANDOVERS = 1 << 18;
+
+  private record LockChange(String group, long holderId, int sequence, boolean release) {}
+
   private final Gateway gateway;
   private final SessionRegistry sessions;
   private final OffsetService offsets;
+
+  /** Spares renewals the requests to the predecessors' leaders. */
+  private final Set<GroupQueue> completeHandovers = new HashSet<>();
+
+  private final Set<String> groupsAwaitingHandover = new HashSet<>();
 
   LockService(Gateway gateway, SessionRegistry sessions, OffsetService offsets) {
     this.gateway = gateway;
@@ -46,33 +65,46 @@ final class LockService {
     String group = ConsumerData.checkGroupName(body.path("consumerGroup").asString(""));
     ClientSession session = sessions.getSession(request);
     session.identifyClient(body.path("clientId").asString(""), request.getHeader().version());
-    long holderId = session.getHolderId();
-    int sequence = request.getHeader().opaque();
-    // The next holder must find the offsets that this one has reported.
-    CompletableFuture<?> commits =
-        release ? offsets.flushCommits(group) : CompletableFuture.completedFuture(true);
-    return commits
-        .thenCompose(_ -> resolveQueues(body.path("mqSet")))
+    LockChange change =
+        new LockChange(group, session.getHolderId(), request.getHeader().opaque(), release);
+    // A removed queue counts as locked, or its consumer would keep asking for it.
+    List<MessageQueue> lockedQueues = new ArrayList<>();
+    CompletableFuture<List<LocalQueue>> resolution =
+        resolveQueues(body.path("mqSet"), lockedQueues);
+    if (release) {
+      // The next holder must find the offsets that this one has reported.
+      return offsets
+          .flushCommits(group)
+          .thenCompose(_ -> resolution)
+          .thenCompose(queues -> sendRequests(change, queues))
+          .thenApply(
+              released -> {
+                if (!released.isEmpty()) {
+                  sessions.requestRebalance(group);
+                }
+                return RemotingResponse.EMPTY;
+              });
+    }
+    return resolution
         .thenCompose(
             queues ->
                 LeaderRequests.flatMapEach(
-                    LeaderRequests.partitionList(queues, LockQueuesRequest.MAX_QUEUES),
-                    part -> sendRequest(group, holderId, sequence, release, part)))
+                    queues,
+                    queue ->
+                        checkHandover(group, queue)
+                            .thenApply(
+                                isComplete -> isComplete ? List.of(queue) : List.<LocalQueue>of())))
+        .thenCompose(queues -> sendRequests(change, queues))
         .thenApply(
-            changedQueues -> {
-              if (release && !changedQueues.isEmpty()) {
-                sessions.requestRebalance(group);
-              }
-              return release
-                  ? RemotingResponse.EMPTY
-                  : RemotingResponse.ofJson(Map.of("lockOKMQSet", changedQueues));
+            granted -> {
+              lockedQueues.addAll(granted);
+              return RemotingResponse.ofJson(Map.of("lockOKMQSet", lockedQueues));
             });
   }
 
-  /**
-   * Omits queues that do not exist, so that a deleted topic does not end the client's other locks.
-   */
-  private CompletableFuture<List<LocalQueue>> resolveQueues(JsonNode queueSet) {
+  /** Omits unknown queues, so that a deleted topic does not end the client's other locks. */
+  private CompletableFuture<List<LocalQueue>> resolveQueues(
+      JsonNode queueSet, List<MessageQueue> removedQueues) {
     Map<String, Set<Integer>> numbersByTopic = new HashMap<>();
     for (JsonNode queue : queueSet) {
       numbersByTopic
@@ -85,29 +117,81 @@ final class LockService {
             gateway
                 .loadMetadataWithTopic(topic.getKey())
                 .thenApply(
-                    metadata -> {
-                      List<LocalQueue> queues =
-                          metadata.findTopic(topic.getKey()) == null
-                              ? List.of()
-                              : gateway.listQueues(topic.getKey());
-                      return topic.getValue().stream()
-                          .filter(number -> number >= 0 && number < queues.size())
-                          .map(queues::get)
-                          .toList();
-                    }));
+                    metadata ->
+                        metadata.findTopic(topic.getKey()) == null
+                            ? List.of()
+                            : resolveNumbers(topic.getKey(), topic.getValue(), removedQueues)));
+  }
+
+  private List<LocalQueue> resolveNumbers(
+      String topicName, Set<Integer> numbers, List<MessageQueue> removedQueues) {
+    LocalTopic topic = gateway.getTopic(topicName);
+    numbers.removeIf(number -> !topic.hasNumber(number));
+    List<LocalQueue> queues = new ArrayList<>();
+    for (int number : numbers) {
+      LocalQueue queue = topic.findQueue(number);
+      if (queue != null) {
+        queues.add(queue);
+      } else {
+        removedQueues.add(
+            new MessageQueue(
+                topicName, BrokerDirectory.formatBrokerName(gateway.getGroupId()), number));
+      }
+    }
+    return queues;
+  }
+
+  private CompletableFuture<Boolean> checkHandover(String group, LocalQueue queue) {
+    GroupQueue key = new GroupQueue(group, queue);
+    if (queue.topic().sealedRanges().isEmpty() || completeHandovers.contains(key)) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return HandoverQuery.isComplete(gateway.getCluster(), queue.topic(), queue.metadata(), group)
+        .exceptionally(_ -> false)
+        .thenApply(
+            isComplete -> {
+              if (completeHandovers.size() == MAX_REMEMBERED_HANDOVERS) {
+                completeHandovers.clear();
+              }
+              if (isComplete) {
+                completeHandovers.add(key);
+              } else if (groupsAwaitingHandover.add(group)) {
+                gateway
+                    .getRuntime()
+                    .schedule(
+                        HANDOVER_RETRY_DELAY,
+                        () -> {
+                          groupsAwaitingHandover.remove(group);
+                          sessions.requestRebalance(group);
+                        });
+              }
+              return isComplete;
+            });
+  }
+
+  private CompletableFuture<List<MessageQueue>> sendRequests(
+      LockChange change, List<LocalQueue> queues) {
+    if (change.release()) {
+      // After a reset, which makes consumers release their queues, the predecessors come first
+      // again.
+      queues.forEach(queue -> completeHandovers.remove(new GroupQueue(change.group(), queue)));
+    }
+    return LeaderRequests.flatMapEach(
+        LeaderRequests.partitionList(queues, LockQueuesRequest.MAX_QUEUES),
+        part -> sendRequest(change, part));
   }
 
   private CompletableFuture<List<MessageQueue>> sendRequest(
-      String group, long holderId, int sequence, boolean release, List<LocalQueue> queues) {
+      LockChange change, List<LocalQueue> queues) {
     long requiredMetadataVersion =
-        queues.stream().mapToLong(queue -> queue.topic().layoutVersion()).max().orElseThrow();
+        queues.stream().mapToLong(queue -> queue.metadata().openedVersion()).max().orElseThrow();
     LockQueuesRequest request =
         new LockQueuesRequest(
-            group,
+            change.group(),
             requiredMetadataVersion,
-            holderId,
-            sequence,
-            release,
+            change.holderId(),
+            change.sequence(),
+            change.release(),
             queues.stream().map(LocalQueue::getQueueId).toList());
     return gateway
         .callLeader(new Call<>(FrameType.LOCK_QUEUES, request, LockQueuesResponse::decode))

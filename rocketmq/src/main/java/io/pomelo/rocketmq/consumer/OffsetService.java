@@ -2,8 +2,9 @@ package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.client.inspection.LeaderRequests;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.consumer.CommitOffsetsRequest;
+import io.pomelo.protocol.consumer.CommitOffsetsRequest.OffsetCommit;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.inspection.SubscriptionId;
@@ -25,8 +26,11 @@ import io.pomelo.rocketmq.session.ClientSession;
 import io.pomelo.rocketmq.session.ConsumerData;
 import io.pomelo.rocketmq.session.SessionRegistry;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
 
 /** Reads, commits and resets the offsets of consumer groups, and reads those of queues. */
 final class OffsetService {
@@ -42,12 +46,18 @@ final class OffsetService {
   private final MessageReader reader;
   private final OffsetCommitter committer;
   private final ClientOffsets clientOffsets = new ClientOffsets();
+  private IntConsumer resetListener = _ -> {};
 
   OffsetService(Gateway gateway, SessionRegistry sessions, MessageReader reader) {
     this.gateway = gateway;
     this.sessions = sessions;
     this.reader = reader;
-    committer = new OffsetCommitter(gateway);
+    committer = new OffsetCommitter(gateway, this::handleResetCommit);
+  }
+
+  /** {@code listener} receives the id of each queue in which a client has to be told of a reset. */
+  void setResetListener(IntConsumer listener) {
+    resetListener = listener;
   }
 
   public void registerHandlers(RequestDispatcher dispatcher) {
@@ -56,17 +66,24 @@ final class OffsetService {
     dispatcher.registerHandler(
         RequestCode.GET_MIN_OFFSET,
         request ->
-            readOffsets(request).thenApply(offsets -> createResponse(offsets.startOffset())));
+            readOffset(
+                request,
+                queue -> gateway.readOffsets(queue).thenApply(QueueDescription::startOffset)));
     dispatcher.registerHandler(
         RequestCode.GET_MAX_OFFSET,
-        request -> readOffsets(request).thenApply(offsets -> createResponse(offsets.endOffset())));
+        request ->
+            readOffset(
+                request,
+                queue -> gateway.readOffsets(queue).thenApply(QueueDescription::endOffset)));
     dispatcher.registerHandler(RequestCode.SEARCH_OFFSET_BY_TIMESTAMP, this::handleSearch);
     dispatcher.registerHandler(
         RequestCode.GET_EARLIEST_MSG_STORETIME,
         request ->
             gateway
-                .loadQueue(request)
-                .thenCompose(queue -> reader.findFirstSince(queue, 0))
+                .applyToQueue(
+                    request,
+                    queue -> reader.findFirstSince(queue, 0),
+                    Optional.<StoreLocation>empty())
                 .thenApply(
                     first ->
                         RemotingResponse.ofField(
@@ -79,20 +96,26 @@ final class OffsetService {
     for (ClientSession member : sessions.listConsumers(group)) {
       offsets.forEach(
           (queue, offset) ->
-              clientOffsets.setState(member, group, queue, new Reset(offset, false)));
+              clientOffsets.setState(member, group, queue.getQueueId(), new Reset(offset, false)));
     }
     // Committing offset 0 changes no progress, but creates a missing subscription.
-    offsets.keySet().forEach(queue -> committer.addCommit(group, queue, KeyHash.NO_KEY, 0, false));
-    return committer.runBetweenCommits(
-        group,
-        () ->
-            new LeaderRequests(gateway.getCluster())
-                .changeProgress(
-                    new SubscriptionId(group, topic.topicId()),
-                    ChangeProgressRequest.Action.RESET,
-                    offsets.entrySet().stream()
-                        .map(entry -> Map.entry(entry.getKey().metadata(), entry.getValue()))
-                        .toList()));
+    offsets
+        .keySet()
+        .forEach(
+            queue -> committer.addCommit(group, queue, CommitOffsetsRequest.NO_HOLDER, 0, false));
+    CompletableFuture<?> reset =
+        committer.runBetweenCommits(
+            group,
+            () ->
+                new LeaderRequests(gateway.getCluster())
+                    .changeProgress(
+                        new SubscriptionId(group, topic.topicId()),
+                        ChangeProgressRequest.Action.RESET,
+                        offsets.entrySet().stream()
+                            .map(entry -> Map.entry(entry.getKey().metadata(), entry.getValue()))
+                            .toList()));
+    offsets.keySet().forEach(queue -> resetListener.accept(queue.getQueueId()));
+    return reset;
   }
 
   CompletableFuture<?> flushCommits(String group) {
@@ -102,15 +125,19 @@ final class OffsetService {
   /** Commits what a pull implies. {@code commitOffset} is negative if the pull carries none. */
   void recordPull(Pull pull, long commitOffset) {
     ClientSession session = pull.getSession();
-    ClientOffsets.State state = clientOffsets.findState(session, pull.getGroup(), pull.getQueue());
+    ClientOffsets.State state =
+        clientOffsets.findState(session, pull.getGroup(), pull.getQueue().getQueueId());
     if (state instanceof Reset reset) {
       if (reset.isAnnounced()) {
-        clientOffsets.clearState(session, pull.getGroup(), pull.getQueue());
+        var _ =
+            committer.confirmReset(
+                pull.getGroup(), pull.getQueue(), session.getHolderId(), reset.offset());
+        clientOffsets.clearState(session, pull.getGroup(), pull.getQueue().getQueueId());
       }
       return;
     }
     if (state != null) {
-      clientOffsets.clearState(session, pull.getGroup(), pull.getQueue());
+      clientOffsets.clearState(session, pull.getGroup(), pull.getQueue().getQueueId());
     }
     long offset = state == null ? commitOffset : pull.getOffset();
     if (offset >= 0) {
@@ -120,29 +147,34 @@ final class OffsetService {
 
   /** Returns, once, the offset to which the queue was reset since the client's last pull. */
   OptionalLong takeResetOffset(Pull pull) {
-    if (clientOffsets.findState(pull.getSession(), pull.getGroup(), pull.getQueue())
+    if (clientOffsets.findState(pull.getSession(), pull.getGroup(), pull.getQueue().getQueueId())
             instanceof Reset reset
         && !reset.isAnnounced()) {
       clientOffsets.setState(
-          pull.getSession(), pull.getGroup(), pull.getQueue(), new Reset(reset.offset(), true));
+          pull.getSession(),
+          pull.getGroup(),
+          pull.getQueue().getQueueId(),
+          new Reset(reset.offset(), true));
       return OptionalLong.of(reset.offset());
     }
     return OptionalLong.empty();
   }
 
+  /** Handles a reset that was made with the native protocol, or through another node. */
+  private void handleResetCommit(String group, OffsetCommit commit) {
+    for (ClientSession member : sessions.listConsumers(group)) {
+      if (member.getHolderId() == commit.holderId()
+          && clientOffsets.findState(member, group, commit.queueId()) == null) {
+        clientOffsets.setState(member, group, commit.queueId(), new Reset(commit.offset(), false));
+        resetListener.accept(commit.queueId());
+      }
+    }
+  }
+
   private CompletableFuture<RemotingResponse> handleQuery(RemotingRequest request) {
     ClientSession session = sessions.getSession(request);
-    String group = request.getGroup();
     return gateway
-        .loadQueue(request)
-        .thenCompose(
-            queue -> {
-              clientOffsets.clearState(session, group, queue);
-              return committer
-                  .flushCommits(group)
-                  .thenCompose(_ -> gateway.readOffsets(queue, group))
-                  .thenApply(offsets -> selectStartOffset(request, session, queue, offsets));
-            })
+        .applyToQueue(request, queue -> readStartOffset(request, session, queue), createResponse(0))
         .whenComplete(
             (_, failure) -> {
               // An older client takes any error for "no offset", and then skips the queue's
@@ -153,6 +185,29 @@ final class OffsetService {
                       && e.getErrorCode() == ErrorCode.TOPIC_NOT_FOUND)) {
                 request.getConnection().close();
               }
+            });
+  }
+
+  private CompletableFuture<RemotingResponse> readStartOffset(
+      RemotingRequest request, ClientSession session, LocalQueue queue) {
+    String group = request.getGroup();
+    return committer
+        .runAfterCommitsOf(
+            group,
+            queue,
+            () -> {
+              clientOffsets.clearState(session, group, queue.getQueueId());
+              return gateway.readOffsets(queue, group);
+            })
+        .thenCompose(
+            response -> {
+              long watermark = response.offsets().watermark();
+              return response.isReset()
+                  ? committer
+                      .confirmReset(group, queue, session.getHolderId(), watermark)
+                      .thenApply(_ -> createResponse(watermark))
+                  : CompletableFuture.completedFuture(
+                      selectStartOffset(request, session, queue, response.offsets()));
             });
   }
 
@@ -167,7 +222,7 @@ final class OffsetService {
         committer.addCommit(group, queue, session.getHolderId(), 0, false);
         return createResponse(0);
       }
-      clientOffsets.setState(session, group, queue, new Unstarted());
+      clientOffsets.setState(session, group, queue.getQueueId(), new Unstarted());
     }
     return RemotingResponse.ofError(
         ResponseCode.QUERY_NOT_FOUND, "consumer group '" + group + "' has no offset in this queue");
@@ -185,31 +240,34 @@ final class OffsetService {
     ConsumerData consumer = session.findConsumer(group);
     boolean allowsRewind =
         consumer == null ? !request.getHeader().isOneWay() : !consumer.isPushConsumer();
-    return gateway
-        .loadQueue(request)
-        .thenCompose(
-            queue -> {
-              if (!(clientOffsets.findState(session, group, queue) instanceof Reset)) {
-                committer.addCommit(group, queue, session.getHolderId(), offset, allowsRewind);
-              }
-              return request.getHeader().isOneWay()
-                  ? CompletableFuture.completedFuture(RemotingResponse.EMPTY)
-                  : committer.flushCommits(group).thenApply(_ -> RemotingResponse.EMPTY);
-            });
+    return gateway.applyToQueue(
+        request,
+        queue -> {
+          if (!(clientOffsets.findState(session, group, queue.getQueueId()) instanceof Reset)) {
+            committer.addCommit(group, queue, session.getHolderId(), offset, allowsRewind);
+          }
+          return request.getHeader().isOneWay()
+              ? CompletableFuture.completedFuture(RemotingResponse.EMPTY)
+              : committer.flushCommits(group).thenApply(_ -> RemotingResponse.EMPTY);
+        },
+        RemotingResponse.EMPTY);
   }
 
   /** The upper boundary is the last message up to the time, and the lower one the first from it. */
   private CompletableFuture<RemotingResponse> handleSearch(RemotingRequest request) {
     long timeMs = Math.min(request.getLong("timestamp"), Long.MAX_VALUE - 1);
     int shift = request.getString("boundaryType", "").equalsIgnoreCase("UPPER") ? 1 : 0;
-    return gateway
-        .loadQueue(request)
-        .thenCompose(queue -> reader.searchOffset(queue, timeMs + shift))
-        .thenApply(offset -> createResponse(Math.max(0, offset - shift)));
+    return readOffset(
+        request,
+        queue ->
+            reader
+                .searchOffset(queue, timeMs + shift)
+                .thenApply(offset -> Math.max(0, offset - shift)));
   }
 
-  private CompletableFuture<QueueDescription> readOffsets(RemotingRequest request) {
-    return gateway.loadQueue(request).thenCompose(queue -> gateway.readOffsets(queue, ""));
+  private CompletableFuture<RemotingResponse> readOffset(
+      RemotingRequest request, Function<LocalQueue, CompletableFuture<Long>> query) {
+    return gateway.applyToQueue(request, query, 0L).thenApply(OffsetService::createResponse);
   }
 
   private static RemotingResponse createResponse(long offset) {

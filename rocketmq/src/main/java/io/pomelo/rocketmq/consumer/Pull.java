@@ -1,5 +1,6 @@
 package io.pomelo.rocketmq.consumer;
 
+import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.rocketmq.cluster.LocalQueue;
 import io.pomelo.rocketmq.message.EncodedMessage;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
@@ -7,6 +8,7 @@ import io.pomelo.rocketmq.remoting.RemotingResponse;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import io.pomelo.rocketmq.session.ClientSession;
 import io.pomelo.rocketmq.session.TopicFilter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -63,10 +65,26 @@ final class Pull {
     int requestedBytes = request.getInt("maxMsgBytes", 0);
     maxBytes =
         requestedBytes > 0 ? Math.min(requestedBytes, MAX_RESPONSE_BYTES) : MAX_RESPONSE_BYTES;
-    waitMs =
-        (request.getInt("sysFlag", 0) & LONG_POLL_FLAG) == 0
-            ? 0
-            : Math.clamp(request.getLong("suspendTimeoutMillis", 0), 0, MAX_WAIT_MS);
+    waitMs = readWaitMs(request);
+  }
+
+  /** Reports, after the request's whole wait, that there is nothing new. */
+  static CompletableFuture<RemotingResponse> answerForRemovedQueue(
+      RemotingRequest request, ClientRuntime runtime) {
+    long offset = request.getLong("queueOffset");
+    CompletableFuture<RemotingResponse> response = new CompletableFuture<>();
+    runtime.schedule(
+        Duration.ofMillis(readWaitMs(request)),
+        () ->
+            response.complete(
+                createResponse(ResponseCode.PULL_NOT_FOUND, offset, offset, offset, List.of())));
+    return response;
+  }
+
+  private static long readWaitMs(RemotingRequest request) {
+    return (request.getInt("sysFlag", 0) & LONG_POLL_FLAG) == 0
+        ? 0
+        : Math.clamp(request.getLong("suspendTimeoutMillis", 0), 0, MAX_WAIT_MS);
   }
 
   CompletableFuture<RemotingResponse> getResponse() {
@@ -155,19 +173,23 @@ final class Pull {
   }
 
   private void sendResponse(int code, long nextOffset, long minOffset, long maxOffset) {
-    response.complete(
-        new RemotingResponse(
-            code,
-            "",
-            Map.of(
-                "nextBeginOffset",
-                Long.toString(nextOffset),
-                "minOffset",
-                Long.toString(minOffset),
-                "maxOffset",
-                Long.toString(maxOffset),
-                "suggestWhichBrokerId",
-                "0"),
-            messages));
+    response.complete(createResponse(code, nextOffset, minOffset, maxOffset, messages));
+  }
+
+  private static RemotingResponse createResponse(
+      int code, long nextOffset, long minOffset, long maxOffset, List<byte[]> messages) {
+    return new RemotingResponse(
+        code,
+        "",
+        Map.of(
+            "nextBeginOffset",
+            Long.toString(nextOffset),
+            "minOffset",
+            Long.toString(minOffset),
+            "maxOffset",
+            Long.toString(maxOffset),
+            "suggestWhichBrokerId",
+            "0"),
+        messages);
   }
 }

@@ -24,7 +24,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Serves pulls from the {@link TailCache}, or else from the local replica after the leader has
+ * Serves pulls from the {@link PullCache}, or else from the local replica after the leader has
  * confirmed their offset. A client adopts whatever offset a response names, so only the leader's
  * answer may declare one invalid.
  */
@@ -41,7 +41,7 @@ final class PullService {
   private final MessageReader reader;
   private final OffsetService offsets;
   private final long maxPullCount;
-  private final TailCache tails;
+  private final PullCache tails;
   private final PullTimeouts timeouts;
   private final PullFilters filters = new PullFilters();
   private final ConcurrencyLimit uncachedReads = new ConcurrencyLimit(MAX_CONCURRENT_READS);
@@ -58,7 +58,7 @@ final class PullService {
     this.reader = reader;
     this.offsets = offsets;
     maxPullCount = cacheBytes / CACHE_BYTES_PER_PULL;
-    tails = new TailCache(gateway, cacheBytes, this::servePull, this::retryPull);
+    tails = new PullCache(gateway, cacheBytes, this::servePull, this::retryPull);
     timeouts = new PullTimeouts(gateway.getRuntime(), this::endWait);
   }
 
@@ -68,8 +68,8 @@ final class PullService {
   }
 
   /** Serves the queue's waiting pulls again, which announces a reset to them. */
-  void wakePulls(LocalQueue queue) {
-    QueueTail tail = tails.findTail(queue);
+  void wakePulls(int queueId) {
+    QueueTail tail = tails.findTail(queueId);
     if (tail != null) {
       tail.takeWaitingPulls().forEach(this::servePull);
     }
@@ -84,15 +84,19 @@ final class PullService {
               + " unanswered pulls");
     }
     ClientSession session = sessions.getSession(request);
-    CompletableFuture<LocalQueue> queueLookup = gateway.loadQueue(request);
     pullCount++;
-    return queueLookup
-        .thenCompose(queue -> startPull(request, session, queue))
+    return gateway
+        .loadMetadataWithTopic(request.getTopic())
+        .thenCompose(_ -> startPull(request, session))
         .whenComplete((_, _) -> pullCount--);
   }
 
   private CompletableFuture<RemotingResponse> startPull(
-      RemotingRequest request, ClientSession session, LocalQueue queue) {
+      RemotingRequest request, ClientSession session) {
+    LocalQueue queue = gateway.findQueue(request);
+    if (queue == null) {
+      return Pull.answerForRemovedQueue(request, gateway.getRuntime());
+    }
     Pull pull =
         new Pull(
             request, session, queue, filters.createLookup(request), gateway.getMonotonicNanos());
@@ -111,7 +115,7 @@ final class PullService {
       if (tryServeWithoutReading(pull)) {
         return;
       }
-      QueueTail tail = tails.findTail(pull.getQueue());
+      QueueTail tail = tails.findTail(pull.getQueue().getQueueId());
       // A pull that does not wait asks the leader before it reports that there is nothing new.
       if (tail != null
           && tail.coversOffset(pull.getOffset())
@@ -164,9 +168,10 @@ final class PullService {
       return CompletableFuture.allOf();
     }
     return gateway
-        .readOffsets(pull.getQueue(), "")
+        .readOffsets(pull.getQueue(), pull.getGroup())
         .thenCompose(
-            queueOffsets -> {
+            response -> {
+              QueueDescription queueOffsets = response.offsets();
               long offset = pull.getOffset();
               if (offset < queueOffsets.endOffset()) {
                 int count =
@@ -179,8 +184,14 @@ final class PullService {
                     .thenAccept(range -> finishFetch(pull, range, queueOffsets));
               }
               if (offset > queueOffsets.endOffset()) {
+                // The offset belongs to an earlier queue with this number. The group's own skips
+                // nothing.
                 pull.sendOffsetMoved(
-                    queueOffsets.endOffset(), queueOffsets.startOffset(), queueOffsets.endOffset());
+                    queueOffsets.watermark() == QueueDescription.NO_SUBSCRIPTION
+                        ? queueOffsets.endOffset()
+                        : queueOffsets.watermark(),
+                    queueOffsets.startOffset(),
+                    queueOffsets.endOffset());
               } else if (timeouts.hasExpired(pull)) {
                 pull.sendMessages(queueOffsets.startOffset(), queueOffsets.endOffset());
               } else {
@@ -223,7 +234,7 @@ final class PullService {
   }
 
   private void endWait(Pull pull) {
-    QueueTail tail = tails.findTail(pull.getQueue());
+    QueueTail tail = tails.findTail(pull.getQueue().getQueueId());
     if (tail != null && tail.removeWaitingPull(pull)) {
       servePull(pull);
     }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Ends the wait of long polls. Those with equal timeouts expire in arrival order, so nothing is
@@ -20,10 +21,10 @@ final class PullTimeouts {
 
   private final Map<Long, SequencedSet<Pull>> pullsByTimeout = new HashMap<>();
   private final ClientRuntime runtime;
-  private final java.util.function.Consumer<Pull> timeoutHandler;
+  private final Consumer<Pull> timeoutHandler;
   private final PeriodicTask expiryTask;
 
-  PullTimeouts(ClientRuntime runtime, java.util.function.Consumer<Pull> timeoutHandler) {
+  PullTimeouts(ClientRuntime runtime, Consumer<Pull> timeoutHandler) {
     this.runtime = runtime;
     this.timeoutHandler = timeoutHandler;
     expiryTask = new PeriodicTask(runtime, RESOLUTION, this::expirePulls);

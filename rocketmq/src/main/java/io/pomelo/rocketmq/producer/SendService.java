@@ -127,7 +127,7 @@ public final class SendService {
             send.topic(),
             DueTimes.computeDueTimeMs(message.getProperties(), gateway.getWallTimeMs()));
     if (send.queueNumber() >= 0 && message.getProperty(MessageProperties.SHARDING_KEY).isEmpty()) {
-      builder.queue(gateway.getQueue(send.topic(), send.queueNumber()).metadata());
+      builder.queue(gateway.getTopic(send.topic()).selectOpenQueue(send.queueNumber()).metadata());
     }
     return builder.build();
   }

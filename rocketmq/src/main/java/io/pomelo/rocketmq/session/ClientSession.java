@@ -3,6 +3,7 @@ package io.pomelo.rocketmq.session;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.consumer.CommitOffsetsRequest;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
 import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.ResponseCode;
@@ -18,7 +19,7 @@ public final class ClientSession {
   private final Map<String, ConsumerData> consumersByGroup = new HashMap<>();
   private final Set<String> producerGroups = new HashSet<>();
   private String clientId = "";
-  private long holderId = KeyHash.NO_KEY;
+  private long holderId = CommitOffsetsRequest.NO_HOLDER;
   private int version;
 
   ClientSession(RemotingConnection connection) {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
@@ -44,7 +45,7 @@ public final class SessionRegistry {
   private final Map<String, Set<ClientSession>> consumersByGroup = new HashMap<>();
   private final Map<String, Set<ClientSession>> producersByGroup = new HashMap<>();
   private final Set<String> groupsToNotify = new HashSet<>();
-  private java.util.function.Consumer<String> producerListener = _ -> {};
+  private Consumer<String> producerListener = _ -> {};
 
   public SessionRegistry(Gateway gateway) {
     this.gateway = gateway;
@@ -61,7 +62,7 @@ public final class SessionRegistry {
   }
 
   /** {@code listener} receives each producer group whose members have changed. */
-  public void setProducerListener(java.util.function.Consumer<String> listener) {
+  public void setProducerListener(Consumer<String> listener) {
     producerListener = listener;
   }
 

@@ -12,6 +12,7 @@ import io.pomelo.server.config.IoOptions.ThreadRole;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.config.Setting;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +58,7 @@ public final class RocketMqListener implements AutoCloseable {
                   config.nodeId(),
                   config.groupId(),
                   ServerAddress.parse(config.clientAddress().toString()),
-                  new java.net.InetSocketAddress(address.host(), address.port()),
+                  new InetSocketAddress(address.host(), address.port()),
                   config.budgets().getNetworkBufferBytes()));
     }
     Sockets.setUnacknowledgedTimeout(channel, ClientListener.UNACKNOWLEDGED_TIMEOUT);

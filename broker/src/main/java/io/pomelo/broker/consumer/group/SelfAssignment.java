@@ -20,6 +20,11 @@ final class SelfAssignment implements Encodable {
   /** The queues in which no consumer has chosen a start offset yet. Their watermark is 0. */
   private final IntHashSet unstartedQueueIds = new IntHashSet();
 
+  /**
+   * The queues whose progress an operator has changed, and in which no consumer has started since.
+   */
+  private final IntHashSet resetQueueIds = new IntHashSet();
+
   SelfAssignment() {
     locksByQueueId = new Int2ObjectHashMap<>();
   }
@@ -27,6 +32,7 @@ final class SelfAssignment implements Encodable {
   SelfAssignment(SelfAssignment original) {
     locksByQueueId = new Int2ObjectHashMap<>(original.locksByQueueId);
     unstartedQueueIds.addAll(original.unstartedQueueIds);
+    resetQueueIds.addAll(original.resetQueueIds);
   }
 
   void restoreState(ByteBuf source) {
@@ -35,6 +41,7 @@ final class SelfAssignment implements Encodable {
           queueId, new QueueLock(source.readLong(), source.readInt(), source.readLong()));
     }
     unstartedQueueIds.addAll(Wire.readList(source, Wire::readVarInt));
+    resetQueueIds.addAll(Wire.readList(source, Wire::readVarInt));
   }
 
   /** Sorts the queues, so that equal states have equal checkpoints. */
@@ -47,6 +54,7 @@ final class SelfAssignment implements Encodable {
       target.writeLong(lock.holderId()).writeInt(lock.sequence()).writeLong(lock.renewedPosition());
     }
     Wire.writeList(target, new TreeSet<>(unstartedQueueIds), Wire::writeVarInt);
+    Wire.writeList(target, new TreeSet<>(resetQueueIds), Wire::writeVarInt);
   }
 
   /** Returns the queue's lock, unless it was last renewed at or below {@code expiredPosition}. */
@@ -68,8 +76,25 @@ final class SelfAssignment implements Encodable {
     locksByQueueId.remove(queueId);
   }
 
-  /** Returns the mutable set of queues without a start offset. */
-  IntHashSet getUnstartedQueueIds() {
-    return unstartedQueueIds;
+  boolean isUnstarted(int queueId) {
+    return unstartedQueueIds.contains(queueId);
+  }
+
+  boolean isReset(int queueId) {
+    return resetQueueIds.contains(queueId);
+  }
+
+  void markUnstarted(int queueId) {
+    unstartedQueueIds.add(queueId);
+  }
+
+  void markReset(int queueId) {
+    unstartedQueueIds.remove(queueId);
+    resetQueueIds.add(queueId);
+  }
+
+  void markStarted(int queueId) {
+    unstartedQueueIds.remove(queueId);
+    resetQueueIds.remove(queueId);
   }
 }

@@ -10,7 +10,9 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest.OffsetCommit;
+import io.pomelo.protocol.consumer.CommitOffsetsResponse;
 import io.pomelo.protocol.consumer.GetOffsetsRequest;
+import io.pomelo.protocol.consumer.GetOffsetsResponse;
 import io.pomelo.protocol.consumer.LockQueuesRequest;
 import io.pomelo.protocol.consumer.LockQueuesResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
@@ -21,6 +23,7 @@ import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.storage.index.QueueIndexStore;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -123,25 +126,24 @@ public final class SelfAssignmentService {
                 request.sendError(
                     ErrorCode.TOPIC_NOT_FOUND, "the topic of queue " + queueId + " was deleted");
               } else {
-                QueueIndexStore index = queueTable.getIndexStore();
-                request.sendResponse(
-                    new QueueDescription(
-                        queueId,
-                        index.getStartOffset(queueId),
-                        index.getEndOffset(queueId),
-                        getChosenWatermark(query.consumerGroup(), queueId)));
+                request.sendResponse(readOffsets(query.consumerGroup(), queueId));
               }
             });
   }
 
-  private long getChosenWatermark(String consumerGroup, int queueId) {
+  private GetOffsetsResponse readOffsets(String consumerGroup, int queueId) {
     long watermark = state.getWatermark(consumerGroup, queueId);
     Subscription subscription = findSubscription(consumerGroup, queueId);
-    return watermark == 0
-            && subscription != null
-            && subscription.getSelfAssignment().getUnstartedQueueIds().contains(queueId)
-        ? QueueDescription.NO_SUBSCRIPTION
-        : watermark;
+    if (watermark == 0
+        && subscription != null
+        && subscription.getSelfAssignment().isUnstarted(queueId)) {
+      watermark = QueueDescription.NO_SUBSCRIPTION;
+    }
+    QueueIndexStore index = queueTable.getIndexStore();
+    return new GetOffsetsResponse(
+        new QueueDescription(
+            queueId, index.getStartOffset(queueId), index.getEndOffset(queueId), watermark),
+        subscription != null && subscription.getSelfAssignment().isReset(queueId));
   }
 
   private void proposeRequest(
@@ -162,6 +164,7 @@ public final class SelfAssignmentService {
 
   private Encodable commitOffsets(Command command) {
     CommitOffsetsRequest request = CommitOffsetsRequest.decode(command.body());
+    List<OffsetCommit> resetCommits = new ArrayList<>();
     for (OffsetCommit commit : request.commits()) {
       int queueId = commit.queueId();
       Subscription subscription =
@@ -171,16 +174,26 @@ public final class SelfAssignmentService {
         continue;
       }
       int slot = directory.getSlot(queueId);
-      subscription.getSelfAssignment().getUnstartedQueueIds().remove(queueId);
-      if (commit.allowsRewind()
-          && commit.offset() < subscription.getProgress().getWatermark(slot)) {
+      long watermark = subscription.getProgress().getWatermark(slot);
+      if (subscription.getSelfAssignment().isReset(queueId) && !followsReset(commit, watermark)) {
+        resetCommits.add(new OffsetCommit(queueId, commit.holderId(), watermark, false, true));
+        continue;
+      }
+      subscription.getSelfAssignment().markStarted(queueId);
+      if (commit.allowsRewind() && commit.offset() < watermark) {
         subscription.setProgress(slot, new QueueProgress(commit.offset(), List.of()));
         directory.incrementSubscriptionVersion();
       } else {
         subscription.mergeProgress(slot, commit.offset(), List.of());
       }
     }
-    return Encodable.EMPTY;
+    return new CommitOffsetsResponse(resetCommits);
+  }
+
+  private static boolean followsReset(OffsetCommit commit, long watermark) {
+    return commit.confirmsReset()
+        ? commit.offset() == watermark
+        : commit.allowsRewind() && commit.holderId() == CommitOffsetsRequest.NO_HOLDER;
   }
 
   private Encodable changeLocks(Command command) {
@@ -237,10 +250,7 @@ public final class SelfAssignmentService {
     if (subscription == null) {
       subscription = state.addSubscription(new SubscriptionId(consumerGroup, topic.topicId()));
       for (int slot = 0; slot < subscription.getQueues().getSlotCount(); slot++) {
-        subscription
-            .getSelfAssignment()
-            .getUnstartedQueueIds()
-            .add(subscription.getQueues().getQueueId(slot));
+        subscription.getSelfAssignment().markUnstarted(subscription.getQueues().getQueueId(slot));
       }
     }
     QueueLock lock = findLock(subscription, queueId);

@@ -104,9 +104,7 @@ final class SubscriptionEditor {
     progressBySlot.forEach(subscription::setProgress);
     change
         .offsets()
-        .forEach(
-            target ->
-                subscription.getSelfAssignment().getUnstartedQueueIds().remove(target.queueId()));
+        .forEach(target -> subscription.getSelfAssignment().markReset(target.queueId()));
     if (change.action() != Action.ACKNOWLEDGE) {
       // An expiry that was computed from the earlier watermarks must not take effect.
       directory.incrementSubscriptionVersion();

@@ -10,12 +10,15 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest.OffsetCommit;
+import io.pomelo.protocol.consumer.CommitOffsetsResponse;
 import io.pomelo.protocol.consumer.GetOffsetsRequest;
 import io.pomelo.protocol.consumer.LockQueuesRequest;
 import io.pomelo.protocol.consumer.LockQueuesResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
+import io.pomelo.protocol.inspection.ChangeProgressRequest;
+import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -96,6 +99,27 @@ class SelfAssignmentTest {
   }
 
   @Test
+  void resetIgnoresCommitsUntilAConsumerHasStartedAtItsOffset() {
+    commitOffset(HOLDER, 3, false);
+    executeRequest(
+        FrameType.CHANGE_PROGRESS,
+        new ChangeProgressRequest(
+            new SubscriptionId(GROUP, orders.topicId()),
+            false,
+            ChangeProgressRequest.Action.RESET,
+            List.of(new ChangeProgressRequest.QueueOffset(0, 1))));
+    fixture.publishCheckpoint();
+    fixture.restart();
+
+    OffsetCommit confirmation = new OffsetCommit(0, HOLDER, 1, false, true);
+    assertThat(commitOffset(HOLDER, 1, false)).containsExactly(confirmation);
+    assertThat(commitOffset(HOLDER, 4, false)).containsExactly(confirmation);
+    assertThat(sendCommit(confirmation)).isEmpty();
+    commitOffset(HOLDER, 2, false);
+    assertThat(getWatermark(0)).isEqualTo(2);
+  }
+
+  @Test
   void locksAndMembersExcludeEachOther() {
     TestMember member = TestMember.joinGroup(fixture, GROUP, 1, orders);
     commitOffset(HOLDER, 3, false);
@@ -120,14 +144,15 @@ class SelfAssignmentTest {
         .queueIds();
   }
 
-  private void commitOffset(long holderId, long offset, boolean allowsRewind) {
-    assertThat(
-            executeRequest(
-                    FrameType.COMMIT_OFFSETS,
-                    new CommitOffsetsRequest(
-                        GROUP, 0, List.of(new OffsetCommit(0, holderId, offset, allowsRewind))))
-                .errorCode())
-        .isEqualTo(ErrorCode.NONE);
+  private List<OffsetCommit> commitOffset(long holderId, long offset, boolean allowsRewind) {
+    return sendCommit(new OffsetCommit(0, holderId, offset, allowsRewind, false));
+  }
+
+  private List<OffsetCommit> sendCommit(OffsetCommit commit) {
+    return executeRequest(
+            FrameType.COMMIT_OFFSETS, new CommitOffsetsRequest(GROUP, 0, List.of(commit)))
+        .decodeBody(CommitOffsetsResponse::decode)
+        .resetCommits();
   }
 
   private long getWatermark(int queueId) {

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * replica. Each new message crosses from the replica thread and is converted once, however many
  * groups pull it, and a pull that finds or awaits it here costs that thread nothing.
  */
-final class TailCache implements NodeListener {
+final class PullCache implements NodeListener {
   private static final int CREDIT_BYTES = 2 << 20;
   private static final int NO_STREAM = 0;
   private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(2);
@@ -61,7 +61,7 @@ final class TailCache implements NodeListener {
    * A waiting pull goes to {@code messageListener} when its tail grows, or to {@code
    * failureListener} when the stream ends.
    */
-  TailCache(
+  PullCache(
       Gateway gateway,
       long maxBytes,
       Consumer<Pull> messageListener,
@@ -74,13 +74,13 @@ final class TailCache implements NodeListener {
     gateway.getCluster().getConnections().addListener(this);
   }
 
-  @Nullable QueueTail findTail(LocalQueue queue) {
-    return tailsByQueueId.get(queue.getQueueId());
+  @Nullable QueueTail findTail(int queueId) {
+    return tailsByQueueId.get(queueId);
   }
 
   /** Returns the queue's tail. A new one starts at the end of {@code offsets}. */
   QueueTail followQueue(LocalQueue queue, QueueDescription offsets) {
-    QueueTail tail = findTail(queue);
+    QueueTail tail = findTail(queue.getQueueId());
     if (tail == null) {
       if (streamId == NO_STREAM) {
         openStream();

@@ -1,0 +1,70 @@
+package io.pomelo.rocketmq.cluster;
+
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.rocketmq.remoting.RemotingException;
+import io.pomelo.rocketmq.remoting.ResponseCode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A topic's queues in this node's broker group. A route states only how many numbers there are, so
+ * clients keep using those of sealed queues, even after the queues have been removed.
+ */
+public final class LocalTopic {
+  private final String name;
+  private final List<LocalQueue> queues;
+  private final List<LocalQueue> openQueues;
+  private final @Nullable LocalQueue[] queuesByNumber;
+
+  LocalTopic(TopicMetadata topic, int groupId) {
+    name = topic.name();
+    queues = topic.listQueues(groupId).stream().map(queue -> new LocalQueue(topic, queue)).toList();
+    openQueues = queues.stream().filter(queue -> !queue.metadata().isSealed()).toList();
+    queuesByNumber = new LocalQueue[queues.isEmpty() ? 0 : queues.getLast().getNumber() + 1];
+    for (LocalQueue queue : queues) {
+      queuesByNumber[queue.getNumber()] = queue;
+    }
+  }
+
+  /** Returns the open and sealed queues, by number. */
+  public List<LocalQueue> getQueues() {
+    return queues;
+  }
+
+  public int getOpenQueueCount() {
+    return openQueues.size();
+  }
+
+  /** Returns whether {@code number} is that of a present or a removed queue. */
+  public boolean hasNumber(long number) {
+    return number >= 0 && number < queuesByNumber.length;
+  }
+
+  /** Returns null for a removed queue, and refuses a number that no queue has had. */
+  public @Nullable LocalQueue findQueue(long number) {
+    if (!hasNumber(number)) {
+      throw new RemotingException(
+          ResponseCode.INVALID_PARAMETER,
+          "queueId is %d, but topic '%s' has %d queues on this broker"
+              .formatted(number, name, queuesByNumber.length));
+    }
+    return queuesByNumber[(int) number];
+  }
+
+  /**
+   * Returns the open queue that stores the sends to {@code number}. A sealed queue's removal does
+   * not change the result.
+   */
+  public LocalQueue selectOpenQueue(int number) {
+    if (openQueues.isEmpty() || !hasNumber(number)) {
+      // The client's route and this node's metadata differ, so it should try another broker.
+      throw new RemotingException(
+          ResponseCode.SERVICE_NOT_AVAILABLE,
+          "topic '%s' has no writable queue %d on this broker".formatted(name, number));
+    }
+    LocalQueue queue = queuesByNumber[number];
+    return queue != null && !queue.metadata().isSealed()
+        ? queue
+        : openQueues.get(number % openQueues.size());
+  }
+}

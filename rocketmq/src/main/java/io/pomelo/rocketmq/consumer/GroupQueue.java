@@ -1,0 +1,10 @@
+package io.pomelo.rocketmq.consumer;
+
+import io.pomelo.rocketmq.cluster.LocalQueue;
+
+/** One queue as one consumer group reads it. */
+record GroupQueue(String group, int queueId) {
+  GroupQueue(String group, LocalQueue queue) {
+    this(group, queue.getQueueId());
+  }
+}

@@ -1,0 +1,31 @@
+package io.pomelo.rocketmq.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DueTimesTest {
+  private static final long NOW_MS = 1_000_000;
+
+  @ParameterizedTest
+  @CsvSource({
+    "DELAY=1, 1001000",
+    "DELAY=16, 2800000",
+    "DELAY=99, 8200000",
+    "DELAY=0, 0",
+    "DELAY=1;TIMER_DELAY_SEC=7, 1001000",
+    "DELAY=-1;TIMER_DELAY_SEC=7;TIMER_DELAY_MS=1, 1007000",
+    "TIMER_DELAY_MS=1;TIMER_DELIVER_MS=5000000, 1000001",
+    "TIMER_DELIVER_MS=1000999, 1000999",
+    "TIMER_DELIVER_MS=1000000, 0",
+    "TIMER_DELAY_SEC=9223372036854775807, 9223372036854775807"
+  })
+  void followsRocketMqPrecedenceWithoutRoundingOrOverflow(String properties, long expectedMs) {
+    assertThat(
+            DueTimes.computeDueTimeMs(
+                MessageProperties.parseProperties(properties.replace('=', '\1').replace(';', '\2')),
+                NOW_MS))
+        .isEqualTo(expectedMs);
+  }
+}
