@@ -10,6 +10,15 @@ final class UndeliveredList {
   private @Nullable TrackedMessage head;
   private @Nullable TrackedMessage tail;
 
+  /**
+   * Where the last delivery's scan ended. No message up to {@code last} must precede a message of
+   * {@code sender} whose id is below {@code endId}.
+   */
+  private record ScannedPrefix(TrackedMessage last, Sender sender, long endId) {}
+
+  /** Saves a batch of a hot key from scanning the other producers' sends for each message. */
+  private @Nullable ScannedPrefix scannedPrefix;
+
   void addMessage(TrackedMessage message) {
     TrackedMessage previous = tail != null && tail.dueAtMs <= message.dueAtMs ? tail : null;
     TrackedMessage next = previous == null ? head : null;
@@ -33,11 +42,25 @@ final class UndeliveredList {
 
   private void removeMessage(TrackedMessage message, boolean delivered) {
     TrackedMessage previous = null;
-    TrackedMessage current = head;
+    // A send that completes from now on precedes only messages that are not in the list yet.
+    long endId = tail == null ? 0 : tail.id + 1;
+    ScannedPrefix prefix = scannedPrefix;
+    scannedPrefix = null;
+    if (prefix != null
+        && prefix.sender().equals(message.sender)
+        && prefix.last().id < message.id
+        && message.id < prefix.endId()) {
+      previous = prefix.last();
+      endId = prefix.endId();
+    }
+    TrackedMessage current = previous == null ? head : previous.nextUndelivered;
     while (current != null) {
       TrackedMessage next = current.nextUndelivered;
       if (current.id == message.id) {
         unlinkMessage(previous, current);
+        if (delivered && previous != null && !message.isDelayed()) {
+          scannedPrefix = new ScannedPrefix(previous, message.sender, endId);
+        }
         return;
       }
       if (delivered && current.mustPrecede(message)) {
@@ -45,6 +68,7 @@ final class UndeliveredList {
         current.overtakenInQueue = message.queue;
         unlinkMessage(previous, current);
       } else {
+        endId = Math.min(endId, current.firstIdAfterCompletion);
         previous = current;
       }
       current = next;
