@@ -24,7 +24,7 @@ final class Batch {
   /** A batch has its earliest send's deadline, which costs the other sends at most this. */
   static final long DEADLINE_TOLERANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private static final int FULL_BYTES = 256 << 10;
+  static final int FULL_BYTES = 256 << 10;
 
   private final List<PendingSend> sends = new ArrayList<>();
   private ByteBuf records;

@@ -19,7 +19,6 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.producer.CloseSessionRequest;
 import io.pomelo.protocol.producer.OpenSessionRequest;
 import io.pomelo.protocol.producer.OpenSessionResponse;
-import io.pomelo.protocol.producer.ProduceBatch;
 import io.pomelo.protocol.producer.ProduceResponse;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -59,7 +58,6 @@ final class ProducerSession {
 
   private static final int BUSY_BATCH_SEND_COUNT = 3;
 
-  private static final int FULL_BATCH_WINDOW = ProduceBatch.MAX_UNANSWERED_BATCHES / 2;
   private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofMillis(25);
 
   private static final class SequencedBatch {
@@ -88,6 +86,7 @@ final class ProducerSession {
   private final LeaderChannel leader;
   private final PeriodicTask timeoutCheck;
   private final ArrayDeque<SequencedBatch> window = new ArrayDeque<>();
+  private final SendWindow windowLimit = new SendWindow();
   private final List<PendingSend> failedSends = new ArrayList<>();
   private long sessionId = OpenSessionRequest.NEW_SESSION;
   private int epoch = 1;
@@ -141,14 +140,14 @@ final class ProducerSession {
       }
       return;
     }
-    // A retry sends one batch, since the successors of a batch that fails again would be discarded.
-    int windowLimit = retryCount > 0 ? 1 : FULL_BATCH_WINDOW;
+    long byteCount = 0;
     for (SequencedBatch entry : window) {
-      if (!entry.transmitted && requestsInFlight < windowLimit) {
+      if (!entry.transmitted && mayTransmitAfter(requestsInFlight, byteCount)) {
         transmitBatch(entry);
       }
+      byteCount += entry.batch.getRecordBytes();
     }
-    while (failedSends.isEmpty() && window.size() < windowLimit) {
+    while (failedSends.isEmpty() && mayTransmitAfter(window.size(), byteCount)) {
       Optional<Batch> batch =
           buffer.takeBatch(
               groupId,
@@ -156,8 +155,14 @@ final class ProducerSession {
       if (batch.isEmpty()) {
         return;
       }
+      byteCount += batch.get().getRecordBytes();
       transmitBatch(assignSequence(batch.get()));
     }
+  }
+
+  private boolean mayTransmitAfter(int batchCount, long byteCount) {
+    // A retry sends one batch, since the successors of a batch that fails again would be discarded.
+    return batchCount == 0 || (retryCount == 0 && windowLimit.hasCapacity(batchCount, byteCount));
   }
 
   /** Adds the incomplete sends that have left the buffer to {@code target}. */
@@ -254,6 +259,7 @@ final class ProducerSession {
     entry.response = response;
     while (!window.isEmpty() && window.element().response != null) {
       completeBatch(window.remove());
+      windowLimit.recordSuccess();
       if (!retryPending) {
         resetRetries();
       }
@@ -313,6 +319,9 @@ final class ProducerSession {
     if (!retryPending) {
       retryPending = true;
       lastFailure = failure;
+      if (failure.getErrorCode() == ErrorCode.OVERLOADED) {
+        windowLimit.recordOverload();
+      }
     }
   }
 
