@@ -21,8 +21,8 @@ import java.util.Properties;
  * @param cpuList the CPUs to pin the process to, in taskset's list format; empty for no pinning
  */
 record LaunchOptions(String cpuList, List<String> jvmOptions) {
-  /** Partly used huge pages would be a large share of a smaller node's memory. */
-  private static final long MIN_HUGE_PAGE_MEMORY_BYTES = 1L << 30;
+  /** A large node avoids page faults, and a smaller one keeps its idle memory low. */
+  private static final long MIN_LARGE_MEMORY_BYTES = 2L << 30;
 
   private static final String CPU_LIST_KEY = "cpu-list";
   private static final String JVM_OPTIONS_KEY = "jvm-options";
@@ -62,16 +62,15 @@ record LaunchOptions(String cpuList, List<String> jvmOptions) {
         "--sun-misc-unsafe-memory-access=allow",
         "-Dio.netty.leakDetection.level=disabled");
     command.addAll(readNodeJvmOptions());
+    boolean isSmall = budgets.memoryBytes() < MIN_LARGE_MEMORY_BYTES;
     Collections.addAll(
         command,
         "-XX:ActiveProcessorCount=" + budgets.threadCount(),
         "-Xms" + budgets.getHeapBytes(),
-        "-XX:MaxNewSize=" + budgets.getHeapBytes() / 4,
+        "-Xmn" + budgets.getHeapBytes() / (isSmall ? 4 : 2),
         "-Xmx" + budgets.memoryBytes(),
         "-XX:MaxDirectMemorySize=" + 2 * budgets.memoryBytes());
-    if (budgets.memoryBytes() < MIN_HUGE_PAGE_MEMORY_BYTES) {
-      command.add("-XX:-UseTransparentHugePages");
-    }
+    command.add(isSmall ? "-XX:-UseTransparentHugePages" : "-XX:+AlwaysPreTouch");
     command.addAll(jvmOptions);
     return command;
   }
