@@ -9,6 +9,7 @@ import io.pomelo.protocol.growth.GrowthWait;
 import io.pomelo.protocol.growth.GrowthWait.Cause;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GroupMetadata;
+import io.pomelo.protocol.metadata.MetadataUpdate;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -46,7 +47,17 @@ final class GrowthDriver {
       long version,
       Map<Integer, Set<Integer>> pendingMoves,
       Map<Integer, Long> sealedQueueCountsByGroup,
-      Map<Integer, String> refusalsByGroup) {}
+      Map<Integer, String> refusalsByGroup) {
+    /** Returns whether nothing is moving, and the changes up to {@code metadata} start nothing. */
+    boolean staysEmptyUntil(ClusterMetadata metadata) {
+      if (!pendingMoves.isEmpty() || !sealedQueueCountsByGroup.isEmpty()) {
+        return false;
+      }
+      MetadataUpdate changes = metadata.getUpdateSince(version);
+      return changes.topology() == null
+          && changes.topics().stream().allMatch(topic -> topic.sealedRanges().isEmpty());
+    }
+  }
 
   private final MetadataCatalog catalog;
   private final Proposer proposer;
@@ -237,7 +248,12 @@ final class GrowthDriver {
 
   private Survey getSurvey() {
     ClusterMetadata metadata = catalog.getMetadata();
-    if (survey.version() != metadata.getVersion()) {
+    if (survey.version() == metadata.getVersion()) {
+      return survey;
+    }
+    if (survey.staysEmptyUntil(metadata)) {
+      survey = new Survey(metadata.getVersion(), Map.of(), Map.of(), new HashMap<>());
+    } else {
       survey =
           new Survey(
               metadata.getVersion(),

@@ -4,12 +4,13 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Allocates queue ids, and enforces the limits on queues. */
 final class QueueIdAllocator implements Encodable {
@@ -29,6 +30,9 @@ final class QueueIdAllocator implements Encodable {
 
   private final Map<Integer, Integer> nextQueueIdsByGroup = new TreeMap<>();
 
+  /** Its counts spare the next change a visit to every range, as when many topics are created. */
+  private @Nullable Allocation lastCommitted;
+
   static QueueIdAllocator decode(ByteBuf source) {
     QueueIdAllocator allocator = new QueueIdAllocator();
     for (int remaining = Wire.readCount(source); remaining > 0; remaining--) {
@@ -47,19 +51,26 @@ final class QueueIdAllocator implements Encodable {
         });
   }
 
-  /** Starts the allocations of one change to {@code topics}, which are all that exist. */
-  Allocation beginAllocation(List<TopicMetadata> topics) {
-    return new Allocation(topics);
+  /** Starts the allocations of the change that makes the version after {@code metadata}. */
+  Allocation beginAllocation(ClusterMetadata metadata) {
+    return new Allocation(metadata);
   }
 
   /** Uses no id before {@link #commitIds}, so that a refused change has no effect. */
   final class Allocation {
     private final Map<Integer, Integer> nextQueueIds = new TreeMap<>(nextQueueIdsByGroup);
     private final Map<Integer, Integer> openCountsByGroup = new HashMap<>();
+    private final long resultVersion;
     private int rangeCount;
 
-    private Allocation(List<TopicMetadata> topics) {
-      for (TopicMetadata topic : topics) {
+    private Allocation(ClusterMetadata metadata) {
+      resultVersion = metadata.getVersion() + 1;
+      if (lastCommitted != null && lastCommitted.resultVersion == metadata.getVersion()) {
+        openCountsByGroup.putAll(lastCommitted.openCountsByGroup);
+        rangeCount = lastCommitted.rangeCount;
+        return;
+      }
+      for (TopicMetadata topic : metadata.listTopics()) {
         topic.queueRanges().forEach(this::countOpenRange);
         rangeCount += topic.sealedRanges().size();
       }
@@ -102,6 +113,7 @@ final class QueueIdAllocator implements Encodable {
                 "queues");
           });
       nextQueueIdsByGroup.putAll(nextQueueIds);
+      lastCommitted = this;
     }
 
     private void countOpenRange(QueueRange range) {

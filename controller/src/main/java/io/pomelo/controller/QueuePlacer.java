@@ -80,7 +80,7 @@ final class QueuePlacer implements Encodable {
         shares.equals(targets)
             ? divideEvenly(queueCount, shares.size(), topicId)
             : HashShare.divideQueues(shares, queueCount);
-    Allocation allocation = allocator.beginAllocation(metadata.listTopics());
+    Allocation allocation = allocator.beginAllocation(metadata);
     List<QueueRange> ranges = new ArrayList<>();
     for (int index = 0; index < counts.length; index++) {
       if (counts[index] > 0) {
@@ -114,7 +114,7 @@ final class QueuePlacer implements Encodable {
     checkQueueCount(queueCount, groupCount);
     List<HashShare> shares = HashShare.coverRanges(topic.queueRanges());
     int[] counts = HashShare.divideQueues(shares, queueCount);
-    Allocation allocation = allocator.beginAllocation(metadata.listTopics());
+    Allocation allocation = allocator.beginAllocation(metadata);
     List<QueueRange> predecessors = new ArrayList<>();
     List<QueueRange> successors = new ArrayList<>();
     for (int index = 0; index < counts.length; index++) {
@@ -171,7 +171,7 @@ final class QueuePlacer implements Encodable {
   List<LayoutChange> moveQueues(int groupId, long rebalanceVersion, ClusterMetadata metadata) {
     MoveTargets targets = new MoveTargets(metadata.getGroups());
     List<TopicMetadata> topics = metadata.listTopics();
-    Allocation allocation = allocator.beginAllocation(topics);
+    Allocation allocation = allocator.beginAllocation(metadata);
     List<LayoutChange> changes = new ArrayList<>();
     for (TopicMetadata topic : topics) {
       List<QueueRange> predecessors = selectMovedRanges(topic, groupId, rebalanceVersion, targets);
