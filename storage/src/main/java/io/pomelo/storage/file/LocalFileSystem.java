@@ -37,7 +37,7 @@ public final class LocalFileSystem implements FileSystem {
   @Override
   public FileHandle open(Path file, OpenMode mode) throws IOException {
     if (mode == OpenMode.BACKGROUND_READ && CLibrary.IS_LINUX) {
-      return BackgroundReadHandle.open(file);
+      return LocalFileBackgroundHandle.open(file);
     }
     try {
       FileChannel channel =

@@ -23,7 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * the device, behind which a log sync waits for tens of milliseconds; see journal/cold-reads.md.
  * Turning it off needs a descriptor, which a {@link FileChannel} does not reveal.
  */
-final class BackgroundReadHandle implements FileHandle {
+final class LocalFileBackgroundHandle implements FileHandle {
   private static final int O_RDONLY_CLOEXEC = 0x80000;
   private static final int POSIX_FADV_RANDOM = 1;
 
@@ -45,7 +45,7 @@ final class BackgroundReadHandle implements FileHandle {
   /** Negative after {@link #close}, so that a later call cannot reach another file. */
   private final AtomicInteger descriptor;
 
-  private BackgroundReadHandle(Path file, int descriptor) {
+  private LocalFileBackgroundHandle(Path file, int descriptor) {
     this.file = file;
     this.descriptor = new AtomicInteger(descriptor);
   }
@@ -59,7 +59,7 @@ final class BackgroundReadHandle implements FileHandle {
       return openChannel(file);
     }
     callFunction(FADVISE, descriptor, 0L, 0L, POSIX_FADV_RANDOM);
-    return new BackgroundReadHandle(file, descriptor);
+    return new LocalFileBackgroundHandle(file, descriptor);
   }
 
   /** A call that has failed is repeated through this handle, whose exception names the cause. */
