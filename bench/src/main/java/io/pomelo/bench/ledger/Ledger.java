@@ -6,9 +6,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +38,11 @@ public final class Ledger implements Closeable {
   private final Map<String, CompletableFuture<Boolean>> decisions = new ConcurrentHashMap<>();
 
   private final ConcurrentLinkedQueue<PendingWrite> pendingWrites = new ConcurrentLinkedQueue<>();
-  private final Deque<String> releasedIds = new ArrayDeque<>();
+
+  /** Lock-free, because virtual threads that wait for one monitor form a convoy under load. */
+  private final ConcurrentLinkedQueue<String> releasedIds = new ConcurrentLinkedQueue<>();
+
+  private final AtomicLong releaseCount = new AtomicLong();
   private final Path path;
   private final LedgerFile file;
 
@@ -83,11 +86,9 @@ public final class Ledger implements Closeable {
    * for a commit, the broker is known to have stored the decision.
    */
   public void releaseTransaction(String transactionId) {
-    synchronized (releasedIds) {
-      releasedIds.addLast(transactionId);
-      if (releasedIds.size() > RETAINED_RELEASE_COUNT) {
-        decisions.remove(releasedIds.removeFirst());
-      }
+    releasedIds.add(transactionId);
+    if (releaseCount.incrementAndGet() > RETAINED_RELEASE_COUNT) {
+      decisions.remove(releasedIds.remove());
     }
   }
 

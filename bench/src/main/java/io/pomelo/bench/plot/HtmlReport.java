@@ -28,7 +28,7 @@ public final class HtmlReport {
     String title =
         "Benchmark: "
             + runs.stream()
-                .map(run -> run.report().run().workload())
+                .map(run -> run.report().run().workload().replaceFirst(".*/", ""))
                 .distinct()
                 .collect(Collectors.joining(", "));
     Markup page =
