@@ -55,6 +55,7 @@ final class GrowthDriver {
       }
       MetadataUpdate changes = metadata.getUpdateSince(version);
       return changes.topology() == null
+          && changes.layoutChanges().isEmpty()
           && changes.topics().stream().allMatch(topic -> topic.sealedRanges().isEmpty());
     }
   }
