@@ -56,3 +56,9 @@ was a collapse from the clients' leader probes, which start after 200 ms without
 in fact run out of descriptors: a client keeps its connection to every node that it has probed, so the
 nodes held 20,000 connections, and 3,734 clients retried without ever connecting. Two processes of 5,000
 clients reached 89,600/s (busy) with no failed send, and without any change to the probes.
+
+## The full storm on a busy machine
+
+At 40,000 transactions/s (busy), the generator fell 5 s behind its schedule until the kill, and its progress
+thread stalled for 21 s. Both that thread and every transaction took one monitor in the ledger, so the
+suspected cause is a lock convoy of virtual threads. That monitor is gone; the effect was not measured.
