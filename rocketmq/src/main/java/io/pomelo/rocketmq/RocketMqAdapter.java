@@ -69,7 +69,7 @@ public final class RocketMqAdapter {
     MessageReader reader = new MessageReader(gateway);
     SessionRegistry sessions = new SessionRegistry(gateway);
     ConsumerServices consumers =
-        new ConsumerServices(gateway, sessions, reader, options.bufferBytes());
+        new ConsumerServices(gateway, brokers, sessions, reader, options.bufferBytes());
     ProducerOptions producerOptions =
         ProducerOptions.DEFAULT
             .withSendTimeout(REQUEST_TIMEOUT)

@@ -32,7 +32,11 @@ public final class BrokerDirectory {
       new Call<>(FrameType.GET_NODE_STATUS, new NodeStatusRequest(false), NodeStatus::decode);
 
   /** {@code addresses} is not empty, and {@code storeHost} is its first element, resolved. */
-  private record Snapshot(List<String> addresses, HostAddress storeHost, long createdNanos) {}
+  private record Snapshot(
+      List<NodeStatus> statuses,
+      List<String> addresses,
+      HostAddress storeHost,
+      long createdNanos) {}
 
   private final Gateway gateway;
   private final Map<Integer, Snapshot> snapshotsByGroup = new HashMap<>();
@@ -51,10 +55,19 @@ public final class BrokerDirectory {
    * empty, because a client that sees a broker without a master maps its keys to other queues.
    */
   public CompletableFuture<List<String>> loadAddresses(int groupId) {
+    return loadSnapshot(groupId).thenApply(Snapshot::addresses);
+  }
+
+  /** Returns the group's reachable nodes, in the order of {@link #loadAddresses}. */
+  public CompletableFuture<List<NodeStatus>> loadStatuses(int groupId) {
+    return loadSnapshot(groupId).thenApply(Snapshot::statuses);
+  }
+
+  private CompletableFuture<Snapshot> loadSnapshot(int groupId) {
     Snapshot snapshot = snapshotsByGroup.get(groupId);
     return snapshot != null && gateway.getMonotonicNanos() - snapshot.createdNanos() < MAX_AGE_NANOS
-        ? CompletableFuture.completedFuture(snapshot.addresses())
-        : probeGroup(groupId).thenApply(Snapshot::addresses);
+        ? CompletableFuture.completedFuture(snapshot)
+        : probeGroup(groupId);
   }
 
   /**
@@ -80,14 +93,13 @@ public final class BrokerDirectory {
       probe =
           gateway
               .loadMetadata()
-              .thenCompose(metadata -> probeNodes(groupId, metadata.listGroupNodes(groupId)))
-              .thenCompose(addresses -> storeSnapshot(groupId, addresses));
+              .thenCompose(metadata -> probeNodes(groupId, metadata.listGroupNodes(groupId)));
       probesByGroup.put(groupId, probe);
     }
     return probe;
   }
 
-  private CompletableFuture<List<String>> probeNodes(int groupId, List<NodeMetadata> nodes) {
+  private CompletableFuture<Snapshot> probeNodes(int groupId, List<NodeMetadata> nodes) {
     List<NodeStatus> statuses = new ArrayList<>();
     return ClientFuture.afterAll(
             gateway.getRuntime(),
@@ -98,22 +110,7 @@ public final class BrokerDirectory {
                             .callNode(node.nodeId(), PROBE, PROBE_TIMEOUT)
                             .thenAccept(statuses::add))
                 .toList())
-        .thenApply(
-            _ -> {
-              List<String> addresses =
-                  statuses.stream()
-                      .filter(
-                          status -> status.broker() != null && !status.rocketMqAddress().isEmpty())
-                      .sorted(
-                          Comparator.comparingLong(BrokerDirectory::getLeaderTerm)
-                              .reversed()
-                              .thenComparingInt(status -> status.node().nodeId()))
-                      .map(NodeStatus::rocketMqAddress)
-                      .toList();
-              return addresses.isEmpty()
-                  ? List.of(guessAddress(groupId, nodes.getFirst()))
-                  : addresses;
-            });
+        .thenCompose(_ -> storeSnapshot(groupId, nodes.getFirst(), statuses));
   }
 
   /** Returns -1 unless the node claims to lead. */
@@ -132,7 +129,18 @@ public final class BrokerDirectory {
         .toString();
   }
 
-  private CompletableFuture<Snapshot> storeSnapshot(int groupId, List<String> addresses) {
+  private CompletableFuture<Snapshot> storeSnapshot(
+      int groupId, NodeMetadata firstNode, List<NodeStatus> statuses) {
+    statuses.removeIf(status -> status.broker() == null || status.rocketMqAddress().isEmpty());
+    statuses.sort(
+        Comparator.comparingLong(BrokerDirectory::getLeaderTerm)
+            .reversed()
+            .thenComparingInt(status -> status.node().nodeId()));
+
+    List<String> addresses =
+        statuses.isEmpty()
+            ? List.of(guessAddress(groupId, firstNode))
+            : statuses.stream().map(NodeStatus::rocketMqAddress).toList();
     ServerAddress master = ServerAddress.parse(addresses.getFirst());
     // Name resolution blocks.
     return CompletableFuture.supplyAsync(
@@ -141,7 +149,8 @@ public final class BrokerDirectory {
         .thenApplyAsync(
             resolved -> {
               Snapshot snapshot =
-                  new Snapshot(addresses, HostAddress.of(resolved), gateway.getMonotonicNanos());
+                  new Snapshot(
+                      statuses, addresses, HostAddress.of(resolved), gateway.getMonotonicNanos());
               snapshotsByGroup.put(groupId, snapshot);
               return snapshot;
             },

@@ -1,6 +1,7 @@
 package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.rocketmq.cluster.BrokerDirectory;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.cluster.LocalQueue;
 import io.pomelo.rocketmq.cluster.MessageReader;
@@ -17,10 +18,16 @@ public final class ConsumerServices {
 
   /** {@code cacheBytes} limits the recent messages that are kept for pulls. */
   public ConsumerServices(
-      Gateway gateway, SessionRegistry sessions, MessageReader reader, long cacheBytes) {
+      Gateway gateway,
+      BrokerDirectory brokers,
+      SessionRegistry sessions,
+      MessageReader reader,
+      long cacheBytes) {
     offsets = new OffsetService(gateway, sessions, reader);
     locks = new LockService(gateway, sessions, offsets);
-    pulls = new PullService(gateway, sessions, reader, offsets, cacheBytes);
+    pulls =
+        new PullService(
+            gateway, sessions, reader, offsets, new PullBalancer(gateway, brokers), cacheBytes);
     offsets.setResetListener(pulls::wakePulls);
   }
 

@@ -7,19 +7,23 @@ import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.remoting.RemotingResponse;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import io.pomelo.rocketmq.session.ClientSession;
+import io.pomelo.rocketmq.session.ConsumerData;
 import io.pomelo.rocketmq.session.TopicFilter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One pull, from its arrival to its response. Its offset advances past each message that it
  * examines.
+ *
+ * <p>Consumers keep one waiting in every queue, and young collections must copy them all. A pull is
+ * therefore its own future and its own list node, and owns no other object while it waits.
  */
-final class Pull {
+final class Pull extends CompletableFuture<RemotingResponse> {
   private static final int LONG_POLL_FLAG = 2;
 
   /** Clients give up on a pull after 30 s. */
@@ -30,42 +34,42 @@ final class Pull {
   /** Bounds the time for which a filter that matches little can occupy the event loop. */
   static final int MAX_EXAMINED_COUNT = 1024;
 
-  private final CompletableFuture<RemotingResponse> response = new CompletableFuture<>();
   private final ClientSession session;
   private final String group;
   private final LocalQueue queue;
-  private final Function<Pull, TopicFilter> filterLookup;
-  private final long requestedOffset;
+  private final PullFilters.Source filterSource;
+  private final long subscriptionVersion;
+  private final boolean isFromPushConsumer;
   private final int maxCount;
   private final int maxBytes;
-  private final long waitMs;
   private final long arrivalNanos;
-  private final List<byte[]> messages = new ArrayList<>();
-  private int byteCount;
+  private final long deadlineNanos;
   private long offset;
+  private boolean hasAdvanced;
 
-  /**
-   * {@code filterLookup} is called for each batch, since a subscription can change while a pull
-   * waits.
-   */
+  /** The next pull that waits in the same {@link QueueTail}. */
+  @Nullable Pull nextWaiting;
+
   Pull(
       RemotingRequest request,
       ClientSession session,
       LocalQueue queue,
-      Function<Pull, TopicFilter> filterLookup,
+      PullFilters.Source filterSource,
       long arrivalNanos) {
     this.session = session;
     this.queue = queue;
-    this.filterLookup = filterLookup;
+    this.filterSource = filterSource;
     this.arrivalNanos = arrivalNanos;
-    group = request.getGroup();
-    requestedOffset = Math.max(0, request.getLong("queueOffset"));
-    offset = requestedOffset;
+    ConsumerData consumer = session.findConsumer(request.getGroup());
+    group = consumer == null ? request.getGroup() : consumer.groupName();
+    isFromPushConsumer = consumer != null && consumer.isPushConsumer();
+    subscriptionVersion = request.getLong("subVersion", 0);
+    offset = Math.max(0, request.getLong("queueOffset"));
     maxCount = Math.clamp(request.getLong("maxMsgNums"), 1, MAX_EXAMINED_COUNT);
     int requestedBytes = request.getInt("maxMsgBytes", 0);
     maxBytes =
         requestedBytes > 0 ? Math.min(requestedBytes, MAX_RESPONSE_BYTES) : MAX_RESPONSE_BYTES;
-    waitMs = readWaitMs(request);
+    deadlineNanos = arrivalNanos + readWait(request).toNanos();
   }
 
   /** Reports, after the request's whole wait, that there is nothing new. */
@@ -74,21 +78,29 @@ final class Pull {
     long offset = request.getLong("queueOffset");
     CompletableFuture<RemotingResponse> response = new CompletableFuture<>();
     runtime.schedule(
-        Duration.ofMillis(readWaitMs(request)),
+        readWait(request),
         () ->
             response.complete(
-                createResponse(ResponseCode.PULL_NOT_FOUND, offset, offset, offset, List.of())));
+                createResponse(
+                    ResponseCode.PULL_NOT_FOUND,
+                    offset,
+                    offset,
+                    offset,
+                    PullBalancer.MASTER_ID,
+                    List.of())));
     return response;
   }
 
-  private static long readWaitMs(RemotingRequest request) {
-    return (request.getInt("sysFlag", 0) & LONG_POLL_FLAG) == 0
-        ? 0
-        : Math.clamp(request.getLong("suspendTimeoutMillis", 0), 0, MAX_WAIT_MS);
-  }
-
-  CompletableFuture<RemotingResponse> getResponse() {
-    return response;
+  /** Makes the client discard its buffered messages and continue at {@code nextOffset}. */
+  static RemotingResponse createOffsetMovedResponse(
+      long nextOffset, long minOffset, long maxOffset) {
+    return createResponse(
+        ResponseCode.PULL_OFFSET_MOVED,
+        nextOffset,
+        minOffset,
+        maxOffset,
+        PullBalancer.MASTER_ID,
+        List.of());
   }
 
   ClientSession getSession() {
@@ -103,8 +115,17 @@ final class Pull {
     return queue;
   }
 
+  /** Returns the current filter. A subscription can change while its pull waits. */
   TopicFilter getFilter() {
-    return filterLookup.apply(this);
+    return filterSource.getFilter(this);
+  }
+
+  long getSubscriptionVersion() {
+    return subscriptionVersion;
+  }
+
+  boolean isFromPushConsumer() {
+    return isFromPushConsumer;
   }
 
   long getOffset() {
@@ -119,32 +140,35 @@ final class Pull {
     return maxBytes;
   }
 
-  long getWaitMs() {
-    return waitMs;
-  }
-
   long getArrivalNanos() {
     return arrivalNanos;
   }
 
-  boolean hasMessages() {
-    return !messages.isEmpty();
+  long getDeadlineNanos() {
+    return deadlineNanos;
+  }
+
+  boolean isLongPoll() {
+    return deadlineNanos != arrivalNanos;
   }
 
   /**
-   * Takes what matches and fits from {@code candidates}: all messages from the offset up to {@code
+   * Returns what matches and fits of {@code candidates}: all messages from the offset up to {@code
    * endOffset}.
    */
-  void examineMessages(List<EncodedMessage> candidates, long endOffset) {
+  List<byte[]> takeMessages(List<EncodedMessage> candidates, long endOffset) {
     TopicFilter filter = candidates.isEmpty() ? TopicFilter.ALL : getFilter();
+    List<byte[]> messages = new ArrayList<>();
+    int byteCount = 0;
+    hasAdvanced |= endOffset > offset;
     for (int i = 0; i < candidates.size(); i++) {
       EncodedMessage message = candidates.get(i);
       int size = message.getBytes().length;
-      offset = message.getOffset();
       if (i == MAX_EXAMINED_COUNT
           || messages.size() == maxCount
-          || (hasMessages() && byteCount + size > maxBytes)) {
-        return;
+          || (byteCount > 0 && byteCount + size > maxBytes)) {
+        offset = message.getOffset();
+        return messages;
       }
       if (filter.matches(message)) {
         messages.add(message.getBytes());
@@ -152,32 +176,35 @@ final class Pull {
       }
     }
     offset = Math.max(offset, endOffset);
+    return messages;
   }
 
-  /** Answers with the collected messages, given the range of offsets that the queue has. */
-  void sendMessages(long minOffset, long maxOffset) {
-    int emptyCode =
-        offset > requestedOffset
-            ? ResponseCode.PULL_RETRY_IMMEDIATELY
-            : ResponseCode.PULL_NOT_FOUND;
-    sendResponse(
-        hasMessages() ? ResponseCode.SUCCESS : emptyCode,
+  /** The client sends its next pull of the queue to the node with {@code brokerId} in its route. */
+  RemotingResponse createMessageResponse(
+      List<byte[]> messages, long minOffset, long maxOffset, int brokerId) {
+    int emptyCode = hasAdvanced ? ResponseCode.PULL_RETRY_IMMEDIATELY : ResponseCode.PULL_NOT_FOUND;
+    return createResponse(
+        messages.isEmpty() ? emptyCode : ResponseCode.SUCCESS,
         offset,
         minOffset,
-        Math.max(offset, maxOffset));
+        Math.max(offset, maxOffset),
+        brokerId,
+        messages);
   }
 
-  /** Makes the client discard its buffered messages and continue at {@code nextOffset}. */
-  void sendOffsetMoved(long nextOffset, long minOffset, long maxOffset) {
-    sendResponse(ResponseCode.PULL_OFFSET_MOVED, nextOffset, minOffset, maxOffset);
-  }
-
-  private void sendResponse(int code, long nextOffset, long minOffset, long maxOffset) {
-    response.complete(createResponse(code, nextOffset, minOffset, maxOffset, messages));
+  private static Duration readWait(RemotingRequest request) {
+    boolean isLongPoll = (request.getInt("sysFlag", 0) & LONG_POLL_FLAG) != 0;
+    return Duration.ofMillis(
+        isLongPoll ? Math.clamp(request.getLong("suspendTimeoutMillis", 0), 0, MAX_WAIT_MS) : 0);
   }
 
   private static RemotingResponse createResponse(
-      int code, long nextOffset, long minOffset, long maxOffset, List<byte[]> messages) {
+      int code,
+      long nextOffset,
+      long minOffset,
+      long maxOffset,
+      int brokerId,
+      List<byte[]> messages) {
     return new RemotingResponse(
         code,
         "",
@@ -189,7 +216,7 @@ final class Pull {
             "maxOffset",
             Long.toString(maxOffset),
             "suggestWhichBrokerId",
-            "0"),
+            Integer.toString(brokerId)),
         messages);
   }
 }

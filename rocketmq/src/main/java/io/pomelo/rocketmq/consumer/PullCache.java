@@ -36,7 +36,13 @@ import org.jspecify.annotations.Nullable;
 final class PullCache implements NodeListener {
   private static final int CREDIT_BYTES = 2 << 20;
   private static final int NO_STREAM = 0;
-  private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(2);
+
+  /**
+   * The precision of pull timeouts, and the least time for which a message or an unused tail is
+   * kept. A consumer that keeps up returns much sooner, and older messages would only lengthen
+   * young collections.
+   */
+  private static final Duration SWEEP_INTERVAL = Duration.ofMillis(200);
 
   /** The heap objects of a cached message, besides its bytes. */
   private static final int MESSAGE_OVERHEAD_BYTES = 128;
@@ -58,8 +64,8 @@ final class PullCache implements NodeListener {
   private int spentCreditBytes;
 
   /**
-   * A waiting pull goes to {@code messageListener} when its tail grows, or to {@code
-   * failureListener} when the stream ends.
+   * A waiting pull goes to {@code messageListener} when its tail grows or its wait ends, or to
+   * {@code failureListener} when the stream ends.
    */
   PullCache(
       Gateway gateway,
@@ -70,7 +76,7 @@ final class PullCache implements NodeListener {
     this.maxBytes = maxBytes;
     this.messageListener = messageListener;
     this.failureListener = failureListener;
-    sweepTask = new PeriodicTask(gateway.getRuntime(), SWEEP_INTERVAL, this::releaseUnusedTails);
+    sweepTask = new PeriodicTask(gateway.getRuntime(), SWEEP_INTERVAL, this::sweepTails);
     gateway.getCluster().getConnections().addListener(this);
   }
 
@@ -145,7 +151,7 @@ final class PullCache implements NodeListener {
     tailsByQueueId.clear();
     evictionOrder.clear();
     cachedBytes = 0;
-    tails.forEach(tail -> tail.takeWaitingPulls().forEach(failureListener));
+    tails.forEach(tail -> tail.drainWaitingPulls(failureListener));
   }
 
   private void sendOneWay(FrameType type, Encodable body) {
@@ -170,7 +176,7 @@ final class PullCache implements NodeListener {
             LocatedMessage.fromEntry(gateway, tail.getQueue(), body, entries).encodeMessage());
       }
       tail.setEndOffset(entries.getEndOffset());
-      wokenPulls.addAll(tail.takeWaitingPulls());
+      tail.drainWaitingPulls(wokenPulls::add);
     }
     wokenPulls.forEach(messageListener);
     while (cachedBytes > maxBytes) {
@@ -192,19 +198,24 @@ final class PullCache implements NodeListener {
     cachedBytes -= evictionOrder.remove().evictMessage().getBytes().length + MESSAGE_OVERHEAD_BYTES;
   }
 
-  /** Drops the messages and tails that have been here for a whole interval without being needed. */
-  private boolean releaseUnusedTails() {
+  /** Ends expired waits, and drops the messages and unused tails of the previous interval. */
+  private boolean sweepTails() {
     while (evictionOrder.size() > addedSinceSweepCount) {
       evictMessage();
     }
     addedSinceSweepCount = 0;
     List<Integer> unusedQueueIds = new ArrayList<>();
+    List<Pull> wokenPulls = new ArrayList<>();
+    long nowNanos = gateway.getMonotonicNanos();
     tailsByQueueId.forEach(
         (queueId, tail) -> {
           if (!tail.takeUsage()) {
             unusedQueueIds.add(queueId);
+          } else if (tail.hasExpiredPull(nowNanos)) {
+            tail.drainWaitingPulls(wokenPulls::add);
           }
         });
+    wokenPulls.forEach(messageListener);
     unusedQueueIds.forEach(tailsByQueueId::remove);
     if (tailsByQueueId.isEmpty()) {
       endStream(streamId);

@@ -8,7 +8,6 @@ import io.pomelo.rocketmq.session.SubscriptionData;
 import io.pomelo.rocketmq.session.TopicFilter;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Function;
 
 /** Finds the filter of a pull, and keeps recently compiled ones. */
 final class PullFilters {
@@ -16,26 +15,33 @@ final class PullFilters {
   private static final int MAX_CACHED_CHARACTERS = 1 << 20;
   private static final int CHARACTERS_PER_ENTRY = 128;
 
+  /** Supplies the filter of a pull. */
+  @FunctionalInterface
+  interface Source {
+    TopicFilter getFilter(Pull pull);
+  }
+
   private record Expression(String type, String text) {}
 
   private final Map<Expression, TopicFilter> filters = new HashMap<>();
+  private final Source declaredTags = pull -> findDeclaredFilter(pull, true);
+  private final Source declaredCondition = pull -> findDeclaredFilter(pull, false);
   private long cachedCharacterCount;
 
   /**
    * A pull consumer sends its expression with each pull, and a push consumer only in heartbeats.
    */
-  Function<Pull, TopicFilter> createLookup(RemotingRequest request) {
+  Source selectSource(RemotingRequest request) {
     String type = request.getString("expressionType", "");
     if ((request.getInt("sysFlag", 0) & SUBSCRIPTION_FLAG) != 0) {
       TopicFilter filter = compileFilter(type, request.getString("subscription", ""));
       return _ -> filter;
     }
-    boolean isTagType = TopicFilter.isTagType(type);
-    long version = request.getLong("subVersion", 0);
-    return pull -> findDeclaredFilter(pull, isTagType, version);
+    return TopicFilter.isTagType(type) ? declaredTags : declaredCondition;
   }
 
-  private TopicFilter findDeclaredFilter(Pull pull, boolean isTagType, long version) {
+  private TopicFilter findDeclaredFilter(Pull pull, boolean isTagType) {
+    long version = pull.getSubscriptionVersion();
     String topic = pull.getQueue().topic().name();
     ConsumerData consumer = pull.getSession().findConsumer(pull.getGroup());
     SubscriptionData subscription =

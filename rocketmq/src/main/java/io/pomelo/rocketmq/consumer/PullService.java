@@ -3,6 +3,7 @@ package io.pomelo.rocketmq.consumer;
 import io.pomelo.client.cluster.RequestException;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.consumer.QueueDescription;
+import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.rocketmq.cluster.ConcurrencyLimit;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.cluster.LocalQueue;
@@ -20,6 +21,7 @@ import io.pomelo.rocketmq.session.ClientSession;
 import io.pomelo.rocketmq.session.SessionRegistry;
 import io.pomelo.rocketmq.session.TopicFilter;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -34,15 +36,15 @@ final class PullService {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
   /** The share of the cache's size that allows for one more unanswered pull. */
-  private static final int CACHE_BYTES_PER_PULL = 64;
+  private static final int CACHE_BYTES_PER_PULL = 128;
 
   private final Gateway gateway;
   private final SessionRegistry sessions;
   private final MessageReader reader;
   private final OffsetService offsets;
+  private final PullBalancer balancer;
   private final long maxPullCount;
-  private final PullCache tails;
-  private final PullTimeouts timeouts;
+  private final PullCache cache;
   private final PullFilters filters = new PullFilters();
   private final ConcurrencyLimit uncachedReads = new ConcurrencyLimit(MAX_CONCURRENT_READS);
   private int pullCount;
@@ -52,14 +54,15 @@ final class PullService {
       SessionRegistry sessions,
       MessageReader reader,
       OffsetService offsets,
+      PullBalancer balancer,
       long cacheBytes) {
     this.gateway = gateway;
     this.sessions = sessions;
     this.reader = reader;
     this.offsets = offsets;
+    this.balancer = balancer;
     maxPullCount = cacheBytes / CACHE_BYTES_PER_PULL;
-    tails = new PullCache(gateway, cacheBytes, this::servePull, this::retryPull);
-    timeouts = new PullTimeouts(gateway.getRuntime(), this::endWait);
+    cache = new PullCache(gateway, cacheBytes, this::servePull, this::retryPull);
   }
 
   void registerHandlers(RequestDispatcher dispatcher) {
@@ -69,9 +72,9 @@ final class PullService {
 
   /** Serves the queue's waiting pulls again, which announces a reset to them. */
   void wakePulls(int queueId) {
-    QueueTail tail = tails.findTail(queueId);
+    QueueTail tail = cache.findTail(queueId);
     if (tail != null) {
-      tail.takeWaitingPulls().forEach(this::servePull);
+      tail.drainWaitingPulls(this::servePull);
     }
   }
 
@@ -84,29 +87,35 @@ final class PullService {
               + " unanswered pulls");
     }
     ClientSession session = sessions.getSession(request);
+    CompletableFuture<ClusterMetadata> lookup = gateway.loadMetadataWithTopic(request.getTopic());
+    return lookup.isDone()
+        ? startPull(request, session)
+        : countWhilePending(lookup).thenCompose(_ -> startPull(request, session));
+  }
+
+  private <T> CompletableFuture<T> countWhilePending(CompletableFuture<T> step) {
     pullCount++;
-    return gateway
-        .loadMetadataWithTopic(request.getTopic())
-        .thenCompose(_ -> startPull(request, session))
-        .whenComplete((_, _) -> pullCount--);
+    return step.whenComplete((_, _) -> pullCount--);
   }
 
   private CompletableFuture<RemotingResponse> startPull(
       RemotingRequest request, ClientSession session) {
     LocalQueue queue = gateway.findQueue(request);
     if (queue == null) {
-      return Pull.answerForRemovedQueue(request, gateway.getRuntime());
+      return countWhilePending(Pull.answerForRemovedQueue(request, gateway.getRuntime()));
     }
     Pull pull =
         new Pull(
-            request, session, queue, filters.createLookup(request), gateway.getMonotonicNanos());
-    offsets.recordPull(
-        pull,
-        (request.getInt("sysFlag", 0) & COMMIT_OFFSET_FLAG) == 0
-            ? -1
-            : request.getLong("commitOffset"));
+            request, session, queue, filters.selectSource(request), gateway.getMonotonicNanos());
+    long commitOffset = request.getLong("commitOffset", 0);
+    // A push consumer clears the flag when it pulls from a follower, but still reports its offset.
+    boolean hasCommit =
+        (request.getInt("sysFlag", 0) & COMMIT_OFFSET_FLAG) != 0
+            || (pull.isFromPushConsumer() && commitOffset > 0);
+    offsets.recordPull(pull, hasCommit ? commitOffset : -1);
+    pullCount++;
     servePull(pull);
-    return pull.getResponse().whenComplete((_, _) -> timeouts.removePull(pull));
+    return pull;
   }
 
   /** Takes the next step of a pull, which is in no tail and has no read or retry pending. */
@@ -115,11 +124,11 @@ final class PullService {
       if (tryServeWithoutReading(pull)) {
         return;
       }
-      QueueTail tail = tails.findTail(pull.getQueue().getQueueId());
+      QueueTail tail = cache.findTail(pull.getQueue().getQueueId());
       // A pull that does not wait asks the leader before it reports that there is nothing new.
       if (tail != null
           && tail.coversOffset(pull.getOffset())
-          && (pull.getWaitMs() > 0 || pull.getOffset() < tail.getEndOffset())) {
+          && (pull.isLongPoll() || pull.getOffset() < tail.getEndOffset())) {
         readTail(pull, tail);
       } else {
         var _ =
@@ -141,7 +150,7 @@ final class PullService {
   private boolean tryServeWithoutReading(Pull pull) {
     RemotingConnection connection = pull.getSession().getConnection();
     if (!connection.isOpen()) {
-      pull.getResponse().complete(RemotingResponse.EMPTY);
+      answerPull(pull, RemotingResponse.EMPTY);
       return true;
     }
     if (!connection.isWritable()) {
@@ -149,17 +158,18 @@ final class PullService {
       return true;
     }
     OptionalLong resetOffset = offsets.takeResetOffset(pull);
-    resetOffset.ifPresent(offset -> pull.sendOffsetMoved(offset, 0, offset));
+    resetOffset.ifPresent(
+        offset -> answerPull(pull, Pull.createOffsetMovedResponse(offset, 0, offset)));
     return resetOffset.isPresent();
   }
 
   private void readTail(Pull pull, QueueTail tail) {
-    pull.examineMessages(tail.getMessagesFrom(pull.getOffset()), tail.getEndOffset());
-    if (pull.hasMessages() || pull.getOffset() < tail.getEndOffset() || timeouts.hasExpired(pull)) {
-      pull.sendMessages(tail.getMinOffset(), tail.getEndOffset());
+    List<byte[]> messages =
+        pull.takeMessages(tail.getMessagesFrom(pull.getOffset()), tail.getEndOffset());
+    if (!messages.isEmpty() || pull.getOffset() < tail.getEndOffset() || hasExpired(pull)) {
+      sendMessages(pull, messages, tail.getMinOffset(), tail.getEndOffset());
     } else {
       tail.addWaitingPull(pull);
-      timeouts.addPull(pull);
     }
   }
 
@@ -169,49 +179,66 @@ final class PullService {
     }
     return gateway
         .readOffsets(pull.getQueue(), pull.getGroup())
-        .thenCompose(
-            response -> {
-              QueueDescription queueOffsets = response.offsets();
-              long offset = pull.getOffset();
-              if (offset < queueOffsets.endOffset()) {
-                int count =
-                    pull.getFilter().equals(TopicFilter.ALL)
-                        ? pull.getMaxCount()
-                        : Pull.MAX_EXAMINED_COUNT;
-                long endOffset = Math.max(offset, queueOffsets.startOffset()) + count;
-                return reader
-                    .fetchRange(pull.getQueue(), offset, endOffset, pull.getMaxBytes())
-                    .thenAccept(range -> finishFetch(pull, range, queueOffsets));
-              }
-              if (offset > queueOffsets.endOffset()) {
-                // The offset belongs to an earlier queue with this number. The group's own skips
-                // nothing.
-                pull.sendOffsetMoved(
-                    queueOffsets.watermark() == QueueDescription.NO_SUBSCRIPTION
-                        ? queueOffsets.endOffset()
-                        : queueOffsets.watermark(),
-                    queueOffsets.startOffset(),
-                    queueOffsets.endOffset());
-              } else if (timeouts.hasExpired(pull)) {
-                pull.sendMessages(queueOffsets.startOffset(), queueOffsets.endOffset());
-              } else {
-                tails.followQueue(pull.getQueue(), queueOffsets);
-                servePull(pull);
-              }
-              return CompletableFuture.allOf();
-            });
+        .thenCompose(response -> readConfirmed(pull, response.offsets()));
   }
 
-  private void finishFetch(Pull pull, FetchedRange range, QueueDescription queueOffsets) {
+  private CompletableFuture<Void> readConfirmed(Pull pull, QueueDescription queue) {
+    long offset = pull.getOffset();
+    if (offset < queue.endOffset()) {
+      int count =
+          pull.getFilter().equals(TopicFilter.ALL) ? pull.getMaxCount() : Pull.MAX_EXAMINED_COUNT;
+      long endOffset = Math.min(queue.endOffset(), Math.max(offset, queue.startOffset()) + count);
+      return reader
+          .fetchRange(pull.getQueue(), offset, endOffset, pull.getMaxBytes())
+          .thenAccept(range -> finishFetch(pull, range, queue));
+    }
+    if (offset > queue.endOffset()) {
+      // The offset may belong to an earlier queue with this number. The group's own skips nothing.
+      long nextOffset =
+          queue.watermark() == QueueDescription.NO_SUBSCRIPTION
+              ? queue.endOffset()
+              : queue.watermark();
+      answerPull(
+          pull, Pull.createOffsetMovedResponse(nextOffset, queue.startOffset(), queue.endOffset()));
+    } else if (hasExpired(pull)) {
+      sendMessages(pull, List.of(), queue.startOffset(), queue.endOffset());
+    } else {
+      cache.followQueue(pull.getQueue(), queue);
+      servePull(pull);
+    }
+    return CompletableFuture.allOf();
+  }
+
+  private void finishFetch(Pull pull, FetchedRange range, QueueDescription queue) {
     if (range.endOffset() == pull.getOffset()) {
       throw new RequestException(
           ErrorCode.REPLICA_UNAVAILABLE,
           "the node has not yet applied offset " + pull.getOffset(),
           false);
     }
-    pull.examineMessages(
-        range.messages().stream().map(LocatedMessage::encodeMessage).toList(), range.endOffset());
-    pull.sendMessages(queueOffsets.startOffset(), queueOffsets.endOffset());
+    List<byte[]> messages =
+        pull.takeMessages(
+            range.messages().stream().map(LocatedMessage::encodeMessage).toList(),
+            range.endOffset());
+    // A busy queue has grown again by the time of the next pull, which would thus never find its
+    // end.
+    if (pull.isLongPoll() && pull.getOffset() == queue.endOffset()) {
+      cache.followQueue(pull.getQueue(), queue);
+    }
+    sendMessages(pull, messages, queue.startOffset(), queue.endOffset());
+  }
+
+  private void sendMessages(Pull pull, List<byte[]> messages, long minOffset, long maxOffset) {
+    int brokerId =
+        pull.isFromPushConsumer()
+            ? balancer.selectBrokerId(pull.getQueue(), messages.size())
+            : PullBalancer.MASTER_ID;
+    answerPull(pull, pull.createMessageResponse(messages, minOffset, maxOffset, brokerId));
+  }
+
+  private void answerPull(Pull pull, RemotingResponse response) {
+    pullCount--;
+    pull.complete(response);
   }
 
   /**
@@ -219,13 +246,15 @@ final class PullService {
    */
   private void handleFailure(Pull pull, Throwable failure) {
     long ageNanos = gateway.getMonotonicNanos() - pull.getArrivalNanos();
-    if (failure instanceof RequestException e
-        && e.isRetryable()
-        && (!timeouts.hasExpired(pull)
-            || ageNanos < gateway.getCluster().getRequestTimeout().toNanos())) {
+    boolean isTransient = failure instanceof RequestException e && e.isRetryable();
+    if (isTransient && ageNanos < gateway.getCluster().getRequestTimeout().toNanos()) {
       retryPull(pull);
+    } else if (isTransient && pull.isFromPushConsumer()) {
+      // An error could not send the client from this node back to the master.
+      answerPull(pull, pull.createMessageResponse(List.of(), 0, 0, PullBalancer.MASTER_ID));
     } else {
-      pull.getResponse().completeExceptionally(failure);
+      pullCount--;
+      pull.completeExceptionally(failure);
     }
   }
 
@@ -233,10 +262,7 @@ final class PullService {
     gateway.getRuntime().schedule(RETRY_DELAY, () -> servePull(pull));
   }
 
-  private void endWait(Pull pull) {
-    QueueTail tail = tails.findTail(pull.getQueue().getQueueId());
-    if (tail != null && tail.removeWaitingPull(pull)) {
-      servePull(pull);
-    }
+  private boolean hasExpired(Pull pull) {
+    return gateway.getMonotonicNanos() - pull.getDeadlineNanos() >= 0;
   }
 }

@@ -5,6 +5,8 @@ import io.pomelo.rocketmq.cluster.LocalQueue;
 import io.pomelo.rocketmq.message.EncodedMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The newest messages of one queue, and the pulls that wait for the next one. */
 final class QueueTail {
@@ -16,7 +18,8 @@ final class QueueTail {
    */
   private final List<EncodedMessage> messages = new ArrayList<>();
 
-  private List<Pull> waitingPulls = new ArrayList<>();
+  private @Nullable Pull firstWaiting;
+  private long earliestDeadlineNanos;
   private int headIndex;
   private long startOffset;
   private long endOffset;
@@ -88,26 +91,32 @@ final class QueueTail {
   }
 
   void addWaitingPull(Pull pull) {
-    waitingPulls.add(pull);
-  }
-
-  /** Returns false if {@code pull} was not waiting here. */
-  boolean removeWaitingPull(Pull pull) {
-    return waitingPulls.remove(pull);
-  }
-
-  List<Pull> takeWaitingPulls() {
-    if (waitingPulls.isEmpty()) {
-      return List.of();
+    if (firstWaiting == null || pull.getDeadlineNanos() - earliestDeadlineNanos < 0) {
+      earliestDeadlineNanos = pull.getDeadlineNanos();
     }
-    List<Pull> pulls = waitingPulls;
-    waitingPulls = new ArrayList<>(pulls.size());
-    return pulls;
+    pull.nextWaiting = firstWaiting;
+    firstWaiting = pull;
+  }
+
+  boolean hasExpiredPull(long nowNanos) {
+    return firstWaiting != null && nowNanos - earliestDeadlineNanos >= 0;
+  }
+
+  /** Removes the waiting pulls and passes them to {@code receiver}, which may add them again. */
+  void drainWaitingPulls(Consumer<Pull> receiver) {
+    Pull pull = firstWaiting;
+    firstWaiting = null;
+    while (pull != null) {
+      Pull next = pull.nextWaiting;
+      pull.nextWaiting = null;
+      receiver.accept(pull);
+      pull = next;
+    }
   }
 
   /** Returns whether a pull waits here, or has read here since the previous call. */
   boolean takeUsage() {
-    boolean wasUsed = isUsed || !waitingPulls.isEmpty();
+    boolean wasUsed = isUsed || firstWaiting != null;
     isUsed = false;
     return wasUsed;
   }

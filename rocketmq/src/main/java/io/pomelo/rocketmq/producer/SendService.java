@@ -31,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -154,36 +155,45 @@ public final class SendService {
 
   private CompletableFuture<RemotingResponse> createResponse(
       SendRequest send, List<SendResult> results) {
-    CompletableFuture<String> offsetIds =
-        results.size() == 1
-            ? formatOffsetId(results.getFirst())
-            : LeaderRequests.mapEach(results, this::formatOffsetId)
-                .thenApply(ids -> String.join(",", ids));
-    return offsetIds.thenApply(
-        ids -> {
-          RocketMqMessage message = send.messages().getFirst();
-          SendResult result = results.getFirst();
-          Map<String, String> fields = new HashMap<>();
-          fields.put("msgId", ids);
-          fields.put("queueId", Integer.toString(send.queueNumber()));
-          fields.put("queueOffset", Long.toString(StoreLocation.NO_OFFSET));
-          if (message.isTransactional()) {
-            fields.put("transactionId", result.getMessageId());
-          }
-          result
-              .getTimerHandle()
-              .ifPresent(
-                  timerHandle ->
-                      fields.put(
-                          "recallHandle",
-                          new RecallHandle(
-                                  send.topic(),
-                                  BrokerDirectory.formatBrokerName(gateway.getGroupId()),
-                                  timerHandle,
-                                  message.getProperty(MessageProperties.UNIQUE_KEY))
-                              .formatText()));
-          return RemotingResponse.ofFields(fields);
-        });
+    return formatOffsetIds(results)
+        .thenApply(
+            ids -> {
+              RocketMqMessage message = send.messages().getFirst();
+              SendResult result = results.getFirst();
+              Map<String, String> fields = new HashMap<>();
+              fields.put("msgId", ids);
+              fields.put("queueId", Integer.toString(send.queueNumber()));
+              fields.put("queueOffset", Long.toString(StoreLocation.NO_OFFSET));
+              if (message.isTransactional()) {
+                fields.put("transactionId", result.getMessageId());
+              }
+              result
+                  .getTimerHandle()
+                  .ifPresent(
+                      timerHandle ->
+                          fields.put(
+                              "recallHandle",
+                              new RecallHandle(
+                                      send.topic(),
+                                      BrokerDirectory.formatBrokerName(gateway.getGroupId()),
+                                      timerHandle,
+                                      message.getProperty(MessageProperties.UNIQUE_KEY))
+                                  .formatText()));
+              return RemotingResponse.ofFields(fields);
+            });
+  }
+
+  private CompletableFuture<String> formatOffsetIds(List<SendResult> results) {
+    StringJoiner text = new StringJoiner(",");
+    for (SendResult result : results) {
+      MessageId id = ((StoredMessage) result).id();
+      if (id.groupId() != gateway.getGroupId()) {
+        return LeaderRequests.mapEach(results, this::formatOffsetId)
+            .thenApply(ids -> String.join(",", ids));
+      }
+      text.add(gateway.getStoreHost().formatOffsetMessageId(id.position()));
+    }
+    return CompletableFuture.completedFuture(text.toString());
   }
 
   private CompletableFuture<String> formatOffsetId(SendResult result) {

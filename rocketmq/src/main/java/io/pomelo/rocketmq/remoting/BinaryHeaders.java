@@ -3,7 +3,8 @@ package io.pomelo.rocketmq.remoting;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
-import io.pomelo.protocol.Wire;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -20,18 +21,19 @@ final class BinaryHeaders {
 
   private BinaryHeaders() {}
 
-  static RemotingHeader decodeHeader(ByteBuf source) {
+  static RemotingHeader decodeHeader(ByteBuf encoded) {
+    // One copy to the heap is cheaper than one for each of about 25 strings.
+    ByteBuf source = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(encoded));
     int code = source.readShort();
     int version = source.skipBytes(1).readShort();
     int opaque = source.readInt();
     int flags = source.readInt();
-    String remark = readSlice(source, source.readInt()).toString(UTF_8);
-    ByteBuf encodedFields = readSlice(source, source.readInt());
+    String remark = readString(source, source.readInt());
+    int fieldBytes = source.readInt();
+    source.writerIndex(source.readerIndex() + fieldBytes);
     Map<String, String> fields = HashMap.newHashMap(JsonHeaders.EXPECTED_FIELD_COUNT);
-    while (encodedFields.isReadable()) {
-      fields.put(
-          readSlice(encodedFields, encodedFields.readShort()).toString(UTF_8),
-          readSlice(encodedFields, encodedFields.readInt()).toString(UTF_8));
+    while (source.isReadable()) {
+      fields.put(readString(source, source.readShort()), readString(source, source.readInt()));
     }
     return new RemotingHeader(code, version, opaque, flags, remark, fields);
   }
@@ -52,11 +54,11 @@ final class BinaryHeaders {
     target.setInt(sizeIndex, target.writerIndex() - sizeIndex - Integer.BYTES);
   }
 
-  private static ByteBuf readSlice(ByteBuf source, int length) {
-    if (length < 0) {
-      throw Wire.newMalformedException("binary header has the negative length " + length);
-    }
-    return source.readSlice(length);
+  /** Throws {@link IndexOutOfBoundsException} for a negative or excessive {@code length}. */
+  private static String readString(ByteBuf source, int length) {
+    String value = new String(source.array(), source.readerIndex(), length, UTF_8);
+    source.skipBytes(length);
+    return value;
   }
 
   private static void writeValue(ByteBuf target, String value) {

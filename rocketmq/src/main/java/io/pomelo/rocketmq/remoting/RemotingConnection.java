@@ -136,11 +136,13 @@ public final class RemotingConnection {
     var _ =
         dispatcher
             .dispatchRequest(this, header, body)
-            .thenAccept(
-                response -> {
+            .whenComplete(
+                (response, failure) -> {
                   addRequestBytes(-heldBytes);
+                  RemotingResponse outcome =
+                      failure == null ? response : RequestDispatcher.convertFailure(failure);
                   if (!isOneWay) {
-                    sendResponse(format, opaque, response);
+                    sendResponse(format, opaque, outcome);
                   }
                 });
   }

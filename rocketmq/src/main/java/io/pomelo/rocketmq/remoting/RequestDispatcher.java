@@ -39,7 +39,7 @@ public final class RequestDispatcher {
         : failure;
   }
 
-  /** Returns a future that never fails. */
+  /** Reports a refusal through the future, for {@link #convertFailure}. */
   CompletableFuture<RemotingResponse> dispatchRequest(
       RemotingConnection connection, RemotingHeader header, byte[] body) {
     try {
@@ -53,15 +53,13 @@ public final class RequestDispatcher {
             request.getTopic(),
             request.getGroup());
       }
-      return Objects.requireNonNull(handlers.get(request.getCode()))
-          .apply(request)
-          .exceptionally(RequestDispatcher::convertFailure);
+      return Objects.requireNonNull(handlers.get(request.getCode())).apply(request);
     } catch (RuntimeException e) {
-      return CompletableFuture.completedFuture(convertFailure(e));
+      return CompletableFuture.failedFuture(e);
     }
   }
 
-  private static RemotingResponse convertFailure(Throwable failure) {
+  static RemotingResponse convertFailure(Throwable failure) {
     return switch (unwrapFailure(failure)) {
       case RemotingException e ->
           RemotingResponse.ofError(e.getResponseCode(), String.valueOf(e.getMessage()));
