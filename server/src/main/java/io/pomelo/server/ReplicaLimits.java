@@ -45,7 +45,7 @@ public record ReplicaLimits(
   private static ReplicaOptions deriveBrokerOptions(Budgets budgets, IoOptions io) {
     long segmentSize =
         Math.clamp(Long.highestOneBit(budgets.diskBytes() / 128), 2 * MEBIBYTE, 64 * MEBIBYTE);
-    long checkpointIntervalBytes = Math.min(budgets.diskBytes() / 32, 512 * MEBIBYTE);
+    long checkpointIntervalBytes = Math.min(budgets.diskBytes() / 32, 256 * MEBIBYTE);
     int maxRecycledSegments = (int) (checkpointIntervalBytes / segmentSize);
     return new ReplicaOptions(
         new LogOptions(

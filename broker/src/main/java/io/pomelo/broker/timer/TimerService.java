@@ -25,9 +25,13 @@ import org.jspecify.annotations.Nullable;
 public final class TimerService implements BrokerComponent {
   private static final long READ_INTERVAL_MS = 5;
 
+  /** Above this apply lag, the disk is left to the replay of the log. */
+  private static final long MAX_PREFETCH_LAG_BYTES = 32 << 20;
+
   private final BrokerContext context;
   private final QueueTable queueTable;
   private final ScheduleStore store;
+  private final TimerBodyStore bodies;
   private final HeldTimers heldTimers;
   private long nextReadMs = Long.MIN_VALUE;
 
@@ -40,6 +44,7 @@ public final class TimerService implements BrokerComponent {
       throws IOException {
     this.context = context;
     this.queueTable = queueTable;
+    this.bodies = bodies;
     store =
         ScheduleStore.open(
             new QueueStoreContext(context.fileSystem(), context.executors(), context.directory()),
@@ -156,6 +161,9 @@ public final class TimerService implements BrokerComponent {
     long monotonicMs = readMonotonicMs();
     if (monotonicMs >= nextReadMs) {
       nextReadMs = monotonicMs + READ_INTERVAL_MS;
+      bodies.setLogReadsPaused(
+          context.log().isRecovering()
+              || context.log().getApplyLagBytes() > MAX_PREFETCH_LAG_BYTES);
       store.advanceReads(context.clock().getWallTimeMs());
     }
     store.poll();

@@ -17,8 +17,6 @@ final class BodyPrefetcher {
   /** Small, so that one request occupies a cold-read thread only briefly. */
   private static final int BODIES_PER_READ = 256;
 
-  private static final int MAX_IN_FLIGHT_READS = 2;
-
   /** Pacing aims to finish this long before the bucket's start. */
   private static final long RESERVE_MS = 1000;
 
@@ -38,8 +36,6 @@ final class BodyPrefetcher {
 
   /** How many more bodies may be requested now; it may be negative. */
   private double allowedBodyCount;
-
-  private int inFlightCount;
 
   BodyPrefetcher(
       QueueStore queues,
@@ -87,12 +83,10 @@ final class BodyPrefetcher {
   }
 
   private void startReads() {
-    if (missingBodies.size() / 2 < MAX_IN_FLIGHT_READS * BODIES_PER_READ) {
+    if (missingBodies.size() / 2 < EVENTS_PER_STEP / 4) {
       eventReader.readUntil(eventReader.getOffset() + EVENTS_PER_STEP);
     }
-    while (!missingBodies.isEmpty()
-        && inFlightCount < MAX_IN_FLIGHT_READS
-        && allowedBodyCount >= 0) {
+    while (!missingBodies.isEmpty() && bodies.canReadBodies() && allowedBodyCount >= 0) {
       readBodies(Math.min(missingBodies.size() / 2, BODIES_PER_READ));
     }
   }
@@ -117,14 +111,7 @@ final class BodyPrefetcher {
       sizes[i] = (int) missingBodies.pollLong();
     }
     allowedBodyCount -= count;
-    inFlightCount++;
-    bodies.readBodies(
-        bucket.getStartMs(),
-        positions,
-        sizes,
-        () -> {
-          inFlightCount--;
-          startReads();
-        });
+
+    bodies.readBodies(bucket.getStartMs(), positions, sizes, this::startReads);
   }
 }

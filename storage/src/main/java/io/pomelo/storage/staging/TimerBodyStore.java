@@ -39,6 +39,9 @@ public final class TimerBodyStore {
   /** How often that threshold doubles while the file fills. */
   private static final int THRESHOLD_DOUBLINGS = 10;
 
+  /** Leaves cold-read threads to apply and to consumers, however many seconds are loading. */
+  private static final int MAX_RUNNING_LOADS = 3;
+
   private record FiredSecond(StagedSecond second, long firedAtMs) {}
 
   private final StagingLimits limits;
@@ -55,6 +58,8 @@ public final class TimerBodyStore {
 
   private long latestPollMs;
   private boolean isFileEnabled = true;
+  private boolean areLogReadsPaused;
+  private int runningLoadCount;
 
   /** Starts empty. {@code log} supplies the bodies. */
   public TimerBodyStore(
@@ -139,6 +144,15 @@ public final class TimerBodyStore {
     return second.advanceLoad();
   }
 
+  public void setLogReadsPaused(boolean isPaused) {
+    areLogReadsPaused = isPaused;
+  }
+
+  /** Returns whether {@link #readBodies} may be called now. */
+  public boolean canReadBodies() {
+    return !areLogReadsPaused && runningLoadCount < MAX_RUNNING_LOADS;
+  }
+
   /** Returns whether the record at {@code position} is readable without the log. */
   public boolean containsBody(long position) {
     return cache.containsRecord(position);
@@ -166,7 +180,17 @@ public final class TimerBodyStore {
             }
           }
         };
-    new BodyLoad(log, target, positions, sizes, onComplete).startNextRead();
+    runningLoadCount++;
+    new BodyLoad(
+            log,
+            target,
+            positions,
+            sizes,
+            () -> {
+              runningLoadCount--;
+              onComplete.run();
+            })
+        .startNextRead();
   }
 
   /** Reports that no timer of the second is pending. Its bodies stay readable for a while. */

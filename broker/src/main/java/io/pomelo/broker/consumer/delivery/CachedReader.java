@@ -28,6 +28,9 @@ final class CachedReader implements QueueCursor.EntryVisitor {
   /** The cache misses of finding a record take about as long as copying this many bytes. */
   private static final int RECORD_OVERHEAD_BYTES = 512;
 
+  /** The same for handing a cursor to the {@link ColdReader}. */
+  private static final int MISS_OVERHEAD_BYTES = 16 << 10;
+
   private final QueueTable queueTable;
   private final QueueIndexStore indexStore;
   private final RecordReader recordReader;
@@ -54,6 +57,7 @@ final class CachedReader implements QueueCursor.EntryVisitor {
   Outcome copyRecords(QueueCursor cursor, StreamOutput target) {
     int queueId = cursor.getQueueId();
     if (!indexStore.readCached(queueId, cursor.getOffset(), QUANTUM_ENTRY_COUNT, entries)) {
+      processedBytes += MISS_OVERHEAD_BYTES;
       return Outcome.CACHE_MISS;
     }
     output = target;
@@ -62,6 +66,7 @@ final class CachedReader implements QueueCursor.EntryVisitor {
     processedBytes += (long) entries.getCount() * IndexEntries.ENTRY_BYTES;
     cursor.setOffset(cursor.scanEntries(entries, queueTable.getExpiredPosition(queueId), this));
     if (hasMissedCache) {
+      processedBytes += MISS_OVERHEAD_BYTES;
       return Outcome.CACHE_MISS;
     }
     return cursor.getOffset() < indexStore.getEndOffset(queueId)

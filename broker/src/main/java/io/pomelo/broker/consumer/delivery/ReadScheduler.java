@@ -8,6 +8,7 @@ import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.log.RecordReader;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Starts batch reads, round-robin over connections, and limits how many hold memory at once. */
@@ -17,6 +18,12 @@ public final class ReadScheduler {
 
   /** Keeps the results that one connection can receive at once below its 64 MiB outbound limit. */
   private static final int MAX_CONCURRENT_READS = 12;
+
+  // Apply gets a fixed slice of each poll, so reads that lengthen the polls would make live
+  // messages
+  // fall behind. Above this lag, reads start only at this interval.
+  private static final long MAX_APPLY_LAG_BYTES = 1 << 20;
+  private static final long LAGGING_READ_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private static final int MIN_ENTRIES_PER_CURSOR = 4;
   private static final int MAX_ENTRIES_PER_CURSOR = 1024;
@@ -37,11 +44,13 @@ public final class ReadScheduler {
       new LinkedHashMap<>();
   private int runningCount;
   private long mergedCursorCount;
+  private long lastStartNanos;
 
   public ReadScheduler(BrokerContext context, QueueTable queueTable) {
     this.queueTable = queueTable;
     recordReader = context.recordReader();
     this.context = context;
+    lastStartNanos = context.clock().getMonotonicNanos() - LAGGING_READ_INTERVAL_NANOS;
     entryBudget =
         context.options().getDeliveryMemoryBytes()
             / IndexEntries.ENTRY_BYTES
@@ -57,6 +66,14 @@ public final class ReadScheduler {
   /** Starts one read of a writable connection, and asks for another poll if it has. */
   public void poll() {
     readAhead.poll();
+    if (waitingReads.isEmpty()) {
+      return;
+    }
+    long nowNanos = context.clock().getMonotonicNanos();
+    if (context.log().getApplyLagBytes() > MAX_APPLY_LAG_BYTES
+        && nowNanos - lastStartNanos < LAGGING_READ_INTERVAL_NANOS) {
+      return;
+    }
     int consecutiveBlockedCount = 0;
     while (runningCount < maxRunningCount && consecutiveBlockedCount < waitingReads.size()) {
       ClientConnection connection = waitingReads.firstEntry().getKey();
@@ -68,6 +85,7 @@ public final class ReadScheduler {
       }
       if (start != null) {
         runningCount++;
+        lastStartNanos = nowNanos;
         start.run();
         context.requestPoll();
         return;
