@@ -61,4 +61,6 @@ clients reached 89,600/s (busy) with no failed send, and without any change to t
 
 At 40,000 transactions/s (busy), the generator fell 5 s behind its schedule until the kill, and its progress
 thread stalled for 21 s. Both that thread and every transaction took one monitor in the ledger, so the
-suspected cause is a lock convoy of virtual threads. That monitor is gone; the effect was not measured.
+suspected cause is a lock convoy of virtual threads. Without that monitor, the first 22 s of a second run
+kept the full rate, with a p99 of 10 to 32 ms from the fourth second on. That run also had a larger heap
+and different neighbors, so it does not isolate the change.
