@@ -180,7 +180,6 @@ class PushConsumerScenarioTest extends Scenario {
             .toList(),
         queue);
     DefaultMQPushConsumer consumer = createPushConsumer(group);
-    consumer.setHeartbeatBrokerInterval(2000);
     consumer.subscribe(
         topic,
         MessageSelector.bySql(

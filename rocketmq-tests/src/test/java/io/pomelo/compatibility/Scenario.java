@@ -67,6 +67,7 @@ public abstract class Scenario {
     client.setNamesrvAddr(TestCluster.getNameServers());
     client.setInstanceName(createName("instance"));
     client.setPollNameServerInterval(1000);
+    client.setHeartbeatBrokerInterval(3000);
   }
 
   protected <T extends DefaultMQProducer> T startProducer(T producer) throws Exception {

@@ -86,7 +86,6 @@ class TransactionScenarioTest extends Scenario {
   /** A send's argument is its local outcome. A check answers with the state that the body names. */
   private TransactionMQProducer startTransactionProducer() throws Exception {
     TransactionMQProducer producer = new TransactionMQProducer(group);
-    producer.setHeartbeatBrokerInterval(2000);
     producer.setTransactionListener(
         new TransactionListener() {
           @Override

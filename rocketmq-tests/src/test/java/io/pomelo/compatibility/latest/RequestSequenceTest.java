@@ -1,12 +1,11 @@
 package io.pomelo.compatibility.latest;
 
-import io.pomelo.compatibility.TestCluster;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.client.ProducerOptions;
 import io.pomelo.compatibility.Scenario;
+import io.pomelo.compatibility.TestCluster;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -117,24 +116,33 @@ class RequestSequenceTest extends Scenario {
     }
   }
 
-  @Test void busyMasterSendsPushConsumersToAFollowerThatCommitsTheirOffsets() throws Exception {
-MessageQueue queue = producer.fetchPublishMessageQueues(topic).getFirst();
-producer.send(createBodies(1000).stream().map(this::createMessage).toList(), queue);
-int leaderId = TestCluster.getCluster().awaitLeader(0);
-RawClient master = addResource(new RawClient(leaderId));
-RawClient follower = addResource(new RawClient((leaderId + 1) % 3));
-sendHeartbeat(master, "member"); sendHeartbeat(follower, "member");
-RemotingCommand pull = createPull(0, 0);
-pull.addExtField("maxMsgNums", "1000");
-awaitAssertion(() -> {
-for (int i = 0; i < 20; i++) { master.invokeRequest(pull); }
-assertThat(master.invokeRequest(pull).getExtFields().get("suggestWhichBrokerId")).isIn("1", "2"); });
+  @Test
+  void busyMasterSendsPushConsumersToAFollowerThatCommitsTheirOffsets() throws Exception {
+    MessageQueue queue = producer.fetchPublishMessageQueues(topic).getFirst();
+    producer.send(createBodies(1000).stream().map(this::createMessage).toList(), queue);
+    int leaderId = TestCluster.getCluster().awaitLeader(0);
+    RawClient master = addResource(new RawClient(leaderId));
+    RawClient follower = addResource(new RawClient((leaderId + 1) % 3));
+    sendHeartbeat(master, "member");
+    sendHeartbeat(follower, "member");
+    RemotingCommand pull = createPull(0, 0);
+    pull.addExtField("maxMsgNums", "1000");
+    awaitAssertion(
+        () -> {
+          for (int i = 0; i < 20; i++) {
+            master.invokeRequest(pull);
+          }
+          assertThat(master.invokeRequest(pull).getExtFields().get("suggestWhichBrokerId"))
+              .isIn("1", "2");
+        });
 
-pull.addExtField("commitOffset", "7");
-assertSuccess(follower.invokeRequest(pull));
-assertThat(queryOffset(follower).getExtFields()).containsEntry("offset", "7"); }
+    pull.addExtField("commitOffset", "7");
+    assertSuccess(follower.invokeRequest(pull));
+    assertThat(queryOffset(follower).getExtFields()).containsEntry("offset", "7");
+  }
 
-@Test void memberListIsAnErrorUntilTheCallerIsInIt() throws Exception {
+  @Test
+  void memberListIsAnErrorUntilTheCallerIsInIt() throws Exception {
     sendHeartbeat(first, "known");
     RawClient newcomer = addResource(new RawClient(0));
     assertThat(listMembers(newcomer).getCode()).isNotZero();

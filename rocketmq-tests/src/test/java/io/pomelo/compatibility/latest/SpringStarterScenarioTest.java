@@ -7,6 +7,7 @@ import io.pomelo.compatibility.TestCluster;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.rocketmq.client.consumer.DefaultMQPushConsumer;
 import org.apache.rocketmq.spring.annotation.ConsumeMode;
 import org.apache.rocketmq.spring.annotation.RocketMQMessageListener;
 import org.apache.rocketmq.spring.annotation.RocketMQTransactionListener;
@@ -15,6 +16,7 @@ import org.apache.rocketmq.spring.autoconfigure.RocketMQAutoConfiguration;
 import org.apache.rocketmq.spring.core.RocketMQListener;
 import org.apache.rocketmq.spring.core.RocketMQLocalTransactionListener;
 import org.apache.rocketmq.spring.core.RocketMQLocalTransactionState;
+import org.apache.rocketmq.spring.core.RocketMQPushConsumerLifecycleListener;
 import org.apache.rocketmq.spring.core.RocketMQTemplate;
 import org.junit.jupiter.api.Test;
 import org.springframework.boot.autoconfigure.ImportAutoConfiguration;
@@ -27,8 +29,14 @@ class SpringStarterScenarioTest extends Scenario {
   @ImportAutoConfiguration(RocketMQAutoConfiguration.class)
   static class Application {}
 
-  static class RecordingListener implements RocketMQListener<String> {
+  static class RecordingListener
+      implements RocketMQListener<String>, RocketMQPushConsumerLifecycleListener {
     final List<String> bodies = new CopyOnWriteArrayList<>();
+
+    @Override
+    public void prepareStart(DefaultMQPushConsumer consumer) {
+      configureClient(consumer);
+    }
 
     @Override
     public void onMessage(String body) {

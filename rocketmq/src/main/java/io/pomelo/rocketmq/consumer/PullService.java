@@ -210,6 +210,10 @@ final class PullService {
   }
 
   private void finishFetch(Pull pull, FetchedRange range, QueueDescription queue) {
+    if (pull.getSession().getConnection().isSaturated()) {
+      servePull(pull);
+      return;
+    }
     if (range.endOffset() == pull.getOffset()) {
       throw new RequestException(
           ErrorCode.REPLICA_UNAVAILABLE,

@@ -17,11 +17,8 @@ public final class DueTimes {
 
   private DueTimes() {}
 
-  /**
-   * Returns the due time that {@code properties} request, or NOT_DELAYED unless it is after {@code
-   * nowMs}.
-   */
-  public static long computeDueTimeMs(Map<String, String> properties, long nowMs) {
+  /** Returns the due time that {@code properties} request, or NOT_DELAYED if it has passed. */
+  public static long computeDueTimeMs(Map<String, String> properties, long nowMs, long bornAtMs) {
     long level = parseNumber(properties, MessageProperties.DELAY_LEVEL);
     if (level > 0) {
       return addLevelDelay(level, nowMs);
@@ -33,7 +30,10 @@ public final class DueTimes {
       return addDelay(parseNumber(properties, DELAY_MS), nowMs);
     }
     long dueTimeMs = parseNumber(properties, DELIVER_AT_MS);
-    return dueTimeMs > nowMs ? dueTimeMs : MessageRecord.NOT_DELAYED;
+    // This node's clock alone must not make a message early.
+    return dueTimeMs > Math.max(0, Math.min(nowMs, bornAtMs))
+        ? dueTimeMs
+        : MessageRecord.NOT_DELAYED;
   }
 
   /** Returns the due time of {@code level}, which is clamped to the range from 1 to 18. */

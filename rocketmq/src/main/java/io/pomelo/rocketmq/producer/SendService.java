@@ -126,7 +126,10 @@ public final class SendService {
     Message.Builder builder =
         message.toBuilder(
             send.topic(),
-            DueTimes.computeDueTimeMs(message.getProperties(), gateway.getWallTimeMs()));
+            DueTimes.computeDueTimeMs(
+                message.getProperties(),
+                gateway.getWallTimeMs(),
+                message.getEnvelope().bornAtMs()));
     if (send.queueNumber() >= 0 && message.getProperty(MessageProperties.SHARDING_KEY).isEmpty()) {
       builder.queue(gateway.getTopic(send.topic()).selectOpenQueue(send.queueNumber()).metadata());
     }

@@ -84,6 +84,13 @@ public final class RemotingConnection {
         || (unsentBytes < MAX_UNSENT_BYTES && !budgets.responses().isExceeded());
   }
 
+  /**
+   * Returns whether so much is unsent that even a response which has already been read must wait.
+   */
+  public boolean isSaturated() {
+    return unsentBytes >= 8L * MAX_UNSENT_BYTES;
+  }
+
   /** Runs {@code task} once a connection that is not writable has become so, or has closed. */
   public void runWhenWritable(Runnable task) {
     blockedTasks.add(task);

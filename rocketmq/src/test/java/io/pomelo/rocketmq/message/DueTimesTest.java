@@ -2,6 +2,8 @@ package io.pomelo.rocketmq.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,7 +27,14 @@ class DueTimesTest {
     assertThat(
             DueTimes.computeDueTimeMs(
                 MessageProperties.parseProperties(properties.replace('=', '\1').replace(';', '\2')),
+                NOW_MS,
                 NOW_MS))
         .isEqualTo(expectedMs);
+  }
+
+  @Test
+  void nodeClockThatIsAheadKeepsAnAbsoluteDueTime() {
+    assertThat(DueTimes.computeDueTimeMs(Map.of("TIMER_DELIVER_MS", "2000000"), 3 * NOW_MS, NOW_MS))
+        .isEqualTo(2 * NOW_MS);
   }
 }

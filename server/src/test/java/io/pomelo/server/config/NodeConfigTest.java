@@ -33,8 +33,14 @@ class NodeConfigTest {
     assertThat(config.listenHost()).isEqualTo("127.0.0.1");
     assertThat(config.clientAddress()).hasToString("127.0.0.1:7400");
     assertThat(config.peerAddress()).hasToString("127.0.0.1:7401");
+    assertThat(config.rocketMqAddress()).hasToString("127.0.0.1:7402");
     assertThat(config.budgets().memoryBytes()).isBetween(256L << 20, 4L << 30);
     assertThat(config.budgets().threadCount()).isBetween(1, 8);
+  }
+
+  @Test
+  void turnsTheRocketMqPortOff() throws IOException {
+    assertThat(parseText(MINIMAL + "rocketmq-port: none").rocketMqAddress()).isNull();
   }
 
   @Test
@@ -69,6 +75,7 @@ class NodeConfigTest {
       listen-host: a:7400   | 'a:7400' is not a host name or IP address
       client-port: 70000    | '70000' must be an integer from 1 to 65535
       peer-port: 7400       | client-port and peer-port must differ
+      peer-port: 7402       | rocketmq-port is 7402, but must differ
       thread-count: 0       | thread-count: '0' must be an integer from 1
       insecure: maybe       | 'maybe' must be true or false
       socket-transport: nio | 'nio' must be io_uring or epoll
