@@ -9,19 +9,56 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One connection per node, opened by the first frame for that node. */
 public final class ConnectionPool {
   private static final int UNKNOWN_NODE = -1;
+  private static final Duration SEED_LINGER = Duration.ofSeconds(1);
+
+  /** A connection to a configured address, which may turn out to be that of a needed node. */
+  private final class SeedConnection implements NodeListener {
+    final ServerAddress address;
+    final NodeConnection connection;
+    int nodeId = UNKNOWN_NODE;
+
+    SeedConnection(ServerAddress address) {
+      this.address = address;
+      connection = new NodeConnection(runtime, UNKNOWN_NODE, address, this);
+    }
+
+    @Override
+    public void onPush(int unknownNodeId, FrameType type, ByteBuf body) {
+      if (nodeId != UNKNOWN_NODE) {
+        dispatcher.onPush(nodeId, type, body);
+      }
+    }
+
+    @Override
+    public void onDisconnected(int unknownNodeId) {
+      seedConnections.remove(this);
+      if (nodeId != UNKNOWN_NODE) {
+        dispatcher.onDisconnected(nodeId);
+      }
+    }
+
+    void closeUnlessAdopted() {
+      if (nodeId == UNKNOWN_NODE) {
+        connection.close("request completed");
+      }
+    }
+  }
 
   private final ClientRuntime runtime;
   private final Supplier<ClusterMetadata> metadata;
   private final Map<Integer, NodeConnection> connections = new HashMap<>();
+  private final List<SeedConnection> seedConnections = new ArrayList<>();
   private final List<NodeListener> listeners = new CopyOnWriteArrayList<>();
   private final NodeListener dispatcher =
       new NodeListener() {
@@ -51,13 +88,13 @@ public final class ConnectionPool {
   }
 
   public boolean isConnected(int nodeId) {
-    NodeConnection connection = connections.get(nodeId);
+    NodeConnection connection = findConnection(nodeId);
     return connection != null && connection.isConnected();
   }
 
   /** Sends {@code call} once to the node {@code nodeId} of the cached metadata. */
   public <T> void sendRequest(int nodeId, Call<T> call, Duration timeout, Callback<T> callback) {
-    NodeConnection connection = connections.get(nodeId);
+    NodeConnection connection = findConnection(nodeId);
     if (connection == null) {
       NodeMetadata node = metadata.get().findNode(nodeId);
       if (node == null) {
@@ -87,22 +124,43 @@ public final class ConnectionPool {
     }
   }
 
-  /** Sends {@code call} on a temporary connection, since the node at {@code address} is unknown. */
+  /** Sends {@code call} on a new connection, since the node at {@code address} is unknown. */
   <T> void sendRequest(
       ServerAddress address, Call<T> call, Duration timeout, Callback<T> callback) {
-    NodeConnection connection =
-        new NodeConnection(runtime, UNKNOWN_NODE, address, new NodeListener() {});
-    connection.sendRequest(
+    SeedConnection seed = new SeedConnection(address);
+    seed.connection.sendRequest(
         call,
         timeout,
         Callback.of(
             response -> {
-              connection.close("request completed");
+              seedConnections.add(seed);
+              runtime.schedule(SEED_LINGER, seed::closeUnlessAdopted);
               callback.onResponse(response);
             },
             failure -> {
-              connection.close("request failed");
+              seed.connection.close("request failed");
               callback.onFailure(failure);
             }));
+  }
+
+  /**
+   * Adopts a seed connection if it leads to the node, which saves a starting client a handshake.
+   */
+  private @Nullable NodeConnection findConnection(int nodeId) {
+    NodeConnection connection = connections.get(nodeId);
+    NodeMetadata node =
+        connection != null || seedConnections.isEmpty() ? null : metadata.get().findNode(nodeId);
+    if (node == null) {
+      return connection;
+    }
+    for (SeedConnection seed : seedConnections) {
+      if (seed.address.equals(ServerAddress.parse(node.clientAddress()))) {
+        seedConnections.remove(seed);
+        seed.nodeId = nodeId;
+        connections.put(nodeId, seed.connection);
+        return seed.connection;
+      }
+    }
+    return null;
   }
 }

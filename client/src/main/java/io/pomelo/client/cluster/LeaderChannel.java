@@ -30,6 +30,11 @@ public final class LeaderChannel {
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(50);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
+  /**
+   * The pause after a slow leader has answered, so that thousands of clients do not overload it.
+   */
+  private static final int ROUND_TRIPS_PER_PROBE = 4;
+
   /** After a second without a leader, the group may turn out to have moved or been removed. */
   private static final int PROBES_PER_METADATA_REFRESH = 20;
 
@@ -137,12 +142,13 @@ public final class LeaderChannel {
             PROBE,
             PROBE_TIMEOUT,
             Callback.of(
-                status -> handleStatus(nodeId, status), failure -> probedNodeIds.remove(nodeId)));
+                status -> handleStatus(nodeId, status, nowNanos),
+                failure -> probedNodeIds.remove(nodeId)));
       }
     }
   }
 
-  private void handleStatus(int nodeId, NodeStatus status) {
+  private void handleStatus(int nodeId, NodeStatus status, long sentAtNanos) {
     probedNodeIds.remove(nodeId);
     ReplicaSummary replica = group.findReplica(status);
     // Another cluster at the same address would misinterpret this client's queue and session ids.
@@ -151,6 +157,13 @@ public final class LeaderChannel {
         || replica.term() < highestLeaderTerm
         || !metadataCache.getMetadata().getClusterId().equals(status.clusterId())) {
       return;
+    }
+    if (nodeId == leaderId) {
+      // The leader is slow, not gone.
+      long nowNanos = runtime.getClock().getMonotonicNanos();
+      lastProgressNanos =
+          nowNanos
+              + Math.min(ROUND_TRIPS_PER_PROBE * (nowNanos - sentAtNanos), PROBE_TIMEOUT.toNanos());
     }
     leaderId = nodeId;
     highestLeaderTerm = replica.term();

@@ -51,25 +51,33 @@ final class ReplicaSelector {
   }
 
   /**
-   * Returns a usable replica of the preferred role, else one of the other role, else the node whose
-   * failure is the oldest; or {@link #NO_NODE} if all are in {@code excludedIds}.
+   * Returns the preferred replica if it is usable, else the leader, else another follower, else the
+   * node whose failure is the oldest; or {@link #NO_NODE} if all are in {@code excludedIds}. The
+   * leader takes a failed follower's share because twice the deliveries would overload the other
+   * follower.
    */
   int selectNode(Set<Integer> excludedIds) {
     long nowNanos = clock.getMonotonicNanos();
     failureTimesNanos.values().removeIf(timeNanos -> nowNanos - timeNanos >= AVOIDANCE_NANOS);
     int leaderId = cluster.getGroupLeader(groupId).getLeaderId();
-    List<Integer> usableIds =
+    List<Integer> nodeIds =
         cluster.getMetadataCache().getMetadata().listGroupNodes(groupId).stream()
             .map(NodeMetadata::nodeId)
+            .toList();
+    List<Integer> usableIds =
+        nodeIds.stream()
             .filter(
                 nodeId -> !failureTimesNanos.containsKey(nodeId) && !excludedIds.contains(nodeId))
             .toList();
-    List<Integer> followerIds = usableIds.stream().filter(nodeId -> nodeId != leaderId).toList();
+    List<Integer> followerIds = nodeIds.stream().filter(nodeId -> nodeId != leaderId).toList();
     if (!followerIds.isEmpty() && !(prefersLeader && usableIds.contains(leaderId))) {
-      return followerIds.get(Math.floorMod(followerNumber, followerIds.size()));
+      int followerId = followerIds.get(Math.floorMod(followerNumber, followerIds.size()));
+      if (usableIds.contains(followerId)) {
+        return followerId;
+      }
     }
     if (!usableIds.isEmpty()) {
-      return leaderId;
+      return usableIds.contains(leaderId) ? leaderId : usableIds.get(0);
     }
     return failureTimesNanos.keySet().stream()
         .filter(nodeId -> !excludedIds.contains(nodeId))

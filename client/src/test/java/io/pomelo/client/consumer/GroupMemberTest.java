@@ -93,21 +93,21 @@ class GroupMemberTest {
   }
 
   @Test
-  void streamMovesToOtherFollowerThenLeaderThenBack() {
+  void streamMovesToLeaderThenOtherFollowerThenBack() {
     fixture.startConsumer(message -> {});
     assertThat(brokers.listStreamingNodes()).containsExactly(2);
 
     brokers.pauseNode(2);
     fixture.appendMessages("a1");
     fixture.advanceMs(1000);
-    assertThat(brokers.listStreamingNodes()).containsExactly(1);
-
-    brokers.killNode(1);
-    fixture.appendMessages("a2");
-    fixture.advanceMs(100);
     assertThat(brokers.listStreamingNodes()).containsExactly(LEADER_ID);
 
-    List.of(1, 2).forEach(brokers::resumeNode);
+    brokers.killNode(LEADER_ID);
+    fixture.appendMessages("a2");
+    fixture.advanceMs(100);
+    assertThat(brokers.listStreamingNodes()).containsExactly(1);
+
+    List.of(LEADER_ID, 2).forEach(brokers::resumeNode);
     fixture.advanceMs(7000);
     assertThat(brokers.listStreamingNodes()).containsExactly(2);
     assertThat(fixture.listHandledBodies()).containsExactly("a1", "a2");

@@ -91,8 +91,6 @@ class NettyRuntimeTest {
         socket.getOutputStream().write(response.readByte());
       }
       response.release();
-    }
-    try (Socket socket = server.accept()) {
       assertThat(Frames.getType(readFrame(socket))).isEqualTo(FrameType.GET_NODE_STATUS);
     }
 

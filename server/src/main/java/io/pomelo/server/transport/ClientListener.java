@@ -57,6 +57,7 @@ public final class ClientListener implements AutoCloseable {
 
   private void initializeChannel(Channel channel) {
     Sockets.setUnacknowledgedTimeout(channel, UNACKNOWLEDGED_TIMEOUT);
+    PacedCloser.addToChannel(channel);
     ClientChannel connection =
         new ClientChannel(channel, responseBudget, replicaThread, this::scheduleFlush);
     RequestQueue queue =
