@@ -1,6 +1,6 @@
 package io.pomelo.storage.queue;
 
-import java.nio.ByteBuffer;
+import io.pomelo.storage.file.Blocks;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
@@ -11,20 +11,30 @@ import org.agrona.collections.IntArrayList;
 final class ChunkPool {
   static final int CHUNK_ENTRIES = 8;
   static final int CHUNK_BYTES = CHUNK_ENTRIES * EntryBatch.ENTRY_BYTES;
-  private static final int SLAB_CHUNKS = 1024;
-  private static final int SLAB_ENTRIES = SLAB_CHUNKS * CHUNK_ENTRIES;
+  private static final int MIN_SLAB_BYTES = 256 << 10;
+
+  /** A huge page, because appends to many queues otherwise miss the TLB each time. */
+  private static final int MAX_SLAB_BYTES = 2 << 20;
+
+  /** The base-2 logarithm of a slab's entry count. */
+  private final int slabShift;
 
   private final List<LongBuffer> slabs = new ArrayList<>();
   private final IntArrayList freeChunks = new IntArrayList();
   private int createdChunkCount;
 
+  ChunkPool(long memoryBudgetBytes) {
+    int slabBytes = memoryBudgetBytes >= 64L * MAX_SLAB_BYTES ? MAX_SLAB_BYTES : MIN_SLAB_BYTES;
+    slabShift = Integer.numberOfTrailingZeros(slabBytes / EntryBatch.ENTRY_BYTES);
+  }
+
   int allocateChunk() {
     if (!freeChunks.isEmpty()) {
       return freeChunks.popInt();
     }
-    if (createdChunkCount % SLAB_CHUNKS == 0) {
+    if (createdChunkCount * CHUNK_ENTRIES == slabs.size() << slabShift) {
       slabs.add(
-          ByteBuffer.allocateDirect(SLAB_CHUNKS * CHUNK_BYTES)
+          Blocks.allocateAligned(EntryBatch.ENTRY_BYTES << slabShift)
               .order(ByteOrder.nativeOrder())
               .asLongBuffer());
     }
@@ -46,19 +56,19 @@ final class ChunkPool {
 
   /** Returns the first word of an entry. */
   long loadWord(int address) {
-    return slabs.get(address / SLAB_ENTRIES).get(getWordIndex(address));
+    return slabs.get(address >>> slabShift).get(getWordIndex(address));
   }
 
   void storeEntry(int address, EntryBatch source, int index) {
-    source.copyEntries(index, 1, slabs.get(address / SLAB_ENTRIES), getWordIndex(address));
+    source.copyEntries(index, 1, slabs.get(address >>> slabShift), getWordIndex(address));
   }
 
   /** Adds {@code count} entries of one chunk to {@code target}. */
   void loadEntries(int address, int count, EntryBatch target) {
-    target.addEntries(slabs.get(address / SLAB_ENTRIES), getWordIndex(address), count);
+    target.addEntries(slabs.get(address >>> slabShift), getWordIndex(address), count);
   }
 
-  private static int getWordIndex(int address) {
-    return address % SLAB_ENTRIES * EntryBatch.ENTRY_WORDS;
+  private int getWordIndex(int address) {
+    return (address & ((1 << slabShift) - 1)) * EntryBatch.ENTRY_WORDS;
   }
 }

@@ -32,7 +32,7 @@ final class WriteBackCache {
   private final QueueLimits limits;
   private final TailJournal journal;
   private final WriteScheduler scheduler;
-  private final ChunkPool pool = new ChunkPool();
+  private final ChunkPool pool;
   private final EntryBatch scratchEntry = new EntryBatch(1);
   private final ArrayDeque<WrittenRange> evictionQueue = new ArrayDeque<>();
   private final QueueTails tails;
@@ -46,6 +46,7 @@ final class WriteBackCache {
     this.limits = limits;
     journal = new TailJournal(directory, catalog, limits);
     scheduler = new WriteScheduler(limits);
+    pool = new ChunkPool(limits.memoryBudgetBytes());
     tails = new QueueTails(catalog, pool);
   }
 
