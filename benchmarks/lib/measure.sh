@@ -142,6 +142,7 @@ print_summary() {
   figures=$(sed -n 's/^Summary: //p' "$2.txt")
   if [ "$(grep -so '"within_limits":[a-z]*' "$2.json" | tail -n 1)" = '"within_limits":true' ]; then
     verdict="within limits"
+    if [[ " ${options[*]} " == *" --saturate "* ]]; then verdict="closed loop, no latency limit"; fi
   fi
   if (($3 != 0)); then
     verdict="FAILED, see $2.txt and $2.log"

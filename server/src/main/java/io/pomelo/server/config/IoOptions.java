@@ -42,7 +42,7 @@ public record IoOptions(
           Set.of(),
           Duration.ofMillis(1),
           /* directLogWrites= */ true,
-          /* concurrentMarkers= */ false,
+          /* concurrentMarkers= */ true,
           /* peerCompression= */ false,
           /* copyTimerBodies= */ true);
 

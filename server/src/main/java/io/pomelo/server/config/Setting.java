@@ -26,8 +26,8 @@ public enum Setting {
   SPIN_TIME("DURATION", "How long the spin-threads poll before they block (default: 1ms)."),
   LOG_WRITE_MODE("direct|buffered", "Whether log writes bypass the page cache (default: direct)."),
   MARKER_WRITE_MODE(
-      "sequential|concurrent",
-      "Whether a small batch and its marker are synced concurrently (default: sequential)."),
+      "concurrent|sequential",
+      "Whether a small batch and its marker are synced concurrently (default: concurrent)."),
   PEER_COMPRESSION("none|lz4", "Compression of the entries sent to followers (default: none)."),
   TIMER_BODIES(
       "copy|prefetch", "How timer bodies get into memory before they are due (default: copy)."),

@@ -13,8 +13,7 @@ import io.pomelo.storage.file.Blocks;
  *     tail latency, but leave entries that are older than the tail cache in memory. They suit
  *     machines with spare memory and lagging consumers: see journal/commit-log.md
  * @param concurrentMarkers whether the marker of a small batch embeds it, so that both are synced
- *     at the same time. That saves the latency of one sync at low rates, and is as safe. Batches
- *     under load are too large for it, so it is off. Turn it on for few synchronous senders: see
+ *     at the same time. That saves the latency of one sync at low rates, and is as safe; see
  *     journal/sync-marker.md
  */
 public record LogOptions(
