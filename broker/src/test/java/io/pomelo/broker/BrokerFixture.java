@@ -43,6 +43,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class BrokerFixture implements BrokerEndpoint, AutoCloseable {
   public static final int GROUP_ID = 0;
+  public static final BrokerOptions DEFAULT_OPTIONS = new BrokerOptions(256L << 20, 1L << 40);
 
   private static final int POLL_INTERVAL_MS = 10;
 
@@ -60,14 +61,19 @@ public final class BrokerFixture implements BrokerEndpoint, AutoCloseable {
   private int nextQueueId;
 
   public BrokerFixture() {
-    this(new BrokerOptions(256L << 20, 1L << 40));
+    this(DEFAULT_OPTIONS);
   }
 
   public BrokerFixture(BrokerOptions options) {
+    this(options, GROUP_ID);
+  }
+
+  /** With another {@code bootstrapGroupId}, the broker belongs to a group that was added later. */
+  public BrokerFixture(BrokerOptions options, int bootstrapGroupId) {
     ClusterMetadata metadata =
         ClusterMetadata.createInitial(
             new UUID(1, 1),
-            List.of(new NodeMetadata(0, GROUP_ID, "127.0.0.1:7400", "127.0.0.1:7401")),
+            List.of(new NodeMetadata(0, bootstrapGroupId, "127.0.0.1:7400", "127.0.0.1:7401")),
             List.of(0));
     environment =
         new BrokerEnvironment(

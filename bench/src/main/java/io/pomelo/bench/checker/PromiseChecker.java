@@ -165,7 +165,10 @@ public final class PromiseChecker {
    * independently of its successors, so timers are then ordered only within their queue.
    */
   public void expectSealedQueues() {
-    mayHaveSealedQueues = true;
+    // Every delivery from a successor calls this, and a write would contend for the cache line.
+    if (!mayHaveSealedQueues) {
+      mayHaveSealedQueues = true;
+    }
   }
 
   /** Declares that a broker group lacks a majority, from now until the result is closed. */
@@ -329,7 +332,7 @@ public final class PromiseChecker {
     long[] highestIndexByGroup = message.key.highestIndexByGroup;
     if (message.indexInKey >= highestIndexByGroup[groupIndex]) {
       highestIndexByGroup[groupIndex] = message.indexInKey;
-    } else if (message.indexInKey != TrackedMessage.NO_INDEX) {
+    } else if (!isIndependent(message)) {
       reportDelivery(
           ViolationType.REORDERED,
           group,
@@ -359,9 +362,13 @@ public final class PromiseChecker {
     return message.getProhibition();
   }
 
+  private boolean isIndependent(TrackedMessage message) {
+    return message.isDelayed() && mayHaveSealedQueues;
+  }
+
   private void checkFirstDelivery(String group, TrackedMessage message, Delivery delivery) {
     KeyHistory key = message.key;
-    boolean isIndependent = message.isDelayed() && mayHaveSealedQueues;
+    boolean isIndependent = isIndependent(message);
     message.queue = delivery.queue();
     message.offset = delivery.offset();
     if (message.overtakenById == TrackedMessage.NO_ID) {

@@ -193,6 +193,9 @@ public final class ConsumerGroupRunner implements AutoCloseable {
       throw new IllegalStateException(
           "handler failure injected by failure-rate " + spec.failureRate());
     }
+    if (topics.isSuccessor(delivery.topic(), delivery.queue())) {
+      context.checker().expectSealedQueues();
+    }
     context.checker().recordDelivery(groupIndex, delivery);
     Duration handlerTime =
         KeySpace.isOrderKey(delivery.key())

@@ -5,10 +5,13 @@ import io.pomelo.bench.driver.BrokerDriver.TopicSpec;
 import io.pomelo.bench.workload.Workload.TopicSet;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.agrona.collections.IntArrayList;
 
 /**
@@ -16,6 +19,8 @@ import org.agrona.collections.IntArrayList;
  */
 final class RunTopics implements AutoCloseable {
   private final BrokerDriver driver;
+  private final Map<String, Integer> queueCountsByName;
+  private final int minQueueCount;
   private final List<TopicSpec> topics = new ArrayList<>();
   private final IntArrayList firstIndexBySet = new IntArrayList();
   private final List<ZipfSampler> samplerBySet = new ArrayList<>();
@@ -36,6 +41,9 @@ final class RunTopics implements AutoCloseable {
                 topicSet.retention()));
       }
     }
+    queueCountsByName =
+        topics.stream().collect(Collectors.toMap(TopicSpec::name, TopicSpec::queueCount));
+    minQueueCount = Collections.min(queueCountsByName.values());
   }
 
   void createTopics() {
@@ -52,6 +60,12 @@ final class RunTopics implements AutoCloseable {
   int drawTopicIndex(int topicSetIndex, RandomGenerator random) {
     return firstIndexBySet.getInt(topicSetIndex)
         + samplerBySet.get(topicSetIndex).drawIndex(random);
+  }
+
+  /** Returns whether a split or a move has added the queue since the topic's creation. */
+  boolean isSuccessor(String topic, int queueIndex) {
+    return queueIndex >= minQueueCount
+        && queueIndex >= queueCountsByName.getOrDefault(topic, Integer.MAX_VALUE);
   }
 
   String getName(int topicIndex) {

@@ -92,7 +92,9 @@ public final class QueueTable implements BrokerComponent {
    * Needs no leader, so that clients can start during an election or an outage of the controller.
    */
   private void handleGetMetadata(Request request, GetMetadataRequest query) {
-    if (context.log().isRecovering()) {
+    // An added group starts at version 1, which would tell a client that no topic exists.
+    if (context.log().isRecovering()
+        || metadata.getTopology().findGroup(context.groupId()) == null) {
       throw new PomeloException(
           ErrorCode.REPLICA_UNAVAILABLE,
           "the replica is catching up, and has no current metadata yet");

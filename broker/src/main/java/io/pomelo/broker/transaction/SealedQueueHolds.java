@@ -43,7 +43,11 @@ public final class SealedQueueHolds {
    */
   public List<Integer> listKeys(int queueId) {
     scanIfOutdated();
-    return holdsByQueueId.getOrDefault(queueId, List.of()).stream()
+    List<Hold> holds = holdsByQueueId.get(queueId);
+    if (holds == null) {
+      return List.of();
+    }
+    return holds.stream()
         .filter(
             hold ->
                 !isReleased(hold)

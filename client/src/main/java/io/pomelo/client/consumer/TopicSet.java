@@ -60,12 +60,12 @@ final class TopicSet {
         ranges.isEmpty() ? topicsById.remove(topicId) : topicsById.put(topicId, topic);
     List<QueueRange> previousRanges =
         previous == null ? List.of() : previous.metadata().listRanges(groupId);
-    if (!ranges.equals(previousRanges)) {
-      previousRanges.forEach(
-          range -> sealedQueueIds.clear(range.firstQueueId(), range.getEndQueueId()));
-      ranges.forEach(
-          range ->
-              sealedQueueIds.set(range.firstQueueId(), range.getEndQueueId(), range.isSealed()));
+
+    previousRanges.forEach(
+        range -> sealedQueueIds.clear(range.firstQueueId(), range.getEndQueueId()));
+    ranges.forEach(
+        range -> sealedQueueIds.set(range.firstQueueId(), range.getEndQueueId(), range.isSealed()));
+    if (previousRanges.stream().anyMatch(range -> !topic.hasQueue(groupId, range.firstQueueId()))) {
       dispatcher.dropQueues(
           queues.listTopicQueues(topicId).stream()
               .filter(queue -> !topic.hasQueue(groupId, queue.getQueueId()))

@@ -4,13 +4,8 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.AddGroupRequest;
-import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.NodeDescriptor;
-import io.pomelo.protocol.node.NodeRole;
-import io.pomelo.protocol.node.NodeStatus;
-import io.pomelo.protocol.node.ReplicaSummary;
-import io.pomelo.server.config.HostPort;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -42,7 +37,7 @@ final class GroupRegistration {
     Retries.runWithRetries(
         CONTROLLER_TIMEOUT,
         () -> {
-          NodeClient leader = findControllerLeader(knownPlan.topology());
+          NodeClient leader = findControllerLeader(knownPlan);
           Collection<List<NodeDescriptor>> groups =
               groupUnknownNodes(fetchPlan(leader), emptyNodes);
           groups.forEach(ClusterBootstrap::checkGroup);
@@ -59,19 +54,9 @@ final class GroupRegistration {
     return Objects.requireNonNull(plan.get());
   }
 
-  private static NodeClient findControllerLeader(Topology topology) throws IOException {
-    List<HostPort> addresses =
-        topology.nodes().stream()
-            .filter(node -> topology.controllerNodeIds().contains(node.nodeId()))
-            .map(node -> HostPort.parse(node.clientAddress()))
-            .toList();
-    for (Map.Entry<HostPort, NodeStatus> entry : NodeClient.fetchStatuses(addresses).entrySet()) {
-      ReplicaSummary controller = entry.getValue().controller();
-      if (controller != null && controller.role() == NodeRole.LEADER) {
-        return new NodeClient(entry.getKey());
-      }
-    }
-    throw new IOException("the controller has no leader");
+  private static NodeClient findControllerLeader(BootstrapPlan plan) throws IOException {
+    ClusterView view = new ClusterView(plan, Map.of()).fetchGroup(ClusterView.CONTROLLER);
+    return ClusterView.createClient(view.getLeader(ClusterView.CONTROLLER));
   }
 
   private static BootstrapPlan fetchPlan(NodeClient node) throws IOException {

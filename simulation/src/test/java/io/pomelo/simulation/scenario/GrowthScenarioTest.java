@@ -19,6 +19,7 @@ import io.pomelo.protocol.growth.SynchronizeGroupRequest;
 import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.simulation.cluster.Machine;
+import io.pomelo.simulation.fault.UndoList;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -27,6 +28,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -304,6 +306,28 @@ class GrowthScenarioTest {
     unblocks.forEach(Runnable::run);
 
     assertThat(wide.startConsumer().awaitBodies(2)).containsExactly("first", "second");
+  }
+
+  @Test
+  void sendToTheSuccessorWaitsForAnUnansweredSendToThePredecessor() {
+    topic.sendBodies(List.of("first"));
+    Runnable unblock =
+        new UndoList()
+            .blockBothDirections(
+                List.of(topic.sender.machine.getHost()),
+                scenario.cluster.getBrokerGroups().get(sourceGroupId).getMachines().stream()
+                    .map(Machine::getHost)
+                    .toList());
+    CompletableFuture<SendResult> unanswered = topic.startSend("second");
+
+    moveTopic(GroupStatus.DRAINING);
+    scenario.awaitResult(topic.sender.client.newAdminClient().describeClusterAsync());
+    CompletableFuture<SendResult> later = topic.startSend("third");
+    scenario.runForMs(200);
+    unblock.run();
+
+    scenario.awaitResult(CompletableFuture.allOf(unanswered, later));
+    assertThat(topic.startConsumer().awaitBodies(3)).containsExactly("first", "second", "third");
   }
 
   private void moveTopic(GroupStatus status) {
