@@ -60,3 +60,11 @@ would shorten it.
 `CompactionTest` failed once on a busy machine: a node held 257.4 of 256 MiB. The leader admits sends by its own disk use, and a
 follower that was not lagging never paused, so one that compacted a fraction of a second after the leader could overshoot. A
 simulated follower with a delayed background executor exceeds the budget too. Followers now pause at 92%.
+
+That pause ended after 3 s, so a slower follower still exceeded the budget. It now continues while the follower is releasing space and the
+group commits without it. If commits depend on it, availability still wins after 3 s.
+
+## Slow passes under pressure
+
+Copying 120 MB took 9.2 s in 19 passes, although a pass took about 0.1 s. Each waited for two checkpoints, which were at least 250 ms
+apart. That minimum is now 25 ms while space is short and a checkpoint would free some. The run was not repeated.

@@ -90,11 +90,11 @@ reported role changes, because withholding the vote would cost availability and 
 - The mark is in the `scrub` file, which is written just after the installation. A crash in between, a full disk, or damage to that file
   loses the mark, and leaves the verification to the ordinary scrub.
 
-**2. A misleading error is logged (open).** When the scrub finds damage in a log segment that both peers have already compacted, the node
+**2. A misleading error is logged (fixed since).** When the scrub finds damage in a log segment that both peers have already compacted, the node
 logs "has no intact copy yet (node 0: discarded, node 2: discarded)" as an error, although compaction resolves that case. Seed 3 logged it
 twice, and lost nothing.
 
-**3. Compaction under disk pressure is slow (open).** The first attempt at `rolling_replacement.py` on 13fabb2 failed in `pomelo produce`,
+**3. Compaction under disk pressure is slow (see [compaction.md](compaction.md#slow-passes-under-pressure)).** The first attempt at `rolling_replacement.py` on 13fabb2 failed in `pomelo produce`,
 before any fault. Its error text was not kept. The log shows that copying 120 MB took 9.2 s, in 19 passes about 0.5 s apart, of which
 those inspected took 22 to 125 ms. The probable cause is therefore `DISK_FULL` for the whole 10 s send timeout, a limit that
 [retention.md](../docs/retention.md#limits) states. The script now fills the log with a 60 s timeout.

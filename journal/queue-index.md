@@ -13,7 +13,7 @@ neither opens nor truncates queue files, and whatever was written after the chec
 
 **Tails are journaled, not rewritten.** With a budget of 512 MiB, tails hold about 384 MiB. Rewriting them every 2 s would
 be 200 MB/s, as much as the log itself at 200,000 messages/s of 1 KiB. The journal costs 32 bytes per message, 6.4 MB/s at
-that rate. This is arithmetic: the rewriting variant has not been built.
+that rate. This is arithmetic. The rewriting variant is in [experiments/rewritten-tails](../experiments/rewritten-tails/README.md).
 
 **Blocks are 4 KiB and may be partly filled.** These layouts were compared on paper:
 

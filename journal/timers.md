@@ -77,7 +77,7 @@ After a burst, 60,000 cancellations got the right outcomes in 3.4 to 4.3 s.
 
 Two results miss their targets: live p99 during a burst, and the 5 s bound with a failover inside the burst. How much of that
 is due to the overloaded machine is unknown. The full workload, with 60 million bodies in the log and an evicted page cache,
-has not been run.
+was run later: see [timer-bodies.md](timer-bodies.md), which also replaces the pacing of firing.
 
 ## Wrong guesses
 

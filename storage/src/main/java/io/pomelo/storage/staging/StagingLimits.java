@@ -11,8 +11,6 @@ import io.pomelo.storage.file.Blocks;
  *     is read from the log when its due time approaches.
  */
 public record StagingLimits(long memoryBytes, long fileBytes, boolean isCopyEnabled) {
-  /** Without memory, bodies are only prefetched into the operating system's page cache. */
-  public static final StagingLimits NONE = new StagingLimits(0, 0, false);
 
   private static final int MIN_PAGE_COUNT = 16_384;
   private static final int MAX_PAGE_SIZE = 64 << 10;

@@ -24,7 +24,11 @@ final class PrefetchRecorder implements RecordReader {
 
   /** Returns a store without memory, which therefore prefetches every body through this reader. */
   TimerBodyStore createBodyStore(QueueStoreContext context) throws IOException {
-    return new TimerBodyStore(context, StagingLimits.NONE, UnpooledByteBufAllocator.DEFAULT, this);
+    return new TimerBodyStore(
+        context,
+        new StagingLimits(0, 0, /* isCopyEnabled= */ false),
+        UnpooledByteBufAllocator.DEFAULT,
+        this);
   }
 
   @Override

@@ -177,6 +177,21 @@ class TimerBodyStoreTest {
   }
 
   @Test
+  void logReadsOfAllSecondsShareOneLimit() {
+    int startedCount = 0;
+    for (long secondMs = 0; secondMs < NEAR_MS && store.canReadBodies(); secondMs += 1000) {
+      long[] positions = {log.appendRecord(100)};
+      store.advanceLoad(secondMs);
+      store.readBodies(secondMs, positions, log.getSizes(positions), () -> {});
+      startedCount++;
+    }
+    assertThat(startedCount).isEqualTo(3);
+
+    environment.executors.runAll();
+    assertThat(store.canReadBodies()).isTrue();
+  }
+
+  @Test
   void restartDeletesTheFile() {
     scheduleTimers(FAR_MS, 1000, 100);
     store.close();
