@@ -60,3 +60,15 @@ Each was read by someone other than its author.
 | Nodes restart once if only their last checkpoint reveals a flipped bit | As strict: every disk must still pass `storage verify` |
 | Nodes close right after the final digest | As strict: the digest itself made the broker forget its retired files |
 | Clocks skip once more, 30 s into the final recovery | Safety checks are unchanged. It accepts that fired timers' history, which is kept for up to an hour, can fill a 4 MiB budget and so refuse sends. A real node has at least 256 MiB |
+
+## Changes for growth
+
+Only their author has read these.
+
+| Change | Reason |
+|---|---|
+| The checker orders timers only within a queue, in runs that seal queues | Weaker in those runs: a predecessor fires its timers independently of its successors |
+| `ClusterMetadataTest` allows 18 bytes per range | The format of a range grew |
+| `AdminClientTest` expects `GROUP_NOT_FOUND` for an unknown group | A group can now be removed, which has an error code of its own |
+| The simulator's transaction resolver accepts `GROUP_NOT_FOUND` | A group is removed only after its transactions are decided |
+| The simulator backs up only bootstrapped nodes | An added node has no data before that |
