@@ -56,7 +56,7 @@ public final class LocalLogStorage implements RecordReader, LogRetention {
 
   @Override
   public void readHeader(long position, ReadCallback callback) {
-    if (position < startPosition || position + MessageRecord.HEADER_SIZE > log.getEndPosition()) {
+    if (position < startPosition || !log.hasBytes(position, MessageRecord.HEADER_SIZE)) {
       completeRead(() -> callback.onFailure(new LogRangeException("no log position " + position)));
     } else {
       readRecords(new long[] {position}, new int[] {MessageRecord.HEADER_SIZE}, 1, callback);

@@ -143,6 +143,12 @@ public final class LocalReplicatedLog implements ReplicatedLog {
     return command.body().slice((int) (position - command.position()), size);
   }
 
+  /** Returns whether {@code size} bytes at {@code position} lie within one command's body. */
+  public boolean hasBytes(long position, int size) {
+    var entry = commands.floorEntry(position);
+    return entry != null && position - entry.getKey() <= entry.getValue().body().capacity() - size;
+  }
+
   public void setLeaderContact(boolean leaderContact) {
     this.leaderContact = leaderContact;
   }
