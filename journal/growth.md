@@ -36,7 +36,8 @@ Only the chosen options were built. The others were rejected by argument.
 | 16 | A crash left a new controller replica's directory incomplete. A marker file now completes its creation |
 | 828, 942 | An added group starts at metadata version 1. With the controller down, it told a new client that no topic exists. It now serves no metadata that lacks the group itself |
 
-Seven defects were injected, one at a time. The random runs missed three of them, so those rely on `GrowthScenarioTest`.
+Seven defects were injected, one at a time. The random runs missed three of them, each of which fails one test in
+`GrowthScenarioTest`. Two of those tests were written for that reason.
 
 | Defect | Failed seeds of 40 |
 |---|---|

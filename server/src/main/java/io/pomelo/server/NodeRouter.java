@@ -1,6 +1,7 @@
 package io.pomelo.server;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.ClientConnection;
@@ -32,6 +33,7 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
 
   private final NodeDirectory directory;
   private final ReplicaFactory replicaFactory;
+  private final Clock clock;
   private final long processId;
   private @Nullable BootstrapPlan plan;
   private @Nullable NodeReplicas replicas;
@@ -39,6 +41,7 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
   public NodeRouter(NodeDirectory directory, ReplicaLimits limits, NodeEnvironment environment) {
     this.directory = directory;
     replicaFactory = new ReplicaFactory(directory, limits, environment);
+    clock = environment.clock();
     processId = environment.processId();
   }
 
@@ -137,7 +140,7 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
     return new NodeStatus(
         directory.getDescriptor(),
         processId,
-        System.currentTimeMillis(),
+        clock.getWallTimeMs(),
         directory.getPath().toString(),
         directory.getRocketMqAddress(),
         plan == null ? null : plan.clusterId(),
