@@ -18,6 +18,7 @@ import io.pomelo.broker.retention.LiveRecords;
 import io.pomelo.broker.retention.RetentionService;
 import io.pomelo.broker.timer.TimerService;
 import io.pomelo.broker.transaction.TransactionService;
+import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.frame.RequestHandler;
@@ -43,6 +44,7 @@ import java.util.List;
 
 /** One replica's broker: it assembles the components and passes the replica's events to them. */
 public final class Broker implements StateMachine, RequestHandler {
+  private final ReplicatedLog log;
   private final Proposer proposer;
   private final Dispatcher dispatcher;
   private final QueueTable queues;
@@ -50,6 +52,7 @@ public final class Broker implements StateMachine, RequestHandler {
   private final TransactionService transactions;
   private final ConsumerService consumers;
   private final GrowthService growth;
+  private final SessionTable sessions;
   private final CompactedStore compacted;
   private final TimerBodyStore timerBodies;
   private final LiveRecords liveRecords;
@@ -67,6 +70,7 @@ public final class Broker implements StateMachine, RequestHandler {
       RecordReader recordReader,
       LogRetention logRetention)
       throws IOException {
+    this.log = log;
     proposer = new Proposer(log);
     dispatcher = new Dispatcher(proposer);
     compacted =
@@ -103,7 +107,7 @@ public final class Broker implements StateMachine, RequestHandler {
     transactions = new TransactionService(context, checkpoint, queues, timers);
     consumers = new ConsumerService(context, checkpoint, queues);
     growth = new GrowthService(context, queues, transactions, timers, consumers);
-    SessionTable sessions = new SessionTable(context, checkpoint, transactions);
+    sessions = new SessionTable(context, checkpoint, transactions);
     liveRecords = new LiveRecords(dispatcher, transactions, timers, queues, compacted);
     diskUsage = new DiskUsage(context, queues, timers, compacted, liveRecords);
     compaction = new CompactionService(context, compacted, liveRecords, diskUsage);
@@ -156,6 +160,18 @@ public final class Broker implements StateMachine, RequestHandler {
 
   public QueueTable getQueues() {
     return queues;
+  }
+
+  /** Returns whether this replica is in contact with a leader, and has nearly caught up with it. */
+  public boolean isCurrent() {
+    return log.isLeader()
+        || (log.hasRecentLeaderContact()
+            && !log.isRecovering()
+            && log.getApplyLagBytes() <= Limits.MAX_COMMAND_BYTES);
+  }
+
+  public SessionTable getSessions() {
+    return sessions;
   }
 
   public TimerService getTimers() {

@@ -81,6 +81,9 @@ public interface AdminClient {
   /** Returns the operations that split queues, and move them between broker groups. */
   GrowthAdmin getGrowth();
 
+  /** Returns the operations on the credentials of a secured cluster. */
+  CredentialAdmin getCredentials();
+
   /** Returns the open transactions of all broker groups, oldest first. */
   default List<OpenTransaction> listTransactions() {
     return listTransactions(transaction -> true, Integer.MAX_VALUE);

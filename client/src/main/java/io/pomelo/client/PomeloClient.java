@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A connection to a cluster, and the factory of its producers and consumers, which share one event
@@ -93,6 +94,7 @@ public final class PomeloClient implements AutoCloseable {
     private List<ServerAddress> servers = List.of();
     private Duration requestTimeout = Timeouts.DEFAULT;
     private boolean compression;
+    private @Nullable Credentials credentials;
     private Supplier<ClientRuntime> runtimeFactory = NettyRuntime::new;
 
     private Builder() {}
@@ -116,6 +118,12 @@ public final class PomeloClient implements AutoCloseable {
     public Builder requestTimeout(Duration requestTimeout) {
       Timeouts.checkTimeout("request timeout", requestTimeout);
       this.requestTimeout = requestTimeout;
+      return this;
+    }
+
+    /** Connects with TLS and authenticates. A cluster without security needs null, the default. */
+    public Builder credentials(@Nullable Credentials credentials) {
+      this.credentials = credentials;
       return this;
     }
 
@@ -149,6 +157,9 @@ public final class PomeloClient implements AutoCloseable {
       ClientRuntime runtime = runtimeFactory.get();
       if (compression) {
         runtime.enableCompression();
+      }
+      if (credentials != null) {
+        runtime.enableSecurity(credentials.createConnectionSecurity());
       }
       return new PomeloClient(new ClusterClient(runtime, servers, requestTimeout));
     }

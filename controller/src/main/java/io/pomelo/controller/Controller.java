@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
@@ -13,6 +14,7 @@ import io.pomelo.protocol.growth.GroupReport;
 import io.pomelo.protocol.growth.SynchronizeGroupRequest;
 import io.pomelo.protocol.metadata.AddGroupRequest;
 import io.pomelo.protocol.metadata.AlterTopicRequest;
+import io.pomelo.protocol.metadata.ChangeCredentialRequest;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.DeleteTopicRequest;
@@ -23,6 +25,9 @@ import io.pomelo.protocol.metadata.RebalanceRequest;
 import io.pomelo.protocol.metadata.SetGroupStatusRequest;
 import io.pomelo.protocol.metadata.UpdateNodeRequest;
 import io.pomelo.protocol.metadata.WatchMetadataRequest;
+import io.pomelo.protocol.security.CredentialDescription;
+import io.pomelo.protocol.security.Principal;
+import io.pomelo.protocol.security.StoredCredential;
 import io.pomelo.raft.machine.Proposer;
 import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.raft.machine.StateMachine;
@@ -93,9 +98,13 @@ public final class Controller implements StateMachine, RequestHandler {
           request.sendResponse(Objects.requireNonNull(driver).describeGrowth());
         }
       }
+      case LIST_CREDENTIALS -> listCredentials(request);
       default -> {
         MetadataChangeRequest change =
             request.decodeBody(body, source -> decodeChange(request.type(), source));
+        if (change instanceof ChangeCredentialRequest) {
+          checkSecured(request);
+        }
         if (proposer.checkLeadership(request)) {
           catalog.checkNoUnpublishedMove();
           proposer.proposeRequest(request, request.type().getCode(), change);
@@ -158,6 +167,26 @@ public final class Controller implements StateMachine, RequestHandler {
     // All state is on the heap.
   }
 
+  private void listCredentials(Request request) {
+    checkSecured(request);
+    if (proposer.checkLeadership(request)) {
+      List<CredentialDescription> descriptions =
+          getMetadata().getCredentials().credentials().stream()
+              .map(StoredCredential::toDescription)
+              .toList();
+      request.sendResponse(target -> Wire.writeList(target, descriptions));
+    }
+  }
+
+  /** Otherwise, anyone could create a credential that takes effect when the cluster is secured. */
+  private static void checkSecured(Request request) {
+    if (request.connection().getPrincipal().equals(Principal.UNSECURED)) {
+      throw new PomeloException(
+          ErrorCode.UNSUPPORTED_REQUEST,
+          "the cluster is not secured, and has no credentials; see 'pomelo cluster secure'");
+    }
+  }
+
   private void applyStep(GrowthStep step) {
     String refusal = null;
     try {
@@ -206,6 +235,7 @@ public final class Controller implements StateMachine, RequestHandler {
       case RAISE_QUEUE_COUNT -> RaiseQueueCountRequest.decode(body);
       case DELETE_TOPIC -> DeleteTopicRequest.decode(body);
       case UPDATE_NODE -> UpdateNodeRequest.decode(body);
+      case CHANGE_CREDENTIAL -> ChangeCredentialRequest.decode(body);
       case ADD_GROUP -> AddGroupRequest.decode(body);
       case REBALANCE -> RebalanceRequest.decode(body);
       case SET_GROUP_STATUS -> SetGroupStatusRequest.decode(body);

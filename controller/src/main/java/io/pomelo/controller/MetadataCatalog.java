@@ -8,6 +8,7 @@ import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.metadata.AddGroupRequest;
 import io.pomelo.protocol.metadata.AlterTopicRequest;
+import io.pomelo.protocol.metadata.ChangeCredentialRequest;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.DeleteTopicRequest;
@@ -147,6 +148,8 @@ final class MetadataCatalog implements Encodable {
               raiseQueueCount(metadata.getTopic(raise.name()), raise.queueCount());
           case DeleteTopicRequest delete -> deleteTopic(metadata.getTopic(delete.name()));
           case UpdateNodeRequest update -> topologyEditor.updateNode(metadata, update.node());
+          case ChangeCredentialRequest credential ->
+              CredentialEditor.applyChange(metadata, credential);
           case AddGroupRequest add -> topologyEditor.addGroup(metadata, add);
           case RebalanceRequest _ -> topologyEditor.divideHashes(metadata, metadata.getGroups());
           case SetGroupStatusRequest set ->

@@ -50,7 +50,7 @@ final class FuzzedAdapter implements RequestHandler, AutoCloseable {
   EmbeddedChannel openChannel() {
     EmbeddedChannel channel = new EmbeddedChannel();
     channel.freezeTime();
-    adapter.serveChannel(channel);
+    adapter.serveChannel(channel, null);
     channels.add(channel);
     return channel;
   }

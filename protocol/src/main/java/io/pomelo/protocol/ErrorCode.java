@@ -23,6 +23,10 @@ public enum ErrorCode {
   TIMEOUT(7),
   /** Raised by a client: the connection could not be opened, or closed before the response. */
   CONNECTION_FAILED(8),
+  /** The connection lacks TLS or a valid credential. */
+  UNAUTHENTICATED(10),
+  /** The credential lacks a permission that the request, or the item, needs. */
+  PERMISSION_DENIED(11),
 
   /** The node does not lead its group and stored nothing. */
   NOT_LEADER(20),

@@ -5,6 +5,7 @@ import io.pomelo.client.ProducerOptions;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.client.runtime.ServerAddress;
+import io.pomelo.protocol.security.ConnectionLogin;
 import io.pomelo.rocketmq.admin.ConnectionAdminService;
 import io.pomelo.rocketmq.admin.GroupAdminService;
 import io.pomelo.rocketmq.admin.MessageAdminService;
@@ -23,6 +24,7 @@ import io.pomelo.rocketmq.session.SessionRegistry;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One node's RocketMQ name server and broker. All of it runs on the event loop of its runtime. */
 public final class RocketMqAdapter {
@@ -87,11 +89,15 @@ public final class RocketMqAdapter {
     new MessageAdminService(gateway, reader).registerHandlers(dispatcher);
   }
 
-  /** Starts to serve a client's {@code channel}, which must belong to the adapter's event loop. */
-  public void serveChannel(Channel channel) {
+  /**
+   * Starts to serve a client's {@code channel}, which must belong to the adapter's event loop.
+   *
+   * @param login null on a node without security
+   */
+  public void serveChannel(Channel channel, @Nullable ConnectionLogin login) {
     connectionCount++;
     channel.closeFuture().addListener(_ -> connectionCount--);
     gateway.startMetadataRefresh();
-    RemotingConnection.serveChannel(channel, budgets, dispatcher);
+    RemotingConnection.serveChannel(channel, login, budgets, dispatcher);
   }
 }

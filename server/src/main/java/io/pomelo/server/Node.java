@@ -1,5 +1,6 @@
 package io.pomelo.server;
 
+import io.pomelo.broker.Broker;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.BootstrapPlan;
@@ -7,6 +8,9 @@ import io.pomelo.raft.PeerTransport;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.IoOptions.ThreadRole;
 import io.pomelo.server.config.NodeConfig;
+import io.pomelo.server.security.ConnectionLimits;
+import io.pomelo.server.security.NodeSecurity;
+import io.pomelo.server.security.PrivateFiles;
 import io.pomelo.server.transport.ClientListener;
 import io.pomelo.server.transport.NodeConnections;
 import io.pomelo.server.transport.PeerFrameType;
@@ -24,6 +28,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +39,7 @@ public final class Node implements AutoCloseable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
   private final NodeConfig config;
+  private final @Nullable NodeSecurity security;
   private final NodeDirectory directory;
   private final ReplicaThread replicaThread;
   private final NodeRouter router;
@@ -47,6 +53,12 @@ public final class Node implements AutoCloseable {
   private Node(NodeConfig config, FileSystem fileSystem, Consumer<Throwable> failureHandler)
       throws IOException {
     this.config = config;
+    security = NodeSecurity.loadIfConfigured(config);
+    if (security != null) {
+      // The log and the checkpoints contain the credentials' secrets.
+      PrivateFiles.restrictDirectory(config.dataDirectory());
+    }
+    ConnectionLimits connectionLimits = new ConnectionLimits(config.security());
     directory = NodeDirectory.open(config, fileSystem, new SecureRandom());
     replicaThread = new ReplicaThread(config.io(), this::poll, failureHandler);
     brokerThreads =
@@ -69,10 +81,12 @@ public final class Node implements AutoCloseable {
                 brokerThreads.getExecutors(),
                 controllerThreads.getExecutors(),
                 this::createTransport,
-                new NodeConnections(replicaThread, this::getTopology)));
-    clientListener = new ClientListener(config.budgets(), config.io(), replicaThread, router);
-    peerNetwork = new PeerNetwork(config.nodeId(), config.io(), replicaThread, router);
-    rocketMqListener = new RocketMqListener(config);
+                new NodeConnections(replicaThread, this::getTopology, security)));
+    clientListener =
+        new ClientListener(
+            config.budgets(), config.io(), replicaThread, router, connectionLimits, security);
+    peerNetwork = new PeerNetwork(config.nodeId(), config.io(), replicaThread, router, security);
+    rocketMqListener = new RocketMqListener(config, connectionLimits, security);
   }
 
   /**
@@ -95,6 +109,9 @@ public final class Node implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       node.close();
       throw e;
+    }
+    if (node.security != null) {
+      node.security.startReloading();
     }
     LOGGER.info("Started {}", config.describeValues());
     return node;
@@ -131,6 +148,15 @@ public final class Node implements AutoCloseable {
     clientListener.flushResponses();
   }
 
+  private void pollReplicas(NodeReplicas replicas) {
+    replicas.poll();
+    if (security != null) {
+      // Before the responses are flushed, so that a version is enforced once a client has seen it.
+      Broker broker = replicas.getBroker();
+      security.updateMetadata(broker.getMetadata(), broker.isCurrent());
+    }
+  }
+
   /** Transfers leadership to other nodes, and then releases everything. */
   @Override
   public void close() {
@@ -142,6 +168,9 @@ public final class Node implements AutoCloseable {
     clientListener.close();
     rocketMqListener.close();
     replicaThread.close();
+    if (security != null) {
+      security.close();
+    }
     // While a write is unfinished, the lock must keep another node out of the directory.
     boolean brokerFinished = brokerThreads.stopThreads(CLOSE_TIMEOUT);
     if (controllerThreads.stopThreads(CLOSE_TIMEOUT) && brokerFinished) {

@@ -13,6 +13,7 @@ import io.pomelo.protocol.node.NodeHealth;
 import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.protocol.node.NodeStatusRequest;
 import io.pomelo.protocol.node.TransferLeadershipRequest;
+import io.pomelo.server.security.RequestAuthorizer;
 import io.pomelo.server.transport.PeerFrameType;
 import io.pomelo.server.transport.PeerHandler;
 import java.io.IOException;
@@ -99,6 +100,9 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
 
   @Override
   public void handleRequest(Request request, ByteBuf body) {
+    if (!request.connection().getPrincipal().isTrusted()) {
+      RequestAuthorizer.authorizeRequest(request, body, () -> requireReplicas().getBroker());
+    }
     switch (request.type().getTarget()) {
       case BROKER -> requireReplicas().getBroker().handleRequest(request, body);
       case CONTROLLER ->

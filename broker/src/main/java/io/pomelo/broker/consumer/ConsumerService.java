@@ -17,6 +17,7 @@ import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.inspection.GroupDelivery;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.security.Principal;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.queue.Prefetch;
@@ -44,6 +45,11 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
     streams = new StreamService(context, queueTable, groups, readScheduler, health);
     fetches = new FetchService(context, queueTable, groups, readScheduler, health);
     queueTable.addListener(this);
+  }
+
+  /** See {@link GroupState#checkMembershipAccess}. */
+  public boolean checkMembershipAccess(Principal principal, long membershipId) {
+    return groups.checkMembershipAccess(principal, membershipId);
   }
 
   public SubscriptionHandover getHandover() {

@@ -104,15 +104,7 @@ public final class ProducerService implements BrokerComponent {
   }
 
   private void checkAdmission(ProduceBatch batch, boolean transactional) {
-    long metadataVersion = queues.getMetadata().getVersion();
-    if (metadataVersion < batch.requiredMetadataVersion()) {
-      throw new PomeloException(
-          ErrorCode.METADATA_STALE,
-          "the group has metadata version "
-              + metadataVersion
-              + ", but the send needs "
-              + batch.requiredMetadataVersion());
-    }
+    batch.checkMetadataVersion(queues.getMetadata().getVersion());
     checkMemory(
         "replication backlog",
         context.log().getUnappliedBytes(),

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 final class ProducerSession implements Encodable {
   private final long id;
   private final String producerGroup;
+  private final String credentialName;
 
   /** The responses to the newest batches; the last one belongs to {@code lastAppliedSequence}. */
   private final ArrayDeque<ProduceResponse> responses = new ArrayDeque<>();
@@ -26,15 +27,17 @@ final class ProducerSession implements Encodable {
   private long lastAppliedSequence;
   private long lastActiveMs;
 
-  ProducerSession(long id, String producerGroup, int epoch) {
+  ProducerSession(long id, String producerGroup, String credentialName, int epoch) {
     this.id = id;
     this.producerGroup = producerGroup;
+    this.credentialName = credentialName;
     this.epoch = epoch;
   }
 
   static ProducerSession decode(ByteBuf source) {
     ProducerSession session =
-        new ProducerSession(source.readLong(), Wire.readString(source), source.readInt());
+        new ProducerSession(
+            source.readLong(), Wire.readString(source), Wire.readString(source), source.readInt());
     session.lastAppliedSequence = source.readLong();
     session.lastActiveMs = source.readLong();
     Wire.readList(source, ProduceResponse::decode).forEach(session::endBatch);
@@ -47,6 +50,7 @@ final class ProducerSession implements Encodable {
   @Override
   public void encode(ByteBuf target) {
     Wire.writeString(target.writeLong(id), producerGroup);
+    Wire.writeString(target, credentialName);
     target.writeInt(epoch).writeLong(lastAppliedSequence).writeLong(lastActiveMs);
     Wire.writeList(target, responses);
     Wire.writeVarInt(target, rejectedKeys.size());
@@ -55,6 +59,11 @@ final class ProducerSession implements Encodable {
 
   long getId() {
     return id;
+  }
+
+  /** Returns the credential that opened the session; empty for a trusted principal. */
+  String getCredentialName() {
+    return credentialName;
   }
 
   String getProducerGroup() {

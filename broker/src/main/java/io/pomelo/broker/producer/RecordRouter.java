@@ -41,6 +41,10 @@ final class RecordRouter {
 
   private static final Refusal TOPIC_DELETED =
       new Refusal(ErrorCode.TOPIC_NOT_FOUND, "the topic was deleted");
+  private static final Refusal PERMISSION_DENIED =
+      new Refusal(
+          ErrorCode.PERMISSION_DENIED,
+          "the credential lacks the produce permission on the topic, or a producer group for a transaction");
   private static final Refusal QUEUE_SEALED =
       new Refusal(ErrorCode.QUEUE_SEALED, "the queue was split or moved");
   private static final Refusal PREDECESSOR_REJECTED =
@@ -139,13 +143,17 @@ final class RecordRouter {
 
   private @Nullable Refusal checkRecord(
       ProducerSession session, ByteBuf records, int index, long timestampMs) {
-    int queueId = MessageRecord.getQueueId(records, index);
+    int markedQueueId = MessageRecord.getQueueId(records, index);
+    int queueId = markedQueueId & ~MessageRecord.DENIED_QUEUE_BIT;
     if (queues.getSeals().isSealed(queueId)) {
       return QUEUE_SEALED;
     }
     TopicMetadata topic = queues.findTopic(queueId);
     if (topic == null) {
       return TOPIC_DELETED;
+    }
+    if (markedQueueId != queueId) {
+      return PERMISSION_DENIED;
     }
     String quotaMessage =
         quotas.hasViolations() ? quotas.findRefusalMessage(topic.topicId()) : null;

@@ -10,9 +10,11 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.producer.CloseSessionRequest;
 import io.pomelo.protocol.producer.OpenSessionRequest;
 import io.pomelo.protocol.producer.OpenSessionResponse;
+import io.pomelo.protocol.security.Principal;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import java.util.Collections;
@@ -61,9 +63,7 @@ public final class SessionTable implements BrokerComponent {
     }
     Dispatcher dispatcher = context.dispatcher();
     dispatcher.registerRequestHandler(
-        FrameType.OPEN_SESSION,
-        OpenSessionRequest::decode,
-        (request, open) -> context.proposer().proposeRequest(request, OPEN_SESSION, open));
+        FrameType.OPEN_SESSION, OpenSessionRequest::decode, this::handleOpen);
     dispatcher.registerRequestHandler(
         FrameType.CLOSE_SESSION,
         CloseSessionRequest::decode,
@@ -75,6 +75,18 @@ public final class SessionTable implements BrokerComponent {
   @Override
   public void captureCheckpoint(CheckpointBuilder builder) {
     context.addSection(builder, SECTION, target -> Wire.writeList(target, sessions.values()));
+  }
+
+  /**
+   * Throws PERMISSION_DENIED if another credential has opened the session. Returns false if the
+   * session may yet be opened, by a command that this replica has not applied.
+   */
+  public boolean checkSessionAccess(Principal principal, long sessionId) {
+    ProducerSession session = sessions.get(sessionId);
+    if (session != null && !session.getCredentialName().equals(principal.getName())) {
+      throw principal.newDenial("did not open producer session " + sessionId);
+    }
+    return session != null || sessionId <= context.dispatcher().getCommandPosition();
   }
 
   @Nullable ProducerSession findSession(long sessionId) {
@@ -116,14 +128,29 @@ public final class SessionTable implements BrokerComponent {
             + epoch);
   }
 
+  private void handleOpen(Request request, OpenSessionRequest open) {
+    String credentialName = request.connection().getPrincipal().getName();
+    context
+        .proposer()
+        .proposeRequest(
+            request,
+            OPEN_SESSION,
+            target -> {
+              open.encode(target);
+              Wire.writeString(target, credentialName);
+            });
+  }
+
   private boolean applyOpen(Command command) {
     OpenSessionRequest request = OpenSessionRequest.decode(command.body());
     long sessionId = request.sessionId();
     if (sessionId == OpenSessionRequest.NEW_SESSION) {
       expireSessions(command.timestampMs());
       sessionId = command.position();
+      String credentialName = Wire.readString(command.body());
       sessions.put(
-          sessionId, new ProducerSession(sessionId, request.producerGroup(), request.epoch()));
+          sessionId,
+          new ProducerSession(sessionId, request.producerGroup(), credentialName, request.epoch()));
     }
     ProducerSession session = renewSession(command, sessionId);
     if (session == null) {

@@ -1,14 +1,17 @@
 package io.pomelo.broker.timer;
 
+import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
 import io.pomelo.broker.core.Dispatcher;
+import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.security.NamePatterns;
+import io.pomelo.protocol.security.Privilege;
 import io.pomelo.protocol.timer.CancelTimersRequest;
 import io.pomelo.protocol.timer.CancelTimersResponse;
-import io.pomelo.raft.machine.Proposer;
 import io.pomelo.storage.schedule.CancelOutcome;
 import io.pomelo.storage.schedule.ScheduleStore;
 import java.util.List;
@@ -22,13 +25,16 @@ final class CancellationHandler {
 
   private static final int MAX_UNANSWERED_TIMERS = 64 * CancelTimersRequest.MAX_TIMERS;
 
-  private final Proposer proposer;
+  private final BrokerContext context;
+  private final QueueTable queues;
   private final ScheduleStore store;
   private final HeldTimers heldTimers;
   private int unansweredTimerCount;
 
-  CancellationHandler(Proposer proposer, ScheduleStore store, HeldTimers heldTimers) {
-    this.proposer = proposer;
+  CancellationHandler(
+      BrokerContext context, QueueTable queues, ScheduleStore store, HeldTimers heldTimers) {
+    this.context = context;
+    this.queues = queues;
     this.store = store;
     this.heldTimers = heldTimers;
   }
@@ -47,11 +53,35 @@ final class CancellationHandler {
               + " cancellations of past timers await their outcome; the limit is "
               + MAX_UNANSWERED_TIMERS);
     }
+    NamePatterns topics =
+        request.connection().getPrincipal().selectScope(Privilege.PRODUCE, cancellation.topics());
     if (cancellation.timers().isEmpty()) {
       request.sendResponse(new CancelTimersResponse(List.of()));
-    } else {
-      proposer.proposeRequest(request, CANCEL_COMMAND, cancellation);
+    } else if (topics.matchesAllNames()) {
+      context
+          .proposer()
+          .proposeRequest(request, CANCEL_COMMAND, new CancelTimersRequest(cancellation.timers()));
+    } else if (context.proposer().checkLeadership(request)) {
+      proposeFilteredRequest(request, new CancelTimersRequest(cancellation.timers(), topics));
     }
+  }
+
+  private void proposeFilteredRequest(Request request, CancelTimersRequest cancellation) {
+    unansweredTimerCount += cancellation.timers().size();
+    new CancellationFilter(
+            context,
+            queues,
+            cancellation,
+            result -> {
+              unansweredTimerCount -= cancellation.timers().size();
+              result.ifPresentOrElse(
+                  filtered -> context.proposer().proposeRequest(request, CANCEL_COMMAND, filtered),
+                  () ->
+                      request.sendError(
+                          ErrorCode.STORAGE_FAILURE,
+                          "cannot read the record of a timer to check its topic"));
+            })
+        .startReads();
   }
 
   private boolean applyCommand(Command command) {
@@ -85,6 +115,8 @@ final class CancellationHandler {
       CancelTimersRequest.Timer timer = timers.get(index);
       if (heldTimers.isHeld(timer.position())) {
         response.setOutcome(index, CancelOutcome.CANCELLED);
+      } else if (timer.equals(CancellationFilter.DENIED)) {
+        response.setResult(index, ErrorCode.PERMISSION_DENIED);
       } else if (!precedesCommand(timer, command)) {
         response.setOutcome(index, CancelOutcome.NOT_FOUND);
       } else {
@@ -107,12 +139,17 @@ final class CancellationHandler {
     }
 
     void setOutcome(int index, CancelOutcome outcome) {
-      results[index] =
+      setResult(
+          index,
           switch (outcome) {
             case CANCELLED -> ErrorCode.NONE;
             case ALREADY_FIRED -> ErrorCode.TIMER_ALREADY_FIRED;
             case NOT_FOUND -> ErrorCode.TIMER_NOT_FOUND;
-          };
+          });
+    }
+
+    void setResult(int index, ErrorCode result) {
+      results[index] = result;
       if (++resultCount == results.length) {
         unansweredTimerCount -= results.length;
         request.sendResponse(new CancelTimersResponse(List.of(results)));

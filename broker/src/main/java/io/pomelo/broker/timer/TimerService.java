@@ -52,7 +52,7 @@ public final class TimerService implements BrokerComponent {
             checkpoint,
             bodies);
     heldTimers = new HeldTimers(checkpoint);
-    new CancellationHandler(context.proposer(), store, heldTimers)
+    new CancellationHandler(context, queueTable, store, heldTimers)
         .registerHandlers(context.dispatcher());
     context.dispatcher().registerCommandHandler(FireCommand.TYPE, this::applyFire);
     context.dispatcher().registerCommandHandler(SplitCommand.TYPE, this::applySplit);

@@ -22,6 +22,8 @@ import io.pomelo.protocol.metadata.TransactionOrder;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.protocol.security.NamePatterns;
+import io.pomelo.protocol.security.Privilege;
 import io.pomelo.protocol.transaction.DecideTransactionsRequest;
 import io.pomelo.protocol.transaction.DecideTransactionsResponse;
 import io.pomelo.protocol.transaction.GrantCheckCreditsRequest;
@@ -81,10 +83,7 @@ public final class TransactionService implements BrokerComponent {
     }
     Dispatcher dispatcher = context.dispatcher();
     dispatcher.registerRequestHandler(
-        FrameType.DECIDE_TRANSACTIONS,
-        DecideTransactionsRequest::decode,
-        (request, decisions) ->
-            context.proposer().proposeRequest(request, DECIDE_TRANSACTIONS, decisions));
+        FrameType.DECIDE_TRANSACTIONS, DecideTransactionsRequest::decode, this::handleDecisions);
     dispatcher.registerLeaderHandler(
         FrameType.GRANT_CHECK_CREDITS, GrantCheckCreditsRequest::decode, this::handleGrantCredits);
     dispatcher.registerLeaderHandler(
@@ -267,6 +266,20 @@ public final class TransactionService implements BrokerComponent {
     return message;
   }
 
+  private void handleDecisions(Request request, DecideTransactionsRequest decide) {
+    NamePatterns producerGroups =
+        request
+            .connection()
+            .getPrincipal()
+            .selectScope(Privilege.PRODUCER_GROUP, decide.producerGroups());
+    context
+        .proposer()
+        .proposeRequest(
+            request,
+            DECIDE_TRANSACTIONS,
+            new DecideTransactionsRequest(decide.decisions(), producerGroups));
+  }
+
   private void handleGrantCredits(Request request, GrantCheckCreditsRequest grant) {
     Objects.requireNonNull(checker)
         .setCredits(grant.producerGroup(), request.connection(), grant.credits());
@@ -305,13 +318,23 @@ public final class TransactionService implements BrokerComponent {
       return false;
     }
     List<ErrorCode> results = new ArrayList<>();
-    for (DecideTransactionsRequest.Decision decision :
-        DecideTransactionsRequest.decode(command.body()).decisions()) {
-      results.add(decideTransaction(decision.position(), decision.commit()));
+    DecideTransactionsRequest decide = DecideTransactionsRequest.decode(command.body());
+    boolean isRestricted = !decide.producerGroups().matchesAllNames();
+    for (DecideTransactionsRequest.Decision decision : decide.decisions()) {
+      results.add(
+          isRestricted && isOfOtherGroup(decision.position(), decide.producerGroups())
+              ? ErrorCode.PERMISSION_DENIED
+              : decideTransaction(decision.position(), decision.commit()));
     }
     releaseMessages();
     command.sendResponse(new DecideTransactionsResponse(results));
     return true;
+  }
+
+  private boolean isOfOtherGroup(long position, NamePatterns producerGroups) {
+    int transaction = transactions.findTransaction(position);
+    return transaction != NO_ROW
+        && !producerGroups.matchesName(transactions.getProducerGroup(transaction));
   }
 
   private ErrorCode decideTransaction(long position, boolean commit) {

@@ -2,6 +2,7 @@ package io.pomelo.client.admin;
 
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.ConsumerGroupAdmin;
+import io.pomelo.client.CredentialAdmin;
 import io.pomelo.client.DeadLetterAdmin;
 import io.pomelo.client.GrowthAdmin;
 import io.pomelo.client.MessageAdmin;
@@ -146,6 +147,11 @@ public final class ClusterAdminClient implements AdminClient {
   @Override
   public GrowthAdmin getGrowth() {
     return new ClusterGrowthAdmin(cluster);
+  }
+
+  @Override
+  public CredentialAdmin getCredentials() {
+    return new ClusterCredentialAdmin(cluster);
   }
 
   @Override

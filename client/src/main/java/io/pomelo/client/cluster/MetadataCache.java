@@ -155,7 +155,7 @@ public final class MetadataCache {
       new HedgedRequest<>(
               runtime,
               listSources(),
-              Callback.of(this::handleBrokerUpdate, failure -> failRound(failure.getMessage())))
+              Callback.of(this::handleBrokerUpdate, this::handleBrokerFailure))
           .start();
     }
   }
@@ -221,6 +221,13 @@ public final class MetadataCache {
                   finishRound();
                 },
                 failure -> finishRound()));
+  }
+
+  private void handleBrokerFailure(RequestException failure) {
+    failRound(failure.getMessage());
+    if (failure.getErrorCode() == ErrorCode.UNAUTHENTICATED) {
+      takeLookups(lookup -> true).forEach(lookup -> lookup.callback().onFailure(failure));
+    }
   }
 
   private void finishRound() {

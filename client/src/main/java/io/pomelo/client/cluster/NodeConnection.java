@@ -108,6 +108,10 @@ final class NodeConnection implements Connection.Listener {
 
   /** Closes the connection and fails its requests with {@code reason}. */
   void close(String reason) {
+    close(ErrorCode.CONNECTION_FAILED, reason);
+  }
+
+  private void close(ErrorCode errorCode, String reason) {
     if (closed) {
       return;
     }
@@ -116,8 +120,7 @@ final class NodeConnection implements Connection.Listener {
     listener.onDisconnected(nodeId);
     String event = connected ? "lost the connection to " : "cannot connect to ";
     RequestException failure =
-        new RequestException(
-            ErrorCode.CONNECTION_FAILED, event + address + ": " + reason, connected);
+        new RequestException(errorCode, event + address + ": " + reason, connected);
     List<PendingRequest<?>> requests = List.copyOf(pendingRequests.values());
     pendingRequests.clear();
     requests.forEach(request -> request.reportFailure(failure));
@@ -131,6 +134,12 @@ final class NodeConnection implements Connection.Listener {
   @Override
   public void onClosed(String reason) {
     close(reason);
+  }
+
+  /** A refusal other than UNAUTHENTICATED is temporary, like a connection failure. */
+  @Override
+  public void onRefused(ErrorCode errorCode, String reason) {
+    close(errorCode == ErrorCode.UNAUTHENTICATED ? errorCode : ErrorCode.CONNECTION_FAILED, reason);
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.pomelo.client.cluster.RequestBatcher;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.security.NamePatterns;
 import io.pomelo.protocol.timer.CancelTimersRequest;
 import io.pomelo.protocol.timer.CancelTimersRequest.Timer;
 import io.pomelo.protocol.timer.CancelTimersResponse;
@@ -14,15 +15,23 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Cancels delayed messages, in batches. Thread-safe. */
-final class TimerCanceller {
+public final class TimerCanceller {
   private final RequestBatcher<Timer> batcher;
 
   TimerCanceller(ClusterClient cluster) {
-    batcher =
-        new RequestBatcher<>(cluster, CancelTimersRequest.MAX_TIMERS, TimerCanceller::createCall);
+    this(cluster, NamePatterns.ALL);
   }
 
-  CompletableFuture<CancelResult> cancelTimer(String timerHandle) {
+  /** Lets a node cancel on behalf of a client that is restricted to {@code topics}. */
+  public TimerCanceller(ClusterClient cluster, NamePatterns topics) {
+    batcher =
+        new RequestBatcher<>(
+            cluster,
+            CancelTimersRequest.MAX_TIMERS,
+            timers -> createCall(new CancelTimersRequest(timers, topics)));
+  }
+
+  public CompletableFuture<CancelResult> cancelTimer(String timerHandle) {
     StoredMessage message = StoredMessage.tryParseTimerHandle(timerHandle);
     if (message == null) {
       return CompletableFuture.failedFuture(
@@ -38,17 +47,19 @@ final class TimerCanceller {
         .thenApply(result -> toCancelResult(timerHandle, result));
   }
 
-  private static Call<List<ErrorCode>> createCall(List<Timer> timers) {
+  private static Call<List<ErrorCode>> createCall(CancelTimersRequest request) {
     return new Call<>(
-        FrameType.CANCEL_TIMERS,
-        new CancelTimersRequest(timers),
-        body -> CancelTimersResponse.decode(body).results());
+        FrameType.CANCEL_TIMERS, request, body -> CancelTimersResponse.decode(body).results());
   }
 
   private static CancelResult toCancelResult(String timerHandle, ErrorCode result) {
     return switch (result) {
       case NONE -> CancelResult.CANCELLED;
       case TIMER_ALREADY_FIRED -> CancelResult.ALREADY_FIRED;
+      case PERMISSION_DENIED ->
+          throw new PomeloException(
+              result,
+              "the credential lacks the produce permission on the topic of timer " + timerHandle);
       default ->
           throw new PomeloException(
               result,

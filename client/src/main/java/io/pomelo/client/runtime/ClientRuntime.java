@@ -38,6 +38,11 @@ public interface ClientRuntime extends Executor {
   /** Compresses the frames of later connections. A runtime without real sockets ignores it. */
   default void enableCompression() {}
 
+  /** Encrypts and authenticates later connections. Only a runtime with real sockets can. */
+  default void enableSecurity(ConnectionSecurity security) {
+    throw new UnsupportedOperationException(getClass().getSimpleName() + " does not support TLS");
+  }
+
   /** Closes all connections and stops the threads, without waiting. */
   void close();
 }

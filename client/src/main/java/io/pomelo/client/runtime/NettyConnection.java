@@ -11,8 +11,12 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.NotSslRecordException;
+import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.compression.Lz4Codec;
+import io.pomelo.protocol.frame.ErrorResponse;
+import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Frames;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -20,6 +24,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,9 +39,14 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private final EventLoop eventLoop;
   private final Listener listener;
   private final boolean compression;
+  private final @Nullable ConnectionSecurity security;
   private final Consumer<Connection> closeListener;
   private final ArrayDeque<ByteBuf> unwrittenFrames = new ArrayDeque<>();
   private @Nullable Channel channel;
+
+  /** The address as the application or the metadata names it, which the certificate must match. */
+  private @Nullable ServerAddress serverAddress;
+
   private boolean connected;
   private boolean closed;
 
@@ -45,9 +55,11 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
       EventLoop eventLoop,
       Listener listener,
       Consumer<Connection> closeListener,
-      boolean compression) {
+      boolean compression,
+      @Nullable ConnectionSecurity security) {
     this.runtime = runtime;
     this.compression = compression;
+    this.security = security;
     this.closeListener = closeListener;
     this.eventLoop = eventLoop;
     this.listener = listener;
@@ -55,6 +67,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
 
   /** Name resolution blocks, so it runs off the event loop. */
   void resolveAndConnect(ServerAddress address, ChannelFactory<Channel> channelFactory) {
+    serverAddress = address;
     runtime
         .getBlockingExecutor()
         .execute(
@@ -91,6 +104,32 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     channel = context.channel();
+    if (security == null) {
+      startRequests(context);
+      return;
+    }
+    ServerAddress server = Objects.requireNonNull(serverAddress);
+    context
+        .pipeline()
+        .addFirst(
+            security.tlsContext().get().newHandler(context.alloc(), server.host(), server.port()));
+    var unused =
+        context.writeAndFlush(
+            Frames.encodeFrame(context.alloc(), FrameType.AUTHENTICATE, 1, security.request()));
+  }
+
+  private void completeAuthentication(ChannelHandlerContext context, ByteBuf response) {
+    ErrorCode errorCode = Frames.getErrorCode(response);
+    if (errorCode == ErrorCode.NONE) {
+      startRequests(context);
+    } else {
+      String reason = ErrorResponse.decode(Frames.getBody(response)).message();
+      close();
+      listener.onRefused(errorCode, reason);
+    }
+  }
+
+  private void startRequests(ChannelHandlerContext context) {
     if (compression) {
       context.pipeline().addLast(new FrameCompressor(Lz4Codec.getJavaCodec()));
     }
@@ -112,6 +151,10 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   }
 
   private void handleFrame(ChannelHandlerContext context, ByteBuf frame) {
+    if (!connected) {
+      completeAuthentication(context, frame);
+      return;
+    }
     if (!Frames.hasFlag(frame, Frames.FLAG_COMPRESSED)) {
       listener.onFrame(frame);
       return;
@@ -139,7 +182,12 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     if (!(cause instanceof IOException || cause instanceof PomeloException)) {
       LOGGER.error("Could not process a frame from {}", context.channel().remoteAddress(), cause);
     }
-    closeAndNotify(describeFailure(cause));
+    if (cause instanceof NotSslRecordException) {
+      closeAndNotify("the node does not use TLS, so the client must have no credentials");
+    } else {
+      closeAndNotify(
+          (cause instanceof SSLException ? "TLS failed: " : "") + describeFailure(cause));
+    }
   }
 
   private void openChannel(InetSocketAddress address, ChannelFactory<Channel> channelFactory) {

@@ -22,6 +22,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +47,7 @@ public final class NettyRuntime implements ClientRuntime {
   private boolean closed;
 
   private volatile boolean compression;
+  private volatile @Nullable ConnectionSecurity security;
 
   /** Creates a runtime with a thread of its own. */
   public NettyRuntime() {
@@ -135,9 +137,15 @@ public final class NettyRuntime implements ClientRuntime {
   }
 
   @Override
+  public void enableSecurity(ConnectionSecurity newSecurity) {
+    security = newSecurity;
+  }
+
+  @Override
   public Connection connect(ServerAddress address, Connection.Listener listener) {
     NettyConnection connection =
-        new NettyConnection(this, eventLoop, listener, openConnections::remove, compression);
+        new NettyConnection(
+            this, eventLoop, listener, openConnections::remove, compression, security);
     if (!blockingExecutor.isShutdown()) {
       openConnections.add(connection);
       connection.resolveAndConnect(address, channelFactory);

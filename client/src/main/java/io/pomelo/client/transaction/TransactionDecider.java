@@ -8,6 +8,7 @@ import io.pomelo.client.cluster.RequestBatcher;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.security.NamePatterns;
 import io.pomelo.protocol.transaction.DecideTransactionsRequest;
 import io.pomelo.protocol.transaction.DecideTransactionsRequest.Decision;
 import io.pomelo.protocol.transaction.DecideTransactionsResponse;
@@ -19,9 +20,16 @@ public final class TransactionDecider {
   private final RequestBatcher<Decision> batcher;
 
   public TransactionDecider(ClusterClient cluster) {
+    this(cluster, NamePatterns.ALL);
+  }
+
+  /** Lets a node decide on behalf of a client that is restricted to {@code producerGroups}. */
+  public TransactionDecider(ClusterClient cluster, NamePatterns producerGroups) {
     batcher =
         new RequestBatcher<>(
-            cluster, DecideTransactionsRequest.MAX_DECISIONS, TransactionDecider::createCall);
+            cluster,
+            DecideTransactionsRequest.MAX_DECISIONS,
+            decisions -> createCall(new DecideTransactionsRequest(decisions, producerGroups)));
   }
 
   /** Decides the transaction whose id has the text form {@code transactionId}. */
@@ -44,10 +52,10 @@ public final class TransactionDecider {
         .thenAccept(result -> checkResult(transactionId, commit, result));
   }
 
-  private static Call<List<ErrorCode>> createCall(List<Decision> decisions) {
+  private static Call<List<ErrorCode>> createCall(DecideTransactionsRequest request) {
     return new Call<>(
         FrameType.DECIDE_TRANSACTIONS,
-        new DecideTransactionsRequest(decisions),
+        request,
         body -> DecideTransactionsResponse.decode(body).results());
   }
 
@@ -58,6 +66,11 @@ public final class TransactionDecider {
               + transactionId
               + " was already "
               + (commit ? "rolled back" : "committed"));
+    }
+    if (result == ErrorCode.PERMISSION_DENIED) {
+      throw new PomeloException(
+          result,
+          "the credential lacks the producer-group permission for transaction " + transactionId);
     }
     if (result != ErrorCode.NONE) {
       throw new PomeloException(

@@ -47,7 +47,7 @@ class FrameFuzzTest {
     channel.freezeTime();
     ClientChannel connection =
         new ClientChannel(
-            channel,
+            channel, null,
             new ByteBudget(BUDGET_BYTES),
             replicaTasks::add,
             unflushed -> replicaTasks.add(() -> unflushed.takeWriteTask().run()));

@@ -2,6 +2,7 @@ package io.pomelo.protocol.frame;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.pomelo.protocol.security.Principal;
 
 /** A node's end of a client connection, as a replica thread uses it. */
 public interface ClientConnection {
@@ -14,6 +15,11 @@ public interface ClientConnection {
   boolean isWritable();
 
   boolean isOpen();
+
+  /** Returns who has authenticated on this connection. */
+  default Principal getPrincipal() {
+    return Principal.UNSECURED;
+  }
 
   /** Returns the client's HOST:PORT for display, or an empty string if it has none. */
   default String getRemoteAddress() {

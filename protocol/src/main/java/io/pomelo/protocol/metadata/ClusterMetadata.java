@@ -4,6 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.security.CredentialTable;
+import io.pomelo.protocol.security.Principal;
+import io.pomelo.protocol.security.StoredCredential;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +32,7 @@ public final class ClusterMetadata implements Encodable {
           0,
           0,
           new Topology(0, List.of(), List.of(), List.of()),
+          CredentialTable.EMPTY,
           List.of(),
           Map.of());
 
@@ -38,6 +43,7 @@ public final class ClusterMetadata implements Encodable {
   private final long version;
   private final long historyStartVersion;
   private final Topology topology;
+  private final CredentialTable credentials;
   private final List<TopicTombstone> tombstones;
   private final Map<String, TopicMetadata> topicsByName;
 
@@ -46,6 +52,7 @@ public final class ClusterMetadata implements Encodable {
       long version,
       long historyStartVersion,
       Topology topology,
+      CredentialTable credentials,
       List<TopicTombstone> tombstones,
       Map<String, TopicMetadata> topicsByName) {
     int excessCount = Math.max(0, tombstones.size() - MAX_TOMBSTONES);
@@ -54,6 +61,7 @@ public final class ClusterMetadata implements Encodable {
     this.historyStartVersion =
         excessCount == 0 ? historyStartVersion : tombstones.get(excessCount - 1).version();
     this.topology = topology;
+    this.credentials = credentials;
     this.tombstones = List.copyOf(tombstones.subList(excessCount, tombstones.size()));
     this.topicsByName = topicsByName;
   }
@@ -63,7 +71,13 @@ public final class ClusterMetadata implements Encodable {
       UUID clusterId, List<NodeMetadata> nodes, List<Integer> controllerNodeIds) {
 
     return new ClusterMetadata(
-        clusterId, 1, 0, Topology.createInitial(nodes, controllerNodeIds), List.of(), Map.of());
+        clusterId,
+        1,
+        0,
+        Topology.createInitial(nodes, controllerNodeIds),
+        CredentialTable.EMPTY,
+        List.of(),
+        Map.of());
   }
 
   public static ClusterMetadata decode(ByteBuf source) {
@@ -86,6 +100,11 @@ public final class ClusterMetadata implements Encodable {
 
   public Topology getTopology() {
     return topology;
+  }
+
+  /** Returns an empty table in a client's copy. */
+  public CredentialTable getCredentials() {
+    return credentials;
   }
 
   public List<NodeMetadata> getNodes() {
@@ -127,6 +146,11 @@ public final class ClusterMetadata implements Encodable {
     return topicsByName.size();
   }
 
+  /** Returns the topics in no particular order. */
+  public Stream<TopicMetadata> streamTopics() {
+    return topicsByName.values().stream();
+  }
+
   /** Returns a new list of all topics, by name. */
   public List<TopicMetadata> listTopics() {
     return listTopicsChangedAfter(0);
@@ -145,6 +169,11 @@ public final class ClusterMetadata implements Encodable {
    * the copy is not older, and a full image if the copy predates the retained tombstones.
    */
   public MetadataUpdate getUpdateSince(long knownVersion) {
+    return getUpdateFor(Principal.NODE, knownVersion);
+  }
+
+  /** Like {@link #getUpdateSince}, for a response: only a node receives the credentials. */
+  public MetadataUpdate getUpdateFor(Principal recipient, long knownVersion) {
     long baseVersion = knownVersion < historyStartVersion ? 0 : Math.min(knownVersion, version);
     List<TopicMetadata> changedTopics = listTopicsChangedAfter(baseVersion);
     return new MetadataUpdate(
@@ -153,6 +182,7 @@ public final class ClusterMetadata implements Encodable {
         version,
         Math.max(baseVersion, historyStartVersion),
         topology.version() > baseVersion ? topology : null,
+        recipient.isNode() && credentials.version() > baseVersion ? credentials : null,
         tombstones.stream().filter(tombstone -> tombstone.version() > baseVersion).toList(),
         changedTopics.stream().filter(topic -> topic.version() > baseVersion).toList(),
         changedTopics.stream()
@@ -190,6 +220,7 @@ public final class ClusterMetadata implements Encodable {
         update.version(),
         update.isFullImage() ? update.historyStartVersion() : historyStartVersion,
         Objects.requireNonNullElse(update.topology(), topology),
+        Objects.requireNonNullElse(update.credentials(), credentials),
         newTombstones,
         newTopics);
   }
@@ -222,7 +253,7 @@ public final class ClusterMetadata implements Encodable {
   public ClusterMetadata changeLayouts(List<LayoutChange> changes) {
     return applyUpdate(
         new MetadataUpdate(
-            clusterId, version, version + 1, version, null, List.of(), List.of(), changes));
+            clusterId, version, version + 1, version, null, null, List.of(), List.of(), changes));
   }
 
   /** Returns the next version, which lacks the sealed ranges that match {@code filter}. */
@@ -257,6 +288,19 @@ public final class ClusterMetadata implements Encodable {
         version + 1,
         historyStartVersion,
         new Topology(version + 1, nodes, groups, controllerNodeIds),
+        credentials,
+        tombstones,
+        topicsByName);
+  }
+
+  /** Returns the next version, which has exactly {@code newCredentials}. */
+  public ClusterMetadata changeCredentials(List<StoredCredential> newCredentials) {
+    return new ClusterMetadata(
+        clusterId,
+        version + 1,
+        historyStartVersion,
+        topology,
+        new CredentialTable(version + 1, newCredentials),
         tombstones,
         topicsByName);
   }
@@ -264,6 +308,6 @@ public final class ClusterMetadata implements Encodable {
   private ClusterMetadata applyChange(List<TopicTombstone> deleted, List<TopicMetadata> changed) {
     return applyUpdate(
         new MetadataUpdate(
-            clusterId, version, version + 1, version, null, deleted, changed, List.of()));
+            clusterId, version, version + 1, version, null, null, deleted, changed, List.of()));
   }
 }

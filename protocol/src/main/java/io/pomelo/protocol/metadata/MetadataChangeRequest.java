@@ -10,6 +10,7 @@ public sealed interface MetadataChangeRequest extends Encodable
         DeleteTopicRequest,
         RaiseQueueCountRequest,
         UpdateNodeRequest,
+        ChangeCredentialRequest,
         AddGroupRequest,
         RebalanceRequest,
         SetGroupStatusRequest {

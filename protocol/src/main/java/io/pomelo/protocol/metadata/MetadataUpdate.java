@@ -3,6 +3,7 @@ package io.pomelo.protocol.metadata;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.security.CredentialTable;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param historyStartVersion {@code tombstones} has every deletion after this version
  * @param topology null if unchanged
+ * @param credentials null if unchanged, and always for a recipient that is not a node
  * @param tombstones in version order; they apply before {@code topics}
  * @param layoutChanges of the topics in which nothing else has changed
  */
@@ -23,6 +25,7 @@ public record MetadataUpdate(
     long version,
     long historyStartVersion,
     @Nullable Topology topology,
+    @Nullable CredentialTable credentials,
     List<TopicTombstone> tombstones,
     List<TopicMetadata> topics,
     List<LayoutChange> layoutChanges)
@@ -34,6 +37,7 @@ public record MetadataUpdate(
         Wire.readVarLong(source),
         Wire.readVarLong(source),
         source.readBoolean() ? Topology.decode(source) : null,
+        source.readBoolean() ? CredentialTable.decode(source) : null,
         Wire.readList(source, TopicTombstone::decode),
         Wire.readList(source, TopicMetadata::decode),
         Wire.readList(source, LayoutChange::decode));
@@ -48,6 +52,10 @@ public record MetadataUpdate(
     target.writeBoolean(topology != null);
     if (topology != null) {
       topology.encode(target);
+    }
+    target.writeBoolean(credentials != null);
+    if (credentials != null) {
+      credentials.encode(target);
     }
     Wire.writeList(target, tombstones);
     Wire.writeList(target, topics);

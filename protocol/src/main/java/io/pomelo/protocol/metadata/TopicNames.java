@@ -2,6 +2,7 @@ package io.pomelo.protocol.metadata;
 
 import io.pomelo.protocol.Limits;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Topic name validation, and the names of a consumer group's retry and dead-letter topics. */
 public final class TopicNames {
@@ -31,12 +32,21 @@ public final class TopicNames {
    * that every valid consumer group can have both topics.
    */
   public static void checkName(String name) {
+    String consumerGroup = findConsumerGroup(name);
+    if (consumerGroup == null) {
+      Limits.checkName("topic", name);
+    } else {
+      Limits.checkName("consumer group", consumerGroup);
+    }
+  }
+
+  /** Returns the group of a retry or dead-letter topic, or null for any other topic. */
+  public static @Nullable String findConsumerGroup(String topic) {
     for (String prefix : List.of(RETRY_PREFIX, DEAD_LETTER_PREFIX)) {
-      if (name.startsWith(prefix)) {
-        Limits.checkName("consumer group", name.substring(prefix.length()));
-        return;
+      if (topic.startsWith(prefix)) {
+        return topic.substring(prefix.length());
       }
     }
-    Limits.checkName("topic", name);
+    return null;
   }
 }

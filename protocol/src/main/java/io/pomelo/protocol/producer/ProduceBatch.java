@@ -2,7 +2,9 @@ package io.pomelo.protocol.producer;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.record.MessageRecord;
 
@@ -43,6 +45,20 @@ public record ProduceBatch(
   public void encode(ByteBuf target) {
     target.writeLong(sessionId).writeInt(epoch).writeLong(sequence);
     target.writeLong(acknowledgedSequence).writeLong(requiredMetadataVersion).writeInt(recordCount);
+  }
+
+  /**
+   * Throws METADATA_STALE unless a replica with {@code metadataVersion} knows the batch's queues.
+   */
+  public void checkMetadataVersion(long metadataVersion) {
+    if (metadataVersion < requiredMetadataVersion) {
+      throw new PomeloException(
+          ErrorCode.METADATA_STALE,
+          "the group has metadata version "
+              + metadataVersion
+              + ", but the send needs "
+              + requiredMetadataVersion);
+    }
   }
 
   /**

@@ -51,6 +51,9 @@ public final class MessageRecord {
   /** The due time of a message that is not delayed. */
   public static final long NOT_DELAYED = 0;
 
+  /** Set in the queue id of a record whose sender may not produce to that queue. */
+  public static final int DENIED_QUEUE_BIT = Integer.MIN_VALUE;
+
   static final int CHECKSUM_OFFSET = 4;
   private static final int QUEUE_ID_OFFSET = 8;
   private static final int FLAGS_OFFSET = 12;
@@ -70,6 +73,12 @@ public final class MessageRecord {
 
   public static int getQueueId(ByteBuf buffer, int index) {
     return buffer.getInt(index + QUEUE_ID_OFFSET);
+  }
+
+  /** Sets {@link #DENIED_QUEUE_BIT}, so that the record belongs to no queue and is rejected. */
+  public static void markDenied(ByteBuf buffer, int index) {
+    buffer.setInt(index + QUEUE_ID_OFFSET, getQueueId(buffer, index) | DENIED_QUEUE_BIT);
+    buffer.setInt(index + CHECKSUM_OFFSET, computeChecksum(buffer, index));
   }
 
   public static int getFlags(ByteBuf buffer, int index) {

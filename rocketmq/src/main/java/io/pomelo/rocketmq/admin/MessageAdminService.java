@@ -27,6 +27,7 @@ public final class MessageAdminService {
         request ->
             reader
                 .readMessage(request.getLong("offset"))
+                .thenApply(message -> message.checkReadableBy(request.getPrincipal()))
                 .thenApply(
                     message ->
                         new RemotingResponse(

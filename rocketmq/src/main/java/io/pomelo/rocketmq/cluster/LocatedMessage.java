@@ -2,6 +2,8 @@ package io.pomelo.rocketmq.cluster;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.consumer.DeliveryEntries;
+import io.pomelo.protocol.security.Principal;
+import io.pomelo.protocol.security.Privilege;
 import io.pomelo.rocketmq.message.EncodedMessage;
 import io.pomelo.rocketmq.message.RocketMqMessage;
 import io.pomelo.rocketmq.message.StoreLocation;
@@ -30,5 +32,11 @@ public record LocatedMessage(RocketMqMessage message, StoreLocation location) {
 
   public EncodedMessage encodeMessage() {
     return new EncodedMessage(message, location);
+  }
+
+  /** Returns this message, or throws PERMISSION_DENIED. */
+  public LocatedMessage checkReadableBy(Principal principal) {
+    principal.checkPermission(Privilege.CONSUME, location.topic());
+    return this;
   }
 }

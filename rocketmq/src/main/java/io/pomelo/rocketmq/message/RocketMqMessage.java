@@ -145,7 +145,7 @@ public final class RocketMqMessage {
         : builder.deliverAt(Instant.ofEpochMilli(dueTimeMs));
   }
 
-  byte[] getBody() {
+  public byte[] getBody() {
     return body;
   }
 }

@@ -43,6 +43,7 @@ final class RetryService {
     int maxReconsumeCount = request.getInt("maxReconsumeTimes", DEFAULT_MAX_RECONSUME_COUNT);
     return reader
         .readVisibleMessage(request.getLong("offset"))
+        .thenApply(original -> original.checkReadableBy(request.getPrincipal()))
         .thenCompose(
             original ->
                 storeCopy(

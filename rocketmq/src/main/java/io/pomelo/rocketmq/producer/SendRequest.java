@@ -56,4 +56,13 @@ record SendRequest(
             ? message.splitBatch()
             : List.of(message));
   }
+
+  /** Returns the size of the bodies after decompression. */
+  int countStoredBytes() {
+    int byteCount = 0;
+    for (int i = 0; i < messages.size(); i++) {
+      byteCount += messages.get(i).getBody().length;
+    }
+    return byteCount;
+  }
 }

@@ -10,8 +10,11 @@ import io.pomelo.client.cluster.MessageId;
 import io.pomelo.client.inspection.LeaderRequests;
 import io.pomelo.client.producer.BatchingProducer;
 import io.pomelo.client.producer.StoredMessage;
+import io.pomelo.client.producer.TimerCanceller;
 import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.protocol.metadata.TopicNames;
+import io.pomelo.protocol.security.NamePatterns;
+import io.pomelo.protocol.security.Privilege;
 import io.pomelo.rocketmq.cluster.BrokerDirectory;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.cluster.MessageReader;
@@ -75,6 +78,7 @@ public final class SendService {
 
   private CompletableFuture<RemotingResponse> handleSend(RemotingRequest request) {
     SendRequest send = SendRequest.decode(request);
+    request.getConnection().chargeSend(send.messages().size(), send.countStoredBytes());
     CompletableFuture<List<SendResult>> results;
     if (TopicNames.isRetryTopic(send.topic())) {
       results = retries.storeResentMessage(send).thenApply(List::of);
@@ -82,6 +86,7 @@ public final class SendService {
       for (RocketMqMessage message : send.messages()) {
         if (message.isTransactional()) {
           checkTransaction(send, message);
+          request.getPrincipal().checkPermission(Privilege.PRODUCER_GROUP, send.producerGroup());
           sessions.addProducer(sessions.getSession(request), send.producerGroup());
         }
       }
@@ -218,8 +223,11 @@ public final class SendService {
           "the recall handle belongs to topic '%s', not '%s'"
               .formatted(handle.topic(), request.getTopic()));
     }
-    return producer
-        .cancelTimerAsync(handle.timerHandle())
+    // A client can edit the topic in a handle, so the leader must check that of the timer.
+    NamePatterns topics = request.getPrincipal().getPatterns(Privilege.PRODUCE);
+    return (topics.matchesAllNames()
+            ? producer.cancelTimerAsync(handle.timerHandle())
+            : new TimerCanceller(gateway.getCluster(), topics).cancelTimer(handle.timerHandle()))
         .thenApply(
             result ->
                 result == CancelResult.CANCELLED

@@ -11,6 +11,8 @@ import io.pomelo.client.TransactionState;
 import io.pomelo.client.cluster.MessageId;
 import io.pomelo.client.producer.BatchingTransactionProducer;
 import io.pomelo.client.transaction.TransactionDecider;
+import io.pomelo.protocol.security.NamePatterns;
+import io.pomelo.protocol.security.Privilege;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.cluster.LocatedMessage;
 import io.pomelo.rocketmq.cluster.MessageReader;
@@ -60,6 +62,7 @@ final class TransactionRelay {
   private final ProducerOptions options;
   private final TransactionDecider decider;
   private final Map<String, TransactionProducer> producersByGroup = new HashMap<>();
+  private final Map<String, TransactionDecider> restrictedDecidersByGroup = new HashMap<>();
   private final Map<String, CompletableFuture<Boolean>> answersByTransactionId = new HashMap<>();
 
   TransactionRelay(
@@ -95,7 +98,7 @@ final class TransactionRelay {
     if (decision != COMMIT && decision != ROLLBACK) {
       return CompletableFuture.completedFuture(RemotingResponse.EMPTY);
     }
-    return decider
+    return selectDecider(request)
         .decideTransaction(transactionId, decision == COMMIT)
         .whenComplete(
             (_, failure) -> {
@@ -111,12 +114,28 @@ final class TransactionRelay {
         .thenApply(_ -> RemotingResponse.EMPTY);
   }
 
+  /** Has the leader verify that the transaction belongs to the group that the request names. */
+  private TransactionDecider selectDecider(RemotingRequest request) {
+    if (request.getPrincipal().isPermitted(Privilege.PRODUCER_GROUP)) {
+      return decider;
+    }
+    String group = request.getGroup();
+    return producersByGroup.containsKey(group)
+        ? restrictedDecidersByGroup.computeIfAbsent(group, this::createRestrictedDecider)
+        : createRestrictedDecider(group);
+  }
+
+  private TransactionDecider createRestrictedDecider(String group) {
+    return new TransactionDecider(gateway.getCluster(), new NamePatterns(List.of(group)));
+  }
+
   /**
    * A client is connected to every broker of its topics, so each node relays only its own group's
    * checks.
    */
   private void updateProducer(String group) {
     if (sessions.listProducers(group).isEmpty()) {
+      restrictedDecidersByGroup.remove(group);
       var _ = Objects.requireNonNull(producersByGroup.remove(group)).closeAsync();
     } else {
       producersByGroup.computeIfAbsent(

@@ -2,6 +2,9 @@ package io.pomelo.rocketmq.remoting;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.pomelo.protocol.ByteBudget;
+import io.pomelo.protocol.security.ConnectionLogin;
+import io.pomelo.protocol.security.Principal;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -30,6 +33,7 @@ public final class RemotingConnection {
   private static final long RESPONSE_TIMEOUT_SECONDS = 10;
 
   private final Channel channel;
+  private final @Nullable SignatureVerifier verifier;
   private final InetSocketAddress remoteAddress;
   private final ConnectionBudgets budgets;
   private final RequestDispatcher dispatcher;
@@ -42,8 +46,12 @@ public final class RemotingConnection {
   private int lastOpaque;
 
   private RemotingConnection(
-      Channel channel, ConnectionBudgets budgets, RequestDispatcher dispatcher) {
+      Channel channel,
+      @Nullable ConnectionLogin login,
+      ConnectionBudgets budgets,
+      RequestDispatcher dispatcher) {
     this.channel = channel;
+    this.verifier = login == null ? null : new SignatureVerifier(login);
     this.budgets = budgets;
     this.dispatcher = dispatcher;
     remoteAddress =
@@ -54,12 +62,13 @@ public final class RemotingConnection {
 
   /** Starts to pass the requests of {@code channel} to {@code dispatcher}. */
   public static void serveChannel(
-      Channel channel, ConnectionBudgets budgets, RequestDispatcher dispatcher) {
+      Channel channel,
+      @Nullable ConnectionLogin login,
+      ConnectionBudgets budgets,
+      RequestDispatcher dispatcher) {
     channel
         .pipeline()
-        .addLast(
-            new RemotingDecoder(
-                new RemotingConnection(channel, budgets, dispatcher), budgets.partialFrames()));
+        .addLast(new RemotingDecoder(new RemotingConnection(channel, login, budgets, dispatcher)));
   }
 
   public InetSocketAddress getRemoteAddress() {
@@ -125,6 +134,34 @@ public final class RemotingConnection {
                 RESPONSE_TIMEOUT_SECONDS,
                 TimeUnit.SECONDS);
     return response;
+  }
+
+  /** Counts a send against the credential's quotas, or throws OVERLOADED. */
+  public void chargeSend(int messageCount, int byteCount) {
+    if (verifier != null) {
+      verifier.getLogin().chargeSend(messageCount, byteCount);
+    }
+  }
+
+  /** The result changes only between frames, when the connection holds none of the budget. */
+  ByteBudget getPartialFrameBudget() {
+    return verifier == null || verifier.getLogin().isAuthenticated()
+        ? budgets.partialFrames()
+        : budgets.unauthenticatedFrames();
+  }
+
+  /** Returns a request that has passed authentication, authorization and the request quota. */
+  RemotingRequest admitRequest(RemotingHeader header, byte[] body) {
+    if (verifier == null) {
+      return new RemotingRequest(this, Principal.UNSECURED, header, body);
+    }
+    RemotingRequest request =
+        new RemotingRequest(this, verifier.verifyRequest(header.fields(), body), header, body);
+    if (request.getCode().countsTowardRequestQuota()) {
+      verifier.getLogin().chargeRequest();
+    }
+    RemotingAuthorizer.authorizeRequest(request);
+    return request;
   }
 
   void handleFrame(HeaderFormat format, RemotingHeader header, byte[] body, int frameSize) {

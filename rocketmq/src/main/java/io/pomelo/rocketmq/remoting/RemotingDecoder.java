@@ -3,7 +3,6 @@ package io.pomelo.rocketmq.remoting;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.pomelo.protocol.ByteBudget;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
 import java.io.IOException;
@@ -32,7 +31,6 @@ final class RemotingDecoder extends ByteToMessageDecoder {
   private static final long IDLE_CHECK_INTERVAL_SECONDS = 10;
 
   private final RemotingConnection connection;
-  private final ByteBudget partialFrameBudget;
 
   /** The header of the incomplete frame at the reader index, once it has arrived. */
   private @Nullable RemotingHeader header;
@@ -41,9 +39,8 @@ final class RemotingDecoder extends ByteToMessageDecoder {
   private long remainingDiscardBytes;
   private long idleSeconds;
 
-  RemotingDecoder(RemotingConnection connection, ByteBudget partialFrameBudget) {
+  RemotingDecoder(RemotingConnection connection) {
     this.connection = connection;
-    this.partialFrameBudget = partialFrameBudget;
   }
 
   @Override
@@ -106,7 +103,8 @@ final class RemotingDecoder extends ByteToMessageDecoder {
       byte[] body = new byte[(int) frameSize - bodyOffset];
       input.skipBytes(bodyOffset).readBytes(body);
       connection.handleFrame(format, decoded, body, (int) frameSize);
-    } else if (input.readableBytes() > SMALL_FRAME_BYTES && partialFrameBudget.isExceeded()) {
+    } else if (input.readableBytes() > SMALL_FRAME_BYTES
+        && connection.getPartialFrameBudget().isExceeded()) {
       remainingDiscardBytes = frameSize;
       connection.refuseFrame(
           format, decoded, "the node has no buffer space for a frame of " + frameSize + " bytes");
@@ -118,7 +116,7 @@ final class RemotingDecoder extends ByteToMessageDecoder {
 
   private void setPartialFrameBytes(int byteCount) {
     if (byteCount != partialFrameBytes) {
-      partialFrameBudget.addBytes((long) byteCount - partialFrameBytes);
+      connection.getPartialFrameBudget().addBytes((long) byteCount - partialFrameBytes);
       partialFrameBytes = byteCount;
     }
   }

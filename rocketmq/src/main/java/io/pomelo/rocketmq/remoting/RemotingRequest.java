@@ -1,16 +1,20 @@
 package io.pomelo.rocketmq.remoting;
 
+import io.pomelo.protocol.security.Principal;
 import tools.jackson.databind.JsonNode;
 
 /** A received request. A getter refuses it if a required field is absent or malformed. */
 public final class RemotingRequest {
   private final RemotingConnection connection;
+  private final Principal principal;
   private final RequestCode code;
   private final RemotingHeader header;
   private final byte[] body;
 
-  RemotingRequest(RemotingConnection connection, RemotingHeader header, byte[] body) {
+  RemotingRequest(
+      RemotingConnection connection, Principal principal, RemotingHeader header, byte[] body) {
     this.connection = connection;
+    this.principal = principal;
     this.header = header;
     this.body = body;
     code = RequestCode.fromCode(header.code());
@@ -18,6 +22,10 @@ public final class RemotingRequest {
 
   public RemotingConnection getConnection() {
     return connection;
+  }
+
+  public Principal getPrincipal() {
+    return principal;
   }
 
   public RequestCode getCode() {

@@ -101,6 +101,22 @@ public enum RequestCode {
     return action;
   }
 
+  /**
+   * Sends have quotas of their own, and refusing the others here would take a consumer's queues.
+   */
+  boolean countsTowardRequestQuota() {
+    return switch (this) {
+      case SEND_MESSAGE,
+          SEND_MESSAGE_V2,
+          SEND_BATCH_MESSAGE,
+          HEART_BEAT,
+          LOCK_BATCH_MQ,
+          QUERY_CONSUMER_OFFSET ->
+          false;
+      default -> true;
+    };
+  }
+
   String getTopicField() {
     return topicField;
   }

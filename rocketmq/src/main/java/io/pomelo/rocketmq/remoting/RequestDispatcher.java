@@ -43,7 +43,7 @@ public final class RequestDispatcher {
   CompletableFuture<RemotingResponse> dispatchRequest(
       RemotingConnection connection, RemotingHeader header, byte[] body) {
     try {
-      RemotingRequest request = new RemotingRequest(connection, header, body);
+      RemotingRequest request = admitRequest(connection, header, body);
       if (LOGGER.isTraceEnabled()) {
         LOGGER.trace(
             "{} from {}: {} topic '{}', group '{}'",
@@ -56,6 +56,20 @@ public final class RequestDispatcher {
       return Objects.requireNonNull(handlers.get(request.getCode())).apply(request);
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private static RemotingRequest admitRequest(
+      RemotingConnection connection, RemotingHeader header, byte[] body) {
+    try {
+      return connection.admitRequest(header, body);
+    } catch (PomeloException refusal) {
+      // A 4.x client takes any error of this request for a missing offset, and would skip messages.
+      if (header.code() == RequestCode.QUERY_CONSUMER_OFFSET.getCode()
+          && header.version() < RemotingHeader.VERSION_5_0_0) {
+        connection.close();
+      }
+      throw refusal;
     }
   }
 
@@ -81,6 +95,7 @@ public final class RequestDispatcher {
       return ResponseCode.OUTCOME_UNKNOWN;
     }
     return switch (failure.getErrorCode()) {
+      case UNAUTHENTICATED, PERMISSION_DENIED -> ResponseCode.NO_PERMISSION;
       case TOPIC_NOT_FOUND -> ResponseCode.TOPIC_NOT_EXIST;
       case INVALID_ARGUMENT, LIMIT_EXCEEDED, MALFORMED_FRAME, CLUSTER_MISMATCH ->
           failure instanceof SendRefusedException

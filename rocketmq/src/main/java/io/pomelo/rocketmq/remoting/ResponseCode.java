@@ -13,6 +13,7 @@ public final class ResponseCode {
   /** The request had no effect. Producers retry it by themselves. */
   public static final int SERVICE_NOT_AVAILABLE = 14;
 
+  public static final int NO_PERMISSION = 16;
   public static final int TOPIC_NOT_EXIST = 17;
   public static final int PULL_NOT_FOUND = 19;
   public static final int PULL_RETRY_IMMEDIATELY = 20;

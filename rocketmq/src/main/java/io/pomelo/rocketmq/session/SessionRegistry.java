@@ -3,6 +3,7 @@ package io.pomelo.rocketmq.session;
 import io.pomelo.client.inspection.LeaderRequests;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.metadata.TopicNames;
+import io.pomelo.protocol.security.Privilege;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
 import io.pomelo.rocketmq.remoting.RemotingException;
@@ -137,6 +138,9 @@ public final class SessionRegistry {
     body.path("consumerDataSet")
         .valueStream()
         .map(ConsumerData::fromJson)
+        .filter(
+            consumer ->
+                request.getPrincipal().isPermitted(Privilege.CONSUMER_GROUP, consumer.groupName()))
         .forEach(consumer -> consumers.put(consumer.groupName(), consumer));
     Limits.checkLimit(
         "the connection's consumer group count",
@@ -148,6 +152,7 @@ public final class SessionRegistry {
             .valueStream()
             .map(producer -> producer.path("groupName").asString(""))
             .filter(group -> !group.equals(INNER_PRODUCER_GROUP))
+            .filter(group -> request.getPrincipal().isPermitted(Privilege.PRODUCER_GROUP, group))
             .collect(Collectors.toSet());
 
     ClientSession session = getSession(request);

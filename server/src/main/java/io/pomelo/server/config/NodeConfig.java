@@ -22,7 +22,8 @@ public record NodeConfig(
     @Nullable HostPort rocketMqAddress,
     Budgets budgets,
     ScrubOptions scrub,
-    IoOptions io) {
+    IoOptions io,
+    SecurityOptions security) {
   public static final String DEFAULT_HOST = "127.0.0.1";
   public static final int DEFAULT_CLIENT_PORT = 7400;
   public static final int NODES_PER_GROUP = 3;
@@ -43,9 +44,9 @@ public record NodeConfig(
             .orElse(nodeId / NODES_PER_GROUP);
     Path dataDirectory =
         settings.parseRequiredValue(
-            Setting.DATA_DIRECTORY,
-            text -> settings.getBaseDirectory().resolve(text).toAbsolutePath().normalize());
-    String listenHost = parseListenHost(settings);
+            Setting.DATA_DIRECTORY, text -> settings.resolvePath(Setting.DATA_DIRECTORY, text));
+    SecurityOptions security = SecurityOptions.parse(settings);
+    String listenHost = parseListenHost(settings, security);
     String advertisedHost =
         settings.parseValue(Setting.ADVERTISED_HOST, HostPort::parseHost).orElse(listenHost);
     if (HostPort.isWildcard(advertisedHost)) {
@@ -75,7 +76,8 @@ public record NodeConfig(
         rocketMqPort == NO_PORT ? null : new HostPort(advertisedHost, rocketMqPort),
         parseBudgets(settings, dataDirectory),
         parseScrub(settings),
-        IoOptions.parse(settings));
+        IoOptions.parse(settings),
+        security);
   }
 
   /** Returns the file that holds the bootstrap plan once the node has joined a cluster. */
@@ -103,6 +105,7 @@ public record NodeConfig(
     values.put("scrub_rate", Units.formatSize(scrub.bytesPerSecond()));
     values.put("scrub_interval", Units.formatDuration(Duration.ofMillis(scrub.intervalMs())));
     io.describeValues(values);
+    security.describeValues(values);
     return values;
   }
 
@@ -122,16 +125,16 @@ public record NodeConfig(
     return port;
   }
 
-  private static String parseListenHost(Settings settings) {
+  private static String parseListenHost(Settings settings, SecurityOptions security) {
     String host =
         settings.parseValue(Setting.LISTEN_HOST, HostPort::parseHost).orElse(DEFAULT_HOST);
     boolean insecure =
         settings.parseValue(Setting.INSECURE, NodeConfig::parseBoolean).orElse(false);
-    if (!insecure && !HostPort.isLoopback(host)) {
+    if (security.directory() == null && !insecure && !HostPort.isLoopback(host)) {
       throw new ConfigurationException(
           "listen-host "
               + host
-              + " is not a loopback address, and connections are neither authenticated nor encrypted; pass --insecure to allow that on a trusted network");
+              + " is not a loopback address, and connections are neither authenticated nor encrypted; set security-directory, or pass --insecure to allow that on a trusted network");
     }
     return host;
   }
@@ -159,7 +162,7 @@ public record NodeConfig(
             .orElse(ScrubOptions.DEFAULT.intervalMs()));
   }
 
-  private static long parseIntervalMs(String text) {
+  static long parseIntervalMs(String text) {
     Duration interval = Units.parseDuration(text);
     if (interval.toSeconds() < 1 || interval.toDays() > MAX_SCRUB_INTERVAL_DAYS) {
       throw new IllegalArgumentException(

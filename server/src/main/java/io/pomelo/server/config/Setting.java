@@ -15,6 +15,14 @@ public enum Setting {
   CLIENT_PORT("PORT", "The port for clients (default: 7400)."),
   PEER_PORT("PORT", "The port for other nodes (default: client-port + 1)."),
   ROCKETMQ_PORT("PORT", "The port for RocketMQ clients, or none (default: client-port + 2)."),
+  SECURITY_DIRECTORY(
+      "DIRECTORY",
+      "The node's certificates. With it, every port requires TLS and a credential (default: none)."),
+  MAX_CONNECTIONS("COUNT", "The limit on client connections (default: 32768)."),
+  MAX_UNAUTHENTICATED_CONNECTIONS(
+      "COUNT", "The limit on those that have yet to authenticate (default: 4096)."),
+  CONNECTION_IDLE_TIMEOUT(
+      "DURATION", "How long a client connection may carry no traffic (default: 10m)."),
   INSECURE("true|false", "Allow unauthenticated connections on a non-loopback address."),
   MEMORY_BUDGET("SIZE", "Memory for heap and buffers (default: half the machine's, up to 4GiB)."),
   DISK_BUDGET("SIZE", "Disk space for the data directory (default: 4/5 of its file system)."),

@@ -9,6 +9,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -23,7 +24,11 @@ import tools.jackson.dataformat.yaml.YAMLWriteFeature;
 
 /** Unparsed setting values, each with its source for error messages. A later value overrides. */
 public final class Settings {
-  private record Value(String text, String source) {}
+  /**
+   * A relative path is resolved against {@code baseDirectory}: that of its file, or the working
+   * one.
+   */
+  private record Value(String text, String source, Path baseDirectory) {}
 
   // The streaming API reports line numbers, and loads several times faster than data binding.
   private static final YAMLFactory YAML =
@@ -33,9 +38,6 @@ public final class Settings {
           .build();
 
   private final Map<Setting, Value> values = new EnumMap<>(Setting.class);
-
-  /** The base of a relative data directory: the file that sets it, or the working directory. */
-  private Path baseDirectory = Path.of("");
 
   /** Reads a YAML file of {@code key: value} lines. */
   public static Settings readFile(Path file) throws IOException {
@@ -64,7 +66,8 @@ public final class Settings {
               + hint,
           e);
     }
-    settings.baseDirectory = file.resolveSibling("");
+    settings.values.replaceAll(
+        (_, value) -> new Value(value.text(), value.source(), file.resolveSibling("")));
     return settings;
   }
 
@@ -127,18 +130,13 @@ public final class Settings {
     if (text.isBlank()) {
       throw new ConfigurationException(source + " must not be empty");
     }
-    values.put(setting, new Value(text.strip(), source));
-    if (setting == Setting.DATA_DIRECTORY) {
-      baseDirectory = Path.of("");
-    }
+    values.put(setting, new Value(text.strip(), source, Path.of("")));
     return this;
   }
 
   public Settings setAll(Settings overrides) {
     values.putAll(overrides.values);
-    if (overrides.values.containsKey(Setting.DATA_DIRECTORY)) {
-      baseDirectory = overrides.baseDirectory;
-    }
+
     return this;
   }
 
@@ -164,8 +162,17 @@ public final class Settings {
     return values.isEmpty();
   }
 
-  Path getBaseDirectory() {
-    return baseDirectory;
+  /** Returns a value as an absolute path, if set. */
+  Optional<Path> parsePath(Setting setting) {
+    return parseValue(setting, text -> resolvePath(setting, text));
+  }
+
+  Path resolvePath(Setting setting, String text) {
+    return Objects.requireNonNull(values.get(setting))
+        .baseDirectory()
+        .resolve(text)
+        .toAbsolutePath()
+        .normalize();
   }
 
   /** Parses a value, if set. {@code parser} rejects one with IllegalArgumentException. */

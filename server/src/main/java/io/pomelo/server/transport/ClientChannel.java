@@ -8,12 +8,16 @@ import io.netty.util.NetUtil;
 import io.pomelo.protocol.ByteBudget;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.frame.ClientConnection;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.security.Principal;
+import io.pomelo.server.security.ChannelLogin;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +35,7 @@ final class ClientChannel implements ClientConnection {
   private static final long DISCONNECT_LIMIT_BYTES = 4L * Limits.MAX_FRAME_BYTES;
 
   private final Channel channel;
+  private final @Nullable ChannelLogin login;
   private final ByteBudget responseBudget;
   private final Executor replicaThread;
   private final Consumer<ClientChannel> flushScheduler;
@@ -47,10 +52,12 @@ final class ClientChannel implements ClientConnection {
 
   ClientChannel(
       Channel channel,
+      @Nullable ChannelLogin login,
       ByteBudget responseBudget,
       Executor replicaThread,
       Consumer<ClientChannel> flushScheduler) {
     this.channel = channel;
+    this.login = login;
     this.responseBudget = responseBudget;
     this.replicaThread = replicaThread;
     this.flushScheduler = flushScheduler;
@@ -59,6 +66,18 @@ final class ClientChannel implements ClientConnection {
   @Override
   public ByteBufAllocator getAllocator() {
     return channel.alloc();
+  }
+
+  @Override
+  public Principal getPrincipal() {
+    return login == null ? Principal.UNSECURED : login.getPrincipal();
+  }
+
+  /** Applies the credential's quotas and produce permissions. Called on the network thread. */
+  void admitRequest(FrameType type, ByteBuf body) {
+    if (login != null) {
+      login.admitRequest(type, body);
+    }
   }
 
   @Override

@@ -12,12 +12,16 @@ import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.IoOptions;
 import io.pomelo.server.config.IoOptions.ThreadRole;
 import io.pomelo.server.config.Setting;
+import io.pomelo.server.security.ChannelLogin;
+import io.pomelo.server.security.ConnectionLimits;
+import io.pomelo.server.security.NodeSecurity;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Accepts client connections on the network threads, and serves them on the replica thread. */
 public final class ClientListener implements AutoCloseable {
@@ -26,6 +30,8 @@ public final class ClientListener implements AutoCloseable {
   private final EventLoopGroup networkThreads;
   private final ReplicaThread replicaThread;
   private final RequestHandler handler;
+  private final ConnectionLimits limits;
+  private final @Nullable NodeSecurity security;
   private final ByteBudget partialFrameBudget;
   private final ByteBudget requestBudget;
   private final ByteBudget responseBudget;
@@ -34,7 +40,12 @@ public final class ClientListener implements AutoCloseable {
   private final Map<EventLoop, List<ClientChannel>> unflushedChannels = new LinkedHashMap<>();
 
   public ClientListener(
-      Budgets budgets, IoOptions options, ReplicaThread replicaThread, RequestHandler handler) {
+      Budgets budgets,
+      IoOptions options,
+      ReplicaThread replicaThread,
+      RequestHandler handler,
+      ConnectionLimits limits,
+      @Nullable NodeSecurity security) {
     this.networkThreads =
         new MultiThreadIoEventLoopGroup(
             budgets.getNetworkThreadCount(),
@@ -42,6 +53,8 @@ public final class ClientListener implements AutoCloseable {
             Sockets.createIoHandlerFactory(options, ThreadRole.NETWORK));
     this.replicaThread = replicaThread;
     this.handler = handler;
+    this.limits = limits;
+    this.security = security;
     this.partialFrameBudget = new ByteBudget(budgets.getNetworkBufferBytes());
     this.requestBudget = new ByteBudget(budgets.getNetworkBufferBytes());
     this.responseBudget = new ByteBudget(budgets.getNetworkBufferBytes());
@@ -56,10 +69,14 @@ public final class ClientListener implements AutoCloseable {
   }
 
   private void initializeChannel(Channel channel) {
+    if (!limits.admitChannel(channel)) {
+      return;
+    }
+    ChannelLogin login = security == null ? null : security.secureClientChannel(channel);
     Sockets.setUnacknowledgedTimeout(channel, UNACKNOWLEDGED_TIMEOUT);
     PacedCloser.addToChannel(channel);
     ClientChannel connection =
-        new ClientChannel(channel, responseBudget, replicaThread, this::scheduleFlush);
+        new ClientChannel(channel, login, responseBudget, replicaThread, this::scheduleFlush);
     RequestQueue queue =
         new RequestQueue(channel, connection, requestBudget, replicaThread, handler);
     channel.pipeline().addLast(new RequestDecoder(queue, partialFrameBudget));

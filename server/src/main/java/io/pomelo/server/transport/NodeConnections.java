@@ -17,9 +17,11 @@ import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.server.config.HostPort;
+import io.pomelo.server.security.NodeSecurity;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,11 +37,14 @@ public final class NodeConnections implements NodeRequestSender {
 
   private final ReplicaThread replicaThread;
   private final Supplier<Topology> topology;
+  private final @Nullable NodeSecurity security;
   private final Map<Integer, Connection> connectionsByNodeId = new HashMap<>();
 
-  public NodeConnections(ReplicaThread replicaThread, Supplier<Topology> topology) {
+  public NodeConnections(
+      ReplicaThread replicaThread, Supplier<Topology> topology, @Nullable NodeSecurity security) {
     this.replicaThread = replicaThread;
     this.topology = topology;
+    this.security = security;
   }
 
   @Override
@@ -82,6 +87,9 @@ public final class NodeConnections implements NodeRequestSender {
 
     private void initializeChannel(Channel newChannel) {
       Sockets.setUnacknowledgedTimeout(newChannel, PeerNetwork.UNACKNOWLEDGED_TIMEOUT);
+      if (security != null) {
+        security.secureOutboundChannel(newChannel, HostPort.parse(address));
+      }
       newChannel
           .pipeline()
           .addLast(

@@ -7,6 +7,7 @@ import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.IoOptions;
 import io.pomelo.server.config.Setting;
+import io.pomelo.server.security.NodeSecurity;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -25,16 +26,22 @@ public final class PeerNetwork {
   private final int nodeId;
   private final ReplicaThread replicaThread;
   private final PeerHandler handler;
+  private final @Nullable NodeSecurity security;
   private final Int2ObjectHashMap<PeerSender> senders = new Int2ObjectHashMap<>();
   private final @Nullable PeerCompressor compressor;
   private long topologyVersion;
 
   public PeerNetwork(
-      int nodeId, IoOptions options, ReplicaThread replicaThread, PeerHandler handler) {
+      int nodeId,
+      IoOptions options,
+      ReplicaThread replicaThread,
+      PeerHandler handler,
+      @Nullable NodeSecurity security) {
     this.nodeId = nodeId;
     this.compressor = options.peerCompression() ? new PeerCompressor() : null;
     this.replicaThread = replicaThread;
     this.handler = handler;
+    this.security = security;
   }
 
   /** Blocks until the port is bound. Called on another thread while the replica thread runs. */
@@ -45,6 +52,9 @@ public final class PeerNetwork {
 
   private void initializeChannel(Channel channel) {
     Sockets.setUnacknowledgedTimeout(channel, UNACKNOWLEDGED_TIMEOUT);
+    if (security != null) {
+      security.securePeerChannel(channel);
+    }
     channel
         .pipeline()
         .addLast(
@@ -68,7 +78,7 @@ public final class PeerNetwork {
         message.release();
         return;
       }
-      sender = new PeerSender(nodeId, target, replicaThread, handler);
+      sender = new PeerSender(nodeId, target, replicaThread, handler, security);
       senders.put(targetNodeId, sender);
     }
     ByteBuf compressed =

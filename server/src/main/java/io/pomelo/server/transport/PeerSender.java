@@ -9,7 +9,9 @@ import io.netty.util.concurrent.Future;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.server.Failures;
 import io.pomelo.server.config.HostPort;
+import io.pomelo.server.security.NodeSecurity;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,6 +37,7 @@ final class PeerSender {
   private final NodeMetadata target;
   private final ReplicaThread replicaThread;
   private final PeerHandler handler;
+  private final @Nullable NodeSecurity security;
 
   /** Not empty exactly while a connection attempt is scheduled or in progress. */
   private final List<QueuedMessage> queuedMessages = new ArrayList<>();
@@ -47,12 +50,17 @@ final class PeerSender {
   private boolean closed;
 
   PeerSender(
-      int sourceNodeId, NodeMetadata target, ReplicaThread replicaThread, PeerHandler handler) {
+      int sourceNodeId,
+      NodeMetadata target,
+      ReplicaThread replicaThread,
+      PeerHandler handler,
+      @Nullable NodeSecurity security) {
     this.address = HostPort.parse(target.peerAddress());
     this.sourceNodeId = sourceNodeId;
     this.target = target;
     this.replicaThread = replicaThread;
     this.handler = handler;
+    this.security = security;
   }
 
   NodeMetadata getTarget() {
@@ -110,6 +118,9 @@ final class PeerSender {
     newChannel
         .config()
         .setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_UNSENT_BYTES, MAX_UNSENT_BYTES));
+    if (security != null) {
+      security.secureOutboundChannel(newChannel, address);
+    }
     newChannel.pipeline().addLast(PeerFrameType.createFrameDecoder(), new ReplyHandler());
   }
 
@@ -162,7 +173,7 @@ final class PeerSender {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
       if (!(failure instanceof IOException)) {
-        logRejection(failure.toString());
+        logRejection(Failures.describeFailure(failure));
       }
       var _ = context.close();
     }

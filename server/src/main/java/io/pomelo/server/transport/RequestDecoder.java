@@ -121,7 +121,7 @@ final class RequestDecoder extends ByteToMessageDecoder {
     if (type == FrameType.PRODUCE) {
       ProduceBatch.validate(body);
     }
-    queue.addRequest(type, Frames.getRequestId(frame), body.retain());
+    queue.addRequest(type, Frames.getRequestId(frame), body);
   }
 
   private static PomeloException newOverloadException(int frameSize) {

@@ -55,8 +55,18 @@ final class RequestQueue {
     return requestBudget.isExceeded();
   }
 
-  /** Takes ownership of {@code body}. */
+  /** Retains {@code body} and queues the request, unless it exceeds a quota. */
   void addRequest(FrameType type, int requestId, ByteBuf body) {
+    try {
+      connection.admitRequest(type, body);
+    } catch (PomeloException e) {
+      // A client closes its connection on an error that answers no request.
+      if (requestId != Frames.NO_REQUEST_ID) {
+        addError(type, requestId, e);
+      }
+      return;
+    }
+    body.retain();
     batchBytes += body.readableBytes() + REQUEST_OVERHEAD_BYTES;
     batch.add(
         () -> {

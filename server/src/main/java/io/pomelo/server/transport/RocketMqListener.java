@@ -11,6 +11,8 @@ import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.IoOptions.ThreadRole;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.config.Setting;
+import io.pomelo.server.security.ConnectionLimits;
+import io.pomelo.server.security.NodeSecurity;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
@@ -21,13 +23,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RocketMqListener implements AutoCloseable {
   private final NodeConfig config;
+  private final ConnectionLimits limits;
+  private final @Nullable NodeSecurity security;
   private final EventLoopGroup adapterThread;
 
   /** Owned by the adapter's thread. */
   private @Nullable RocketMqAdapter adapter;
 
-  public RocketMqListener(NodeConfig config) {
+  public RocketMqListener(
+      NodeConfig config, ConnectionLimits limits, @Nullable NodeSecurity security) {
     this.config = config;
+    this.limits = limits;
+    this.security = security;
     adapterThread =
         new MultiThreadIoEventLoopGroup(
             1,
@@ -49,11 +56,19 @@ public final class RocketMqListener implements AutoCloseable {
   }
 
   private void serveChannel(Channel channel, HostPort address) {
+    if (!limits.admitChannel(channel)) {
+      return;
+    }
     if (adapter == null) {
+      NettyRuntime runtime =
+          new NettyRuntime(
+              channel.eventLoop(), () -> Sockets.createChannel(adapterThread), () -> {});
+      if (security != null) {
+        runtime.enableSecurity(security.getNodeIdentity());
+      }
       adapter =
           new RocketMqAdapter(
-              new NettyRuntime(
-                  channel.eventLoop(), () -> Sockets.createChannel(adapterThread), () -> {}),
+              runtime,
               new RocketMqAdapter.Options(
                   config.nodeId(),
                   config.groupId(),
@@ -62,7 +77,7 @@ public final class RocketMqListener implements AutoCloseable {
                   config.budgets().getNetworkBufferBytes()));
     }
     Sockets.setUnacknowledgedTimeout(channel, ClientListener.UNACKNOWLEDGED_TIMEOUT);
-    adapter.serveChannel(channel);
+    adapter.serveChannel(channel, security == null ? null : security.secureSigningChannel(channel));
   }
 
   @Override

@@ -17,6 +17,8 @@ import io.pomelo.protocol.frame.RequestHandler;
 import io.pomelo.server.config.Budgets;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.IoOptions;
+import io.pomelo.server.config.SecurityOptions;
+import io.pomelo.server.security.ConnectionLimits;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -66,7 +68,9 @@ class ClientListenerTest {
             new Budgets(Budgets.MIN_MEMORY_BYTES, Budgets.MIN_DISK_BYTES, 2),
             options,
             replicaThread,
-            new TestHandler());
+            new TestHandler(),
+            new ConnectionLimits(SecurityOptions.DEFAULT),
+            null);
   }
 
   @BeforeEach

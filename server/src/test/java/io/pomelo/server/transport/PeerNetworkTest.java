@@ -152,7 +152,7 @@ class PeerNetworkTest {
 
     Peer(int nodeId, BootstrapPlan plan) throws IOException {
       this.plan = plan;
-      network = new PeerNetwork(nodeId, options, thread, this);
+      network = new PeerNetwork(nodeId, options, thread, this, null);
       peers.add(this);
       thread.start();
       network.bindAddress(getAddress(nodeId));

@@ -156,6 +156,7 @@ class RequestDecoderTest {
     ClientChannel connection =
         new ClientChannel(
             channel,
+            null,
             new ByteBudget(BUDGET_BYTES),
             replicaTasks::add,
             unflushed -> replicaTasks.add(() -> unflushed.takeWriteTask().run()));

@@ -17,6 +17,7 @@ import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.security.Principal;
 import io.pomelo.storage.index.QueueIndexStore;
 import io.pomelo.storage.queue.Prefetch;
 import java.util.ArrayList;
@@ -223,10 +224,27 @@ public final class StreamService implements AssignmentListener {
     }
   }
 
+  /** Fails a stream whose connection may not use its membership, which may have gained topics. */
+  private boolean authorizeStream(DeliveryStream stream) {
+    Principal principal = stream.getOutput().getConnection().getPrincipal();
+    try {
+      if (!principal.isTrusted()) {
+        groups.checkMembershipAccess(principal, stream.getMembershipId());
+      }
+      return true;
+    } catch (PomeloException denial) {
+      stream.fail(denial.getErrorCode(), denial.getMessage());
+      return false;
+    }
+  }
+
   private void addQueues(DeliveryStream stream, Collection<StreamQueue> queues) {
     long membershipId = stream.getMembershipId();
     if (membershipId < 0) {
       addReaderQueues(stream, queues);
+      return;
+    }
+    if (!queues.isEmpty() && !authorizeStream(stream)) {
       return;
     }
     List<StreamQueue> unappliedQueues = new ArrayList<>();

@@ -14,6 +14,8 @@ import io.pomelo.protocol.consumer.TopicSubscription;
 import io.pomelo.protocol.growth.CompleteHandoversRequest;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.security.Principal;
+import io.pomelo.protocol.security.Privilege;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.index.QueueIndexStore;
@@ -115,6 +117,25 @@ public final class GroupState {
   public boolean hasMembershipEnded(long membershipId) {
     return membershipId <= directory.getLastMembershipId()
         && directory.findMember(membershipId) == null;
+  }
+
+  /**
+   * Throws PERMISSION_DENIED unless {@code principal} could have made the membership's join.
+   * Returns false if this replica has not applied that join yet.
+   */
+  public boolean checkMembershipAccess(Principal principal, long membershipId) {
+    Member member = directory.findMember(membershipId);
+    if (member == null) {
+      return hasMembershipEnded(membershipId);
+    }
+    principal.checkPermission(Privilege.CONSUMER_GROUP, member.getGroup().getName());
+    for (Subscription subscription : member.getSubscriptions()) {
+      TopicMetadata topic = queueTable.findTopicById(subscription.getQueues().getTopicId());
+      if (topic != null) {
+        principal.checkPermission(Privilege.CONSUME, topic.name());
+      }
+    }
+    return true;
   }
 
   /** Returns whether this replica has applied the command that issued {@code epoch}. */

@@ -1,0 +1,75 @@
+package io.pomelo.server.security;
+
+import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.security.Principal;
+import io.pomelo.protocol.security.StoredCredential;
+import java.util.Set;
+
+/**
+ * One version of a credential, with the state that its connections to this node share. Thread-safe.
+ */
+final class Account {
+  private final StoredCredential credential;
+  private final Set<String> secretHashes;
+  private final Principal principal;
+  private final ProduceFilter produceFilter;
+  private final TokenBucket messages;
+  private final TokenBucket bytes;
+  private final TokenBucket requests;
+
+  Account(StoredCredential credential, Set<String> secretHashes, int groupId, Clock clock) {
+    this.credential = credential;
+    this.secretHashes = secretHashes;
+    principal = new Principal(credential.name(), credential.permissions());
+    produceFilter = new ProduceFilter(principal, groupId);
+    messages = new TokenBucket(clock, credential.quotas().messagesPerSecond());
+    bytes = new TokenBucket(clock, credential.quotas().bytesPerSecond());
+    requests = new TokenBucket(clock, credential.quotas().requestsPerSecond());
+  }
+
+  StoredCredential getCredential() {
+    return credential;
+  }
+
+  Principal getPrincipal() {
+    return principal;
+  }
+
+  ProduceFilter getProduceFilter() {
+    return produceFilter;
+  }
+
+  /** The time to compare hashes reveals nothing about a secret. */
+  boolean hasSecretHash(String secretHash) {
+    return secretHashes.contains(secretHash);
+  }
+
+  boolean includesPermissionsOf(Account other) {
+    return other.credential.permissions().stream()
+        .allMatch(
+            permission -> principal.isPermitted(permission.privilege(), permission.pattern()));
+  }
+
+  void chargeSend(int messageCount, int byteCount) {
+    checkQuota(messages, credential.quotas().messagesPerSecond(), "messages");
+    checkQuota(bytes, credential.quotas().bytesPerSecond(), "bytes");
+    messages.takeTokens(messageCount);
+    bytes.takeTokens(byteCount);
+  }
+
+  void chargeRequest() {
+    checkQuota(requests, credential.quotas().requestsPerSecond(), "requests");
+    requests.takeTokens(1);
+  }
+
+  private void checkQuota(TokenBucket bucket, long ratePerSecond, String unit) {
+    if (bucket.isExhausted()) {
+      throw new PomeloException(
+          ErrorCode.OVERLOADED,
+          "credential '%s' exceeds its quota of %d %s per second"
+              .formatted(credential.name(), ratePerSecond, unit));
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package io.pomelo.server.security;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.OptionalSslHandler;
+import io.netty.util.ReferenceCountUtil;
+import io.pomelo.client.Credentials;
+import io.pomelo.client.runtime.ConnectionSecurity;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.security.AuthenticateRequest;
+import io.pomelo.protocol.security.Principal;
+import io.pomelo.protocol.security.Secret;
+import io.pomelo.server.config.HostPort;
+import io.pomelo.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** Secures the connections of one node. A node without security has no instance. Thread-safe. */
+public final class NodeSecurity implements AutoCloseable {
+  /** Only the members of a node's Raft groups connect to its peer port. */
+  private static final int MAX_UNAUTHENTICATED_PEERS = 256;
+
+  private final AccountRegistry accounts;
+  private final TlsContexts tls;
+  private final UnauthenticatedChannels unauthenticatedClients;
+  private final UnauthenticatedChannels unauthenticatedPeers =
+      new UnauthenticatedChannels(MAX_UNAUTHENTICATED_PEERS);
+  private final RefusalLog refusals = new RefusalLog();
+  private final TlsFailureHandler tlsFailureHandler = new TlsFailureHandler();
+
+  private NodeSecurity(NodeConfig config, Path directory) throws IOException {
+    accounts = new AccountRegistry(config.groupId(), config.security().maxConnections());
+    unauthenticatedClients =
+        new UnauthenticatedChannels(config.security().maxUnauthenticatedConnections());
+    tls = new TlsContexts(directory, files -> accounts.setAdminSecretHash(files.adminSecretHash()));
+  }
+
+  /** Loads the security directory of {@code config}, or returns null if it has none. */
+  public static @Nullable NodeSecurity loadIfConfigured(NodeConfig config) throws IOException {
+    Path directory = config.security().directory();
+    return directory == null ? null : new NodeSecurity(config, directory);
+  }
+
+  /** Applies changes of the security directory from now until {@link #close}. */
+  public void startReloading() {
+    tls.startReloading();
+  }
+
+  /**
+   * Publishes the replica's credentials and queues to the other threads.
+   *
+   * @param isCurrent whether the replica has caught up with its group
+   */
+  public void updateMetadata(ClusterMetadata metadata, boolean isCurrent) {
+    accounts.updateMetadata(metadata, isCurrent);
+  }
+
+  /** Checks a credential that accompanies a single request, or throws {@link PomeloException}. */
+  public Principal authenticate(String name, String secret) {
+    return accounts.getVerifiedAccount(name, new Secret(secret).computeHash()).getPrincipal();
+  }
+
+  /** Returns what a client inside this node needs to act for the holder of a credential. */
+  public Credentials createCredentials(String name, String secret) {
+    return new Credentials(name, secret, tls.getCurrent().files().authorityPem());
+  }
+
+  /** Returns what a client inside this node needs to act as the node, without restrictions. */
+  public ConnectionSecurity getNodeIdentity() {
+    return new ConnectionSecurity(() -> tls.getCurrent().outbound(), AuthenticateRequest.NODE);
+  }
+
+  /** Adds TLS to an accepted HTTP connection. It asks browsers for no certificate. */
+  public void addServerTls(Channel channel) {
+    channel
+        .pipeline()
+        .addLast(tls.getCurrent().httpPort().newHandler(channel.alloc()), tlsFailureHandler);
+  }
+
+  /** Adds mutual TLS to a connection to the node at {@code address}. */
+  public void secureOutboundChannel(Channel channel, HostPort address) {
+    channel
+        .pipeline()
+        .addLast(
+            tls.getCurrent()
+                .outbound()
+                .newHandler(channel.alloc(), address.host(), address.port()));
+  }
+
+  /** Secures an accepted native connection, and closes it if it exceeds a limit. */
+  public ChannelLogin secureClientChannel(Channel channel) {
+    ChannelLogin login = secureSigningChannel(channel);
+    channel.pipeline().addLast(new AuthenticationHandler(login));
+    return login;
+  }
+
+  /** Like {@link #secureClientChannel}, for a protocol that signs each request. */
+  public ChannelLogin secureSigningChannel(Channel channel) {
+    unauthenticatedClients.admitChannel(channel);
+    // Plain text passes this handler only to get an error that its sender can read: the login
+    // refuses it.
+    channel
+        .pipeline()
+        .addLast(new OptionalSslHandler(tls.getCurrent().clientPort()), tlsFailureHandler);
+    return new ChannelLogin(channel, accounts, unauthenticatedClients, refusals);
+  }
+
+  /** Secures an accepted peer connection: later handlers receive only the bytes of a node. */
+  public void securePeerChannel(Channel channel) {
+    if (unauthenticatedPeers.admitChannel(channel)) {
+      channel
+          .pipeline()
+          .addLast(
+              tls.getCurrent().peerPort().newHandler(channel.alloc()),
+              tlsFailureHandler,
+              new PeerVerifier());
+    }
+  }
+
+  @Override
+  public void close() {
+    tls.close();
+  }
+
+  private final class PeerVerifier extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      if (NodeCertificates.isConnectedToNode(context.channel())) {
+        unauthenticatedPeers.removeChannel(context.channel());
+        context.pipeline().remove(this);
+        context.fireChannelRead(message);
+      } else {
+        ReferenceCountUtil.release(message);
+        refusals.refuseChannel(
+            context.channel(), "its certificate lacks " + NodeCertificates.SUBJECT_ATTRIBUTE);
+      }
+    }
+  }
+}

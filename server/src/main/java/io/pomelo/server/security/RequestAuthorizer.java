@@ -1,0 +1,316 @@
+package io.pomelo.server.security;
+
+import static io.pomelo.protocol.security.Privilege.ADMIN;
+import static io.pomelo.protocol.security.Privilege.ADMIN_GROUP;
+import static io.pomelo.protocol.security.Privilege.ADMIN_TOPIC;
+import static io.pomelo.protocol.security.Privilege.CONSUME;
+import static io.pomelo.protocol.security.Privilege.CONSUMER_GROUP;
+import static io.pomelo.protocol.security.Privilege.MONITOR;
+import static io.pomelo.protocol.security.Privilege.PRODUCE;
+import static io.pomelo.protocol.security.Privilege.PRODUCER_GROUP;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.Broker;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.consumer.CommitProgressRequest;
+import io.pomelo.protocol.consumer.DescribeQueuesRequest;
+import io.pomelo.protocol.consumer.FetchRequest;
+import io.pomelo.protocol.consumer.HeartbeatRequest;
+import io.pomelo.protocol.consumer.JoinGroupRequest;
+import io.pomelo.protocol.consumer.LeaveGroupRequest;
+import io.pomelo.protocol.consumer.OpenStreamRequest;
+import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.growth.CompleteHandoversRequest;
+import io.pomelo.protocol.growth.DescribeHandoverRequest;
+import io.pomelo.protocol.inspection.ChangeProgressRequest;
+import io.pomelo.protocol.inspection.FindMessagesRequest;
+import io.pomelo.protocol.inspection.ListSubscriptionsRequest;
+import io.pomelo.protocol.inspection.MessageFilter;
+import io.pomelo.protocol.inspection.ReportFailuresRequest;
+import io.pomelo.protocol.inspection.SubscriptionId;
+import io.pomelo.protocol.inspection.SubscriptionPageRequest;
+import io.pomelo.protocol.metadata.AlterTopicRequest;
+import io.pomelo.protocol.metadata.ChangeCredentialRequest;
+import io.pomelo.protocol.metadata.CreateTopicRequest;
+import io.pomelo.protocol.metadata.DeleteTopicRequest;
+import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
+import io.pomelo.protocol.metadata.TopicConfig;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.metadata.TopicNames;
+import io.pomelo.protocol.node.NodeStatusRequest;
+import io.pomelo.protocol.producer.CloseSessionRequest;
+import io.pomelo.protocol.producer.OpenSessionRequest;
+import io.pomelo.protocol.producer.ProduceBatch;
+import io.pomelo.protocol.security.Principal;
+import io.pomelo.protocol.security.Privilege;
+import io.pomelo.protocol.transaction.GrantCheckCreditsRequest;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Checks one request against its sender's permissions, on the replica thread and before any
+ * handler. An id that the replica cannot resolve is refused, because it could name someone else's
+ * topic, session or membership by the time the request is applied.
+ */
+public final class RequestAuthorizer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RequestAuthorizer.class);
+
+  private final Request request;
+  private final ByteBuf body;
+  private final Principal principal;
+  private final Supplier<Broker> broker;
+
+  private RequestAuthorizer(Request request, ByteBuf body, Supplier<Broker> broker) {
+    this.request = request;
+    this.body = body;
+    this.principal = request.connection().getPrincipal();
+    this.broker = broker;
+  }
+
+  /**
+   * Throws {@link PomeloException} unless the request may proceed. It leaves {@code body} unread.
+   */
+  public static void authorizeRequest(Request request, ByteBuf body, Supplier<Broker> broker) {
+    new RequestAuthorizer(request, body, broker).selectCheck().run();
+  }
+
+  /** The switch has no default, so a new frame type does not compile until it has a rule. */
+  private Runnable selectCheck() {
+    return switch (request.type()) {
+      // Every client needs these for routing. The responses omit the credentials.
+      case GET_METADATA, WATCH_METADATA -> () -> {};
+      // A stream belongs to its connection, and StreamService checks the queues that it gains.
+      case UPDATE_STREAM, CLOSE_STREAM -> () -> {};
+      // Only nodes and their RocketMQ adapters send these.
+      case SYNCHRONIZE_GROUP, GET_SUBSCRIBERS, GET_OFFSETS, COMMIT_OFFSETS, LOCK_QUEUES ->
+          this::denyRequest;
+      case AUTHENTICATE, CHECK_TRANSACTIONS, ASSIGNMENT_CHANGED, DELIVER, STREAM_CLOSED ->
+          this::denyRequest;
+      case BOOTSTRAP, UPDATE_NODE, ADD_GROUP, REBALANCE, SET_GROUP_STATUS, LIST_CREDENTIALS ->
+          () -> principal.checkPermission(ADMIN);
+      case CHANGE_CREDENTIAL ->
+          checkBody(ChangeCredentialRequest::decode, this::checkCredentialChange);
+      case DESCRIBE_GROWTH, LIST_TRANSACTIONS, COUNT_TIMERS ->
+          () -> principal.checkPermission(MONITOR);
+      case GET_NODE_STATUS -> checkBody(NodeStatusRequest::decode, this::checkNodeStatus);
+
+      case CREATE_TOPIC -> checkBody(CreateTopicRequest::decode, this::checkTopicCreation);
+      case ALTER_TOPIC -> checkName(ADMIN_TOPIC, source -> AlterTopicRequest.decode(source).name());
+      case DELETE_TOPIC ->
+          checkName(ADMIN_TOPIC, source -> DeleteTopicRequest.decode(source).name());
+      case RAISE_QUEUE_COUNT ->
+          checkName(ADMIN_TOPIC, source -> RaiseQueueCountRequest.decode(source).name());
+
+      case OPEN_SESSION -> checkBody(OpenSessionRequest::decode, this::checkSessionOpening);
+      case CLOSE_SESSION ->
+          checkBody(CloseSessionRequest::decode, close -> checkSession(close.sessionId()));
+      // ProduceFilter has checked the topics.
+      case PRODUCE -> checkBody(ProduceBatch::decode, batch -> checkSession(batch.sessionId()));
+      case GRANT_CHECK_CREDITS ->
+          checkName(
+              PRODUCER_GROUP, source -> GrantCheckCreditsRequest.decode(source).producerGroup());
+      // The handlers of these two check each item, because only its record names its owner.
+      case DECIDE_TRANSACTIONS -> () -> principal.checkAnyPermission(PRODUCER_GROUP);
+      case CANCEL_TIMERS -> () -> principal.checkAnyPermission(PRODUCE);
+
+      case JOIN_GROUP -> checkBody(JoinGroupRequest::decode, this::checkJoin);
+      case HEARTBEAT -> checkMembership(source -> HeartbeatRequest.decode(source).membershipId());
+      case COMMIT_PROGRESS -> checkMembership(CommitProgressRequest::getMembershipId);
+      case LEAVE_GROUP ->
+          checkMembership(source -> LeaveGroupRequest.decode(source).membershipId());
+      case REPORT_FAILURES ->
+          checkMembership(source -> ReportFailuresRequest.decode(source).membershipId());
+      case COMPLETE_HANDOVERS ->
+          checkMembership(source -> CompleteHandoversRequest.decode(source).membershipId());
+      case OPEN_STREAM -> checkBody(OpenStreamRequest::decode, this::checkStreamOpening);
+      case FETCH -> checkBody(FetchRequest::decode, this::checkFetch);
+      case DESCRIBE_QUEUES -> checkBody(DescribeQueuesRequest::decode, this::checkQueueDescription);
+      case DESCRIBE_HANDOVER -> checkBody(DescribeHandoverRequest::decode, this::checkHandover);
+
+      case LOCATE_MESSAGE -> () -> principal.checkAnyPermission(CONSUME);
+      case FIND_MESSAGES -> checkBody(FindMessagesRequest::decode, this::checkSearch);
+      case LIST_SUBSCRIPTIONS ->
+          checkBody(
+              ListSubscriptionsRequest::decode, list -> checkGroupVisible(list.consumerGroup()));
+      case LIST_QUEUE_PROGRESS, LIST_MEMBERS ->
+          checkBody(
+              SubscriptionPageRequest::decode,
+              page -> checkGroupVisible(page.subscription().consumerGroup()));
+      case CHANGE_PROGRESS -> checkBody(ChangeProgressRequest::decode, this::checkProgressChange);
+      case DELETE_SUBSCRIPTION ->
+          checkName(ADMIN_GROUP, source -> SubscriptionId.decode(source).consumerGroup());
+    };
+  }
+
+  private <T> Runnable checkBody(Function<ByteBuf, T> decoder, Consumer<T> check) {
+    return () -> check.accept(request.decodeBody(body.slice(), decoder));
+  }
+
+  private Runnable checkName(Privilege privilege, Function<ByteBuf, String> nameDecoder) {
+    return checkBody(nameDecoder, name -> principal.checkPermission(privilege, name));
+  }
+
+  private Runnable checkMembership(Function<ByteBuf, Long> idDecoder) {
+    return checkBody(
+        idDecoder,
+        membershipId -> {
+          if (!broker.get().getConsumers().checkMembershipAccess(principal, membershipId)) {
+            throw newUnappliedException("membership " + membershipId);
+          }
+        });
+  }
+
+  private void denyRequest() {
+    throw principal.newDenial("may not send this " + request.type() + " frame");
+  }
+
+  private void checkCredentialChange(ChangeCredentialRequest change) {
+    principal.checkPermission(ADMIN);
+    LOGGER.info(
+        "Credential '{}' at {} requests {} of credential '{}' {}",
+        principal.getName(),
+        request.connection().getRemoteAddress(),
+        change.action(),
+        change.name(),
+        change.permissions());
+  }
+
+  /** Every client finds leaders through the status, but needs no plan. */
+  private void checkNodeStatus(NodeStatusRequest status) {
+    if (status.includePlan()) {
+      principal.checkPermission(MONITOR);
+    }
+  }
+
+  /** A consumer creates its group's retry and dead-letter topics, with the default settings. */
+  private void checkTopicCreation(CreateTopicRequest create) {
+    String consumerGroup = TopicNames.findConsumerGroup(create.name());
+    if (consumerGroup == null
+        || !principal.isPermitted(CONSUMER_GROUP, consumerGroup)
+        || create.queueCount() != CreateTopicRequest.DEFAULT_QUEUE_COUNT
+        || !create.config().equals(TopicConfig.DEFAULT)) {
+      principal.checkPermission(ADMIN_TOPIC, create.name());
+    }
+  }
+
+  private void checkSessionOpening(OpenSessionRequest open) {
+    if (open.sessionId() != OpenSessionRequest.NEW_SESSION) {
+      checkSession(open.sessionId());
+      return;
+    }
+    principal.checkAnyPermission(PRODUCE);
+    if (!open.producerGroup().isEmpty()) {
+      principal.checkPermission(PRODUCER_GROUP, open.producerGroup());
+    }
+  }
+
+  private void checkSession(long sessionId) {
+    principal.checkAnyPermission(PRODUCE);
+    if (!broker.get().getSessions().checkSessionAccess(principal, sessionId)) {
+      throw newUnappliedException("producer session " + sessionId);
+    }
+  }
+
+  private void checkJoin(JoinGroupRequest join) {
+    principal.checkPermission(CONSUMER_GROUP, join.consumerGroup());
+    checkMetadataVersion(join.requiredMetadataVersion());
+    join.topics().forEach(topic -> checkTopicReadable(topic.topicId()));
+  }
+
+  /** A follower may not have applied the join yet. StreamService then checks it before delivery. */
+  private void checkStreamOpening(OpenStreamRequest open) {
+    if (open.membershipId() <= FetchRequest.NO_MEMBERSHIP) {
+      denyRequest();
+    }
+    broker.get().getConsumers().checkMembershipAccess(principal, open.membershipId());
+  }
+
+  private void checkFetch(FetchRequest fetch) {
+    broker.get().getConsumers().checkMembershipAccess(principal, fetch.membershipId());
+    checkQueueReadable(fetch.queueId());
+  }
+
+  private void checkQueueDescription(DescribeQueuesRequest describe) {
+    if (!principal.isPermitted(MONITOR)) {
+      checkOptionalGroup(describe.consumerGroup());
+      checkMetadataVersion(describe.requiredMetadataVersion());
+      checkTopicReadable(describe.topicId());
+    }
+  }
+
+  /** The handler answers from the current state, and reports a removed queue as finished. */
+  private void checkHandover(DescribeHandoverRequest describe) {
+    checkOptionalGroup(describe.consumerGroup());
+    principal.checkAnyPermission(CONSUME);
+    describe.queueIds().stream()
+        .filter(queueId -> broker.get().getQueues().findTopic(queueId) != null)
+        .forEach(this::checkQueueReadable);
+  }
+
+  private void checkSearch(FindMessagesRequest find) {
+    if (find.source() == FindMessagesRequest.Source.QUEUE) {
+      checkQueueReadable(find.queueId());
+    } else if (find.filter().topicId() == MessageFilter.ANY) {
+      principal.checkPermission(CONSUME);
+    } else {
+      checkTopicReadable(find.filter().topicId());
+    }
+  }
+
+  private void checkProgressChange(ChangeProgressRequest change) {
+    principal.checkPermission(ADMIN_GROUP, change.subscription().consumerGroup());
+    checkTopicReadable(change.subscription().topicId());
+  }
+
+  /** An empty {@code consumerGroup} stands for all groups. */
+  private void checkGroupVisible(String consumerGroup) {
+    if (!principal.isPermitted(CONSUMER_GROUP, consumerGroup)) {
+      principal.checkPermission(MONITOR);
+    }
+  }
+
+  private void checkOptionalGroup(String consumerGroup) {
+    if (!consumerGroup.isEmpty()) {
+      principal.checkPermission(CONSUMER_GROUP, consumerGroup);
+    }
+  }
+
+  private void checkTopicReadable(int topicId) {
+    checkReadable(broker.get().getQueues().findTopicById(topicId), "topic", topicId);
+  }
+
+  private void checkQueueReadable(int queueId) {
+    checkReadable(broker.get().getQueues().findTopic(queueId), "queue", queueId);
+  }
+
+  private void checkReadable(@Nullable TopicMetadata topic, String kind, int id) {
+    if (topic != null) {
+      principal.checkPermission(CONSUME, topic.name());
+    } else if (!principal.isPermitted(CONSUME)) {
+      throw new PomeloException(
+          ErrorCode.TOPIC_NOT_FOUND, "the replica has no " + kind + " with id " + id);
+    }
+  }
+
+  private void checkMetadataVersion(long requiredVersion) {
+    long version = broker.get().getMetadata().getVersion();
+    if (version < requiredVersion) {
+      throw new PomeloException(
+          ErrorCode.METADATA_STALE,
+          "the replica has metadata version "
+              + version
+              + ", but the request needs "
+              + requiredVersion);
+    }
+  }
+
+  /** A leader has applied every id that it has issued, so the client should look for another. */
+  private static PomeloException newUnappliedException(String description) {
+    return new PomeloException(ErrorCode.NOT_LEADER, "the replica has not applied " + description);
+  }
+}
