@@ -1,5 +1,6 @@
 package io.pomelo.cli;
 
+import io.pomelo.client.Credentials;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.ProducerOptions;
 import java.time.Duration;
@@ -28,9 +29,17 @@ public final class ClientOptions {
     return timeout;
   }
 
+  public @Nullable Credentials findCredentials() {
+    return server.findCredentials();
+  }
+
   public PomeloClient openClient() {
     try {
-      return PomeloClient.builder().servers(server.getServers()).requestTimeout(timeout).build();
+      return PomeloClient.builder()
+          .servers(server.getServers())
+          .credentials(findCredentials())
+          .requestTimeout(timeout)
+          .build();
     } catch (IllegalArgumentException e) {
       throw new ParameterException(
           Objects.requireNonNull(command).commandLine(), e.getMessage(), e);

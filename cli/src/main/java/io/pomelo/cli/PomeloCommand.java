@@ -2,6 +2,7 @@ package io.pomelo.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.pomelo.cli.admin.CredentialCommand;
 import io.pomelo.cli.admin.TopicCommand;
 import io.pomelo.cli.admin.TransactionCommand;
 import io.pomelo.cli.bench.BenchCommand;
@@ -36,6 +37,7 @@ import picocli.CommandLine.TypeConversionException;
     subcommands = {
       ServerCommand.class,
       ClusterCommand.class,
+      CredentialCommand.class,
       TopicCommand.class,
       ProduceCommand.class,
       ConsumeCommand.class,

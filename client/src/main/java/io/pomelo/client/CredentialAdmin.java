@@ -35,12 +35,8 @@ public interface CredentialAdmin {
   /** Sets each value of {@code quotas} that is not {@link Quotas#UNCHANGED}. */
   ChangeResult setQuotas(String name, Quotas quotas);
 
-  /**
-   * Sets a new secret.
-   *
-   * @param keepPrevious whether the old one stays valid until {@link #retirePreviousSecret}
-   */
-  ChangeResult rotateSecret(String name, Secret secret, boolean keepPrevious);
+  /** Sets a new secret. The previous one stays valid until {@link #retirePreviousSecret}. */
+  ChangeResult rotateSecret(String name, Secret secret);
 
   ChangeResult retirePreviousSecret(String name);
 

@@ -86,7 +86,6 @@ final class CredentialEditor {
         }
       }
       case SET_QUOTAS -> quotas = quotas.applyChange(change.quotas());
-      case REPLACE_SECRET -> secrets = List.of(getValidatedSecret(change));
       case ADD_SECRET -> {
         if (secrets.size() > 1) {
           throw newRefusal(

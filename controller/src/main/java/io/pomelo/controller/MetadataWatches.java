@@ -77,7 +77,11 @@ final class MetadataWatches {
   }
 
   private void sendUpdate(Watch watch, ClusterMetadata metadata) {
-    watch.request().sendResponse(updates.getUpdateSince(metadata, watch.knownVersion()));
+    watch
+        .request()
+        .sendResponse(
+            updates.getUpdateFor(
+                watch.request().connection().getPrincipal(), metadata, watch.knownVersion()));
   }
 
   void failAllWatches() {

@@ -21,6 +21,7 @@ import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.server.cluster.ClusterHealth;
 import io.pomelo.server.cluster.ClusterView;
 import io.pomelo.server.cluster.LocalCluster;
+import io.pomelo.server.cluster.NodeConnector;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.NodeConfig;
 import java.io.IOException;
@@ -154,7 +155,10 @@ class NodeOperationsTest {
         .atMost(TIMEOUT)
         .untilAsserted(
             () ->
-                assertThat(ClusterHealth.evaluateView(ClusterView.fetchView(servers)).causes())
+                assertThat(
+                        ClusterHealth.evaluateView(
+                                ClusterView.fetchView(NodeConnector.UNSECURED, servers))
+                            .causes())
                     .extracting(ClusterHealth.Cause::cause)
                     .containsOnly(expectedCauses));
   }

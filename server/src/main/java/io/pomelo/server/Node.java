@@ -142,7 +142,7 @@ public final class Node implements AutoCloseable {
   private void poll() {
     NodeReplicas replicas = router.getReplicas().orElse(null);
     if (replicas != null) {
-      replicas.poll();
+      pollReplicas(replicas);
       replicaThread.setMaxPollDelayMs(replicas.getMaxPollDelayMs());
     }
     clientListener.flushResponses();

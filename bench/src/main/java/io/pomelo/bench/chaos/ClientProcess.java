@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.client.runtime.Connection;
+import io.pomelo.client.runtime.ConnectionSecurity;
 import io.pomelo.client.runtime.ServerAddress;
 import io.pomelo.protocol.Clock;
 import java.time.Duration;
@@ -73,6 +74,11 @@ final class ClientProcess implements ClientRuntime, Clock {
   @Override
   public void enableCompression() {
     runtime.enableCompression();
+  }
+
+  @Override
+  public void enableSecurity(ConnectionSecurity security) {
+    runtime.enableSecurity(security);
   }
 
   @Override

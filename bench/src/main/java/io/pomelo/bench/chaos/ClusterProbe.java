@@ -4,7 +4,7 @@ import io.pomelo.protocol.node.NodeRole;
 import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.protocol.node.ReplicaSummary;
 import io.pomelo.server.cluster.LocalCluster;
-import io.pomelo.server.cluster.NodeClient;
+import io.pomelo.server.cluster.NodeConnector;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.NodeConfig;
 import java.util.ArrayList;
@@ -117,7 +117,8 @@ final class ClusterProbe {
   }
 
   private Collection<NodeStatus> fetchStatuses() {
-    return NodeClient.fetchStatuses(
+    return NodeConnector.UNSECURED
+        .fetchStatuses(
             listNodeIds().stream()
                 .map(configs::get)
                 .map(config -> new HostPort(config.listenHost(), config.clientAddress().port()))

@@ -4,6 +4,7 @@ import io.pomelo.bench.checker.Delivery;
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.Consumer;
 import io.pomelo.client.ConsumerBuilder;
+import io.pomelo.client.Credentials;
 import io.pomelo.client.EventLoops;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
@@ -49,11 +50,16 @@ public class PomeloDriver implements BrokerDriver {
 
   /** {@code servers} is {@code HOST:PORT[,HOST:PORT...]}. */
   public PomeloDriver(String servers) {
+    this(servers, null);
+  }
+
+  /** {@code credentials} is null for a cluster without security. */
+  public PomeloDriver(String servers, @Nullable Credentials credentials) {
     this(
         servers,
         new ClientThreads(Runtime.getRuntime().availableProcessors()),
-        PomeloClient.builder().servers(servers).build(),
-        UnaryOperator.identity(),
+        PomeloClient.builder().servers(servers).credentials(credentials).build(),
+        client -> client.credentials(credentials),
         UnaryOperator.identity());
   }
 

@@ -99,7 +99,9 @@ public final class QueueTable implements BrokerComponent {
           ErrorCode.REPLICA_UNAVAILABLE,
           "the replica is catching up, and has no current metadata yet");
     }
-    request.sendResponse(metadataUpdates.getUpdateSince(metadata, query.knownVersion()));
+    request.sendResponse(
+        metadataUpdates.getUpdateFor(
+            request.connection().getPrincipal(), metadata, query.knownVersion()));
   }
 
   public void addListener(QueueListener listener) {

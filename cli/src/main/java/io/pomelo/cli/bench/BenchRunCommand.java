@@ -152,7 +152,7 @@ public class BenchRunCommand implements Callable<Integer> {
 
   /** Connects to {@code servers}, the value of {@code --server}. */
   protected BrokerDriver openDriver(String servers) {
-    return new PomeloDriver(servers)
+    return new PomeloDriver(servers, server.findCredentials())
         .withClientOptions(client -> client.compression(compression))
         .withConsumerOptions(consumer -> readFromLeader ? consumer.readFromLeader() : consumer);
   }

@@ -80,7 +80,7 @@ final class ClusterAddGroupCommand implements Callable<Integer> {
               .map(text -> cluster.parseAddress("--nodes", text))
               .distinct()
               .toList();
-      ClusterBootstrap.addGroups(cluster.listAddresses(), addresses);
+      ClusterBootstrap.addGroups(cluster.createConnector(), cluster.listAddresses(), addresses);
     }
     if (!noRebalance) {
       try (PomeloClient client = cluster.openClient()) {
@@ -91,7 +91,7 @@ final class ClusterAddGroupCommand implements Callable<Integer> {
     }
     output.printRows(
         "nodes",
-        NodeState.fetchAll(addresses).stream()
+        NodeState.fetchAll(cluster.createConnector(), addresses).stream()
             .filter(node -> addresses.contains(HostPort.parse(node.address())))
             .toList());
     return ExitCode.OK;

@@ -25,7 +25,8 @@ final class ClusterBootstrapCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ClusterBootstrap.Result result = ClusterBootstrap.bootstrapCluster(cluster.listAddresses());
+    ClusterBootstrap.Result result =
+        ClusterBootstrap.bootstrapCluster(cluster.createConnector(), cluster.listAddresses());
     BootstrapPlan plan = result.plan();
     output.printObject(
         new Summary(

@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
       ClusterReplaceNodeCommand.class,
       ClusterStopCommand.class,
       ClusterInitCommand.class,
+      ClusterSecureCommand.class,
       ClusterBootstrapCommand.class,
       ClusterAddGroupCommand.class,
       ClusterRebalanceCommand.class,

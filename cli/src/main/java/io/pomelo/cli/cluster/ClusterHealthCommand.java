@@ -3,6 +3,7 @@ package io.pomelo.cli.cluster;
 import io.pomelo.cli.OutputOption;
 import io.pomelo.server.cluster.ClusterHealth;
 import io.pomelo.server.cluster.ClusterView;
+import io.pomelo.server.cluster.NodeConnector;
 import io.pomelo.server.config.HostPort;
 import java.io.IOException;
 import java.time.Duration;
@@ -44,12 +45,14 @@ final class ClusterHealthCommand implements Callable<Integer> {
 
   private ClusterHealth awaitHealth(List<HostPort> servers)
       throws IOException, InterruptedException {
+    NodeConnector connector = cluster.createConnector();
     long startNanos = System.nanoTime();
     while (true) {
       boolean isLastAttempt =
           Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeout) >= 0;
       try {
-        ClusterHealth health = ClusterHealth.evaluateView(ClusterView.fetchView(servers));
+        ClusterHealth health =
+            ClusterHealth.evaluateView(ClusterView.fetchView(connector, servers));
         if (health.healthy() || isLastAttempt) {
           return health;
         }

@@ -4,6 +4,7 @@ import io.pomelo.cli.CommandFailedException;
 import io.pomelo.cli.OutputOption;
 import io.pomelo.server.cluster.ClusterDirectory;
 import io.pomelo.server.cluster.ClusterLayout;
+import io.pomelo.server.cluster.ClusterSecurity;
 import io.pomelo.server.cluster.HostsFile;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.config.Setting;
@@ -20,7 +21,8 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "init",
-    description = "Write each node's configuration for a cluster on several machines.")
+    description =
+        "Write each node's configuration and certificate for a cluster on several machines.")
 final class ClusterInitCommand implements Callable<Integer> {
   record NodeRow(int nodeId, int groupId, String address, String configFile) {
     NodeRow(ClusterDirectory cluster, NodeConfig node) {
@@ -69,7 +71,8 @@ final class ClusterInitCommand implements Callable<Integer> {
 
   @Option(
       names = "--insecure",
-      description = "Allow unauthenticated connections on non-loopback addresses.")
+      description =
+          "Use neither TLS nor credentials: anyone who reaches a node controls the cluster.")
   private boolean insecure;
 
   @Override
@@ -80,10 +83,23 @@ final class ClusterInitCommand implements Callable<Integer> {
     }
     List<String> hosts = HostsFile.readHosts(hostsFile);
     Settings commonSettings = budgets.getSettings().set(Setting.INSECURE, insecure);
+    if (!insecure) {
+      commonSettings.set(Setting.SECURITY_DIRECTORY, ClusterSecurity.NODE_SUBDIRECTORY);
+    }
     cluster.writeSettings(
         new ClusterLayout(hosts, selectGroupCount(hosts.size()), basePort)
             .createNodeSettings(
                 commonSettings, dataRoot == null ? null : dataRoot.toAbsolutePath()));
+    if (!insecure) {
+      ClusterSecurity security = new ClusterSecurity(cluster);
+      security.secureNodes(false);
+      output
+          .getErr()
+          .println(
+              "Wrote "
+                  + security.getAdminFile()
+                  + ". Give each host only its own node-ID directories.");
+    }
     output.printRows(
         "nodes", cluster.readConfigs().stream().map(node -> new NodeRow(cluster, node)).toList());
     output

@@ -50,7 +50,7 @@ final class ClusterReplaceNodeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     HostPort requestedAddress =
         newAddress == null ? null : cluster.parseAddress("--with", newAddress);
-    ClusterView view = ClusterView.fetchView(cluster.listAddresses());
+    ClusterView view = ClusterView.fetchView(cluster.createConnector(), cluster.listAddresses());
     HostPort oldAddress = HostPort.parse(view.getNode(nodeId).clientAddress());
     HostPort address = Objects.requireNonNullElse(requestedAddress, oldAddress);
     NodeReplacement replacement = NodeReplacement.prepareReplacement(view, nodeId, address);

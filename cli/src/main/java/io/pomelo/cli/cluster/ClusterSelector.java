@@ -1,8 +1,11 @@
 package io.pomelo.cli.cluster;
 
 import io.pomelo.cli.ServerOption;
+import io.pomelo.client.Credentials;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.server.cluster.ClusterDirectory;
+import io.pomelo.server.cluster.ClusterSecurity;
+import io.pomelo.server.cluster.NodeConnector;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.NodeConfig;
 import java.io.IOException;
@@ -32,11 +35,7 @@ final class ClusterSelector {
   private @Nullable Path directory;
 
   Optional<Path> findDirectory() {
-    if (directory != null
-        && Objects.requireNonNull(command)
-            .commandLine()
-            .getParseResult()
-            .hasMatchedOption("--server")) {
+    if (directory != null && hasOption("--server")) {
       throw newUsageError("--directory and --server exclude each other");
     }
     return Optional.ofNullable(directory);
@@ -58,7 +57,24 @@ final class ClusterSelector {
   PomeloClient openClient() throws IOException {
     return PomeloClient.builder()
         .servers(listAddresses().stream().map(HostPort::toString).toArray(String[]::new))
+        .credentials(findCredentials())
         .build();
+  }
+
+  NodeConnector createConnector() throws IOException {
+    return NodeConnector.forCredentials(findCredentials());
+  }
+
+  /** A directory's own admin file precedes POMELO_CREDENTIALS, which may be for another cluster. */
+  private @Nullable Credentials findCredentials() throws IOException {
+    Optional<Path> path = findDirectory();
+    return path.isEmpty() || hasOption("--credentials")
+        ? server.findCredentials()
+        : new ClusterSecurity(new ClusterDirectory(path.get())).findAdminCredentials();
+  }
+
+  private boolean hasOption(String name) {
+    return Objects.requireNonNull(command).commandLine().getParseResult().hasMatchedOption(name);
   }
 
   List<HostPort> parseServers() {

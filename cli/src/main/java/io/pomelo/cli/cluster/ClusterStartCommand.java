@@ -77,6 +77,12 @@ final class ClusterStartCommand implements Callable<Integer> {
       description = "An option for each node's JVM, as in --jvm-option=-Xlog:gc; repeatable.")
   private @Nullable List<String> jvmOptions;
 
+  @Option(
+      names = "--secure",
+      description =
+          "Require TLS and credentials from now on, and write DIRECTORY/admin.credentials.")
+  private boolean secure;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     output.printRows("nodes", startNodes(buildCluster()));
@@ -110,6 +116,6 @@ final class ClusterStartCommand implements Callable<Integer> {
     Optional.ofNullable(groupCount).ifPresent(builder::groupCount);
     Optional.ofNullable(pinnedCpuCount).ifPresent(builder::pinnedCpuCount);
     Optional.ofNullable(jvmOptions).ifPresent(builder::jvmOptions);
-    return builder.build();
+    return (secure ? builder.secure() : builder).build();
   }
 }

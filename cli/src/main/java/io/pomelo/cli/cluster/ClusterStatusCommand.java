@@ -24,7 +24,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
         "nodes",
         directory.isPresent()
             ? LocalCluster.open(directory.get()).getNodeStates()
-            : NodeState.fetchAll(cluster.parseServers()));
+            : NodeState.fetchAll(cluster.createConnector(), cluster.parseServers()));
     return ExitCode.OK;
   }
 }

@@ -58,7 +58,7 @@ final class ClusterTransferLeadershipCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     checkOptions();
-    ClusterView view = ClusterView.fetchView(cluster.listAddresses());
+    ClusterView view = ClusterView.fetchView(cluster.createConnector(), cluster.listAddresses());
     LeadershipTransfers transfers = new LeadershipTransfers(view, timeout);
     output.printRows(
         "transfers",

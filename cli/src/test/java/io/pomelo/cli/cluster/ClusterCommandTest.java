@@ -134,12 +134,16 @@ class ClusterCommandTest {
   }
 
   @Test
-  void requiresInsecureForOtherHosts() throws IOException {
+  void securesOtherHostsUnlessInsecure() throws IOException {
     Path hostsFile =
         Files.writeString(temporaryDirectory.resolve("hosts"), "a.invalid\nb.invalid\nc.invalid\n");
 
-    runClusterCommand("init", "--hosts", hostsFile).assertError(1, "--insecure");
-    assertThat(directory).doesNotExist();
+    Path securedDirectory = temporaryDirectory.resolve("secured");
+    CommandResult.runClusterCommand(securedDirectory, "init", "--hosts", hostsFile).parseJson();
+    assertThat(securedDirectory.resolve("node-2/node.yaml"))
+        .content()
+        .contains("security-directory: security");
+    assertThat(securedDirectory.resolve("node-2/security/node.pem")).exists();
 
     String configFile =
         runClusterCommand("init", "--hosts", hostsFile, "--insecure")
@@ -150,6 +154,7 @@ class ClusterCommandTest {
         runCommand(
                 "server", "--config", configFile, "--check", "--client-port", 9000, "--output=json")
             .parseJson();
+    assertThat(values.get("security_directory").asString()).isEqualTo("none");
     assertThat(values.get("listen_host").asString()).isEqualTo("0.0.0.0");
     assertThat(values.get("client_address").asString()).isEqualTo("b.invalid:9000");
   }

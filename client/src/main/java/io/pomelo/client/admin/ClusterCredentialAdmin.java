@@ -78,13 +78,8 @@ final class ClusterCredentialAdmin implements CredentialAdmin {
   }
 
   @Override
-  public ChangeResult rotateSecret(String name, Secret secret, boolean keepPrevious) {
-    return applyChange(
-        keepPrevious ? Action.ADD_SECRET : Action.REPLACE_SECRET,
-        name,
-        secret,
-        List.of(),
-        Quotas.NONE);
+  public ChangeResult rotateSecret(String name, Secret secret) {
+    return applyChange(Action.ADD_SECRET, name, secret, List.of(), Quotas.NONE);
   }
 
   @Override

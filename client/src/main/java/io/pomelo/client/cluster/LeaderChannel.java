@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests to the leader of one Raft group.
@@ -53,6 +54,9 @@ public final class LeaderChannel {
   private long lastProgressNanos;
   private long nextProbeNanos;
   private long failedProbeCount;
+
+  /** Set while the replicas refuse the credential, which is then why no leader is found. */
+  private @Nullable RequestException authenticationFailure;
 
   LeaderChannel(
       ClientRuntime runtime,
@@ -95,11 +99,13 @@ public final class LeaderChannel {
       runtime.execute(
           () ->
               callback.onFailure(
-                  new RequestException(
-                      ErrorCode.NOT_LEADER,
-                      group
-                          + " has no reachable leader: an election is running or a majority is unreachable",
-                      false)));
+                  authenticationFailure != null
+                      ? authenticationFailure
+                      : new RequestException(
+                          ErrorCode.NOT_LEADER,
+                          group
+                              + " has no reachable leader: an election is running or a majority is unreachable",
+                          false)));
       return;
     }
     if (attempts.isEmpty()) {
@@ -143,13 +149,21 @@ public final class LeaderChannel {
             PROBE_TIMEOUT,
             Callback.of(
                 status -> handleStatus(nodeId, status, nowNanos),
-                failure -> probedNodeIds.remove(nodeId)));
+                failure -> handleProbeFailure(nodeId, failure)));
       }
+    }
+  }
+
+  private void handleProbeFailure(int nodeId, RequestException failure) {
+    probedNodeIds.remove(nodeId);
+    if (failure.getErrorCode() == ErrorCode.UNAUTHENTICATED) {
+      authenticationFailure = failure;
     }
   }
 
   private void handleStatus(int nodeId, NodeStatus status, long sentAtNanos) {
     probedNodeIds.remove(nodeId);
+    authenticationFailure = null;
     ReplicaSummary replica = group.findReplica(status);
     // Another cluster at the same address would misinterpret this client's queue and session ids.
     if (replica == null

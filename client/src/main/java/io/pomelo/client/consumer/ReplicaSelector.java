@@ -27,6 +27,7 @@ final class ReplicaSelector {
   private static final long AVOIDANCE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final ClusterClient cluster;
+  private final StopListener stopListener;
   private final Clock clock;
   private final int groupId;
   private final boolean prefersLeader;
@@ -39,6 +40,7 @@ final class ReplicaSelector {
 
   ReplicaSelector(ConsumerContext context, int groupId) {
     this.cluster = context.cluster();
+    this.stopListener = context.stopListener();
     this.clock = context.getClock();
     this.groupId = groupId;
     this.prefersLeader = context.options().readFromLeader();
@@ -115,7 +117,11 @@ final class ReplicaSelector {
             Callback.of(
                 callback::onResponse,
                 failure -> {
-                  if (failure.getErrorCode() != ErrorCode.OVERLOADED) {
+                  ErrorCode errorCode = failure.getErrorCode();
+                  if (errorCode == ErrorCode.PERMISSION_DENIED
+                      || errorCode == ErrorCode.UNAUTHENTICATED) {
+                    stopListener.onStopRequested(failure);
+                  } else if (errorCode != ErrorCode.OVERLOADED) {
                     reportFailure(nodeId);
                   }
                   callback.onFailure(failure);

@@ -47,7 +47,8 @@ class FrameFuzzTest {
     channel.freezeTime();
     ClientChannel connection =
         new ClientChannel(
-            channel, null,
+            channel,
+            null,
             new ByteBudget(BUDGET_BYTES),
             replicaTasks::add,
             unflushed -> replicaTasks.add(() -> unflushed.takeWriteTask().run()));

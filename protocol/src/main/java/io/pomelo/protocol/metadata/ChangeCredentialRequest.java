@@ -28,8 +28,6 @@ public record ChangeCredentialRequest(
     REVOKE,
     /** Changes {@code quotas}. */
     SET_QUOTAS,
-    /** Replaces all secrets with {@code secret}. */
-    REPLACE_SECRET,
     /** Adds {@code secret}, and keeps the current one valid as the previous secret. */
     ADD_SECRET,
     REMOVE_PREVIOUS_SECRET,

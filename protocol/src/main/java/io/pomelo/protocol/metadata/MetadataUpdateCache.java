@@ -3,7 +3,9 @@ package io.pomelo.protocol.metadata;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.Encodable;
-import org.jspecify.annotations.Nullable;
+import io.pomelo.protocol.security.Principal;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Encodes an update once for all who ask for it: after a change every group leader needs the same
@@ -18,31 +20,26 @@ public final class MetadataUpdateCache {
     }
   }
 
-  private @Nullable EncodedUpdate image;
-  private @Nullable EncodedUpdate delta;
+  private record Slot(boolean isForNode, boolean isImage) {}
+
+  private final Map<Slot, EncodedUpdate> updates = new HashMap<>();
 
   /**
-   * Returns the equivalent of {@link ClusterMetadata#getUpdateSince}, for the versions of one
+   * Returns the equivalent of {@link ClusterMetadata#getUpdateFor}, for the versions of one
    * cluster.
    */
-  public Encodable getUpdateSince(ClusterMetadata metadata, long knownVersion) {
-    if (knownVersion == 0) {
-      image = refreshUpdate(image, metadata, knownVersion);
-      return image;
-    }
-    delta = refreshUpdate(delta, metadata, knownVersion);
-    return delta;
-  }
-
-  private static EncodedUpdate refreshUpdate(
-      @Nullable EncodedUpdate cached, ClusterMetadata metadata, long knownVersion) {
+  public Encodable getUpdateFor(Principal recipient, ClusterMetadata metadata, long knownVersion) {
+    Slot slot = new Slot(recipient.isNode(), knownVersion == 0);
+    EncodedUpdate cached = updates.get(slot);
     if (cached != null
         && cached.knownVersion() == knownVersion
         && cached.metadata().equals(metadata)) {
       return cached;
     }
     ByteBuf bytes = Unpooled.buffer();
-    metadata.getUpdateSince(knownVersion).encode(bytes);
-    return new EncodedUpdate(knownVersion, metadata, bytes);
+    metadata.getUpdateFor(recipient, knownVersion).encode(bytes);
+    EncodedUpdate update = new EncodedUpdate(knownVersion, metadata, bytes);
+    updates.put(slot, update);
+    return update;
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.security.Principal;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -22,16 +23,16 @@ class MetadataUpdateCacheTest {
               "topic-" + topicId,
               TopicConfig.DEFAULT,
               List.of(new QueueRange(0, topicId, 1, HashRange.ALL)));
-      Encodable image = cache.getUpdateSince(metadata, 0);
+      Encodable image = cache.getUpdateFor(Principal.NODE, metadata, 0);
       for (long knownVersion : new long[] {1, 0, 2, 1}) {
-        Encodable update = cache.getUpdateSince(metadata, knownVersion);
+        Encodable update = cache.getUpdateFor(Principal.NODE, metadata, knownVersion);
         ByteBuf encoded = Unpooled.buffer();
         update.encode(encoded);
 
         assertThat(MetadataUpdate.decode(encoded)).isEqualTo(metadata.getUpdateSince(knownVersion));
-        assertThat(cache.getUpdateSince(metadata, knownVersion)).isSameAs(update);
+        assertThat(cache.getUpdateFor(Principal.NODE, metadata, knownVersion)).isSameAs(update);
       }
-      assertThat(cache.getUpdateSince(metadata, 0)).isSameAs(image);
+      assertThat(cache.getUpdateFor(Principal.NODE, metadata, 0)).isSameAs(image);
     }
   }
 }

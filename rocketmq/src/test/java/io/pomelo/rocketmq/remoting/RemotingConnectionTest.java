@@ -80,7 +80,7 @@ class RemotingConnectionTest {
   private EmbeddedChannel openChannel() {
     EmbeddedChannel channel = new EmbeddedChannel();
     channel.freezeTime();
-    RemotingConnection.serveChannel(channel, budgets, dispatcher);
+    RemotingConnection.serveChannel(channel, null, budgets, dispatcher);
     channels.add(channel);
     return channel;
   }

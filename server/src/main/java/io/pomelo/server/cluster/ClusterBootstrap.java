@@ -36,13 +36,15 @@ public final class ClusterBootstrap {
   private ClusterBootstrap() {}
 
   /** Bootstraps the running nodes whose client addresses are {@code addresses}; all must answer. */
-  public static Result bootstrapCluster(Collection<HostPort> addresses) throws IOException {
+  public static Result bootstrapCluster(NodeConnector connector, Collection<HostPort> addresses)
+      throws IOException {
     Map<HostPort, NodeStatus> statuses = new ConcurrentHashMap<>();
     ConcurrentTasks.runForEach(
         addresses,
         address ->
             statuses.put(
-                address, new NodeClient(address).fetchStatus(false, NodeClient.BOOTSTRAP_TIMEOUT)));
+                address,
+                connector.createClient(address).fetchStatus(false, NodeClient.BOOTSTRAP_TIMEOUT)));
     List<HostPort> members =
         statuses.entrySet().stream()
             .filter(entry -> entry.getValue().clusterId() != null)
@@ -53,45 +55,51 @@ public final class ClusterBootstrap {
     if (members.isEmpty()) {
       BootstrapPlan proposedPlan =
           createPlan(statuses.values().stream().map(NodeStatus::node).toList());
-      plan = proposePlan(proposedPlan);
+      plan = proposePlan(connector, proposedPlan);
       created = plan.equals(proposedPlan);
     } else {
-      BootstrapPlan existingPlan = NodeClient.fetchPlan(members, NodeClient.BOOTSTRAP_TIMEOUT);
+      BootstrapPlan existingPlan = connector.fetchPlan(members, NodeClient.BOOTSTRAP_TIMEOUT);
       // Fails, before any empty node is changed, if the members belong to different clusters.
       ConcurrentTasks.runForEach(
-          members, address -> new NodeClient(address).sendPlan(existingPlan));
+          members, address -> connector.createClient(address).sendPlan(existingPlan));
       plan =
           GroupRegistration.registerGroups(
+              connector,
               existingPlan,
               statuses.values().stream()
                   .filter(status -> status.clusterId() == null)
                   .map(NodeStatus::node)
                   .toList());
     }
-    ConcurrentTasks.runForEach(addresses, address -> new NodeClient(address).sendPlan(plan));
+    ConcurrentTasks.runForEach(
+        addresses, address -> connector.createClient(address).sendPlan(plan));
     return new Result(plan, created);
   }
 
   /**
    * Creates the groups of the running nodes at {@code addresses} in the cluster of {@code servers}.
    */
-  public static void addGroups(Collection<HostPort> servers, Collection<HostPort> addresses)
+  public static void addGroups(
+      NodeConnector connector, Collection<HostPort> servers, Collection<HostPort> addresses)
       throws IOException {
-    BootstrapPlan knownPlan = NodeClient.fetchPlan(servers, NodeClient.STATUS_TIMEOUT);
+    BootstrapPlan knownPlan = connector.fetchPlan(servers, NodeClient.STATUS_TIMEOUT);
     List<NodeDescriptor> emptyNodes = new ArrayList<>();
     for (HostPort address : addresses) {
-      NodeStatus status = new NodeClient(address).fetchStatus(false, NodeClient.BOOTSTRAP_TIMEOUT);
+      NodeStatus status =
+          connector.createClient(address).fetchStatus(false, NodeClient.BOOTSTRAP_TIMEOUT);
       if (status.clusterId() == null) {
         emptyNodes.add(status.node());
       }
     }
-    BootstrapPlan plan = GroupRegistration.registerGroups(knownPlan, emptyNodes);
-    ConcurrentTasks.runForEach(addresses, address -> new NodeClient(address).sendPlan(plan));
+    BootstrapPlan plan = GroupRegistration.registerGroups(connector, knownPlan, emptyNodes);
+    ConcurrentTasks.runForEach(
+        addresses, address -> connector.createClient(address).sendPlan(plan));
   }
 
   /** Returns the plan that the first node accepted, which decides between concurrent bootstraps. */
-  static BootstrapPlan proposePlan(BootstrapPlan plan) throws IOException {
-    NodeClient firstNode = new NodeClient(HostPort.parse(plan.nodes().getFirst().clientAddress()));
+  static BootstrapPlan proposePlan(NodeConnector connector, BootstrapPlan plan) throws IOException {
+    NodeClient firstNode =
+        connector.createClient(HostPort.parse(plan.nodes().getFirst().clientAddress()));
     try {
       firstNode.sendPlan(plan);
       return plan;

@@ -53,7 +53,9 @@ public final class ClusterExtension {
     for (int nodeId = firstNodeId; nodeId < endNodeId; nodeId++) {
       directory.addNode(nodeId, added.get(nodeId - firstNodeId));
     }
-    return directory.readConfigs().subList(firstNodeId, endNodeId);
+    List<NodeConfig> addedConfigs = directory.readConfigs().subList(firstNodeId, endNodeId);
+    new ClusterSecurity(directory).secureAddedNodes(addedConfigs);
+    return addedConfigs;
   }
 
   private static String selectHost(List<String> hosts, List<NodeConfig> configs, int groupId) {

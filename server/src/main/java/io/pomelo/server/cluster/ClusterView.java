@@ -22,32 +22,36 @@ import java.util.concurrent.ConcurrentHashMap;
  *
  * @param reports by node id; a node that did not answer has none
  */
-public record ClusterView(BootstrapPlan plan, Map<Integer, NodeHealth> reports) {
+public record ClusterView(
+    NodeConnector connector, BootstrapPlan plan, Map<Integer, NodeHealth> reports) {
   /** Stands for the controller wherever a group id is expected. */
   public static final int CONTROLLER = -1;
 
   /** Queries every node of the cluster that one of {@code servers} belongs to. */
-  public static ClusterView fetchView(Collection<HostPort> servers) throws IOException {
-    BootstrapPlan plan = NodeClient.fetchPlan(servers, NodeClient.STATUS_TIMEOUT);
-    return fetchReports(plan, plan.topology().nodes());
+  public static ClusterView fetchView(NodeConnector connector, Collection<HostPort> servers)
+      throws IOException {
+    BootstrapPlan plan = connector.fetchPlan(servers, NodeClient.STATUS_TIMEOUT);
+    return fetchReports(connector, plan, plan.topology().nodes());
   }
 
-  private static ClusterView fetchReports(BootstrapPlan plan, List<NodeMetadata> nodes) {
+  private static ClusterView fetchReports(
+      NodeConnector connector, BootstrapPlan plan, List<NodeMetadata> nodes) {
     Map<Integer, NodeHealth> reports = new ConcurrentHashMap<>();
     ConcurrentTasks.tryForEach(
         nodes,
         node -> {
-          NodeHealth report = createClient(node).fetchHealth();
+          NodeHealth report =
+              connector.createClient(HostPort.parse(node.clientAddress())).fetchHealth();
           UUID clusterId = report.status().clusterId();
           if (clusterId == null || clusterId.equals(plan.clusterId())) {
             reports.put(node.nodeId(), report);
           }
         });
-    return new ClusterView(plan, reports);
+    return new ClusterView(connector, plan, reports);
   }
 
-  static NodeClient createClient(NodeMetadata node) {
-    return new NodeClient(HostPort.parse(node.clientAddress()));
+  NodeClient createClient(NodeMetadata node) {
+    return connector.createClient(HostPort.parse(node.clientAddress()));
   }
 
   static String describeGroup(int groupId) {
@@ -56,7 +60,7 @@ public record ClusterView(BootstrapPlan plan, Map<Integer, NodeHealth> reports) 
 
   /** Returns a new view that has reports of one group's nodes only. */
   ClusterView fetchGroup(int groupId) {
-    return fetchReports(plan, listMembers(groupId));
+    return fetchReports(connector, plan, listMembers(groupId));
   }
 
   public NodeMetadata getNode(int nodeId) {

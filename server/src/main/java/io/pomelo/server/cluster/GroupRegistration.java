@@ -27,7 +27,8 @@ final class GroupRegistration {
    * Adds the groups of those {@code emptyNodes} that the cluster lacks, and returns a plan that has
    * them.
    */
-  static BootstrapPlan registerGroups(BootstrapPlan knownPlan, List<NodeDescriptor> emptyNodes)
+  static BootstrapPlan registerGroups(
+      NodeConnector connector, BootstrapPlan knownPlan, List<NodeDescriptor> emptyNodes)
       throws IOException {
     if (groupUnknownNodes(knownPlan, emptyNodes).isEmpty()) {
       return knownPlan;
@@ -37,7 +38,7 @@ final class GroupRegistration {
     Retries.runWithRetries(
         CONTROLLER_TIMEOUT,
         () -> {
-          NodeClient leader = findControllerLeader(knownPlan);
+          NodeClient leader = findControllerLeader(connector, knownPlan);
           Collection<List<NodeDescriptor>> groups =
               groupUnknownNodes(fetchPlan(leader), emptyNodes);
           groups.forEach(ClusterBootstrap::checkGroup);
@@ -54,13 +55,13 @@ final class GroupRegistration {
     return Objects.requireNonNull(plan.get());
   }
 
-  private static NodeClient findControllerLeader(BootstrapPlan plan) throws IOException {
-    ClusterView view = new ClusterView(plan, Map.of()).fetchGroup(ClusterView.CONTROLLER);
-    return ClusterView.createClient(view.getLeader(ClusterView.CONTROLLER));
+  private static NodeClient findControllerLeader(NodeConnector connector, BootstrapPlan plan) throws IOException {
+    ClusterView view = new ClusterView(connector, plan, Map.of()).fetchGroup(ClusterView.CONTROLLER);
+    return view.createClient(view.getLeader(ClusterView.CONTROLLER));
   }
 
   private static BootstrapPlan fetchPlan(NodeClient node) throws IOException {
-    return NodeClient.fetchPlan(List.of(node.address()), NodeClient.STATUS_TIMEOUT);
+    return node.connector().fetchPlan(List.of(node.address()), NodeClient.STATUS_TIMEOUT);
   }
 
   private static Collection<List<NodeDescriptor>> groupUnknownNodes(

@@ -57,7 +57,7 @@ public record LeadershipTransfers(ClusterView view, Duration timeout) {
           // The target's answer shows that it serves, and stops it from passing the leadership on.
           for (NodeMetadata receiver :
               List.of(view.fetchGroup(groupId).getLeader(groupId), target)) {
-            ClusterView.createClient(receiver)
+            view.createClient(receiver)
                 .sendRequest(FrameType.TRANSFER_LEADERSHIP, request, NodeClient.STATUS_TIMEOUT);
           }
         });

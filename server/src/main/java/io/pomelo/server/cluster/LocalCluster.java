@@ -49,6 +49,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private final ClusterDirectory directory;
   private final boolean detached;
+  private final NodeConnector connector;
   private final List<NodeConfig> configs;
   private final List<LocalNode> nodes;
 
@@ -56,6 +57,7 @@ public final class LocalCluster implements AutoCloseable {
     this.directory = directory;
     this.detached = detached;
     this.configs = new CopyOnWriteArrayList<>(directory.readConfigs());
+    this.connector = new ClusterSecurity(directory).createConnector(configs);
     this.nodes = new CopyOnWriteArrayList<>(listNodes(directory));
   }
 
@@ -198,7 +200,7 @@ public final class LocalCluster implements AutoCloseable {
               + " runs on several machines; pass --hosts, and then --nodes");
     }
     Topology topology =
-        NodeClient.fetchPlan(listAddresses(listNodeIds()), NodeClient.STATUS_TIMEOUT).topology();
+        connector.fetchPlan(listAddresses(listNodeIds()), NodeClient.STATUS_TIMEOUT).topology();
     int lastCreatedId =
         configs.stream()
             .filter(
@@ -227,7 +229,7 @@ public final class LocalCluster implements AutoCloseable {
   public void createGroups(List<Integer> nodeIds) throws IOException, InterruptedException {
     checkNoOtherCluster();
     startProcesses(nodeIds);
-    ClusterBootstrap.addGroups(listAddresses(listNodeIds()), listAddresses(nodeIds));
+    ClusterBootstrap.addGroups(connector, listAddresses(listNodeIds()), listAddresses(nodeIds));
     for (int groupId :
         nodeIds.stream().map(nodeId -> configs.get(nodeId).groupId()).distinct().toList()) {
       awaitLeader(groupId);
@@ -255,8 +257,8 @@ public final class LocalCluster implements AutoCloseable {
   private void retireRemovedGroups(int controllerLeaderId, Collection<NodeStatus> statuses)
       throws IOException {
     Topology topology =
-        NodeClient.fetchPlan(
-                listAddresses(List.of(controllerLeaderId)), NodeClient.BOOTSTRAP_TIMEOUT)
+        connector
+            .fetchPlan(listAddresses(List.of(controllerLeaderId)), NodeClient.BOOTSTRAP_TIMEOUT)
             .topology();
     for (NodeStatus status : statuses) {
       if (status.clusterId() != null && topology.findNode(status.node().nodeId()) == null) {
@@ -395,7 +397,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void bootstrapCluster() throws IOException {
-    ClusterBootstrap.bootstrapCluster(listAddresses(listNodeIds()));
+    ClusterBootstrap.bootstrapCluster(connector, listAddresses(listNodeIds()));
   }
 
   private Map<Integer, NodeStatus> fetchStatuses(List<Integer> nodeIds) {
@@ -404,7 +406,7 @@ public final class LocalCluster implements AutoCloseable {
         nodeIds,
         nodeId -> {
           NodeConfig config = configs.get(nodeId);
-          NodeStatus status = new NodeClient(config.clientAddress()).fetchStatus(false);
+          NodeStatus status = connector.createClient(config.clientAddress()).fetchStatus(false);
           if (isOwnNode(config, status)) {
             statuses.put(nodeId, status);
           }
@@ -413,7 +415,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void checkNoOtherCluster() throws IOException {
-    Map<HostPort, NodeStatus> statuses = NodeClient.fetchStatuses(listAddresses(listNodeIds()));
+    Map<HostPort, NodeStatus> statuses = connector.fetchStatuses(listAddresses(listNodeIds()));
     for (NodeConfig config : configs) {
       NodeStatus status = statuses.get(config.clientAddress());
       if (status != null && !isOwnNode(config, status)) {

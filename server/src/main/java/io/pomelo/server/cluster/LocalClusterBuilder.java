@@ -27,6 +27,7 @@ public final class LocalClusterBuilder {
   private @Nullable Integer pinnedCpuCount;
   private @Nullable List<String> jvmOptions;
   private boolean detached;
+  private boolean secure;
 
   LocalClusterBuilder(Path directory) {
     this.directory = new ClusterDirectory(directory);
@@ -83,6 +84,12 @@ public final class LocalClusterBuilder {
     return this;
   }
 
+  /** Makes the nodes require TLS and credentials; see {@link ClusterSecurity}. */
+  public LocalClusterBuilder secure() {
+    this.secure = true;
+    return this;
+  }
+
   /** Lets the nodes outlive this JVM. Otherwise they stop within seconds of its exit. */
   public LocalClusterBuilder detached() {
     this.detached = true;
@@ -109,7 +116,20 @@ public final class LocalClusterBuilder {
     if (pinnedCpuCount != null || jvmOptions != null) {
       updateLaunchOptions();
     }
+    if (secure) {
+      checkNoUnsecuredProcess();
+      new ClusterSecurity(directory).secureNodes(false);
+    }
     return new LocalCluster(directory, detached);
+  }
+
+  private void checkNoUnsecuredProcess() throws IOException {
+    if (directory.readConfigs().getLast().security().directory() == null
+        && LocalCluster.listNodes(directory).stream()
+            .anyMatch(node -> node.findProcess().isPresent())) {
+      throw new ConfigurationException(
+          "the cluster in " + directory.path() + " runs without security; stop it first");
+    }
   }
 
   private List<Settings> createSettings(int newGroupCount) throws IOException {

@@ -14,20 +14,16 @@ import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.NodeHealth;
 import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.protocol.node.NodeStatusRequest;
+import io.pomelo.protocol.security.AuthenticateRequest;
 import io.pomelo.server.config.HostPort;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** Blocking requests to one node, which work before it has a cluster or any metadata. */
-public record NodeClient(HostPort address) {
+public record NodeClient(NodeConnector connector, HostPort address) {
   /** A node that is silent for this long is reported as down. */
   static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
 
@@ -52,46 +48,31 @@ public record NodeClient(HostPort address) {
     sendRequest(FrameType.BOOTSTRAP, plan, BOOTSTRAP_TIMEOUT);
   }
 
-  /** Queries all nodes concurrently. The result omits those that do not answer. */
-  public static Map<HostPort, NodeStatus> fetchStatuses(Collection<HostPort> addresses) {
-    Map<HostPort, NodeStatus> statuses = new ConcurrentHashMap<>();
-    ConcurrentTasks.tryForEach(
-        addresses, address -> statuses.put(address, new NodeClient(address).fetchStatus(false)));
-    return statuses;
-  }
-
-  /** Returns the plan of the first node that has one. */
-  static BootstrapPlan fetchPlan(Collection<HostPort> addresses, Duration timeout)
-      throws IOException {
-    List<String> failures = new ArrayList<>();
-    for (HostPort address : addresses) {
-      try {
-        BootstrapPlan plan = new NodeClient(address).fetchStatus(true, timeout).plan();
-        if (plan != null) {
-          return plan;
-        }
-        failures.add(address + ": the node is not bootstrapped; run 'pomelo cluster bootstrap'");
-      } catch (IOException e) {
-        failures.add(String.valueOf(e.getMessage()));
-      }
-    }
-    throw new IOException(String.join("; ", failures));
-  }
-
   ByteBuf sendRequest(FrameType type, Encodable body, Duration timeout) throws IOException {
     try (Socket socket = new Socket()) {
       socket.connect(address.resolveAddress(), (int) STATUS_TIMEOUT.toMillis());
       socket.setSoTimeout((int) timeout.toMillis());
-      ByteBuf request = Frames.encodeFrame(new UnpooledByteBufAllocator(false), type, 1, body);
-      byte[] requestBytes = ByteBufUtil.getBytes(request);
-      request.release();
-      socket.getOutputStream().write(requestBytes);
-      return readResponse(new DataInputStream(socket.getInputStream()));
+      socket.setTcpNoDelay(true);
+      Socket connection = connector.secureSocket(socket, address);
+      AuthenticateRequest authentication = connector.getAuthentication();
+      if (authentication != null) {
+        exchangeFrames(connection, FrameType.AUTHENTICATE, authentication);
+      }
+      return exchangeFrames(connection, type, body);
     } catch (EOFException e) {
       throw new IOException(address + ": connection closed before the response to " + type, e);
     } catch (IOException | PomeloException e) {
       throw new IOException(address + ": " + e.getMessage(), e);
     }
+  }
+
+  private static ByteBuf exchangeFrames(Socket socket, FrameType type, Encodable body)
+      throws IOException {
+    ByteBuf request = Frames.encodeFrame(new UnpooledByteBufAllocator(false), type, 1, body);
+    byte[] requestBytes = ByteBufUtil.getBytes(request);
+    request.release();
+    socket.getOutputStream().write(requestBytes);
+    return readResponse(new DataInputStream(socket.getInputStream()));
   }
 
   private static ByteBuf readResponse(DataInputStream input) throws IOException {

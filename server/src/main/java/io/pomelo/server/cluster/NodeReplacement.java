@@ -40,7 +40,7 @@ public final class NodeReplacement {
   public static NodeReplacement prepareReplacement(ClusterView view, int nodeId, HostPort address)
       throws IOException {
     int groupId = view.getNode(nodeId).groupId();
-    NodeStatus status = new NodeClient(address).fetchStatus(false);
+    NodeStatus status = view.connector().createClient(address).fetchStatus(false);
     NodeMetadata newNode = status.node().toMetadata();
     if (newNode.nodeId() != nodeId || newNode.groupId() != groupId) {
       throw newRefusal(
@@ -65,11 +65,11 @@ public final class NodeReplacement {
       Retries.runWithRetries(
           CONTROLLER_TIMEOUT,
           () ->
-              ClusterView.createClient(
+              view.createClient(
                       view.fetchGroup(ClusterView.CONTROLLER).getLeader(ClusterView.CONTROLLER))
                   .sendRequest(FrameType.UPDATE_NODE, request, NodeClient.STATUS_TIMEOUT));
     }
-    NodeClient client = ClusterView.createClient(newNode);
+    NodeClient client = view.createClient(newNode);
     Retries.runWithRetries(timeout, () -> checkVoting(client.fetchHealth()));
     return NodeState.fromStatus(client.fetchStatus(false));
   }

@@ -34,10 +34,11 @@ public record NodeState(
     @Nullable NodeRole controllerRole) {
 
   /** Returns the state of every node of the cluster that one of {@code servers} belongs to. */
-  public static List<NodeState> fetchAll(Collection<HostPort> servers) throws IOException {
-    BootstrapPlan plan = NodeClient.fetchPlan(servers, NodeClient.STATUS_TIMEOUT);
+  public static List<NodeState> fetchAll(NodeConnector connector, Collection<HostPort> servers)
+      throws IOException {
+    BootstrapPlan plan = connector.fetchPlan(servers, NodeClient.STATUS_TIMEOUT);
     Map<HostPort, NodeStatus> statuses =
-        NodeClient.fetchStatuses(
+        connector.fetchStatuses(
             plan.topology().nodes().stream()
                 .map(node -> HostPort.parse(node.clientAddress()))
                 .toList());

@@ -91,11 +91,17 @@ public final class RequestAuthorizer {
           this::denyRequest;
       case AUTHENTICATE, CHECK_TRANSACTIONS, ASSIGNMENT_CHANGED, DELIVER, STREAM_CLOSED ->
           this::denyRequest;
-      case BOOTSTRAP, UPDATE_NODE, ADD_GROUP, REBALANCE, SET_GROUP_STATUS, LIST_CREDENTIALS ->
+      case BOOTSTRAP,
+          TRANSFER_LEADERSHIP,
+          UPDATE_NODE,
+          ADD_GROUP,
+          REBALANCE,
+          SET_GROUP_STATUS,
+          LIST_CREDENTIALS ->
           () -> principal.checkPermission(ADMIN);
       case CHANGE_CREDENTIAL ->
           checkBody(ChangeCredentialRequest::decode, this::checkCredentialChange);
-      case DESCRIBE_GROWTH, LIST_TRANSACTIONS, COUNT_TIMERS ->
+      case GET_NODE_HEALTH, DESCRIBE_GROWTH, LIST_TRANSACTIONS, COUNT_TIMERS ->
           () -> principal.checkPermission(MONITOR);
       case GET_NODE_STATUS -> checkBody(NodeStatusRequest::decode, this::checkNodeStatus);
 
@@ -171,6 +177,12 @@ public final class RequestAuthorizer {
 
   private void checkCredentialChange(ChangeCredentialRequest change) {
     principal.checkPermission(ADMIN);
+    // Such a change would close the connection that its response needs.
+    if (change.name().equals(principal.getName())
+        && (change.action() == ChangeCredentialRequest.Action.DELETE
+            || change.action() == ChangeCredentialRequest.Action.REVOKE)) {
+      throw principal.newDenial("cannot delete itself or revoke its own permissions");
+    }
     LOGGER.info(
         "Credential '{}' at {} requests {} of credential '{}' {}",
         principal.getName(),

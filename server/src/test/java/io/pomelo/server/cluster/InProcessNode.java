@@ -37,7 +37,7 @@ final class InProcessNode implements AutoCloseable {
             .set(Setting.MEMORY_BUDGET, "256MiB")
             .set(Setting.DISK_BUDGET, "256MiB")
             .set(Setting.THREAD_COUNT, 1);
-    client = new NodeClient(NodeConfig.parse(settings).clientAddress());
+    client = NodeConnector.UNSECURED.createClient(NodeConfig.parse(settings).clientAddress());
   }
 
   void start() throws IOException {

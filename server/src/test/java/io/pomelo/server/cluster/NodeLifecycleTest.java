@@ -68,8 +68,10 @@ class NodeLifecycleTest {
     }
     BootstrapPlan plan = ClusterBootstrap.createPlan(descriptors);
     // Group 3 hosts no controller replica, so none of its peers passes the plan to it.
-    assertThat(ClusterBootstrap.proposePlan(plan)).isEqualTo(plan);
-    assertThat(ClusterBootstrap.proposePlan(ClusterBootstrap.createPlan(descriptors)))
+    assertThat(ClusterBootstrap.proposePlan(NodeConnector.UNSECURED, plan)).isEqualTo(plan);
+    assertThat(
+            ClusterBootstrap.proposePlan(
+                NodeConnector.UNSECURED, ClusterBootstrap.createPlan(descriptors)))
         .as("the plan of a concurrent bootstrap")
         .isEqualTo(plan);
 
@@ -206,7 +208,7 @@ class NodeLifecycleTest {
   private static ClusterBootstrap.Result bootstrapNodes(List<InProcessNode> nodes)
       throws IOException {
     return ClusterBootstrap.bootstrapCluster(
-        nodes.stream().map(node -> node.client.address()).toList());
+        NodeConnector.UNSECURED, nodes.stream().map(node -> node.client.address()).toList());
   }
 
   private static void createTopic(List<InProcessNode> nodes, String name) {

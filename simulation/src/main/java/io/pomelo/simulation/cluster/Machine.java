@@ -7,6 +7,7 @@ import io.pomelo.server.config.Budgets;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.IoOptions;
 import io.pomelo.server.config.NodeConfig;
+import io.pomelo.server.config.SecurityOptions;
 import io.pomelo.simulation.kernel.HostClock;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.RecoveryPath;
@@ -50,7 +51,8 @@ public final class Machine implements SimulatedProcess.Observer {
             null,
             new Budgets(options.memoryBudgetBytes(), options.diskBudgetBytes(), 1),
             settings.limits().brokerReplica().scrub(),
-            IoOptions.DEFAULT);
+            IoOptions.DEFAULT,
+            SecurityOptions.DEFAULT);
     host = new Host(kernel, name, settings.maxNetworkLatencyNanos());
     clock = new HostClock(kernel);
     disk =

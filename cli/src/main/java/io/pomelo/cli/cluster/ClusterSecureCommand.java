@@ -1,0 +1,63 @@
+package io.pomelo.cli.cluster;
+
+import io.pomelo.cli.ForceOption;
+import io.pomelo.cli.OutputOption;
+import io.pomelo.server.cluster.ClusterDirectory;
+import io.pomelo.server.cluster.ClusterSecurity;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "secure",
+    description = {
+      "Write the certificates that a cluster directory's nodes need.",
+      "It secures an unsecured cluster, follows a changed advertised-host, and renews certificates that expire within 90 days. Repeating the command is safe."
+    })
+final class ClusterSecureCommand implements Callable<Integer> {
+  record NodeRow(int nodeId, String securityDirectory) {}
+
+  @Mixin private final OutputOption output = new OutputOption();
+  @Mixin private final ForceOption force = new ForceOption();
+
+  @Option(
+      names = "--directory",
+      required = true,
+      paramLabel = "DIRECTORY",
+      description = "A directory written by 'cluster start' or 'cluster init'.")
+  private Path directory = Path.of("");
+
+  @Option(
+      names = "--rotate-admin",
+      description = "Also replace the secret of the admin credential.")
+  private boolean rotateAdminSecret;
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterSecurity security = new ClusterSecurity(new ClusterDirectory(directory));
+    if (rotateAdminSecret) {
+      force.requireConfirmation(
+          "Replace the secret in "
+              + security.getAdminFile()
+              + "? It works once the nodes have their new files.");
+    }
+    List<Integer> nodeIds = security.secureNodes(rotateAdminSecret);
+    output.printRows(
+        "changed_nodes",
+        nodeIds.stream()
+            .map(nodeId -> new NodeRow(nodeId, security.getSecurityDirectory(nodeId).toString()))
+            .toList());
+    output
+        .getErr()
+        .println(
+            nodeIds.isEmpty()
+                ? "All files are up to date."
+                : "Copy these nodes' files to their hosts. A secured node loads them by itself; an unsecured one needs a restart.");
+    return ExitCode.OK;
+  }
+}
