@@ -55,8 +55,10 @@ final class GroupRegistration {
     return Objects.requireNonNull(plan.get());
   }
 
-  private static NodeClient findControllerLeader(NodeConnector connector, BootstrapPlan plan) throws IOException {
-    ClusterView view = new ClusterView(connector, plan, Map.of()).fetchGroup(ClusterView.CONTROLLER);
+  private static NodeClient findControllerLeader(NodeConnector connector, BootstrapPlan plan)
+      throws IOException {
+    ClusterView view =
+        new ClusterView(connector, plan, Map.of()).fetchGroup(ClusterView.CONTROLLER);
     return view.createClient(view.getLeader(ClusterView.CONTROLLER));
   }
 
