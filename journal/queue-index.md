@@ -71,6 +71,19 @@ The last three are faster still. They are not used yet, because their effect on 
 runs gave 446, 469 and 431 ns per append without it, and 360, 414 and 416 ns with it. Recovery was 0.85 to 1.6 s against
 0.68 to 1.4 s. That gain did not justify a second buffer that every read must flush.
 
+## Journaled or rewritten tails
+
+One run each of `flash-sale` at 60,000/s, for 10 s after 10 s of warm-up, on a **busy** machine (load average 28 to 30). The rewriting
+variant pins the tails' chunks and encodes them on the background thread.
+
+| Tails | Checkpoint file | Journal | Acknowledgement p50 / p99, ms | Delivery p99, ms |
+|---|---|---|---|---|
+| Journaled (default) | 1.5 MB | 33 MB in 19 s | 2.1 / 12.3 | 13.8 |
+| Rewritten | 24 to 26 MB | None | 3.9 / 15.6 | 16.4 |
+
+With a checkpoint about every 3.5 s, rewriting wrote three times the bytes, although this workload's 10 s retention keeps the tails
+short. With the default retention they would grow to 384 MiB. The latencies are too noisy to rank the two.
+
 ## What limits it
 
 Once the budget is full, a queue is written about once for every 1.5 budgets of appended entries. Syncs per second are
