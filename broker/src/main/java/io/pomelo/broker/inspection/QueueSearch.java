@@ -25,6 +25,12 @@ final class QueueSearch {
   /** A record is assumed to be stored within this time of its creation, retries included. */
   private static final long MAX_SEND_MS = Duration.ofMinutes(1).toMillis();
 
+  /**
+   * A command's timestamp is a lower bound of the majority's time, so it can precede the creation
+   * time of its records even if all clocks agree.
+   */
+  private static final long MAX_TIMESTAMP_LAG_MS = 1000;
+
   private final QueueTable queues;
   private final FindMessagesRequest find;
   private final ResultPage page;
@@ -48,7 +54,7 @@ final class QueueSearch {
     MessageFilter filter = find.filter();
     VisibilityTimeline timeline = queues.getTimeline();
     if (filter.position() == MessageFilter.ANY) {
-      visibleStart = timeline.findPositionByTime(filter.fromMs());
+      visibleStart = timeline.findPositionByTime(filter.fromMs() - MAX_TIMESTAMP_LAG_MS);
       uncertainEnd = filter.fromMs() == 0 ? 0 : timeline.findPositionAfterTime(filter.fromMs());
       recordEnd =
           filter.toMs() > Long.MAX_VALUE - MAX_SEND_MS

@@ -126,6 +126,24 @@ class SearchScenarioTest {
     assertThat(scenario.listLogLines("checksum")).isEmpty();
   }
 
+  /** Each body fills a timeline span, whose timestamp can precede the message's creation time. */
+  @Test
+  void rangeThatStartsAtTheCreationTimeContainsTheMessage() {
+    for (int i = 0; i < 10; i++) {
+      topic.sendBodies("key", List.of("x".repeat(20_000)));
+    }
+
+    assertThat(readAllPages(messages.findMessages(query), 100))
+        .hasSize(10)
+        .allSatisfy(
+            message -> {
+              MessageQuery range = query.withTimeRange(message.createdAtMs(), Long.MAX_VALUE);
+              assertThat(readAllPages(messages.findMessages(range), 100))
+                  .extracting(MessageDetails::messageId)
+                  .contains(message.messageId());
+            });
+  }
+
   @Test
   void timeRangesAndOffsetsByTimeAreExact() {
     List<Long> startTimesMs = new ArrayList<>();
