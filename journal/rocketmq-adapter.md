@@ -52,3 +52,25 @@ Only the chosen options were built.
   happens there. It now enters when a read reaches the end that the leader reported.
 - A Spring scenario took 41 s instead of 18 s. The client had skipped the heartbeat that declares its filter's new version.
   Applying the older filter could skip messages, so the manual recommends a shorter heartbeat interval.
+- `searchOffset` with a message's own store time sometimes skipped it. The search assumed that a command's timestamp is not before
+  its records' creation, but it is only a lower bound of the majority's time. The scan now starts 1 s earlier.
+
+## Speed with stock clients
+
+Each row is one run of `bin/peers series 'rocketmq plain --queues Q --rate R --warm-up W --duration 10s'` on an otherwise idle
+machine: client 5.5.1, unbatched messages of 512 bytes, and three nodes with four cores each. `W` was at least 15 s, or 2 to 3 s for
+the later steps of a 64-queue series. RocketMQ ran as in [peers](../docs/peers.md), with its RocksDB store for 30,000 queues.
+
+| Queues | Messages/s | Acknowledgement p99 of Pomelo, ms | Of RocketMQ, ms |
+|---|---|---|---|
+| 64 | 40,000 | 5.9 | 10.0 |
+| 64 | 60,000 | 6.0 | Not run |
+| 64 | 80,000 | 63.5 | Not run |
+| 64 | 100,000 | 143.1 | Not run |
+| 30,000 | 10,000 | Not run | 2.9 |
+| 30,000 | 20,000 | 2.7 | Not run |
+| 30,000 | 40,000 | 4.0 (9 s measured) | Not run |
+
+Every run kept its rate without a violation. At 80,000 and 100,000 messages/s on Pomelo, the generator's own delay before the
+client call had a p99 of 61 and 140 ms, so those rows do not show whether the adapter or the generator is the limit. Runs of 10 s do
+not establish a sustained rate for either broker.
