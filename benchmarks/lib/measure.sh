@@ -31,6 +31,7 @@ measure_run() {
   begin_measurement "$label" "${@:3}"
   "$pomelo" cluster start --directory "$work_directory/cluster" "${cluster_options[@]}" >/dev/null 2>>"$result.log" ||
     { cat "$result.log" >&2 && exit 1; }
+  if [ -n "${OBSERVE:-}" ]; then start_observer; fi
   local common_options=(--ledger-directory "$work_directory")
   if [ -n "${SHARDS:-}${BACKGROUND_WORKLOAD:-}" ]; then
     common_options+=(--start-at "$((($(date +%s) + ${SET_UP_SECONDS:-30}) * 1000))")
@@ -70,7 +71,7 @@ begin_measurement() {
   "$pomelo" --version >/dev/null # Builds before anything is measured.
   mkdir -p "$RESULT_DIRECTORY" "$DATA_DIRECTORY"
   result=$RESULT_DIRECTORY/${1//[^[:alnum:]._-]/_}
-  rm -f "$result".{json,html,txt,log} "$result"-{shard-*,background*}.*
+  rm -f "$result".{json,html,http,txt,log} "$result"-{shard-*,background*}.*
   work_directory=$(mktemp -d "$DATA_DIRECTORY/pomelo-benchmark-XXXXXX")
   select_options "${@:2}"
   # CLUSTER_OPTIONS is unquoted so that it can hold several options.
@@ -105,6 +106,21 @@ select_options() {
     if [[ $name =~ ^$rate_options$ ]]; then name=$rate_options; fi
     if [[ $name != --* || ! " ${user_options[*]} " =~ \ $name[=\ ] ]]; then options+=("$option"); fi
   done
+}
+
+# Adds the requests of a scraper and an open console, and lists them in RESULT.http.
+start_observer() {
+  local addresses
+  mapfile -t addresses < <("$pomelo" cluster status --directory "$work_directory/cluster" --output json |
+    grep -oP '"http_address":"\K[^"]+')
+  "${generator_prefix[@]}" "$benchmark_directory/observe-nodes" "${addresses[@]}" >"$result.http" &
+  background_pids+=($!)
+}
+
+summarize_observer() {
+  if [ -n "${OBSERVE:-}" ] && [ -f "$result.http" ]; then
+    awk '{ failed += $1 != 200 } END { printf "%d HTTP requests, %d failed; ", NR, failed }' "$result.http"
+  fi
 }
 
 # Usage: start_generator RESULT COMMAND ARGUMENT...
@@ -157,5 +173,5 @@ print_summary() {
   fi
   echo "$1: $figures; $(awk -F, -f "$benchmark_directory/lib/summarize-nodes.awk" \
     -v from_ms="$(read_field "$2" measured_from_ms)" -v duration_s="$(read_field "$2" duration_s)" \
-    "$result.csv"); $("$extra_figures_command" "$2")$verdict"
+    "$result.csv"); $(summarize_observer)$("$extra_figures_command" "$2")$verdict"
 }

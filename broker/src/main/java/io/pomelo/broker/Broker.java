@@ -25,6 +25,7 @@ import io.pomelo.protocol.frame.RequestHandler;
 import io.pomelo.protocol.growth.GroupReport;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.MetadataUpdate;
+import io.pomelo.protocol.metrics.MetricSample;
 import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.raft.machine.Proposer;
 import io.pomelo.raft.machine.ReplicatedLog;
@@ -156,6 +157,11 @@ public final class Broker implements StateMachine, RequestHandler {
     List<HealthIssue> issues = new ArrayList<>();
     components.forEach(component -> component.collectHealthIssues(issues));
     return issues;
+  }
+
+  public void collectMetrics(List<MetricSample> samples) {
+    diskUsage.collectMetrics(samples);
+    components.forEach(component -> component.collectMetrics(samples));
   }
 
   public QueueTable getQueues() {

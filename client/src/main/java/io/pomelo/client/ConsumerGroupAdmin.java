@@ -20,7 +20,13 @@ public interface ConsumerGroupAdmin {
 
   ConsumerGroupDescription describeGroup(String consumerGroup);
 
-  CompletableFuture<ConsumerGroupDescription> describeGroupAsync(String consumerGroup);
+  default CompletableFuture<ConsumerGroupDescription> describeGroupAsync(String consumerGroup) {
+    return describeGroupAsync(consumerGroup, Integer.MAX_VALUE);
+  }
+
+  /** Keeps only the {@code maxQueueCount} queues with the highest lag. The totals include all. */
+  CompletableFuture<ConsumerGroupDescription> describeGroupAsync(
+      String consumerGroup, int maxQueueCount);
 
   /** Computes the new offset of each queue of a subscription, and changes nothing. */
   ResetPlan planReset(String consumerGroup, String topic, ResetTarget target);

@@ -107,6 +107,16 @@ public final class Message {
       return this;
     }
 
+    /** Sets the properties that carry {@code context} to the consumers. */
+    public Builder traceContext(TraceContext context) {
+      property(TraceContext.TRACE_PARENT_PROPERTY, context.traceParent());
+      if (context.traceState().isEmpty()) {
+        properties.remove(TraceContext.TRACE_STATE_PROPERTY);
+        return this;
+      }
+      return property(TraceContext.TRACE_STATE_PROPERTY, context.traceState());
+    }
+
     /** Sets the body without copying it. Do not modify the array until the send has completed. */
     public Builder body(byte[] body) {
       this.body = Objects.requireNonNull(body, "body");

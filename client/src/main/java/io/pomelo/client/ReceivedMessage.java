@@ -2,6 +2,7 @@ package io.pomelo.client;
 
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.Optional;
 
 /** A delivered message. It stays valid after the handler returns. */
 public interface ReceivedMessage {
@@ -17,6 +18,11 @@ public interface ReceivedMessage {
   String getTag();
 
   Map<String, String> getProperties();
+
+  /** Returns the sender's trace context, if the properties contain a valid one. */
+  default Optional<TraceContext> getTraceContext() {
+    return TraceContext.fromProperties(getProperties());
+  }
 
   /** Returns a copy of the body. */
   byte[] getBody();

@@ -220,6 +220,7 @@ final class FakeCluster {
           0,
           "",
           "",
+          "",
           reportedClusterId,
           replica,
           nodeId < 3 ? null : replica,

@@ -2,6 +2,7 @@ package io.pomelo.raft;
 
 import io.pomelo.raft.message.AppendResponse;
 import io.pomelo.raft.message.MessageHeader;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /** What the leader knows about one run of a follower, from its responses. */
@@ -89,6 +90,16 @@ final class FollowerProgress {
 
   long getResponseTimeMs() {
     return responseTimeMs;
+  }
+
+  /** Returns the follower's clock minus the leader's at the last response, if that is recent. */
+  OptionalLong findClockSkewMs() {
+    long ageNanos = node.environment.clock().getMonotonicNanos() - responseTimeNanos;
+    long leaderTimeMs =
+        node.environment.clock().getWallTimeMs() - TimeUnit.NANOSECONDS.toMillis(ageNanos);
+    return ageNanos < CLOCK_READING_LIFETIME_NANOS
+        ? OptionalLong.of(response.wallTimeMs() - leaderTimeMs)
+        : OptionalLong.empty();
   }
 
   /** Returns a time that the follower's clock has passed, or Long.MIN_VALUE if none is recent. */

@@ -2,6 +2,7 @@ package io.pomelo.raft;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.metrics.MetricSample;
 import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.raft.machine.StateMachine;
@@ -84,11 +85,13 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     scrubber = new Scrubber(node, directory);
     scrubber.addMetadataTask(stateLoader.getDirectories()::repairPointer);
     generation = startGeneration(state);
-    LOGGER.info(
-        "{} has applied its log up to position {} of {}",
-        node.name,
-        getAppliedPosition(),
-        node.log.getEndPosition());
+    if (node.log.getEndPosition() > 0) {
+      LOGGER.info(
+          "{} has applied its log up to position {} of {}",
+          node.name,
+          getAppliedPosition(),
+          node.log.getEndPosition());
+    }
     updateRecoveryEnd();
   }
 
@@ -343,6 +346,10 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
         node.log.getDurable().endPosition(),
         node.log.getEndPosition(),
         node.getMembership());
+  }
+
+  public void collectMetrics(List<MetricSample> samples) {
+    ReplicaMetrics.collectMetrics(node, findLeader(), getApplyLagBytes(), samples);
   }
 
   /** Adds the replica's current problems to {@code issues}. */

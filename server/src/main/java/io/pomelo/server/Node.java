@@ -12,6 +12,7 @@ import io.pomelo.server.security.ConnectionLimits;
 import io.pomelo.server.security.NodeSecurity;
 import io.pomelo.server.security.PrivateFiles;
 import io.pomelo.server.transport.ClientListener;
+import io.pomelo.server.transport.HttpListener;
 import io.pomelo.server.transport.NodeConnections;
 import io.pomelo.server.transport.PeerFrameType;
 import io.pomelo.server.transport.PeerNetwork;
@@ -45,6 +46,7 @@ public final class Node implements AutoCloseable {
   private final NodeRouter router;
   private final ClientListener clientListener;
   private final RocketMqListener rocketMqListener;
+  private final HttpListener httpListener;
   private final PeerNetwork peerNetwork;
   private final StorageThreads brokerThreads;
   private final StorageThreads controllerThreads;
@@ -87,6 +89,7 @@ public final class Node implements AutoCloseable {
             config.budgets(), config.io(), replicaThread, router, connectionLimits, security);
     peerNetwork = new PeerNetwork(config.nodeId(), config.io(), replicaThread, router, security);
     rocketMqListener = new RocketMqListener(config, connectionLimits, security);
+    httpListener = new HttpListener(config, new NodeInspector(router, replicaThread), security);
   }
 
   /**
@@ -106,6 +109,7 @@ public final class Node implements AutoCloseable {
       node.clientListener.bindAddress(
           new HostPort(config.listenHost(), config.clientAddress().port()));
       node.rocketMqListener.bindAddress(node.clientListener);
+      node.httpListener.bindAddress(node.clientListener);
     } catch (IOException | RuntimeException e) {
       node.close();
       throw e;
@@ -167,6 +171,7 @@ public final class Node implements AutoCloseable {
     awaitCompletion(CompletableFuture.runAsync(this::closeReplicas, replicaThread), CLOSE_TIMEOUT);
     clientListener.close();
     rocketMqListener.close();
+    httpListener.close();
     replicaThread.close();
     if (security != null) {
       security.close();

@@ -43,6 +43,7 @@ public final class NodeDirectory implements AutoCloseable {
   private final ChecksummedFile planFile;
   private final NodeDescriptor descriptor;
   private final String rocketMqAddress;
+  private final String httpAddress;
 
   private NodeDirectory(NodeConfig config, FileSystem fileSystem, DataDirectory dataDirectory) {
     this.path = config.dataDirectory();
@@ -57,6 +58,7 @@ public final class NodeDirectory implements AutoCloseable {
             config.clientAddress().toString(),
             config.peerAddress().toString());
     this.rocketMqAddress = Objects.toString(config.rocketMqAddress(), "");
+    this.httpAddress = Objects.toString(config.httpAddress(), "");
   }
 
   /** Locks the directory. A new one gets its id from {@code random}. */
@@ -108,6 +110,11 @@ public final class NodeDirectory implements AutoCloseable {
   /** Returns an empty string if the node has no RocketMQ port. */
   String getRocketMqAddress() {
     return rocketMqAddress;
+  }
+
+  /** Returns an empty string if the node has no HTTP port. */
+  String getHttpAddress() {
+    return httpAddress;
   }
 
   /**

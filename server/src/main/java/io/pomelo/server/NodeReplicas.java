@@ -10,6 +10,8 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.metadata.Topology;
+import io.pomelo.protocol.metrics.Metric;
+import io.pomelo.protocol.metrics.MetricSample;
 import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.protocol.node.NodeRole;
 import io.pomelo.protocol.node.ReplicaSummary;
@@ -125,6 +127,17 @@ public final class NodeReplicas {
     findControllerReplica().ifPresent(replica -> replica.collectHealthIssues(issues));
     issues.addAll(getBroker().listHealthIssues());
     return issues;
+  }
+
+  List<MetricSample> listMetrics() {
+    List<MetricSample> samples = new ArrayList<>();
+    broker.collectMetrics(samples);
+    getBroker().collectMetrics(samples);
+    samples.add(
+        MetricSample.ofFlag(
+            Metric.CONTROLLER_IS_LEADER,
+            findControllerReplica().filter(Replica::isLeader).isPresent()));
+    return samples;
   }
 
   void handlePeerMessage(PeerFrameType type, int sourceNodeId, ByteBuf message) {

@@ -122,10 +122,7 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
       case GET_NODE_STATUS ->
           request.sendResponse(
               getStatus(request.decodeBody(body, NodeStatusRequest::decode).includePlan()));
-      case GET_NODE_HEALTH ->
-          request.sendResponse(
-              new NodeHealth(
-                  getStatus(false), replicas == null ? List.of() : replicas.listHealthIssues()));
+      case GET_NODE_HEALTH -> request.sendResponse(getHealth());
       case TRANSFER_LEADERSHIP ->
           requireReplicas()
               .handleTransferRequest(
@@ -140,6 +137,12 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
     }
   }
 
+  NodeHealth getHealth() {
+    return replicas == null
+        ? new NodeHealth(getStatus(false), List.of(), List.of())
+        : new NodeHealth(getStatus(false), replicas.listHealthIssues(), replicas.listMetrics());
+  }
+
   private NodeStatus getStatus(boolean includePlan) {
     return new NodeStatus(
         directory.getDescriptor(),
@@ -147,6 +150,7 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
         clock.getWallTimeMs(),
         directory.getPath().toString(),
         directory.getRocketMqAddress(),
+        directory.getHttpAddress(),
         plan == null ? null : plan.clusterId(),
         replicas == null ? null : replicas.summarizeBroker(),
         replicas == null ? null : replicas.summarizeController(),

@@ -15,8 +15,13 @@ import io.pomelo.broker.queue.QueueListener;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.frame.ClientConnection;
+import io.pomelo.protocol.inspection.Cursor;
 import io.pomelo.protocol.inspection.GroupDelivery;
+import io.pomelo.protocol.inspection.Page;
+import io.pomelo.protocol.inspection.SubscriptionStatus;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.metrics.Metric;
+import io.pomelo.protocol.metrics.MetricSample;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
@@ -76,6 +81,17 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
    */
   public List<GroupDelivery> listDeliveries(int queueId, long offset, long position) {
     return coordinator.listDeliveries(queueId, offset, position);
+  }
+
+  /** Returns a page of all subscriptions, as LIST_SUBSCRIPTIONS does. */
+  public Page<SubscriptionStatus> listSubscriptions(Cursor cursor) {
+    return coordinator.listSubscriptions(cursor);
+  }
+
+  @Override
+  public void collectMetrics(List<MetricSample> samples) {
+    long deliveredCount = streams.getCopiedRecordCount() + readScheduler.getWrittenRecordCount();
+    samples.add(MetricSample.ofCount(Metric.DELIVERED_MESSAGES_TOTAL, deliveredCount));
   }
 
   /**

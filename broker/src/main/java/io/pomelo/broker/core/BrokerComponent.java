@@ -1,6 +1,7 @@
 package io.pomelo.broker.core;
 
 import io.pomelo.protocol.frame.ClientConnection;
+import io.pomelo.protocol.metrics.MetricSample;
 import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import java.util.List;
@@ -15,6 +16,9 @@ public interface BrokerComponent {
 
   /** Adds the problems that an operator should know of. */
   default void collectHealthIssues(List<HealthIssue> issues) {}
+
+  /** Adds the current values of the component's metrics, in constant time. */
+  default void collectMetrics(List<MetricSample> samples) {}
 
   default void onLeadershipGained() {}
 

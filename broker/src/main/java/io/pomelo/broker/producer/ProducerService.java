@@ -14,9 +14,11 @@ import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.metrics.MetricSample;
 import io.pomelo.protocol.producer.ProduceBatch;
 import io.pomelo.protocol.producer.ProduceResponse;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -46,6 +48,7 @@ public final class ProducerService implements BrokerComponent {
   private final TransactionService transactions;
   private final DiskUsage diskUsage;
   private final RecordRouter router;
+  private final SendMetrics metrics;
   private final Map<ClientConnection, Long2ObjectHashMap<Sender>> sendersByConnection =
       new HashMap<>();
 
@@ -62,6 +65,7 @@ public final class ProducerService implements BrokerComponent {
     this.queues = queues;
     this.transactions = transactions;
     this.diskUsage = diskUsage;
+    metrics = new SendMetrics(context.clock());
     router = new RecordRouter(queues, timers, transactions, quotas);
     context
         .dispatcher()
@@ -73,6 +77,12 @@ public final class ProducerService implements BrokerComponent {
   @Override
   public void onLeadershipLost() {
     sendersByConnection.clear();
+    metrics.clearAdmissions();
+  }
+
+  @Override
+  public void collectMetrics(List<MetricSample> samples) {
+    metrics.collectMetrics(samples);
   }
 
   @Override
@@ -96,11 +106,17 @@ public final class ProducerService implements BrokerComponent {
     int start = body.readerIndex();
     ProduceBatch batch = ProduceBatch.decode(body);
     ProducerSession session = sessions.findSession(batch.sessionId());
-    checkAdmission(batch, isTransactional(session));
+    try {
+      checkAdmission(batch, isTransactional(session));
+    } catch (PomeloException refusal) {
+      metrics.recordRefusal(refusal.getErrorCode(), batch.recordCount());
+      throw refusal;
+    }
     if (session != null && session.getEpoch() == batch.epoch()) {
       reserveSequence(request.connection(), session, batch);
     }
     context.proposer().proposeRequest(request, PRODUCE, body.readerIndex(start));
+    metrics.recordAdmission();
   }
 
   private void checkAdmission(ProduceBatch batch, boolean transactional) {
@@ -157,6 +173,8 @@ public final class ProducerService implements BrokerComponent {
     if (!router.hasCapacity()) {
       return false;
     }
+    boolean wasAdmittedHere = command.request() != null;
+    long admittedNanos = wasAdmittedHere ? metrics.takeAdmissionNanos() : 0;
     ProduceBatch batch = ProduceBatch.decode(command.body());
     ProducerSession session = sessions.renewSession(command, batch.sessionId());
     if (session == null) {
@@ -177,6 +195,10 @@ public final class ProducerService implements BrokerComponent {
       session.endBatch(response);
       sessions.addRejectionCount(session.getRejectionCount() - previousRejectionCount);
       command.sendResponse(response);
+      if (wasAdmittedHere) {
+        metrics.recordResponse(
+            admittedNanos, batch.recordCount(), command.body().readableBytes(), response);
+      }
     } else {
       session
           .findResponse(batch.sequence())

@@ -5,10 +5,13 @@ import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.timer.TimerService;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.metrics.Metric;
+import io.pomelo.protocol.metrics.MetricSample;
 import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.storage.compaction.CompactedStore;
 import io.pomelo.storage.index.QueueIndexStore;
 import io.pomelo.storage.log.LogRetention;
+import java.util.List;
 
 /**
  * Compares this replica's files with its <i>capacity</i>: the disk budget, or less if the device
@@ -87,6 +90,11 @@ public final class DiskUsage {
   /** Returns whether a follower should pause replication. A full device pauses it anyway. */
   public boolean isNearBudget() {
     return getUsedBytes() > (long) (budgetBytes * REPLICATION_SHARE);
+  }
+
+  public void collectMetrics(List<MetricSample> samples) {
+    samples.add(MetricSample.ofCount(Metric.DISK_USED_BYTES, getUsedBytes()));
+    samples.add(MetricSample.ofCount(Metric.DISK_CAPACITY_BYTES, getCapacityBytes()));
   }
 
   /** Returns the position from which the log is retained. */

@@ -6,6 +6,8 @@ import io.pomelo.broker.core.Command;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.inspection.TimerCount;
+import io.pomelo.protocol.metrics.Metric;
+import io.pomelo.protocol.metrics.MetricSample;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.compaction.ReferenceScan;
@@ -34,6 +36,7 @@ public final class TimerService implements BrokerComponent {
   private final TimerBodyStore bodies;
   private final HeldTimers heldTimers;
   private long nextReadMs = Long.MIN_VALUE;
+  private long firedAsLeaderCount;
 
   /** Present while this replica leads. */
   private @Nullable TimerProposer timerProposer;
@@ -173,6 +176,24 @@ public final class TimerService implements BrokerComponent {
   }
 
   @Override
+  public void collectMetrics(List<MetricSample> samples) {
+    samples.add(MetricSample.ofCount(Metric.FIRED_TIMERS_TOTAL, firedAsLeaderCount));
+    if (timerProposer != null) {
+      samples.add(MetricSample.ofCount(Metric.PENDING_TIMERS, getPendingCount()));
+      samples.add(MetricSample.ofDuration(Metric.TIMER_LATENESS_SECONDS, computeLatenessMs()));
+    }
+  }
+
+  /** While the earliest bucket is loading, its end substitutes for its first due time. */
+  private long computeLatenessMs() {
+    long nowMs = context.clock().getWallTimeMs();
+    List<TimerCount> buckets = store.countTimers(0, nowMs, 1);
+    return buckets.isEmpty()
+        ? 0
+        : nowMs - store.findEarliestDueMs(nowMs).orElse(buckets.getFirst().endMs());
+  }
+
+  @Override
   public void onLeadershipGained() {
     timerProposer = new TimerProposer(context, store, readMonotonicMs());
   }
@@ -202,7 +223,9 @@ public final class TimerService implements BrokerComponent {
       return false;
     }
     if (timerProposer != null) {
-      timerProposer.onFireApplied(fire, pendingCount - store.getPendingCount());
+      long firedCount = pendingCount - store.getPendingCount();
+      firedAsLeaderCount += firedCount;
+      timerProposer.onFireApplied(fire, firedCount);
     }
     return true;
   }

@@ -19,6 +19,8 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.metadata.TransactionOrder;
+import io.pomelo.protocol.metrics.Metric;
+import io.pomelo.protocol.metrics.MetricSample;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.protocol.record.MessageRecord;
@@ -220,6 +222,19 @@ public final class TransactionService implements BrokerComponent {
     checker = new TransactionChecker(context.clock(), transactions, describer);
     timeoutScan = new TimeoutScan(context, queues, transactions, messages);
     releaseProposed = false;
+  }
+
+  @Override
+  public void collectMetrics(List<MetricSample> samples) {
+    if (context.log().isLeader()) {
+      int oldest = transactions.getOldest();
+      long ageMs =
+          oldest == NO_ROW
+              ? 0
+              : context.clock().getWallTimeMs() - transactions.getPreparedAtMs(oldest);
+      samples.add(MetricSample.ofCount(Metric.OPEN_TRANSACTIONS, getOpenCount()));
+      samples.add(MetricSample.ofDuration(Metric.OLDEST_TRANSACTION_AGE_SECONDS, ageMs));
+    }
   }
 
   @Override

@@ -63,13 +63,16 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
   }
 
   @Override
-  public CompletableFuture<ConsumerGroupDescription> describeGroupAsync(String consumerGroup) {
+  public CompletableFuture<ConsumerGroupDescription> describeGroupAsync(
+      String consumerGroup, int maxQueueCount) {
     return requests
         .loadView()
         .thenCompose(
             view ->
                 readGroupTotals(view, consumerGroup)
-                    .thenCompose(new GroupDescriber(requests, view, consumerGroup)::describeGroup));
+                    .thenCompose(
+                        new GroupDescriber(requests, view, consumerGroup, maxQueueCount)
+                            ::describeGroup));
   }
 
   @Override

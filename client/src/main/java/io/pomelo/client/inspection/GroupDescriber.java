@@ -13,32 +13,42 @@ import io.pomelo.protocol.inspection.MemberStatus;
 import io.pomelo.protocol.inspection.QueueStatus;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.inspection.SubscriptionPageRequest;
+import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /** Collects one consumer group's queues and members from all broker groups. */
 final class GroupDescriber {
+  private static final Comparator<QueueLag> QUEUE_ORDER =
+      Comparator.comparing(QueueLag::topic).thenComparingInt(QueueLag::queue);
+
   private final LeaderRequests requests;
   private final ClusterView view;
   private final String consumerGroup;
-  private final List<QueueLag> queues = new ArrayList<>();
+  private final int maxQueueCount;
+  private final PriorityQueue<QueueLag> queues =
+      new PriorityQueue<>(
+          Comparator.comparingLong(QueueLag::lag).thenComparing(QUEUE_ORDER.reversed()));
+  private final Map<String, LongSummaryStatistics> lagsByOwner = new HashMap<>();
   private final List<BlockedKey> blockedKeys = new ArrayList<>();
   private final Map<String, String> addressesByMemberId = new TreeMap<>();
 
-  GroupDescriber(LeaderRequests requests, ClusterView view, String consumerGroup) {
+  GroupDescriber(
+      LeaderRequests requests, ClusterView view, String consumerGroup, int maxQueueCount) {
     this.requests = requests;
     this.view = view;
     this.consumerGroup = consumerGroup;
+    this.maxQueueCount = maxQueueCount;
   }
 
   CompletableFuture<ConsumerGroupDescription> describeGroup(
@@ -63,55 +73,59 @@ final class GroupDescriber {
             requests.readAllPages(
                 groupId, FrameType.LIST_MEMBERS, requestFactory, MemberStatus::decode),
             (statuses, members) -> {
-              statuses.forEach(status -> addQueue(groupId, status));
-              members.forEach(member -> addMember(groupId, member));
+              statuses.forEach(status -> addQueue(groupId, topic, status));
+              members.forEach(member -> addMember(groupId, topic, member));
             });
   }
 
-  private synchronized void addQueue(int groupId, QueueStatus status) {
+  private synchronized void addQueue(int groupId, TopicMetadata topic, QueueStatus status) {
+    QueueMetadata queue = topic.findQueue(groupId, status.queueId());
+    if (queue == null) {
+      return;
+    }
     Long ownerId = status.ownerId();
-    view.findQueue(groupId, status.queueId())
-        .ifPresent(
-            location ->
-                queues.add(
-                    new QueueLag(
-                        location.topic().name(),
-                        location.queue().index(),
-                        groupId,
-                        status.watermark(),
-                        status.endOffset(),
-                        status.lag(),
-                        ownerId == null ? null : formatMemberId(ownerId))));
+    String owner = ownerId == null ? null : formatMemberId(ownerId);
+    if (owner != null) {
+      lagsByOwner
+          .computeIfAbsent(owner, memberId -> new LongSummaryStatistics())
+          .accept(status.lag());
+    }
+    queues.add(
+        new QueueLag(
+            topic.name(),
+            queue.index(),
+            groupId,
+            status.watermark(),
+            status.endOffset(),
+            status.lag(),
+            owner));
+    if (queues.size() > maxQueueCount) {
+      queues.remove();
+    }
   }
 
-  private synchronized void addMember(int groupId, MemberStatus member) {
+  private synchronized void addMember(int groupId, TopicMetadata topic, MemberStatus member) {
     String memberId = formatMemberId(member.memberId());
     addressesByMemberId.merge(
         memberId, member.address(), (known, other) -> known.isEmpty() ? other : known);
     for (BlockingMessage message : member.failures().messages()) {
-      view.findQueue(groupId, message.queueId())
-          .ifPresent(
-              location ->
-                  blockedKeys.add(
-                      new BlockedKey(
-                          location.topic().name(),
-                          message.key(),
-                          view.toMessageId(groupId, message.position()).toString(),
-                          location.queue().index(),
-                          message.offset(),
-                          memberId,
-                          message.failure())));
+      QueueMetadata queue = topic.findQueue(groupId, message.queueId());
+      if (queue != null) {
+        blockedKeys.add(
+            new BlockedKey(
+                topic.name(),
+                message.key(),
+                view.toMessageId(groupId, message.position()).toString(),
+                queue.index(),
+                message.offset(),
+                memberId,
+                message.failure()));
+      }
     }
   }
 
   private synchronized ConsumerGroupDescription buildDescription(
       List<SubscriptionTotals> subscriptions) {
-    Map<String, LongSummaryStatistics> lagsByOwner =
-        queues.stream()
-            .collect(
-                Collectors.groupingBy(
-                    queue -> Objects.requireNonNullElse(queue.owner(), ""),
-                    Collectors.summarizingLong(QueueLag::lag)));
     List<Member> members = new ArrayList<>();
     addressesByMemberId.forEach(
         (memberId, address) -> {
@@ -119,14 +133,13 @@ final class GroupDescriber {
               lagsByOwner.getOrDefault(memberId, new LongSummaryStatistics());
           members.add(new Member(memberId, address, (int) lags.getCount(), lags.getSum()));
         });
-    queues.sort(Comparator.comparing(QueueLag::topic).thenComparingInt(QueueLag::queue));
     blockedKeys.sort(Comparator.comparingLong(key -> key.failure().firstFailureMs()));
     return new ConsumerGroupDescription(
         consumerGroup,
         subscriptions,
         List.copyOf(members),
         List.copyOf(blockedKeys),
-        List.copyOf(queues));
+        queues.stream().sorted(QUEUE_ORDER).toList());
   }
 
   private static String formatMemberId(long memberId) {

@@ -333,6 +333,7 @@ final class ScriptedBrokerGroup {
           0,
           "",
           "",
+          "",
           metadata.getClusterId(),
           replica,
           replica,

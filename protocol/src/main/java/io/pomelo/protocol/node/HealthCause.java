@@ -17,6 +17,14 @@ public enum HealthCause {
   BACKLOG_QUOTA_EXCEEDED,
   TRANSACTION_UNRESOLVED;
 
+  /** Returns false for a cause that only a view of several nodes shows. */
+  public boolean isReportedByNode() {
+    return switch (this) {
+      case NODE_DOWN, NOT_BOOTSTRAPPED, NO_LEADER, NO_CONTROLLER_LEADER -> false;
+      default -> true;
+    };
+  }
+
   @Override
   public String toString() {
     return name().toLowerCase(Locale.ROOT);

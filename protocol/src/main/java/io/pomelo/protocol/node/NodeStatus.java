@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param wallTimeMs the node's clock when it answered, in Unix milliseconds
  * @param rocketMqAddress the {@code HOST:PORT} for RocketMQ clients; empty if the node has none
+ * @param httpAddress the same for metrics and the console
  * @param clusterId null until the node has been bootstrapped
  * @param broker null until the node has been bootstrapped
  * @param controller null unless the node hosts a controller replica
@@ -22,6 +23,7 @@ public record NodeStatus(
     long wallTimeMs,
     String dataDirectory,
     String rocketMqAddress,
+    String httpAddress,
     @Nullable UUID clusterId,
     @Nullable ReplicaSummary broker,
     @Nullable ReplicaSummary controller,
@@ -40,6 +42,7 @@ public record NodeStatus(
         source.readLong(),
         Wire.readString(source),
         Wire.readString(source),
+        Wire.readString(source),
         source.readBoolean() ? Wire.readUuid(source) : null,
         source.readBoolean() ? ReplicaSummary.decode(source) : null,
         source.readBoolean() ? ReplicaSummary.decode(source) : null,
@@ -52,6 +55,7 @@ public record NodeStatus(
     target.writeLong(pid).writeLong(wallTimeMs);
     Wire.writeString(target, dataDirectory);
     Wire.writeString(target, rocketMqAddress);
+    Wire.writeString(target, httpAddress);
     target.writeBoolean(clusterId != null);
     if (clusterId != null) {
       Wire.writeUuid(target, clusterId);

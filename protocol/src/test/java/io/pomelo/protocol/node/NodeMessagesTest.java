@@ -18,13 +18,14 @@ class NodeMessagesTest {
         new BootstrapPlan(CLUSTER_ID, List.of(createNode(0, 0), createNode(300, 1)), List.of(300));
     for (NodeStatus status :
         List.of(
-            new NodeStatus(createNode(0, 0), 7, 0, "/data", "", null, null, null, null),
+            new NodeStatus(createNode(0, 0), 7, 0, "/data", "", "", null, null, null, null),
             new NodeStatus(
                 createNode(300, 1),
                 7,
                 1_800_000_000_000L,
                 "/data",
                 "127.0.0.1:7402",
+                "127.0.0.1:7403",
                 CLUSTER_ID,
                 new ReplicaSummary(NodeRole.LEARNER, 3, -1, 4096, 8192),
                 new ReplicaSummary(NodeRole.LEADER, 1, 300, 0, 0),

@@ -135,6 +135,7 @@ public final class LocalCluster implements AutoCloseable {
                   findPid(nodeId).orElse(null),
                   config.clientAddress().toString(),
                   Objects.toString(config.rocketMqAddress(), null),
+                  Objects.toString(config.httpAddress(), null),
                   config.dataDirectory().toString()));
     }
     return states;

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pid null if no process is known
  * @param rocketmqAddress null for a remote node that is down, or if the port is turned off
- * @param httpAddress null, because nodes have no HTTP listener
+ * @param httpAddress null in the same cases
  * @param dataDirectory null for a remote node that is down
  * @param controllerRole null unless the node answers and hosts a controller replica
  */
@@ -49,7 +49,8 @@ public record NodeState(
           status != null
                   && (status.clusterId() == null || plan.clusterId().equals(status.clusterId()))
               ? fromStatus(status)
-              : createDown(node.nodeId(), node.groupId(), null, node.clientAddress(), null, null));
+              : createDown(
+                  node.nodeId(), node.groupId(), null, node.clientAddress(), null, null, null));
     }
     return states;
   }
@@ -63,7 +64,7 @@ public record NodeState(
         status.pid(),
         node.clientAddress(),
         status.rocketMqAddress().isEmpty() ? null : status.rocketMqAddress(),
-        null,
+        status.httpAddress().isEmpty() ? null : status.httpAddress(),
         status.dataDirectory(),
         status.controller() == null ? null : status.controller().role());
   }
@@ -74,8 +75,17 @@ public record NodeState(
       @Nullable Long pid,
       String address,
       @Nullable String rocketmqAddress,
+      @Nullable String httpAddress,
       @Nullable String dataDirectory) {
     return new NodeState(
-        nodeId, groupId, NodeRole.DOWN, pid, address, rocketmqAddress, null, dataDirectory, null);
+        nodeId,
+        groupId,
+        NodeRole.DOWN,
+        pid,
+        address,
+        rocketmqAddress,
+        httpAddress,
+        dataDirectory,
+        null);
   }
 }

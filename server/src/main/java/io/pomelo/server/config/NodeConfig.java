@@ -6,6 +6,7 @@ import io.pomelo.raft.ScrubOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -20,6 +21,7 @@ public record NodeConfig(
     HostPort clientAddress,
     HostPort peerAddress,
     @Nullable HostPort rocketMqAddress,
+    @Nullable HostPort httpAddress,
     Budgets budgets,
     ScrubOptions scrub,
     IoOptions io,
@@ -65,7 +67,18 @@ public record NodeConfig(
       throw new ConfigurationException(
           "client-port and peer-port must differ; both are " + peerPort);
     }
-    int rocketMqPort = parseRocketMqPort(settings, clientPort, peerPort);
+    int rocketMqPort =
+        parseOptionalPort(
+            settings,
+            Setting.ROCKETMQ_PORT,
+            NodeStatus.computeDefaultRocketMqPort(clientPort),
+            List.of(clientPort, peerPort));
+    int httpPort =
+        parseOptionalPort(
+            settings,
+            Setting.HTTP_PORT,
+            Math.min(clientPort + 3, HostPort.MAX_PORT),
+            List.of(clientPort, peerPort, rocketMqPort));
     return new NodeConfig(
         nodeId,
         groupId,
@@ -74,6 +87,7 @@ public record NodeConfig(
         new HostPort(advertisedHost, clientPort),
         new HostPort(advertisedHost, peerPort),
         rocketMqPort == NO_PORT ? null : new HostPort(advertisedHost, rocketMqPort),
+        httpPort == NO_PORT ? null : new HostPort(advertisedHost, httpPort),
         parseBudgets(settings, dataDirectory),
         parseScrub(settings),
         IoOptions.parse(settings),
@@ -99,6 +113,7 @@ public record NodeConfig(
     values.put("client_address", clientAddress.toString());
     values.put("peer_address", peerAddress.toString());
     values.put("rocketmq_address", Objects.toString(rocketMqAddress, "none"));
+    values.put("http_address", Objects.toString(httpAddress, "none"));
     values.put("memory_budget", Units.formatSize(budgets.memoryBytes()));
     values.put("disk_budget", Units.formatSize(budgets.diskBytes()));
     values.put("thread_count", budgets.threadCount());
@@ -109,18 +124,19 @@ public record NodeConfig(
     return values;
   }
 
-  private static int parseRocketMqPort(Settings settings, int clientPort, int peerPort) {
+  private static int parseOptionalPort(
+      Settings settings, Setting setting, int defaultPort, List<Integer> usedPorts) {
     int port =
         settings
             .parseValue(
-                Setting.ROCKETMQ_PORT,
-                text -> text.equalsIgnoreCase("none") ? NO_PORT : HostPort.parsePort(text))
-            .orElse(NodeStatus.computeDefaultRocketMqPort(clientPort));
-    if (port == clientPort || port == peerPort) {
+                setting, text -> text.equalsIgnoreCase("none") ? NO_PORT : HostPort.parsePort(text))
+            .orElse(defaultPort);
+    if (port != NO_PORT && usedPorts.contains(port)) {
       throw new ConfigurationException(
-          "rocketmq-port is "
+          setting.getKey()
+              + " is "
               + port
-              + ", but must differ from client-port and peer-port, or be none");
+              + ", but must differ from the node's other ports, or be none");
     }
     return port;
   }

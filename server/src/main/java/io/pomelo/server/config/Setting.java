@@ -15,6 +15,7 @@ public enum Setting {
   CLIENT_PORT("PORT", "The port for clients (default: 7400)."),
   PEER_PORT("PORT", "The port for other nodes (default: client-port + 1)."),
   ROCKETMQ_PORT("PORT", "The port for RocketMQ clients, or none (default: client-port + 2)."),
+  HTTP_PORT("PORT", "The port for metrics and the console, or none (default: client-port + 3)."),
   SECURITY_DIRECTORY(
       "DIRECTORY",
       "The node's certificates. With it, every port requires TLS and a credential (default: none)."),

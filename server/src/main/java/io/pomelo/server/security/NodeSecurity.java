@@ -62,6 +62,11 @@ public final class NodeSecurity implements AutoCloseable {
     return accounts.getVerifiedAccount(name, new Secret(secret).computeHash()).getPrincipal();
   }
 
+  /** Reports a refused request, subject to the rate limit on such log lines. */
+  public void logRefusal(Channel channel, String reason) {
+    refusals.logRefusal(channel, reason);
+  }
+
   /** Returns what a client inside this node needs to act for the holder of a credential. */
   public Credentials createCredentials(String name, String secret) {
     return new Credentials(name, secret, tls.getCurrent().files().authorityPem());

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,10 @@ final class PeerSender {
 
   /** Above Raft's own in-flight limit, so only a peer that has stopped reading loses messages. */
   private static final int MAX_UNSENT_BYTES = 64 << 20;
+
+  /** The system call and the repeated address that Netty adds to a socket error. */
+  private static final Pattern ERROR_DECORATION =
+      Pattern.compile("^\\w+\\(\\.\\.\\) failed[^:]*: |: \\S*/\\S+$");
 
   private record QueuedMessage(PeerFrameType type, ByteBuf content) {}
 
@@ -152,7 +157,10 @@ final class PeerSender {
   private void onConnectFailed(Throwable failure) {
     if (reachable) {
       LOGGER.warn(
-          "Cannot connect to node {} at {}: {}", target.nodeId(), address, failure.getMessage());
+          "Cannot connect to node {} at {}: {}",
+          target.nodeId(),
+          address,
+          ERROR_DECORATION.matcher(String.valueOf(failure.getMessage())).replaceAll(""));
     }
     queuedMessages.forEach(message -> message.content().release());
   }

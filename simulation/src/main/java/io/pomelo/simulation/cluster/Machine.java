@@ -49,6 +49,7 @@ public final class Machine implements SimulatedProcess.Observer {
             new HostPort(name, CLIENT_PORT),
             new HostPort(name, PEER_PORT),
             null,
+            null,
             new Budgets(options.memoryBudgetBytes(), options.diskBudgetBytes(), 1),
             settings.limits().brokerReplica().scrub(),
             IoOptions.DEFAULT,

@@ -3,6 +3,7 @@ package io.pomelo.storage.log;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.metrics.LatencyHistogram;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.file.FileSystem;
@@ -82,6 +83,7 @@ public final class CommitLog implements LogRetention, AutoCloseable {
     this.pipeline =
         new WritePipeline(
             executors,
+            clock,
             new SegmentWriter(files, pool),
             recovered.markerFile(),
             recovered.manifestFile(),
@@ -312,6 +314,11 @@ public final class CommitLog implements LogRetention, AutoCloseable {
    */
   public long getWriteStallNanos() {
     return hasPendingEntries() ? clock.getMonotonicNanos() - lastProgressNanos : 0;
+  }
+
+  /** Returns the durations of writing and syncing each group of entries. */
+  public LatencyHistogram getSyncLatency() {
+    return pipeline.getSyncLatency();
   }
 
   /**

@@ -1,6 +1,8 @@
 package io.pomelo.storage.log;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.metrics.LatencyHistogram;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.WriteQueue;
 import io.pomelo.storage.file.DiskFullException;
@@ -33,6 +35,7 @@ final class WritePipeline implements Closeable {
   }
 
   private final StorageExecutors executors;
+  private final Clock clock;
   private final WriteQueue entryWrites;
   private final WriteQueue markerWrites;
   private final WriteQueue manifestWrites;
@@ -45,6 +48,7 @@ final class WritePipeline implements Closeable {
   private volatile boolean isStopped;
 
   // Owned by the replica thread.
+  private final LatencyHistogram syncLatency = new LatencyHistogram();
   private int unsyncedBatchCount;
   private SyncMarker syncedEntriesEnd = SyncMarker.VOID;
   private SyncMarker syncedMarker = SyncMarker.VOID;
@@ -52,11 +56,13 @@ final class WritePipeline implements Closeable {
   /** Takes ownership of the files. {@code onDurable} runs on the replica thread. */
   WritePipeline(
       StorageExecutors executors,
+      Clock clock,
       SegmentWriter segmentWriter,
       SyncMarkerFile markerFile,
       MirroredFile manifestFile,
       Consumer<SyncMarker> onDurable) {
     this.executors = executors;
+    this.clock = clock;
     this.entryWrites = new WriteQueue(executors, executors.logWriter());
     this.markerWrites = new WriteQueue(executors, executors.markerWriter());
     this.manifestWrites = new WriteQueue(executors, executors.preallocation());
@@ -111,6 +117,10 @@ final class WritePipeline implements Closeable {
     executeStage(markerWrites, markerFile, markerFile::rewriteSlots);
   }
 
+  LatencyHistogram getSyncLatency() {
+    return syncLatency;
+  }
+
   boolean hasUnsyncedEntries() {
     return unsyncedBatchCount > 0;
   }
@@ -135,6 +145,7 @@ final class WritePipeline implements Closeable {
     if (group.isEmpty()) {
       return;
     }
+    long startNanos = clock.getMonotonicNanos();
     try {
       for (Batch batch : group) {
         for (ByteBuf entries : batch.buffers()) {
@@ -150,7 +161,10 @@ final class WritePipeline implements Closeable {
     if (!last.isMarkerSubmitted()) {
       submitMarker(new MarkerPayload(last.marker()));
     }
-    executors.replica().execute(() -> completeEntrySync(last.marker(), group.size()));
+    long durationNanos = clock.getMonotonicNanos() - startNanos;
+    executors
+        .replica()
+        .execute(() -> completeEntrySync(last.marker(), group.size(), durationNanos));
     group.forEach(_ -> batches.remove().release());
   }
 
@@ -168,7 +182,8 @@ final class WritePipeline implements Closeable {
     }
   }
 
-  private void completeEntrySync(SyncMarker end, int batchCount) {
+  private void completeEntrySync(SyncMarker end, int batchCount, long durationNanos) {
+    syncLatency.recordDuration(durationNanos, 1);
     unsyncedBatchCount -= batchCount;
     syncedEntriesEnd = end;
     reportDurablePoint();

@@ -9,6 +9,7 @@ import io.pomelo.storage.log.RecordReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
 import org.slf4j.Logger;
@@ -40,7 +41,7 @@ final class BatchRead implements QueueCursor.EntryVisitor {
   private final RecordReader recordReader;
   private final LogReadAhead readAhead;
   private final int maxBytes;
-  private final Runnable onReleased;
+  private final IntConsumer onReleased;
 
   // The selected items.
   private final List<QueueCursor> cursors = new ArrayList<>();
@@ -52,8 +53,11 @@ final class BatchRead implements QueueCursor.EntryVisitor {
   private int recordBytes;
   private long scannedEntryCount;
   private ByteBuf records = Unpooled.EMPTY_BUFFER;
+  private int writtenRecordCount;
 
-  BatchRead(RecordReader recordReader, LogReadAhead readAhead, int maxBytes, Runnable onReleased) {
+  /** {@code onReleased} receives the number of records that were written to a frame. */
+  BatchRead(
+      RecordReader recordReader, LogReadAhead readAhead, int maxBytes, IntConsumer onReleased) {
     this.recordReader = recordReader;
     this.readAhead = readAhead;
     this.maxBytes = Math.clamp(maxBytes, 1, MAX_BYTES);
@@ -149,11 +153,13 @@ final class BatchRead implements QueueCursor.EntryVisitor {
    */
   int writeEntries(ByteBuf frame) {
     int writtenBytes = 0;
+    writtenRecordCount = recordCount;
     for (int item = 0; item < sizes.size(); item++) {
       QueueCursor cursor = cursors.get(item);
       int size = sizes.getInt(item);
       if (cursor.isClosed()) {
         records.skipBytes(size);
+        writtenRecordCount -= size == GAP ? 0 : 1;
       } else if (size == GAP) {
         DeliveryEntries.writeGap(
             frame, cursor.getQueueId(), offsets.getLong(item), positions.getLong(item));
@@ -170,7 +176,7 @@ final class BatchRead implements QueueCursor.EntryVisitor {
 
   void release() {
     records.release();
-    onReleased.run();
+    onReleased.accept(writtenRecordCount);
   }
 
   private void addItem(long offset, long position, int size) {

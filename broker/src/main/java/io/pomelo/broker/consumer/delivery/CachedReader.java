@@ -36,6 +36,7 @@ final class CachedReader implements QueueCursor.EntryVisitor {
   private final RecordReader recordReader;
   private final IndexEntries entries = new IndexEntries(QUANTUM_ENTRY_COUNT);
   private long processedBytes;
+  private long copiedRecordCount;
 
   // The state of the current call.
   private @Nullable StreamOutput output;
@@ -53,6 +54,10 @@ final class CachedReader implements QueueCursor.EntryVisitor {
     return processedBytes;
   }
 
+  long getCopiedRecordCount() {
+    return copiedRecordCount;
+  }
+
   /** Writes up to one quantum of the cursor's queue to {@code target}, and advances the cursor. */
   Outcome copyRecords(QueueCursor cursor, StreamOutput target) {
     int queueId = cursor.getQueueId();
@@ -64,7 +69,10 @@ final class CachedReader implements QueueCursor.EntryVisitor {
     remainingBytes = Math.min(target.getCreditBytes(), QUANTUM_BYTES);
     hasMissedCache = false;
     processedBytes += (long) entries.getCount() * IndexEntries.ENTRY_BYTES;
-    cursor.setOffset(cursor.scanEntries(entries, queueTable.getExpiredPosition(queueId), this));
+    long nextOffset = cursor.scanEntries(entries, queueTable.getExpiredPosition(queueId), this);
+    // Each scanned offset is a record, unless visitGap has subtracted it.
+    copiedRecordCount += nextOffset - cursor.getOffset();
+    cursor.setOffset(nextOffset);
     if (hasMissedCache) {
       processedBytes += MISS_OVERHEAD_BYTES;
       return Outcome.CACHE_MISS;
@@ -98,5 +106,6 @@ final class CachedReader implements QueueCursor.EntryVisitor {
   public void visitGap(int queueId, long startOffset, long endOffset) {
     ByteBuf frame = Objects.requireNonNull(output).reserveFrame(DeliveryEntries.GAP_SIZE);
     DeliveryEntries.writeGap(frame, queueId, startOffset, endOffset);
+    copiedRecordCount -= endOffset - startOffset;
   }
 }

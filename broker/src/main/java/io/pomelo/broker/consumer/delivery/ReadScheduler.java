@@ -43,6 +43,7 @@ public final class ReadScheduler {
   private final LinkedHashMap<ClientConnection, ArrayDeque<Runnable>> waitingReads =
       new LinkedHashMap<>();
   private int runningCount;
+  private long writtenRecordCount;
   private long mergedCursorCount;
   private long lastStartNanos;
 
@@ -106,7 +107,17 @@ public final class ReadScheduler {
         .add(
             () ->
                 onStart.accept(
-                    new BatchRead(recordReader, readAhead, maxBytes, () -> runningCount--)));
+                    new BatchRead(recordReader, readAhead, maxBytes, this::onReadReleased)));
+  }
+
+  private void onReadReleased(int recordCount) {
+    runningCount--;
+    writtenRecordCount += recordCount;
+  }
+
+  /** Returns the number of records that all finished reads have written to frames. */
+  public long getWrittenRecordCount() {
+    return writtenRecordCount;
   }
 
   QueueTable getQueueTable() {

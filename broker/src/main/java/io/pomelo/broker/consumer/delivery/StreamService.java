@@ -95,6 +95,11 @@ public final class StreamService implements AssignmentListener {
     }
   }
 
+  /** Returns the number of records sent from the cache, without the {@link ReadScheduler}. */
+  public long getCopiedRecordCount() {
+    return cachedReader.getCopiedRecordCount();
+  }
+
   public void poll() {
     if (streams.runTurns(cachedReader)) {
       context.requestPoll();

@@ -15,7 +15,11 @@ import io.pomelo.protocol.consumer.LeaveGroupRequest;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.inspection.Cursor;
 import io.pomelo.protocol.inspection.GroupDelivery;
+import io.pomelo.protocol.inspection.ListSubscriptionsRequest;
+import io.pomelo.protocol.inspection.Page;
+import io.pomelo.protocol.inspection.SubscriptionStatus;
 import io.pomelo.raft.machine.Proposer;
 import io.pomelo.raft.machine.ReplicatedLog;
 import java.util.List;
@@ -85,6 +89,10 @@ public final class GroupCoordinator {
 
   public List<GroupDelivery> listDeliveries(int queueId, long offset, long position) {
     return inspector.listDeliveries(queueId, offset, position);
+  }
+
+  public Page<SubscriptionStatus> listSubscriptions(Cursor cursor) {
+    return inspector.listSubscriptions(new ListSubscriptionsRequest("", cursor));
   }
 
   public void poll() {

@@ -22,15 +22,17 @@ import io.pomelo.storage.index.QueueIndexStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
-import java.util.stream.IntStream;
 
 /** Answers operators' questions about subscriptions, and collects the members' blocked keys. */
 final class GroupInspector {
-  /** A page of subscriptions ends once this many queues and members have been summed. */
-  private static final int MAX_PAGE_COST = 16_384;
+  /**
+   * A page of subscriptions ends once this many queues and members have been summed, so that it
+   * delays no commit.
+   */
+  private static final int MAX_PAGE_COST = 1024;
 
   private static final int SUBSCRIPTION_COST = 16;
-  private static final int MAX_PAGE_QUEUES = 4096;
+  private static final int MAX_PAGE_QUEUES = 1024;
   private static final int MAX_PAGE_MESSAGES = 512;
 
   private final GroupState state;
@@ -117,45 +119,62 @@ final class GroupInspector {
             .isAcknowledged(directory.getSlot(message.queueId()), message.offset());
   }
 
-  /** The cursor is a topic id and an index in that topic's subscriptions. */
-  private Page<SubscriptionStatus> listSubscriptions(ListSubscriptionsRequest list) {
+  /**
+   * The cursor is a topic id, and an index in that topic's subscriptions combined with a slot. A
+   * subscription with many queues is returned in parts, whose lags add up.
+   */
+  Page<SubscriptionStatus> listSubscriptions(ListSubscriptionsRequest list) {
     List<SubscriptionStatus> statuses = new ArrayList<>();
     Cursor cursor = list.cursor();
     int cost = 0;
     for (TopicQueues topic :
         directory.listTopicsFrom(Math.clamp(cursor.major(), 0, Integer.MAX_VALUE))) {
       List<Subscription> subscriptions = topic.getSubscriptions();
-      int index =
-          topic.getTopicId() == cursor.major()
-              ? Math.clamp(cursor.minor(), 0, subscriptions.size())
-              : 0;
-      for (; index < subscriptions.size(); index++) {
+      long start = topic.getTopicId() == cursor.major() ? cursor.minor() : 0;
+      int index = (int) (start >>> Integer.SIZE);
+      int slot = Math.clamp(start & 0xFFFF_FFFFL, 0, topic.getSlotCount());
+      while (index < subscriptions.size()) {
         if (cost++ >= MAX_PAGE_COST) {
-          return new Page<>(statuses, new Cursor(topic.getTopicId(), index));
+          return new Page<>(
+              statuses, new Cursor(topic.getTopicId(), ((long) index << Integer.SIZE) + slot));
         }
         Subscription subscription = subscriptions.get(index);
+        int endSlot = topic.getSlotCount();
         if (list.consumerGroup().isEmpty()
             || list.consumerGroup().equals(subscription.getGroup().getName())) {
-          statuses.add(summarizeSubscription(subscription));
-          cost += SUBSCRIPTION_COST + topic.getSlotCount() + subscription.getMembers().size();
+          endSlot = Math.min(endSlot, slot + MAX_PAGE_QUEUES);
+          statuses.add(summarizeSlots(subscription, slot, endSlot));
+          cost += SUBSCRIPTION_COST + endSlot - slot + subscription.getMembers().size();
+        }
+        slot = endSlot;
+        if (slot == topic.getSlotCount()) {
+          index++;
+          slot = 0;
         }
       }
     }
     return new Page<>(statuses, null);
   }
 
-  private SubscriptionStatus summarizeSubscription(Subscription subscription) {
+  /** Only the part that starts at slot 0 includes the blocked keys. */
+  private SubscriptionStatus summarizeSlots(Subscription subscription, int firstSlot, int endSlot) {
     int topicId = subscription.getQueues().getTopicId();
+    long lag = 0;
+    for (int slot = firstSlot; slot < endSlot; slot++) {
+      lag += computeLag(subscription, slot);
+    }
+    long blockedKeyCount = 0;
+    if (firstSlot == 0) {
+      for (Member member : subscription.getMembers()) {
+        blockedKeyCount += reports.getFailures(member, topicId).blockedKeyCount();
+      }
+    }
     return new SubscriptionStatus(
         subscription.getGroup().getName(),
         topicId,
         subscription.getMembers().size(),
-        IntStream.range(0, subscription.getQueues().getSlotCount())
-            .mapToLong(slot -> computeLag(subscription, slot))
-            .sum(),
-        subscription.getMembers().stream()
-            .mapToLong(member -> reports.getFailures(member, topicId).blockedKeyCount())
-            .sum());
+        lag,
+        blockedKeyCount);
   }
 
   private long computeLag(Subscription subscription, int slot) {

@@ -1,0 +1,152 @@
+# Prometheus alert rules; docs/runbooks.md has a section for each.
+# Give each cluster a scrape job of its own, whose name starts with "pomelo".
+groups:
+  - name: pomelo
+    rules:
+      - alert: PomeloNodeDown
+        expr: up{job=~"pomelo.*"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The node at {{ $labels.instance }} does not answer scrapes.
+          runbook: docs/runbooks.md#pomelonodedown
+
+      - alert: PomeloNodeNotReady
+        expr: pomelo_node_ready == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node_id }} cannot serve clients.
+          runbook: docs/runbooks.md#pomelonodenotready
+
+      - alert: PomeloGroupWithoutLeader
+        expr: max by (job, group_id) (pomelo_replica_is_leader) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Group {{ $labels.group_id }} has no leader, and refuses sends.
+          runbook: docs/runbooks.md#pomelogroupwithoutleader
+
+      - alert: PomeloClusterDown
+        expr: max by (job) (up{job=~"pomelo.*"}) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No node of {{ $labels.job }} answers scrapes.
+          runbook: docs/runbooks.md#pomeloclusterdown
+
+      - alert: PomeloControllerWithoutLeader
+        expr: max by (job) (pomelo_controller_is_leader) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The controller has no leader, so topics and groups cannot change.
+          runbook: docs/runbooks.md#pomelocontrollerwithoutleader
+
+      - alert: PomeloFrequentElections
+        expr: max by (job, group_id) (changes(pomelo_replica_term[15m])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: Group {{ $labels.group_id }} has had over 5 elections in 15 minutes.
+          runbook: docs/runbooks.md#pomelofrequentelections
+
+      - alert: PomeloReplicaLagging
+        expr: pomelo_health_issues{cause="replica_lagging"} > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A follower of node {{ $labels.node_id }} is behind.
+          runbook: docs/runbooks.md#pomeloreplicalagging
+
+      - alert: PomeloDataDamaged
+        expr: pomelo_health_issues{cause="data_damaged"} > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: Node {{ $labels.node_id }} has not repaired its damaged files.
+          runbook: docs/runbooks.md#pomelodatadamaged
+
+      - alert: PomeloSendsRefused
+        expr: rate(pomelo_refused_messages_total{reason=~"overloaded|disk_full|backlog_quota_exceeded|key_backlog_full"}[2m]) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: Node {{ $labels.node_id }} refuses sends with {{ $labels.reason }}.
+          runbook: docs/runbooks.md#pomelosendsrefused
+
+      - alert: PomeloSlowAcknowledgements
+        expr: histogram_quantile(0.99, rate(pomelo_acknowledgement_latency_seconds_bucket[2m])) > 0.02
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The acknowledgement p99 of node {{ $labels.node_id }} is above 20 ms.
+          runbook: docs/runbooks.md#pomeloslowacknowledgements
+
+      - alert: PomeloSlowFsync
+        expr: histogram_quantile(0.99, rate(pomelo_fsync_latency_seconds_bucket[2m])) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The fsync p99 of node {{ $labels.node_id }} is above 50 ms.
+          runbook: docs/runbooks.md#pomeloslowfsync
+
+      - alert: PomeloDiskFilling
+        expr: pomelo_disk_used_bytes / pomelo_disk_capacity_bytes > 0.85
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node_id }} uses over 85% of its disk capacity; sends stop at 90%.
+          runbook: docs/runbooks.md#pomelodiskfilling
+
+      - alert: PomeloClockSkew
+        expr: abs(pomelo_clock_skew_seconds) > 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The clocks of nodes {{ $labels.node_id }} and {{ $labels.follower }} differ by over 1 s.
+          runbook: docs/runbooks.md#pomeloclockskew
+
+      - alert: PomeloConsumerLagGrowing
+        expr: >-
+          sum by (job, consumer_group) (pomelo_consumer_lag_messages) > 100000
+          and sum by (job, consumer_group) (pomelo_consumer_lag_messages)
+          > sum by (job, consumer_group) (pomelo_consumer_lag_messages offset 5m)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Consumer group {{ $labels.consumer_group }} is over 100,000 messages behind, and its lag grows.
+          runbook: docs/runbooks.md#pomeloconsumerlaggrowing
+
+      # %OPERATOR% marks resolved dead letters, and never has members.
+      - alert: PomeloConsumerGroupStopped
+        expr: >-
+          sum by (job, consumer_group) (pomelo_consumer_lag_messages{consumer_group!="%OPERATOR%"}) > 0
+          and max by (job, consumer_group) (pomelo_consumer_members) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Consumer group {{ $labels.consumer_group }} has unacknowledged messages and no members.
+          runbook: docs/runbooks.md#pomeloconsumergroupstopped
+
+      - alert: PomeloKeysBlocked
+        expr: sum by (job, consumer_group) (pomelo_consumer_blocked_keys) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A failing handler blocks keys of consumer group {{ $labels.consumer_group }}.
+          runbook: docs/runbooks.md#pomelokeysblocked
+
+      - alert: PomeloTransactionUnresolved
+        expr: max by (job, group_id) (pomelo_oldest_transaction_age_seconds) > 300
+        labels: {severity: warning}
+        annotations:
+          summary: A transaction in group {{ $labels.group_id }} has been open for over 5 minutes.
+          runbook: docs/runbooks.md#pomelotransactionunresolved
+
+      - alert: PomeloTimersLate
+        expr: max by (job, group_id) (pomelo_timer_lateness_seconds) > 5
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Timers of group {{ $labels.group_id }} fire over 5 s late.
+          runbook: docs/runbooks.md#pomelotimerslate

@@ -1,0 +1,79 @@
+package io.pomelo.protocol.metrics;
+
+import java.util.Locale;
+
+/**
+ * The catalog of metrics. The ordinal is the wire value. A value that describes a whole broker
+ * group comes from its leader only, so that a sum over nodes counts it once.
+ */
+public enum Metric {
+  NODE_READY(Type.GAUGE, "1 if the node can serve clients."),
+  HEALTH_ISSUES(Type.GAUGE, "Problems that the node reports to 'pomelo cluster health'.", "cause"),
+  REPLICA_IS_LEADER(Type.GAUGE, "1 if the node leads its broker group."),
+  REPLICA_TERM(Type.GAUGE, "The Raft term, which increases with each election."),
+  CONTROLLER_IS_LEADER(Type.GAUGE, "1 if the node leads the controller."),
+  APPLY_LAG_BYTES(Type.GAUGE, "Committed log bytes that the node has not applied."),
+  FOLLOWER_LAG_BYTES(
+      Type.GAUGE, "Log bytes of the leader that a follower has not synced.", "follower"),
+  CLOCK_SKEW_SECONDS(Type.GAUGE, "A follower's wall clock minus the leader's.", "follower"),
+  SENT_MESSAGES_TOTAL(Type.COUNTER, "Messages that the node has acknowledged as leader."),
+  SENT_BYTES_TOTAL(
+      Type.COUNTER, "Record bytes in the batches that the node has committed as leader."),
+  REFUSED_MESSAGES_TOTAL(Type.COUNTER, "Refused send attempts, in messages.", "reason"),
+  DELIVERED_MESSAGES_TOTAL(Type.COUNTER, "Messages that the node has sent to consumers."),
+  ACKNOWLEDGEMENT_LATENCY_SECONDS(
+      Type.HISTOGRAM, "Time from the leader's admission of a message to its acknowledgement."),
+  FSYNC_LATENCY_SECONDS(Type.HISTOGRAM, "Time to write and sync one group of log entries."),
+  CONSUMER_LAG_MESSAGES(
+      Type.GAUGE, "Visible messages whose acknowledgement is not committed.", "consumer_group"),
+  CONSUMER_BLOCKED_KEYS(
+      Type.GAUGE, "Keys whose first message a handler fails for.", "consumer_group"),
+  CONSUMER_MEMBERS(
+      Type.GAUGE, "The highest member count among a group's subscriptions.", "consumer_group"),
+  OPEN_TRANSACTIONS(Type.GAUGE, "Transactions without a decision."),
+  OLDEST_TRANSACTION_AGE_SECONDS(Type.GAUGE, "Age of the oldest open transaction, or 0."),
+  PENDING_TIMERS(Type.GAUGE, "Scheduled timers. A cancelled one counts until its due time."),
+  FIRED_TIMERS_TOTAL(
+      Type.COUNTER, "Timers that have come due while the node led, cancelled ones included."),
+  TIMER_LATENESS_SECONDS(Type.GAUGE, "How long the earliest pending timer has been due, or 0."),
+  DISK_USED_BYTES(Type.GAUGE, "Size of the broker replica's files."),
+  DISK_CAPACITY_BYTES(Type.GAUGE, "The disk budget, or less if the device has less space.");
+
+  /** The Prometheus type. */
+  public enum Type {
+    COUNTER,
+    GAUGE,
+    HISTOGRAM
+  }
+
+  private final Type type;
+  private final String description;
+  private final String labelName;
+
+  Metric(Type type, String description) {
+    this(type, description, "");
+  }
+
+  Metric(Type type, String description, String labelName) {
+    this.type = type;
+    this.description = description;
+    this.labelName = labelName;
+  }
+
+  public String getName() {
+    return "pomelo_" + name().toLowerCase(Locale.ROOT);
+  }
+
+  public Type getType() {
+    return type;
+  }
+
+  public String getDescription() {
+    return description;
+  }
+
+  /** Returns an empty string if the metric has one series for each node. */
+  public String getLabelName() {
+    return labelName;
+  }
+}

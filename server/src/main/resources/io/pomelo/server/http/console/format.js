@@ -1,0 +1,25 @@
+export const MISSING = '–';
+
+const INTEGER = new Intl.NumberFormat('en', { maximumFractionDigits: 0 });
+const ROUNDED = new Intl.NumberFormat('en', { maximumSignificantDigits: 3 });
+const COMPACT = new Intl.NumberFormat('en', { notation: 'compact', maximumSignificantDigits: 3 });
+const DURATION_UNITS = [[86_400_000, 'd'], [3_600_000, 'h'], [60_000, 'min'], [1000, 's'], [1, 'ms']];
+const SIZE_UNITS = [[2 ** 40, 'TiB'], [2 ** 30, 'GiB'], [2 ** 20, 'MiB'], [2 ** 10, 'KiB'], [1, 'B']];
+
+function formatQuantity(value, units) {
+  if (!Number.isFinite(value)) {
+    return MISSING;
+  }
+  const [factor, unit] = units.find(([threshold]) => Math.abs(value) >= threshold) ?? units.at(-1);
+  return `${ROUNDED.format(value / factor)} ${unit}`;
+}
+
+export const formatCount = (count) => (Number.isFinite(count) ? INTEGER.format(count) : MISSING);
+export const formatCompact = (count) => COMPACT.format(count);
+export const formatDuration = (durationMs) => formatQuantity(durationMs, DURATION_UNITS);
+export const formatSize = (byteCount) => formatQuantity(byteCount, SIZE_UNITS);
+
+// Times are in UTC, as in the command line's output.
+export const formatTime = (epochMs) => new Date(epochMs).toJSON()?.replace('T', ' ').replace('Z', '') ?? MISSING;
+export const formatTimeOfDay = (epochMs) => formatTime(epochMs).slice(11, 19);
+export const formatDayAndMinute = (epochMs) => formatTime(epochMs).slice(5, 16);

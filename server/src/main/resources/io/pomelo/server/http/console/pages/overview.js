@@ -1,0 +1,72 @@
+import { createLineChart } from '../charts.js';
+import {
+  createBadge, createCard, createCode, createColumns, createElement, createNotice, createStatistics, createTable,
+} from '../components.js';
+import { MISSING, formatCompact, formatCount, formatDuration, formatSize } from '../format.js';
+import { findSample, getHistory, getOverview, sumGauge } from '../monitor.js';
+
+const ROLE_TONES = { leader: 'success', follower: 'neutral', candidate: 'warning', learner: 'warning', down: 'error' };
+
+const renderRole = (role) => (role ? createBadge(ROLE_TONES[role], role) : MISSING);
+
+function renderCauses({ healthy, causes }) {
+  return !healthy && createNotice('error',
+    causes.map(({ cause, message }) => createElement('p', {}, createElement('strong', {}, `${cause}: `), message)));
+}
+
+function renderDisk(node) {
+  const [used, capacity] = ['disk_used_bytes', 'disk_capacity_bytes'].map((metric) => findSample(node, metric)?.value);
+  return capacity ? `${formatSize(used)} of ${formatSize(capacity)}` : MISSING;
+}
+
+function renderNodes(nodes) {
+  const findFollowerValue = (node, metric) => {
+    const leader = nodes.find((other) => other.node_id === node.status?.broker?.leader_id);
+    return findSample(leader, metric, String(node.node_id))?.value;
+  };
+  return createTable({ rows: nodes }, 'The cluster has no nodes.', [
+    ['Group', (node) => node.group_id],
+    ['Node', (node) => node.node_id],
+    ['Role', (node) => renderRole(node.status ? (node.status.broker?.role ?? 'learner') : 'down')],
+    ['Controller', (node) => renderRole(node.status?.controller?.role)],
+    ['Address', (node) => createCode(node.address)],
+    ['Term', (node) => formatCount(node.status?.broker?.term), 'number'],
+    ['Replica lag', (node) => formatSize(findFollowerValue(node, 'follower_lag_bytes')), 'number'],
+    ['Clock skew', (node) => formatDuration(1000 * findFollowerValue(node, 'clock_skew_seconds')), 'number'],
+    ['Disk', renderDisk, 'number'],
+  ]);
+}
+
+function renderCharts(history) {
+  const renderChart = (title, formatValue, ...series) => createCard(title, createLineChart(history, formatValue, series));
+  return createColumns(
+    renderChart('Messages per second', formatCompact,
+      ['refused', 'refusalRate', 'error'], ['delivered', 'deliveryRate', 'info'], ['sent', 'sendRate', 'success']),
+    renderChart('Acknowledgement latency', formatDuration,
+      ['p50', 'acknowledgementP50Ms', 'success'], ['p99', 'acknowledgementP99Ms', 'warning']),
+    renderChart('Timers per second', formatCompact, ['fired', 'timerRate', 'info']),
+    renderChart('Log write and fsync latency', formatDuration,
+      ['p50', 'fsyncP50Ms', 'success'], ['p99', 'fsyncP99Ms', 'warning']),
+  );
+}
+
+export const overviewPage = {
+  title: 'Overview',
+  async loadContent() {
+    const overview = await getOverview();
+    const history = getHistory();
+    const latest = history.points.at(-1);
+    return [
+      renderCauses(overview.health),
+      createStatistics(
+        ['Sent per second', formatCount(latest.sendRate)],
+        ['Delivered per second', formatCount(latest.deliveryRate)],
+        ['Acknowledgement p99', formatDuration(latest.acknowledgementP99Ms)],
+        ['Open transactions', formatCount(sumGauge(overview, 'open_transactions'))],
+        ['Pending timers', formatCount(sumGauge(overview, 'pending_timers'))],
+      ),
+      renderCharts(history),
+      createCard('Groups and leaders', renderNodes(overview.nodes)),
+    ];
+  },
+};

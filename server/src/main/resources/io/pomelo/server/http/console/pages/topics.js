@@ -1,0 +1,29 @@
+import { fetchQuery } from '../api.js';
+import { createCard, createElement, createInput, createStatistics, createTable } from '../components.js';
+import { formatCount, formatDuration, formatSize } from '../format.js';
+
+function describeRetention({ retention_ms: retentionMs, retention_bytes: retentionBytes }) {
+  return formatDuration(retentionMs) + (retentionBytes > 0 ? ` or ${formatSize(retentionBytes)}` : '');
+}
+
+export const topicsPage = {
+  title: 'Topics',
+  refreshMs: 10_000,
+  createControls: () => [createInput('Name contains', 'name'), createElement('button', {}, 'Filter')],
+  async loadContent(parameters) {
+    const result = await fetchQuery('topics', parameters);
+    return [
+      createStatistics(['Topics', formatCount(result.topic_count)], ['Queues', formatCount(result.queue_count)]),
+      createCard('By name', createTable(result.topics, 'No topics found.', [
+        ['Topic', (topic) => topic.name],
+        ['Broker groups', (topic) => topic.group_ids.join(', ')],
+        ['Backlog policy', ({ config }) => config.backlog_policy],
+        ['Backlog quota', ({ config }) => (config.backlog_quota_bytes ? formatSize(config.backlog_quota_bytes) : 'automatic'), 'number'],
+        ['Retention', ({ config }) => describeRetention(config), 'number'],
+        ['Queues', (topic) => formatCount(topic.queue_count), 'number'],
+        ['Consumer groups', (topic) => formatCount(topic.subscription_count), 'number'],
+        ['Highest lag', (topic) => formatCount(topic.max_lag), 'number'],
+      ])),
+    ];
+  },
+};

@@ -1,0 +1,31 @@
+import { fetchQuery } from '../api.js';
+import {
+  createCard, createCode, createErrorCount, createKeyLink, createSelect, createStatistics, createTable,
+} from '../components.js';
+import { formatCount, formatDuration } from '../format.js';
+import { findMaxGauge, getClusterTimeMs, getOverview, sumGauge } from '../monitor.js';
+
+export const transactionsPage = {
+  title: 'Open transactions',
+  refreshMs: 5000,
+  createControls: () => createSelect('Show', 'show', [['all', 'All'], ['blocking', 'Those that block messages']]),
+  async loadContent(parameters) {
+    const [transactions, overview] = await Promise.all([fetchQuery('transactions', parameters), getOverview()]);
+    return [
+      createStatistics(
+        ['Open', formatCount(sumGauge(overview, 'open_transactions'))],
+        ['Age of the oldest', formatDuration(1000 * findMaxGauge(overview, 'oldest_transaction_age_seconds'))],
+      ),
+      createCard('Oldest first', createTable(transactions, 'No open transactions found.', [
+        ['Transaction', (open) => createCode(open.transaction_id)],
+        ['Producer group', (open) => open.producer_group],
+        ['Topic', (open) => open.topic],
+        ['Key', (open) => createKeyLink(open.key)],
+        ['Age', (open) => formatDuration(Math.max(0, getClusterTimeMs() - open.prepared_at_ms)), 'number'],
+        ['Messages', (open) => formatCount(open.message_count), 'number'],
+        ['Checks', (open) => formatCount(open.check_count), 'number'],
+        ['Waiting behind it', (open) => createErrorCount(open.waiting_count), 'number'],
+      ])),
+    ];
+  },
+};
