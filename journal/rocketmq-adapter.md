@@ -64,13 +64,14 @@ the later steps of a 64-queue series. RocketMQ ran as in [peers](../docs/peers.m
 | Queues | Messages/s | Acknowledgement p99 of Pomelo, ms | Of RocketMQ, ms |
 |---|---|---|---|
 | 64 | 40,000 | 5.9 | 10.0 |
-| 64 | 60,000 | 6.0 | Not run |
-| 64 | 80,000 | 63.5 | Not run |
+| 64 | 60,000 | 6.0 | 15.2 |
+| 64 | 80,000 | 63.5 | 52.4 |
 | 64 | 100,000 | 143.1 | Not run |
 | 30,000 | 10,000 | Not run | 2.9 |
 | 30,000 | 20,000 | 2.7 | Not run |
-| 30,000 | 40,000 | 4.0 (9 s measured) | Not run |
+| 30,000 | 40,000 | 4.0 (9 s measured) | 30.3 |
 
-Every run kept its rate without a violation. At 80,000 and 100,000 messages/s on Pomelo, the generator's own delay before the
-client call had a p99 of 61 and 140 ms, so those rows do not show whether the adapter or the generator is the limit. Runs of 10 s do
-not establish a sustained rate for either broker.
+Every run kept its rate. The checker found no violation on Pomelo; RocketMQ reordered a key's asynchronous sends (R4). With 64
+queues, 60,000 messages/s is the highest step within the 20 ms limit for both. At 80,000 and 100,000 messages/s on Pomelo, the
+generator's own delay before the client call had a p99 of 61 and 140 ms, so those rows do not show whether the adapter or the
+generator is the limit. Runs of 10 s do not establish a sustained rate for either broker.
