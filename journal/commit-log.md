@@ -53,8 +53,15 @@ of the bodies. A copy from the tail cache took 111, 235 and 121 ns, and allocate
 
 In the runs above, the buffered variant also wrote its markers and the zeros of new segments through the page
 cache. With `log-write-mode: buffered`, only entries do, since nothing reads the others; that change was not
-measured by itself. `benchmarks/trade-offs default buffered -- flash-sale --rate=200000` compares the modes on a
-cluster.
+measured by itself. The modes were then compared on a cluster.
+[trade-off-runs.md](trade-off-runs.md) has the commands and conditions of these short runs; the host slowed round 2 of `flash-sale`.
+
+| `flash-sale` at 100,000/s | Acknowledgement p50, ms | p99, ms | Delivery p99, ms | Cores, all nodes |
+|---|---|---|---|---|
+| Direct | 3.7, 8.3, 3.9 | 14.2, 21.3, 15.8 | 16.3, 24.2, 17.5 | 4.7, 4.1, 4.5 |
+| Buffered | 13.7, 7.8, 6.2 | 52.2, 21.7, 19.8 | 83.6, 23.4, 22.0 | 5.1, 4.2, 4.7 |
+
+The cluster agrees with the log alone: in the undisturbed rounds, the buffered median was 3.7 and 1.6 times the direct one.
 
 ## Preallocation
 

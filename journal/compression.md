@@ -42,9 +42,20 @@ between nodes only.
 
 ## Measurements
 
-On one machine these show the bytes saved and the CPU cost. A gain in throughput needs separate machines.
+[trade-off-runs.md](trade-off-runs.md) has the commands and conditions of these short runs; the host slowed round 1.
 
-```sh
-benchmarks/trade-offs default client-lz4 peer-lz4 lz4 -- flash-sale --rate=100000 --body-kind=json
-benchmarks/trade-offs default lz4 -- flash-sale --rate=100000
-```
+| `flash-sale` at 100,000/s, `--body-kind=json` | Network bytes per message | Acknowledgement p50, ms | p99, ms | Cores, all nodes |
+|---|---|---|---|---|
+| No compression | 7,697; 7,806; 7,773 | 28.9, 3.3, 4.3 | 71.3, 12.7, 15.7 | 3.5, 4.7, 4.7 |
+| LZ4 on all connections | 2,603; 2,843; 2,802 | 30.7, 5.0, 5.7 | 66.0, 17.9, 18.0 | 4.5, 5.2, 5.3 |
+
+Random bodies ran only in the series at 200,000/s, whose latencies allow no comparison.
+
+| Random bodies | Network bytes per message | Cores, all nodes |
+|---|---|---|
+| No compression | 7,546; 7,542; 7,562 | 5.2, 5.5, 5.1 |
+| LZ4 on all connections | 7,572; 7,551; 7,552 | 5.2, 5.3, 5.0 |
+
+With JSON, LZ4 removes 64% of the traffic, and costs about 1.5 ms at the median and 0.5 to 1 core. With random bodies it saves nothing and
+has no measurable CPU cost. It is off by default, because it only adds latency where the network is not the limit. A gain in throughput
+needs separate machines, and was not measured here.

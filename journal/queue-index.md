@@ -14,6 +14,15 @@ neither opens nor truncates queue files, and whatever was written after the chec
 **Tails are journaled, not rewritten.** With a budget of 512 MiB, tails hold about 384 MiB. Rewriting them every 2 s would
 be 200 MB/s, as much as the log itself at 200,000 messages/s of 1 KiB. The journal costs 32 bytes per message, 6.4 MB/s at
 that rate. This is arithmetic. The rewriting variant is in [experiments/rewritten-tails](../experiments/rewritten-tails/README.md).
+[trade-off-runs.md](trade-off-runs.md) has the commands and conditions of these short runs; the host slowed round 2 of `flash-sale`.
+
+| `flash-sale` at 100,000/s | Acknowledgement p50, ms | p99, ms | Delivery p99, ms | Cores, all nodes |
+|---|---|---|---|---|
+| Journaled tails | 3.7, 8.3, 3.9 | 14.2, 21.3, 15.8 | 16.3, 24.2, 17.5 | 4.7, 4.1, 4.5 |
+| Rewritten tails | 3.9, 9.3, 4.4 | 15.0, 25.8, 18.1 | 16.9, 28.5, 19.1 | 4.6, 4.2, 4.6 |
+
+Rewriting was slightly slower in every round. These runs understate its cost: their 2.2 million messages make at most 70 MB of tails,
+and the cost grows with the tails.
 
 **Blocks are 4 KiB and may be partly filled.** These layouts were compared on paper:
 

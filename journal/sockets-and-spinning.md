@@ -37,7 +37,22 @@ event loop still open. That transport closes a socket in several asynchronous st
 
 ## Measurements
 
-```sh
-benchmarks/trade-offs default io-uring spin spin-replica spin-log spin-network -- flash-sale --rate=200000
-benchmarks/trade-offs default io-uring spin -- benchmarks/workloads/synchronous.yaml --saturate
-```
+[trade-off-runs.md](trade-off-runs.md) has the commands and conditions of these short runs; the host slowed round 2 of `flash-sale`.
+
+| `flash-sale` at 100,000/s | Acknowledgement p50, ms | p99, ms | Delivery p99, ms | Cores, all nodes |
+|---|---|---|---|---|
+| epoll, parking | 3.7, 8.3, 3.9 | 14.2, 21.3, 15.8 | 16.3, 24.2, 17.5 | 4.7, 4.1, 4.5 |
+| io_uring, parking | 5.8, 7.5, 5.3 | 18.2, 18.1, 14.8 | 21.9, 20.9, 16.8 | 4.7, 4.3, 4.7 |
+| epoll, all threads spin | 3.2, 6.7, 4.9 | 14.8, 17.9, 19.2 | 17.0, 20.0, 23.1 | 9.4, 7.0, 7.9 |
+
+| One synchronous sender | Sends/s | Acknowledgement p50, ms | p99, ms | Cores, all nodes |
+|---|---|---|---|---|
+| Parking, concurrent marker | 849; 886; 766 | 0.97, 0.91, 1.12 | 4.3, 4.9, 4.6 | 1.8, 1.8, 1.8 |
+| All threads spin, concurrent marker | 958; 1,055; 1,141 | 0.90, 0.81, 0.72 | 3.4, 3.1, 3.5 | 7.2, 7.6, 7.2 |
+
+epoll remains the default. io_uring saved no CPU time, and its median was 1.4 and 2.1 ms higher in the undisturbed rounds, which is
+consistent with its delayed writes. It was not measured with thousands of connections.
+
+Parking remains the default. Spinning lowers one sender's median by 0.1 to 0.4 ms for four times the CPU time. Under load it uses 3 to 5
+more cores, with no consistent gain. It does stop when the load ends: an idle node used 1.2% of a core, against 1.5% with parking
+(one run each).

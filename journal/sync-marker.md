@@ -14,8 +14,8 @@ data in the second. So each design needs a second ordered write, a second copy, 
 
 | Design | Syncs before an acknowledgement | Result |
 |---|---|---|
-| Sequential marker | Two, one after the other | Default |
-| Concurrent marker that embeds the batch | Two, at the same time | `marker-write-mode: concurrent` |
+| Sequential marker | Two, one after the other | `marker-write-mode: sequential` |
+| Concurrent marker that embeds the batch | Two, at the same time | Default |
 | Protocol-aware recovery, with a lagging marker | One | [experiments/single-sync](../experiments/single-sync) |
 | The marker in the same sync, without the batch | One | Not built. The marker can be durable while its entry is torn, so a power loss looks like corruption, on all replicas at once |
 | A marker that lags by one batch, alone | One | Not built. Damage to the last batch on one node makes it forget an acknowledged entry, and it can then elect a peer that never had it |
@@ -70,7 +70,19 @@ that drops the last write entirely also goes undetected, since the older end blo
 
 ## Measurements
 
-```sh
-benchmarks/trade-offs default concurrent-marker single-sync -- benchmarks/workloads/synchronous.yaml --saturate
-benchmarks/trade-offs default concurrent-marker single-sync -- flash-sale --rate=200000
-```
+[trade-off-runs.md](trade-off-runs.md) has the commands and conditions of these short runs; the host slowed round 2 of `flash-sale`.
+
+| One synchronous sender | Sends/s | Acknowledgement p50, ms | p99, ms | Cores, all nodes |
+|---|---|---|---|---|
+| Sequential marker | 697; 755; 596 | 1.22, 1.10, 1.37 | 5.2, 6.1, 6.3 | 1.7, 1.6, 1.7 |
+| Concurrent marker | 849; 886; 766 | 0.97, 0.91, 1.12 | 4.3, 4.9, 4.6 | 1.8, 1.8, 1.8 |
+
+The concurrent marker was faster in every round, by about 0.25 ms at the median and 17 to 29% in rate. It is as safe, so it is the default.
+
+| `flash-sale` at 100,000/s | Acknowledgement p50, ms | p99, ms | Delivery p99, ms | Cores, all nodes |
+|---|---|---|---|---|
+| Sequential marker | 3.7, 8.3, 3.9 | 14.2, 21.3, 15.8 | 16.3, 24.2, 17.5 | 4.7, 4.1, 4.5 |
+| Single sync | 3.1, 11.8, 2.9 | 10.9, 26.7, 10.0 | 15.0, 38.8, 12.8 | 4.7, 3.9, 4.6 |
+
+In the undisturbed rounds, a single sync saved 0.6 and 1.0 ms at the median, and 3 and 6 ms at p99. It also had the steadiest
+acknowledgements at 200,000/s. That does not justify an undetected loss, so it remains an experiment. It was not measured with one sender.

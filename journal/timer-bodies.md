@@ -44,6 +44,16 @@ copied only if its second already has a threshold of uncopied ones, and the thre
 | Prefetched into the page cache | 7,100 (118 MB/s) | 4.5 / 30.0 | 42 | 2.0 |
 | Copied | 0 | 3.6 / 23.7 | 27 | 2.2 |
 
+The two settings, in three alternating rounds.
+[trade-off-runs.md](trade-off-runs.md) has the commands and conditions of these short runs; the host slowed round 2 of `flash-sale`.
+
+| `flash-sale` at 100,000/s | Acknowledgement p50, ms | p99, ms | Delivery p99, ms | Cores, all nodes |
+|---|---|---|---|---|
+| Copied | 3.7, 8.3, 3.9 | 14.2, 21.3, 15.8 | 16.3, 24.2, 17.5 | 4.7, 4.1, 4.5 |
+| Prefetched into the node's cache | 4.4, 18.8, 3.9 | 23.2, 46.0, 13.6 | 30.7, 50.3, 16.2 | 5.0, 4.3, 4.8 |
+
+Prefetching used 0.2 to 0.3 more cores in every round. Its latency was higher in one undisturbed round and not in the other.
+
 `benchmarks/run timer-burst --duration=40s` with `DISK_BUDGET=24GiB`: 60 million timers, with copied bodies. The second row used
 `--preload-time=60s`, and also has G1 and the shorter apply and delivery slices, so it does not show the
 gain of the pacing by itself.

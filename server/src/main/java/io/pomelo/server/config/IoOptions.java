@@ -13,16 +13,18 @@ import java.util.stream.Collectors;
  *
  * @param useIoUring io_uring submits the socket calls of one event loop iteration together. It is
  *     off because container runtimes commonly forbid it, and it delays a write until the end of the
- *     iteration. Try it with thousands of busy connections; see journal/sockets-and-spinning.md
+ *     iteration, which added 1 to 2 ms to the median at 100,000 messages/s. Try it with thousands
+ *     of busy connections; see journal/sockets-and-spinning.md
  * @param spinningThreads the threads that poll before they block, which saves a wake-up at each
- *     hand-off. None does by default, because each uses a whole core under load. Select them where
- *     cores are spare and the median latency matters; see journal/sockets-and-spinning.md
+ *     hand-off: 0.1 to 0.4 ms for one synchronous sender. None does by default, because each uses a
+ *     whole core under load. Select them where cores are spare and the median latency matters; see
+ *     journal/sockets-and-spinning.md
  * @param spinTime how long such a thread polls
  * @param directLogWrites see {@link io.pomelo.storage.log.LogOptions#directIo}
  * @param concurrentMarkers see {@link io.pomelo.storage.log.LogOptions#concurrentMarkers}
- * @param peerCompression reduces replication traffic if bodies are compressible. It is off because
- *     it takes time on the replica thread. Turn it on where the network between nodes is the limit;
- *     see journal/compression.md
+ * @param peerCompression reduces replication traffic if bodies are compressible, to about a third
+ *     with JSON. It is off because it takes time on the replica thread. Turn it on where the
+ *     network between nodes is the limit; see journal/compression.md
  * @param copyTimerBodies whether bodies are copied when their timers are scheduled. Prefetching
  *     them from the log instead saves a second write of each distant body, and up to 1/16 of the
  *     disk budget. It is off because it costs a disk read per body. Select it if nearly all timers
