@@ -51,3 +51,18 @@ that the batch crosses the network again.
 
 Nodes use BoringSSL through Netty, which encrypts direct buffers without a copy to the heap. The client library uses the JDK,
 to stay small. Bouncy Castle only writes certificates, and a node never loads it.
+
+## Runs
+
+Single, short runs on a busy machine, unpinned. They show that the paths work, and do not measure the cost of TLS.
+
+| Run | Result |
+|---|---|
+| `flash-sale` over TLS at 20,000/s for 10 s | Acknowledgement p99 3.8 ms; no violation |
+| 10,000 clients over TLS at 3,000/s, default limits | No refused connection; p99 2.2 ms; at most 473 MiB resident |
+| Unsecured nodes with `-Xlog:class+load` | No class of Netty's or the JDK's TLS, BoringSSL or Bouncy Castle is loaded |
+| docs/security.md on three network namespaces, then `replace-node` to a fourth | Worked as written. Connecting by an address that the certificate lacks was refused |
+
+The tests found one defect: a reader without permission retried until its start timed out, and then reported a missing
+majority. It now stops with `PERMISSION_DENIED`. The namespace script killed its nodes while a generator was still waiting for
+271 timers, which it reported as undelivered. The same workload on a secured cluster that stayed up had no violation.
