@@ -51,6 +51,7 @@ final class ValueGenerator {
       case "boolean", "Boolean" -> random.nextBoolean();
       case "int", "Integer" -> generateInt();
       case "long", "Long" -> random.nextLong() >>> random.nextInt(1, Long.SIZE);
+      case "double", "Double" -> random.nextDouble(1e9);
       case "String" -> generateString();
       case "UUID" -> new UUID(random.nextLong(), random.nextLong());
       case "byte[]" -> generateString().getBytes(UTF_8);
