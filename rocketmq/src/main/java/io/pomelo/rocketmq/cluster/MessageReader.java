@@ -189,7 +189,20 @@ public final class MessageReader {
             FoundMessage::decode);
     return searches
         .submitOperation(() -> pages.readItems(1))
-        .thenApply(found -> found.stream().map(this::convertMessage).toList());
+        .thenCompose(
+            found ->
+                loadMetadataFor(found)
+                    .thenApply(_ -> found.stream().map(this::convertMessage).toList()));
+  }
+
+  /** A lookup by position names no topic, so it may find one that is newer than the cache. */
+  private CompletableFuture<ClusterMetadata> loadMetadataFor(List<FoundMessage> messages) {
+    indexQueues();
+    boolean hasAllQueues =
+        messages.stream()
+            .map(found -> MessageRecord.getQueueId(Unpooled.wrappedBuffer(found.recordPrefix()), 0))
+            .allMatch(queuesById::containsKey);
+    return hasAllQueues ? gateway.loadMetadata() : gateway.loadLatestMetadata();
   }
 
   private LocatedMessage convertMessage(FoundMessage found) {
@@ -203,7 +216,7 @@ public final class MessageReader {
         found.position());
   }
 
-  private LocalQueue getQueueById(int queueId) {
+  private void indexQueues() {
     ClusterMetadata metadata = gateway.getCluster().getMetadataCache().getMetadata();
     if (indexedVersion != metadata.getVersion()) {
       indexedVersion = metadata.getVersion();
@@ -217,6 +230,10 @@ public final class MessageReader {
                       .getQueues()
                       .forEach(queue -> queuesById.put(queue.getQueueId(), queue)));
     }
+  }
+
+  private LocalQueue getQueueById(int queueId) {
+    indexQueues();
     LocalQueue queue = queuesById.get(queueId);
     if (queue == null) {
       throw new PomeloException(
