@@ -17,3 +17,19 @@ progress was committed. The default now ignores a young backlog that is being re
 
 `drop` and `transaction-timeout` keep a topic writable and its keys unblocked through any outage. They are off by default because
 each discards acknowledged sends.
+
+## Replays, and the last subscription
+
+A backward reset turned acknowledged messages into backlog at once, and the topic refused live sends.
+
+| Option | Result |
+|---|---|
+| Refuse the reset | Rejected: it forbids the replays that matter most, and the size is known only after an index scan |
+| Measure from each subscription's highest watermark | Rejected: a stalled replay pins up to 70% of the disk, and a full quota on top of that stops all topics |
+| Allow the replay's backlog, but not its growth | Chosen: the pinned bytes grow by at most an eighth of the quota |
+
+The allowance is not replicated, so an election during a long replay still refuses sends until the replay is within the quota.
+
+Deleting the only subscription does not resume sends either, and that stays. A topic without a subscription is retained by age, so
+resuming would have to discard messages that a new group may need, or let the topic fill the disk. The refusal and
+`consumer-group delete` now name `--retention-size`, with which the operator chooses to discard them.

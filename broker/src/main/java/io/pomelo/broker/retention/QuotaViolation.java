@@ -39,7 +39,9 @@ record QuotaViolation(int topicId, String consumerGroup, long quotaBytes) implem
         + Units.formatSize(quotaBytes)
         + ": "
         + (consumerGroup.isEmpty()
-            ? "it has no subscription"
-            : "consumer group '" + consumerGroup + "' is behind");
+            ? "it has no subscription; consume it, or expire its oldest messages with 'pomelo topic alter --retention-size' and a size below the quota"
+            : "consumer group '"
+                + consumerGroup
+                + "' is behind; run its consumers, skip with 'pomelo consumer-group reset --to-latest', or raise the quota with 'pomelo topic alter --backlog-quota'");
   }
 }

@@ -20,6 +20,7 @@ final class TopicMeasurement implements IndexWalk {
   private int queueIndex;
   private boolean isMeasuring;
   private long totalBytes;
+  private long minOffsetSum;
 
   TopicMeasurement(
       TopicMetadata topic, int groupId, QueueMeter meter, IntToLongFunction minOffsets) {
@@ -40,7 +41,7 @@ final class TopicMeasurement implements IndexWalk {
       return ScanStatus.COMPLETE;
     }
     int queueId = queueIds[queueIndex];
-    if (isMeasuring || meter.startMeasurement(queueId, minOffsets.applyAsLong(queueId))) {
+    if (isMeasuring || startMeasurement(queueId)) {
       ScanStatus status = meter.runStep();
       isMeasuring = status != ScanStatus.COMPLETE;
       if (isMeasuring) {
@@ -56,6 +57,17 @@ final class TopicMeasurement implements IndexWalk {
     }
     queueIndex++;
     return ScanStatus.YIELDED;
+  }
+
+  private boolean startMeasurement(int queueId) {
+    long minOffset = minOffsets.applyAsLong(queueId);
+    minOffsetSum += minOffset;
+    return meter.startMeasurement(queueId, minOffset);
+  }
+
+  /** Returns the sum of the offsets from which the queues were measured, expired or not. */
+  long getMinOffsetSum() {
+    return minOffsetSum;
   }
 
   /** Returns the sum, which is a lower bound if a step has failed. */

@@ -48,9 +48,9 @@ final class TopicSizeScan {
   private static final long YOUNG_BACKLOG_MS = 5000;
 
   /** The meters of one term of leadership. */
-  record Meters(QueueMeter backlog, QueueMeter retained) {
+  record Meters(QueueMeter backlog, QueueMeter retained, ReplayAllowances replays) {
     Meters(QueueTable queues) {
-      this(new QueueMeter(queues), new QueueMeter(queues));
+      this(new QueueMeter(queues), new QueueMeter(queues), new ReplayAllowances());
     }
   }
 
@@ -60,6 +60,7 @@ final class TopicSizeScan {
   private final BrokerContext context;
   private final QueueTable queues;
   private final ConsumerService consumers;
+  private final ReplayAllowances replays;
   private final Deque<IndexWalk> walks = new ArrayDeque<>();
   private final List<MeasuredTopic> unevaluatedTopics = new ArrayList<>();
   private final List<QuotaViolation> violations = new ArrayList<>();
@@ -70,6 +71,8 @@ final class TopicSizeScan {
     this.context = context;
     this.queues = queues;
     this.consumers = consumers;
+    replays = meters.replays();
+    replays.removeDeletedTopics(queues);
     for (TopicMetadata topic : queues.getMetadata().listTopics()) {
       TopicMeasurement backlog =
           new TopicMeasurement(
@@ -156,6 +159,7 @@ final class TopicSizeScan {
         config.backlogQuotaBytes() > 0
             ? config.backlogQuotaBytes()
             : computeDefaultQuotaBytes(totalBacklogBytes - backlog.getTotalBytes());
+    boolean exceedsAllowance = replays.evaluateBacklog(topicId, backlog, quotaBytes);
     if (backlog.getTotalBytes() <= quotaBytes) {
       return;
     }
@@ -171,7 +175,7 @@ final class TopicSizeScan {
     }
     if (config.backlogPolicy() == BacklogPolicy.DROP) {
       searchCutoff(topicId, backlog, quotaBytes);
-    } else {
+    } else if (exceedsAllowance) {
       violations.add(new QuotaViolation(topicId, slowest.consumerGroup(), quotaBytes));
     }
   }

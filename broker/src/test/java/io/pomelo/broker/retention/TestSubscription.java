@@ -14,6 +14,8 @@ import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.consumer.TopicSubscription;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
+import io.pomelo.protocol.inspection.ChangeProgressRequest;
+import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.List;
 
@@ -26,6 +28,21 @@ public record TestSubscription(BrokerEndpoint broker, TopicMetadata topic, Strin
         0,
         StartPosition.EARLIEST,
         List.of(new TopicSubscription(topic.topicId(), List.of())));
+  }
+
+  /** Moves the subscription to {@code offset} in the queue with id 0. */
+  void resetToOffset(long offset) {
+    ChangeProgressRequest request =
+        new ChangeProgressRequest(
+            new SubscriptionId(consumerGroup, topic.topicId()),
+            false,
+            ChangeProgressRequest.Action.RESET,
+            List.of(new ChangeProgressRequest.QueueOffset(0, offset)));
+    assertThat(
+            broker
+                .executeRequest(new RecordingConnection(), FrameType.CHANGE_PROGRESS, request)
+                .errorCode())
+        .isEqualTo(ErrorCode.NONE);
   }
 
   /** Acknowledges the messages below {@code offset} in the topic's first queue. */

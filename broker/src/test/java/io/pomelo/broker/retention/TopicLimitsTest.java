@@ -54,7 +54,7 @@ class TopicLimitsTest {
             new ProduceResponse.Rejection(
                 1,
                 ErrorCode.BACKLOG_QUOTA_EXCEEDED,
-                "the topic exceeds its backlog-quota of 16KiB: consumer group 'stock' is behind"));
+                "the topic exceeds its backlog-quota of 16KiB: consumer group 'stock' is behind; run its consumers, skip with 'pomelo consumer-group reset --to-latest', or raise the quota with 'pomelo topic alter --backlog-quota'"));
 
     assertThat(fixture.getBroker().listHealthIssues())
         .extracting(HealthIssue::cause)
@@ -81,7 +81,7 @@ class TopicLimitsTest {
         rejections = producer.sendBatch(newMessage(topic, 0)).rejections();
         fixture.advanceMs(100);
       } while (rejections.isEmpty());
-      assertThat(rejections.getFirst().message()).endsWith("it has no subscription");
+      assertThat(rejections.getFirst().message()).contains(": it has no subscription; ");
       budgetShares.add((double) readNumbers(topic).size() * RECORD_BYTES / DISK_BUDGET_BYTES);
     }
 
@@ -103,6 +103,55 @@ class TopicLimitsTest {
     fixture.advanceMs(1100);
 
     assertThat(producer.sendBatch(newMessage(orders, 0)).rejections()).hasSize(1);
+  }
+
+  @Test
+  void replayAboveTheQuotaRefusesSendsOnlyWhileItsBacklogGrows() {
+    TopicMetadata orders = createTopicWithQuota(16, BacklogPolicy.REFUSE);
+    TestSubscription stock = new TestSubscription(fixture, orders, "stock");
+    for (int first = 0; first < 40; first += 10) {
+      sendNumbers(orders, first, first + 10);
+      stock.acknowledgeUpTo(first + 10);
+    }
+    fixture.advanceMs(1100);
+
+    stock.resetToOffset(0);
+    fixture.advanceMs(1100);
+    sendNumbers(orders, 40, 45);
+    stock.acknowledgeUpTo(20);
+    fixture.advanceMs(1100);
+    sendNumbers(orders, 45, 48);
+    fixture.advanceMs(1100);
+
+    assertThat(readNumbers(orders)).hasSize(48);
+    assertThat(producer.sendBatch(newMessage(orders, 48)).rejections()).hasSize(1);
+
+    stock.resetToOffset(0);
+    fixture.advanceMs(1100);
+    assertThat(producer.sendBatch(newMessage(orders, 48)).rejections())
+        .as("rejections after a reset of a topic that already refused sends")
+        .hasSize(1);
+  }
+
+  @Test
+  void optionThatTheRefusalNamesResumesATopicWithoutSubscription() {
+    TopicMetadata orders = createTopicWithQuota(4, BacklogPolicy.REFUSE);
+    sendNumbers(orders, 0, 6);
+    fixture.advanceMs(1100);
+    assertThat(producer.sendBatch(newMessage(orders, 6)).rejections().getFirst().message())
+        .contains("--retention-size");
+
+    ClusterMetadata metadata = fixture.getBroker().getMetadata();
+    fixture
+        .getBroker()
+        .proposeMetadataUpdate(
+            metadata
+                .alterTopic("orders", orders.config().withRetentionBytes(2 * RECORD_BYTES))
+                .getUpdateSince(metadata.getVersion()));
+    fixture.advanceMs(3300);
+
+    assertThat(readNumbers(orders)).containsExactly(4, 5);
+    assertThat(producer.sendBatch(newMessage(orders, 6)).rejections()).isEmpty();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.pomelo.cli.inspect;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import io.pomelo.cli.ClientOptions;
 import io.pomelo.cli.CommandFailedException;
 import io.pomelo.cli.ForceOption;
@@ -135,8 +137,8 @@ public final class ConsumerGroupCommand {
                 + name
                 + "' shows their addresses");
       }
-      force.requireConfirmation(
-          "Delete %d subscriptions of '%s', with %d unacknowledged messages?"
+      warnOfLastSubscriptions(groups, name, subscriptions, output);
+force.requireConfirmation( "Delete %d subscriptions of '%s', with %d unacknowledged messages?"
               .formatted(
                   subscriptions.size(),
                   name,
@@ -150,7 +152,16 @@ public final class ConsumerGroupCommand {
     }
   }
 
-  private static void printSection(
+  private static void warnOfLastSubscriptions(ConsumerGroupAdmin groups, String consumerGroup, List<SubscriptionTotals> subscriptions, OutputOption output) {
+Set<String> subscribedTopics = groups.listSubscriptions().stream().filter(subscription -> !subscription.consumerGroup().equals(consumerGroup)).map(SubscriptionTotals::topic).collect(Collectors.toSet());
+for (SubscriptionTotals subscription : subscriptions) {
+if (subscription.lag() > 0 && !subscribedTopics.contains(subscription.topic())) {
+output.getErr().printf("Topic '%1$s' has no other subscription. Its messages stay until they expire, and still count toward its backlog quota. To discard the oldest, run 'pomelo topic alter %1$s --retention-size SIZE'.%n", subscription.topic());
+}
+}
+}
+
+private static void printSection(
       OutputOption output, String title, List<?> rows, int maxRowCount) {
     output.getOut().println();
     if (!rows.isEmpty()) {
