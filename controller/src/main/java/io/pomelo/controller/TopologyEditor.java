@@ -70,10 +70,10 @@ final class TopologyEditor implements Encodable {
 
   ClusterMetadata addGroup(ClusterMetadata metadata, AddGroupRequest request) {
     checkArgument(
-        request.nodes().size() == AddGroupRequest.NODE_COUNT
-            && Set.copyOf(request.directoryIds()).size() == AddGroupRequest.NODE_COUNT,
+        request.nodes().size() == AddGroupRequest.GROUP_SIZE
+            && Set.copyOf(request.directoryIds()).size() == AddGroupRequest.GROUP_SIZE,
         "a group needs "
-            + AddGroupRequest.NODE_COUNT
+            + AddGroupRequest.GROUP_SIZE
             + " nodes with distinct data directories, but got node ids "
             + request.nodes().stream().map(NodeMetadata::nodeId).toList());
     int groupId = request.nodes().getFirst().groupId();
@@ -98,7 +98,7 @@ final class TopologyEditor implements Encodable {
       nodes.add(node);
       previousNodeId = node.nodeId();
     }
-    Limits.checkLimit("cluster size", nodes.size(), BootstrapPlan.MAX_NODE_COUNT, "nodes");
+    Limits.checkLimit("cluster size", nodes.size(), BootstrapPlan.MAX_CLUSTER_SIZE, "nodes");
     nodes.sort(Comparator.comparingInt(NodeMetadata::nodeId));
     List<GroupMetadata> groups =
         Stream.concat(

@@ -14,13 +14,13 @@ import java.util.UUID;
  */
 public record AddGroupRequest(UUID operationId, List<NodeMetadata> nodes, List<UUID> directoryIds)
     implements MetadataChangeRequest {
-  public static final int NODE_COUNT = 3;
+  public static final int GROUP_SIZE = 3;
 
   public static AddGroupRequest decode(ByteBuf source) {
     return new AddGroupRequest(
         Wire.readUuid(source),
-        Wire.readList(source, NODE_COUNT, NodeMetadata::decode),
-        Wire.readList(source, NODE_COUNT, Wire::readUuid));
+        Wire.readList(source, GROUP_SIZE, NodeMetadata::decode),
+        Wire.readList(source, GROUP_SIZE, Wire::readUuid));
   }
 
   @Override

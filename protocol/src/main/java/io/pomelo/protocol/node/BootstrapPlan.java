@@ -27,7 +27,7 @@ import java.util.UUID;
 public record BootstrapPlan(
     UUID clusterId, List<NodeDescriptor> nodes, List<Integer> controllerNodeIds, Topology topology)
     implements Encodable {
-  public static final int MAX_NODE_COUNT = 4096;
+  public static final int MAX_CLUSTER_SIZE = 4096;
 
   /** Throws INVALID_ARGUMENT unless node ids are unique and group ids are dense from 0. */
   public BootstrapPlan {
@@ -62,8 +62,8 @@ public record BootstrapPlan(
   public static BootstrapPlan decode(ByteBuf source) {
     return new BootstrapPlan(
         Wire.readUuid(source),
-        Wire.readList(source, MAX_NODE_COUNT, NodeDescriptor::decode),
-        Wire.readList(source, MAX_NODE_COUNT, Wire::readVarInt),
+        Wire.readList(source, MAX_CLUSTER_SIZE, NodeDescriptor::decode),
+        Wire.readList(source, MAX_CLUSTER_SIZE, Wire::readVarInt),
         Topology.decode(source));
   }
 

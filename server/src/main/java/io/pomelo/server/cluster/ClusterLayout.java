@@ -22,7 +22,7 @@ public record ClusterLayout(List<String> hosts, int groupCount, int basePort) {
   public static final int PORTS_PER_NODE = 4;
 
   private static final int MAX_GROUP_COUNT =
-      BootstrapPlan.MAX_NODE_COUNT / NodeConfig.NODES_PER_GROUP;
+      BootstrapPlan.MAX_CLUSTER_SIZE / NodeConfig.NODES_PER_GROUP;
 
   public ClusterLayout {
     hosts = List.copyOf(hosts);
