@@ -1,6 +1,4 @@
-# Sourced by the launch scripts, which set project_directory. Builds and runs a module's jars.
-source "$project_directory/bin/lib/jdk.sh"
-select_jdk
+# Sourced by the launch scripts. Runs the jars in $build_directory/lib on the JVM in $JAVA_HOME.
 
 jvm_options=(
   --enable-native-access=ALL-UNNAMED
@@ -18,49 +16,17 @@ if command -v nproc >/dev/null; then
   generator_jvm_options+=("-Djdk.virtualThreadScheduler.parallelism=$(($(nproc) / 2 + 1))")
 fi
 
-# Patterns for everything that the jars are built from.
-source_paths="pom.xml */pom.xml */src/main"
-
-# Contents are compared, not modification times: copying a built tree to a machine without Maven
-# changes the times, and deleting a source file changes none.
-compute_source_checksum() {
-  (cd "$project_directory" && find $source_paths -type f -exec cksum {} + | LC_ALL=C sort | cksum)
-}
-
-is_build_current() {
-  [ -f "$build_directory/checksum" ] && [ "$(<"$build_directory/checksum")" = "$source_checksum" ]
-}
-
-build_jars() {
-  local module=$1
-  echo "Building Pomelo Broker..."
-  cd "$project_directory"
-  rm -rf "$module/target/lib"
-  ./mvnw --batch-mode --quiet --threads 1C --projects "$module" --also-make -Dquick "${@:2}" package
-  cp "$module/target/pomelo-$module"-*.jar "$module/target/lib/"
-  # The old jars are unlinked, not overwritten, because running processes have them open.
-  rm -rf "$build_directory/lib"
-  mv "$module/target/lib" "$build_directory/lib"
-  echo "$source_checksum" >"$build_directory/checksum"
-}
-
-# Usage: update_build NAME MODULE MAVEN_OPTION...
-# Puts the module's class path into target/NAME, unless that matches the sources.
-update_build() {
-  build_directory=$project_directory/target/$1
-  source_checksum=$(compute_source_checksum)
-  if ! is_build_current; then
-    mkdir -p "$build_directory"
-    (
-      if command -v flock >/dev/null; then flock 9; fi
-      is_build_current || build_jars "${@:2}"
-    ) 9>"$project_directory/target/build.lock" </dev/null >&2
-  fi
+# The AOT cache requires the same order on every machine, which a class path wildcard lacks.
+export_class_path() {
+  local LC_ALL=C IFS=:
+  local jars=("$build_directory"/lib/*.jar)
+  export CLASSPATH="${jars[*]}"
 }
 
 # Usage: run_main_class CLASS ARGUMENT...
 run_main_class() {
+  export_class_path
   # POMELO_JVM_OPTIONS is unquoted so that it can hold several options.
   set -o noglob
-  exec "$JAVA_HOME/bin/java" "${jvm_options[@]}" ${POMELO_JVM_OPTIONS:-} -cp "$build_directory/lib/*" "$@"
+  exec "$JAVA_HOME/bin/java" "${jvm_options[@]}" ${POMELO_JVM_OPTIONS:-} "$@"
 }

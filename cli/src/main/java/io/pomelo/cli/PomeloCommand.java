@@ -19,6 +19,7 @@ import io.pomelo.cli.storage.StorageCommand;
 import io.pomelo.protocol.Units;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import picocli.CommandLine;
@@ -33,25 +34,26 @@ import picocli.CommandLine.TypeConversionException;
 @Command(
     name = "pomelo",
     description = "Pomelo Broker: a replicated message broker for order traffic.",
-    versionProvider = PomeloCommand.VersionProvider.class,
-    subcommands = {
-      ServerCommand.class,
-      ClusterCommand.class,
-      CredentialCommand.class,
-      TopicCommand.class,
-      ProduceCommand.class,
-      ConsumeCommand.class,
-      MessageCommand.class,
-      ConsumerGroupCommand.class,
-      DeadLetterCommand.class,
-      TransactionCommand.class,
-      TimerCommand.class,
-      StorageCommand.class,
-      BenchCommand.class,
-      DemoCommand.class,
-      CompletionCommand.class,
-    })
+    versionProvider = PomeloCommand.VersionProvider.class)
 public final class PomeloCommand {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          ServerCommand.class,
+          ClusterCommand.class,
+          CredentialCommand.class,
+          TopicCommand.class,
+          ProduceCommand.class,
+          ConsumeCommand.class,
+          MessageCommand.class,
+          ConsumerGroupCommand.class,
+          DeadLetterCommand.class,
+          TransactionCommand.class,
+          TimerCommand.class,
+          StorageCommand.class,
+          BenchCommand.class,
+          DemoCommand.class,
+          CompletionCommand.class);
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -65,21 +67,46 @@ public final class PomeloCommand {
   private PomeloCommand() {}
 
   public static void main(String[] arguments) {
-    System.exit(
-        createCommandLine()
-            .setOut(new PrintWriter(System.out, true, UTF_8))
-            .setErr(new PrintWriter(System.err, true, UTF_8))
-            .execute(arguments));
+    System.exit(executeCommand(arguments));
+  }
+
+  static int executeCommand(String[] arguments) {
+    return createCommandLine(new PomeloCommand(), selectSubcommands(arguments))
+        .setOut(new PrintWriter(System.out, true, UTF_8))
+        .setErr(new PrintWriter(System.err, true, UTF_8))
+        .execute(arguments);
+  }
+
+  /**
+   * Omits the commands that {@code arguments} cannot reach, since picocli inspects each by
+   * reflection.
+   */
+  private static List<Class<?>> selectSubcommands(String[] arguments) {
+    for (Class<?> subcommand : SUBCOMMANDS) {
+      if (arguments.length > 0
+          && subcommand != CompletionCommand.class
+          && subcommand.getAnnotation(Command.class).name().equals(arguments[0])) {
+        return List.of(subcommand);
+      }
+    }
+    return List.of(arguments).equals(List.of("--version")) ? List.of() : SUBCOMMANDS;
   }
 
   /** Returns the configured parser. Tests replace its output writers before they execute it. */
   public static CommandLine createCommandLine() {
-    return createCommandLine(new PomeloCommand());
+    return createCommandLine(new PomeloCommand(), SUBCOMMANDS);
   }
 
   /** Returns a parser for {@code rootCommand} with this program's units and error output. */
   public static CommandLine createCommandLine(Object rootCommand) {
-    return HelpExamples.addHelpSection(new CommandLine(rootCommand))
+    return createCommandLine(rootCommand, List.of());
+  }
+
+  private static CommandLine createCommandLine(Object rootCommand, List<Class<?>> subcommands) {
+    CommandLine root = new CommandLine(rootCommand);
+    // Only the public constructor applies a command's model transformer.
+    subcommands.forEach(subcommand -> root.addSubcommand(new CommandLine(subcommand)));
+    return HelpExamples.addHelpSection(root)
         .registerConverter(Duration.class, createConverter(Units::parseDuration))
         .setCaseInsensitiveEnumValuesAllowed(true)
         // A message body or key may start with '@'.

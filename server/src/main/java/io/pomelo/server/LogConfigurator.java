@@ -50,7 +50,10 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
   }
 
   private static boolean hasConfigurationFile() {
-    return System.getProperty("logback.configurationFile") != null;
+    // An application that embeds the broker keeps its own configuration.
+    return System.getProperty("logback.configurationFile") != null
+        || LogConfigurator.class.getResource("/logback-test.xml") != null
+        || LogConfigurator.class.getResource("/logback.xml") != null;
   }
 
   private static void setLogLevel(LoggerContext loggerContext, Level defaultLevel) {

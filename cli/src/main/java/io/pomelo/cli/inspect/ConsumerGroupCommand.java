@@ -1,7 +1,5 @@
 package io.pomelo.cli.inspect;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import io.pomelo.cli.ClientOptions;
 import io.pomelo.cli.CommandFailedException;
 import io.pomelo.cli.ForceOption;
@@ -15,6 +13,8 @@ import io.pomelo.client.SubscriptionTotals;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -138,7 +138,8 @@ public final class ConsumerGroupCommand {
                 + "' shows their addresses");
       }
       warnOfLastSubscriptions(groups, name, subscriptions, output);
-force.requireConfirmation( "Delete %d subscriptions of '%s', with %d unacknowledged messages?"
+      force.requireConfirmation(
+          "Delete %d subscriptions of '%s', with %d unacknowledged messages?"
               .formatted(
                   subscriptions.size(),
                   name,
@@ -152,16 +153,28 @@ force.requireConfirmation( "Delete %d subscriptions of '%s', with %d unacknowled
     }
   }
 
-  private static void warnOfLastSubscriptions(ConsumerGroupAdmin groups, String consumerGroup, List<SubscriptionTotals> subscriptions, OutputOption output) {
-Set<String> subscribedTopics = groups.listSubscriptions().stream().filter(subscription -> !subscription.consumerGroup().equals(consumerGroup)).map(SubscriptionTotals::topic).collect(Collectors.toSet());
-for (SubscriptionTotals subscription : subscriptions) {
-if (subscription.lag() > 0 && !subscribedTopics.contains(subscription.topic())) {
-output.getErr().printf("Topic '%1$s' has no other subscription. Its messages stay until they expire, and still count toward its backlog quota. To discard the oldest, run 'pomelo topic alter %1$s --retention-size SIZE'.%n", subscription.topic());
-}
-}
-}
+  private static void warnOfLastSubscriptions(
+      ConsumerGroupAdmin groups,
+      String consumerGroup,
+      List<SubscriptionTotals> subscriptions,
+      OutputOption output) {
+    Set<String> subscribedTopics =
+        groups.listSubscriptions().stream()
+            .filter(subscription -> !subscription.consumerGroup().equals(consumerGroup))
+            .map(SubscriptionTotals::topic)
+            .collect(Collectors.toSet());
+    for (SubscriptionTotals subscription : subscriptions) {
+      if (subscription.lag() > 0 && !subscribedTopics.contains(subscription.topic())) {
+        output
+            .getErr()
+            .printf(
+                "Topic '%1$s' has no other subscription. Its messages stay until they expire, and still count toward its backlog quota. To discard the oldest, run 'pomelo topic alter %1$s --retention-size SIZE'.%n",
+                subscription.topic());
+      }
+    }
+  }
 
-private static void printSection(
+  private static void printSection(
       OutputOption output, String title, List<?> rows, int maxRowCount) {
     output.getOut().println();
     if (!rows.isEmpty()) {

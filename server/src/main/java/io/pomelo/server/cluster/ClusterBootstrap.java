@@ -2,6 +2,7 @@ package io.pomelo.server.cluster;
 
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.NodeDescriptor;
+import io.pomelo.protocol.node.NodeRole;
 import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.server.ControllerPlacement;
 import io.pomelo.server.config.ConfigurationException;
@@ -18,6 +19,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Creates a cluster's groups, once: the first ones, and those that are added later. A plan that any
@@ -94,6 +96,27 @@ public final class ClusterBootstrap {
     BootstrapPlan plan = GroupRegistration.registerGroups(connector, knownPlan, emptyNodes);
     ConcurrentTasks.runForEach(
         addresses, address -> connector.createClient(address).sendPlan(plan));
+  }
+
+  /**
+   * Makes the empty, unsecured node at {@code address} a cluster without replicas, and waits until
+   * it is the leader.
+   */
+  public static void bootstrapSingleNode(HostPort address) throws IOException {
+    NodeClient node = NodeConnector.UNSECURED.createClient(address);
+    NodeDescriptor descriptor = node.fetchStatus(false, NodeClient.BOOTSTRAP_TIMEOUT).node();
+    node.sendPlan(
+        new BootstrapPlan(UUID.randomUUID(), List.of(descriptor), List.of(descriptor.nodeId())));
+    Retries.runWithRetries(
+        NodeClient.BOOTSTRAP_TIMEOUT,
+        () -> {
+          NodeStatus status = node.fetchStatus(false);
+          if (!Stream.of(status.broker(), status.controller())
+              .allMatch(replica -> replica != null && replica.role() == NodeRole.LEADER)) {
+            throw new IOException(
+                address + " is not the leader of its group and of the controller");
+          }
+        });
   }
 
   /** Returns the plan that the first node accepted, which decides between concurrent bootstraps. */

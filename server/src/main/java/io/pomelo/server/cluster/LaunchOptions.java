@@ -24,6 +24,9 @@ record LaunchOptions(String cpuList, List<String> jvmOptions) {
   /** A large node avoids page faults, and a smaller one keeps its idle memory low. */
   private static final long MIN_LARGE_MEMORY_BYTES = 2L << 30;
 
+  /** Set by {@code bin/pomelo}. */
+  private static final String AOT_CACHE_PROPERTY = "pomelo.aotCache";
+
   private static final String CPU_LIST_KEY = "cpu-list";
   private static final String JVM_OPTIONS_KEY = "jvm-options";
 
@@ -62,6 +65,10 @@ record LaunchOptions(String cpuList, List<String> jvmOptions) {
         "--sun-misc-unsafe-memory-access=allow",
         "-Dio.netty.leakDetection.level=disabled");
     command.addAll(readNodeJvmOptions());
+    String aotCache = System.getProperty(AOT_CACHE_PROPERTY);
+    if (aotCache != null) {
+      Collections.addAll(command, "-XX:AOTCache=" + aotCache, "-Xlog:aot*=off");
+    }
     boolean isSmall = budgets.memoryBytes() < MIN_LARGE_MEMORY_BYTES;
     Collections.addAll(
         command,
