@@ -60,4 +60,4 @@ and 12 ms; the cause of that outlier was not established. 60 million timers were
 
 The worst gap is the fixed cost of over a second for each command. A class data archive, trained on `--help`, gave no gain that
 three alternating runs could show: `topic list` took 1.1 to 2.1 s without it and 1.3 to 1.6 s with it. It also printed errors about
-`--add-opens`, so it was dropped. [startup.md](startup.md) has the cause and the fix.
+`--add-opens`, so it was dropped. [startup.md](startup.md) describes the fix.
