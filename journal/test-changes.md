@@ -63,7 +63,7 @@ Each was read by someone other than its author.
 
 ## Changes for growth
 
-Only their author has read these.
+These are their author's reasons. The next section has the verdicts.
 
 | Change | Reason |
 |---|---|
@@ -72,3 +72,35 @@ Only their author has read these.
 | `AdminClientTest` expects `GROUP_NOT_FOUND` for an unknown group | A group can now be removed, which has an error code of its own |
 | The simulator's transaction resolver accepts `GROUP_NOT_FOUND` | A group is removed only after its transactions are decided |
 | The simulator backs up only bootstrapped nodes | An added node has no data before that |
+
+## Second reading of the changes since ad5a47e
+
+A model that wrote none of them read the changes to existing tests, the simulator, the fault model and the checker. It ran nothing.
+
+Three checks are weaker than the design requires. All three are open.
+
+| Change | What it no longer detects | Remedy |
+|---|---|---|
+| Timers are ordered only within a queue once queues may be sealed | The design frees only timers of *different* queues. But a timer remembers only the first one that overtook it: after one from a successor, a second from its own queue goes unreported. The order of timers at other consumer groups and in redeliveries is not checked at all. Runs without a seal are as strict as before | Keep a key's timer order per queue |
+| The simulator's transaction resolver accepts `GROUP_NOT_FOUND` | That error for a group that exists, also in runs without growth. P3 is still checked by the deliveries | Accept it only if the topology lacks the transaction's group |
+| The simulator backs up only nodes with open replicas | The condition also excludes stopped nodes, in all runs. Their disks are never an old-disk image, and a node without a backup is erased instead. No check is weaker, but the fault is rarer | Exclude only nodes that were never bootstrapped |
+
+| Change | Verdict |
+|---|---|
+| `UndeliveredList` resumes its scan | As strict. It resumes only for the same sender, below the lowest `firstIdAfterCompletion` of the skipped messages and below the ids that the list had. A later completion cannot precede those, and every removal resets the prefix |
+| `EARLY` has a clock tolerance | As strict in the simulator and on one machine, where it is 0. With remote nodes it is the measured lead of a majority's clocks plus 5 ms, so one wrong clock excuses nothing |
+| A driver can tolerate violation types | As strict for Pomelo's driver, which tolerates none. The RocketMQ driver omits `REORDERED` and `STORED_TWICE` from the total unless it is strict, also when it runs against Pomelo's adapter, so read the counts by type there |
+| Progress lines omit `LATE` | As strict: the final total includes it |
+| Latency limits can apply to events only | Only two new workloads use that scope. Violations and failed sends still count in them |
+| Chaos runs use relays only with network faults | As strict: the same faults and checks |
+| Final simulator checks cover the machines in service | As strict: those are all machines, except spare and removed groups |
+| The simulator uses concurrent markers in about half of its seeds | Stricter. It draws no further random number for that |
+| Draining waits for inherited subscriptions; `TOPIC_NOT_FOUND` and `QUEUE_SEALED` fail a run | Stricter |
+| `CommitLogCrashTest` runs in both marker modes | Stricter: the sequential mode keeps its seeds and entry sizes |
+| `GroupMemberTest` expects the leader before the other follower | As strict: the same two faults, deadlines and handled messages, in the new order of preference |
+| `NettyRuntimeTest` expects the second request on the first connection | As strict: it still requires the reassembled frame and the lost-connection error |
+| `StreamDeliveryTest` expects log order from disk instead of turns | As strict for the new policy, with a further test that a fired timer does not wait. Prefetching each block once is now asserted for fetches only |
+| `ScheduleStoreTest` expects gradual prefetching | Weaker in lead time, as intended: all 300,000 bodies 4 s before the first is due instead of 29 s, in 100 steps per call instead of 2. It also bounds the early reads now |
+| `TimerFiringTest` reads the body from memory | Stricter: it compares the bytes after an eviction, for two delays |
+| `ControllerTest`, `ClusterMetadataTest`, `AdminClientTest`, `TopicLimitsTest` | They follow a changed limit, format, error code and message. None tests a fault |
+| `ClusterCommandTest` expects certificates instead of a refusal | As strict: other hosts still get no unsecured node without `--insecure` |
