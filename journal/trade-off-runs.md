@@ -38,3 +38,21 @@ and the runs of one variant differ more than the variants do.
 
 The virtual CPUs waited 0.1 to 1.0 s per second. The shares of the host, the short warm-up and the zero fill in these stalls were not
 separated. Only `single-sync` had no stall of its acknowledgements, and its delivery p99 was still 151 to 441 ms.
+
+## Speed changes, undone one at a time
+
+Four changes of [hot-path.md](hot-path.md) were each undone on top of `3763b91`, and ran
+`plain --saturate --queues=30000 --body-size=128B --warm-up=8s --duration=5s --drain-timeout=4s`.
+
+| Undone | How | Thousand messages/s |
+|---|---|---|
+| Nothing | | 1,048; 858; 881 |
+| G1 | `-XX:-UseG1GC -XX:+UseZGC` on the nodes | 863; 700; 829 |
+| Prefetch of per-queue state | `prefetchState` returns at once | 1,092; 1,138; 725 |
+| A busy producer's smaller window | `BUSY_BATCH_WINDOW = 4` | 1,144; 813; 1,190 |
+| Write buffers in huge pages | `Blocks.allocateAligned` never uses them | 1,176; 1,153; not run |
+
+G1 was faster than ZGC in each pair of consecutive runs, by 21, 23 and 6%. The other three gains were not confirmed: without each, two
+runs were faster than the default's. That does not show a loss either, because the virtual CPUs waited up to 2.8 s per second, and runs of
+one build differ by up to 57%. This workload also writes little to the disk and probably fills its batches, so it suits the last two
+changes poorly. The short polls and the generator's wake-ups were not undone.
