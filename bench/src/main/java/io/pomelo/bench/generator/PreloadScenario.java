@@ -29,6 +29,8 @@ final class PreloadScenario implements Scenario {
   /** Unanswered sends of one client: enough to fill the broker's batches during a slow sync. */
   private static final int MAX_PIPELINED_SENDS = 1 << 14;
 
+  private static final int MIN_PIPELINED_SENDS = 1 << 12;
+
   /** Clients take ids in chunks, so that the log's order stays close to that of the ids. */
   private static final int CHUNK_SIZE = 256;
 
@@ -120,7 +122,10 @@ final class PreloadScenario implements Scenario {
   /** Sends until no id is left or the warm-up starts, and waits for the results. */
   private void sendTimers(DriverProducer producer) {
     Timeline timeline = context.timeline();
-    Semaphore permits = new Semaphore(MAX_PIPELINED_SENDS);
+    // The unanswered sends of all shards collect at the slowest group, and must not time out there.
+    int permitCount =
+        Math.max(MAX_PIPELINED_SENDS / context.options().shard.count(), MIN_PIPELINED_SENDS);
+    Semaphore permits = new Semaphore(permitCount);
     try {
       long firstId;
       while (timeline.getNowNanos() < timeline.getStartNanos()
@@ -131,7 +136,7 @@ final class PreloadScenario implements Scenario {
           sendTimer(producer, firstId + index, permits);
         }
       }
-      permits.acquire(MAX_PIPELINED_SENDS);
+      permits.acquire(permitCount);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
