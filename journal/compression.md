@@ -57,5 +57,13 @@ Random bodies ran only in the series at 200,000/s, whose latencies allow no comp
 | LZ4 on all connections | 7,572; 7,551; 7,552 | 5.2, 5.3, 5.0 |
 
 With JSON, LZ4 removes 64% of the traffic, and costs about 1.5 ms at the median and 0.5 to 1 core. With random bodies it saves nothing and
-has no measurable CPU cost. It is off by default, because it only adds latency where the network is not the limit. A gain in throughput
-needs separate machines, and was not measured here.
+has no measurable CPU cost. It is off by default, because it only adds latency where the network is not the limit.
+
+On separate machines, in the [series with seven generators](delivery-source.md#measurements), it gains 54% with JSON:
+
+| Messages/s | No compression | LZ4 on all connections |
+|---|---|---|
+| JSON | 89,600; 102,800; 98,500 | 119,600; 155,100; 173,200 |
+| Random | 92,300; 94,800; 109,600 | 105,100; 99,400; 108,300 |
+
+The nodes restarted to change `peer-compression`, so compressed JSON and uncompressed random bodies ran on JVMs with 10 s of warm-up.

@@ -26,5 +26,16 @@ Loopback has no such bandwidth limit, so on one machine the comparison shows onl
 
 ```sh
 benchmarks/trade-offs default leader-delivery -- flash-sale --rate=200000
-pomelo bench run flash-sale --find-max-rate --read-from-leader   # against separate machines
 ```
+
+On [separate machines](../docs/performance.md#many-groups), three 4-core nodes served
+`plain --saturate --consumer-groups 4 --members 2 --body-size 1KiB --duration 15s`, alternately. No run had a failed send or a violation.
+
+| 8-core generators | From followers, messages/s | From the leader |
+|---|---|---|
+| 3 | 53,300; 47,200; 43,800 | 44,300; 55,700; 44,800 |
+| 7 | 92,300; 94,800; 109,600 | 79,400; 85,800; 72,500 |
+
+The first series measured the generators' machines. In the second, followers gain 25%, far less than the computed factor of three:
+the leader sent about 520 MB/s over its many connections, not 180. The followers' rate per generator is close to that of the first
+series, so the generators probably still limit it, and 25% is a lower bound.
