@@ -35,17 +35,31 @@ final class ClusterView {
   }
 
   /**
-   * Returns the element of a topic's {@code queues} with the given index, or throws
-   * INVALID_ARGUMENT.
+   * Returns the element of a topic's sorted {@code queues} with the given index, or throws
+   * INVALID_ARGUMENT. The removal of sealed queues leaves gaps in the indexes.
    */
   static QueueMetadata getQueueByIndex(List<QueueMetadata> queues, int index) {
-    if (index < 0 || index >= queues.size()) {
+    int low = 0;
+    int high = queues.size() - 1;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (queues.get(middle).index() < index) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    if (queues.get(low).index() != index) {
       throw new PomeloException(
           ErrorCode.INVALID_ARGUMENT,
-          "queue %d does not exist: the topic has queues 0 to %d"
-              .formatted(index, queues.size() - 1));
+          "queue %d does not exist: the topic has %d queues with indexes from %d to %d"
+              .formatted(
+                  index,
+                  queues.size(),
+                  queues.get(0).index(),
+                  queues.get(queues.size() - 1).index()));
     }
-    return queues.get(index);
+    return queues.get(low);
   }
 
   ClusterMetadata getMetadata() {
