@@ -24,7 +24,10 @@ import io.pomelo.protocol.inspection.MessageLocation;
 import io.pomelo.protocol.inspection.MessageState;
 import io.pomelo.protocol.inspection.Page;
 import io.pomelo.protocol.inspection.TimerCount;
+import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.protocol.security.Principal;
+import io.pomelo.protocol.security.Privilege;
 import io.pomelo.storage.log.LogRangeException;
 import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.schedule.TimerQuery;
@@ -159,6 +162,7 @@ public final class InspectionService implements BrokerComponent {
       throw new PomeloException(
           ErrorCode.MESSAGE_NOT_FOUND, "position " + position + " is outside the log");
     }
+    Principal principal = request.connection().getPrincipal();
     admitRequest();
     context
         .recordReader()
@@ -168,16 +172,12 @@ public final class InspectionService implements BrokerComponent {
               @Override
               public void onRead(ByteBuf header) {
                 activeRequestCount--;
-                MessageLocation location =
-                    new MessageLocation(
-                        MessageRecord.getQueueId(header, 0),
-                        MessageRecord.getDeliverAtMs(header, 0));
-                header.release();
-                if (queues.findTopic(location.queueId()) == null) {
-                  request.sendError(
-                      ErrorCode.MESSAGE_NOT_FOUND, "the id is wrong, or its topic was deleted");
-                } else {
-                  request.sendResponse(location);
+                try {
+                  request.sendResponse(getLocation(header, principal));
+                } catch (PomeloException refusal) {
+                  request.sendError(refusal.getErrorCode(), refusal.getMessage());
+                } finally {
+                  header.release();
                 }
               }
 
@@ -193,6 +193,18 @@ public final class InspectionService implements BrokerComponent {
                 }
               }
             });
+  }
+
+  /** The sender chooses the position, so {@code header} may be part of a body or of a secret. */
+  private MessageLocation getLocation(ByteBuf header, Principal principal) {
+    int queueId = MessageRecord.getQueueId(header, 0);
+    TopicMetadata topic = queues.findTopic(queueId);
+    if (topic == null || !MessageRecord.isPlausibleHeader(header, 0)) {
+      throw new PomeloException(
+          ErrorCode.MESSAGE_NOT_FOUND, "the id is wrong, or its topic was deleted");
+    }
+    principal.checkPermission(Privilege.CONSUME, topic.name());
+    return new MessageLocation(queueId, MessageRecord.getDeliverAtMs(header, 0));
   }
 
   private void handleCount(Request request, CountTimersRequest count) {

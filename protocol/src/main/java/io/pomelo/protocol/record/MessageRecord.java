@@ -54,6 +54,9 @@ public final class MessageRecord {
   /** Set in the queue id of a record whose sender may not produce to that queue. */
   public static final int DENIED_QUEUE_BIT = Integer.MIN_VALUE;
 
+  /** In the year 2248, and thus above the due time of every record that a broker has accepted. */
+  private static final long DUE_TIME_BOUND_MS = 1L << 43;
+
   static final int CHECKSUM_OFFSET = 4;
   private static final int QUEUE_ID_OFFSET = 8;
   private static final int FLAGS_OFFSET = 12;
@@ -152,6 +155,25 @@ public final class MessageRecord {
   }
 
   /**
+   * Returns whether the {@link #HEADER_SIZE} bytes at {@code index} can be the header of an
+   * accepted record. Text never passes, but only {@link #isIntact} proves that a record is there.
+   */
+  public static boolean isPlausibleHeader(ByteBuf buffer, int index) {
+    int keyLength = getKeyLength(buffer, index);
+    int tagLength = getTagLength(buffer, index);
+    long propertiesLength = Integer.toUnsignedLong(getPropertiesLength(buffer, index));
+    int size = getSize(buffer, index);
+    long deliverAtMs = getDeliverAtMs(buffer, index);
+    return size <= MAX_SIZE
+        && size >= propertiesLength + HEADER_SIZE + keyLength + tagLength
+        && areFlagsValid(getFlags(buffer, index))
+        && (keyLength == 0) == (getKeyHash(buffer, index) == KeyHash.NO_KEY)
+        && (tagLength > 0 || getTagHash(buffer, index) == 0)
+        && deliverAtMs >= 0
+        && deliverAtMs < DUE_TIME_BOUND_MS;
+  }
+
+  /**
    * Checks an untrusted record that must end within the buffer's writer index, and returns its
    * size. Every accessor is safe on a record that passes.
    */
@@ -174,7 +196,7 @@ public final class MessageRecord {
     }
     checkLengths(keyLength, tagLength, propertiesLength, bodyLength);
     int flags = getFlags(buffer, index);
-    if (flags != 0 && (flags & ~FLAG_TRANSACTION_CONTINUES) != FLAG_TRANSACTIONAL) {
+    if (!areFlagsValid(flags)) {
       throw Wire.newMalformedException("record flags " + flags + " are invalid");
     }
     if (getDeliverAtMs(buffer, index) < 0) {
@@ -202,6 +224,10 @@ public final class MessageRecord {
   static int computeChecksum(ByteBuf buffer, int index) {
     return Checksums.computeCrc32c(
         buffer, index + QUEUE_ID_OFFSET, getSize(buffer, index) - QUEUE_ID_OFFSET);
+  }
+
+  private static boolean areFlagsValid(int flags) {
+    return flags == 0 || (flags & ~FLAG_TRANSACTION_CONTINUES) == FLAG_TRANSACTIONAL;
   }
 
   private static void validateProperties(ByteBuf properties) {

@@ -138,6 +138,7 @@ public final class RequestAuthorizer {
       case DESCRIBE_QUEUES -> checkBody(DescribeQueuesRequest::decode, this::checkQueueDescription);
       case DESCRIBE_HANDOVER -> checkBody(DescribeHandoverRequest::decode, this::checkHandover);
 
+      // The handler checks the topic of the record that it finds.
       case LOCATE_MESSAGE -> () -> principal.checkAnyPermission(CONSUME);
       case FIND_MESSAGES -> checkBody(FindMessagesRequest::decode, this::checkSearch);
       case LIST_SUBSCRIPTIONS ->

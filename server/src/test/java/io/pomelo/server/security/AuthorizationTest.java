@@ -19,6 +19,7 @@ import io.pomelo.client.SendResult;
 import io.pomelo.client.TopicSettings;
 import io.pomelo.client.TransactionProducer;
 import io.pomelo.client.TransactionState;
+import io.pomelo.client.cluster.MessageId;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.KeyHash;
@@ -45,6 +46,7 @@ import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.inspection.Cursor;
 import io.pomelo.protocol.inspection.FindMessagesRequest;
 import io.pomelo.protocol.inspection.ListSubscriptionsRequest;
+import io.pomelo.protocol.inspection.LocateMessageRequest;
 import io.pomelo.protocol.inspection.MessageFilter;
 import io.pomelo.protocol.inspection.MessageState;
 import io.pomelo.protocol.inspection.ReportFailuresRequest;
@@ -62,6 +64,7 @@ import io.pomelo.protocol.producer.CloseSessionRequest;
 import io.pomelo.protocol.producer.OpenSessionRequest;
 import io.pomelo.protocol.producer.OpenSessionResponse;
 import io.pomelo.protocol.producer.ProduceBatch;
+import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.protocol.record.RecordContent;
 import io.pomelo.protocol.security.AuthenticateRequest;
 import io.pomelo.protocol.security.Quotas;
@@ -69,6 +72,7 @@ import io.pomelo.protocol.security.Secret;
 import io.pomelo.protocol.transaction.GrantCheckCreditsRequest;
 import io.pomelo.server.config.HostPort;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -76,6 +80,7 @@ import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -278,6 +283,31 @@ class AuthorizationTest {
           assertThat(other.sendRequest(type, body)).as("%s", type).isEqualTo(PERMISSION_DENIED);
         }
       }
+    }
+  }
+
+  @Test
+  void locatingReturnsNoBytesOfAnotherTopic() throws IOException {
+    // At the body's first byte, a header would name a readable queue and have text as its due time.
+    byte[] body = "confidential".repeat(8).getBytes(UTF_8);
+    ByteBuffer.wrap(body).putInt(8, getQueueId());
+    SendResult result =
+        cluster
+            .openClient(cluster.adminCredentials)
+            .newProducer()
+            .send(Message.builder(otherTopic).body(body).build());
+    long position = Objects.requireNonNull(MessageId.tryParse(result.getMessageId())).position();
+
+    try (RawConnection other =
+        cluster.openConnection(
+            cluster.awaitLeader(), cluster.createCredential("consume=" + topic))) {
+      assertThat(other.sendRequest(FrameType.LOCATE_MESSAGE, new LocateMessageRequest(position)))
+          .isEqualTo(PERMISSION_DENIED);
+      assertThat(
+              other.sendRequest(
+                  FrameType.LOCATE_MESSAGE,
+                  new LocateMessageRequest(position + MessageRecord.HEADER_SIZE)))
+          .isEqualTo(ErrorCode.MESSAGE_NOT_FOUND);
     }
   }
 
