@@ -11,6 +11,7 @@ import static io.pomelo.protocol.security.Privilege.PRODUCER_GROUP;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.Broker;
+import io.pomelo.client.DeadLetterAdmin;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.CommitProgressRequest;
@@ -276,8 +277,16 @@ public final class RequestAuthorizer {
   }
 
   private void checkProgressChange(ChangeProgressRequest change) {
-    principal.checkPermission(ADMIN_GROUP, change.subscription().consumerGroup());
+    principal.checkPermission(ADMIN_GROUP, getOwningGroup(change.subscription()));
     checkTopicReadable(change.subscription().topicId());
+  }
+
+  /** The subscription that marks a group's dead letters as resolved belongs to that group. */
+  private String getOwningGroup(SubscriptionId subscription) {
+    TopicMetadata topic = broker.get().getQueues().findTopicById(subscription.topicId());
+    String topicOwner = topic == null ? null : TopicNames.findConsumerGroup(topic.name());
+    boolean isResolving = subscription.consumerGroup().equals(DeadLetterAdmin.RESOLVING_GROUP);
+    return isResolving && topicOwner != null ? topicOwner : subscription.consumerGroup();
   }
 
   /** An empty {@code consumerGroup} stands for all groups. */

@@ -12,7 +12,10 @@ import static org.awaitility.Awaitility.await;
 import io.pomelo.client.CancelResult;
 import io.pomelo.client.Consumer;
 import io.pomelo.client.Credentials;
+import io.pomelo.client.DeadLetterAdmin;
+import io.pomelo.client.DeadLetterAdmin.Resolution;
 import io.pomelo.client.Message;
+import io.pomelo.client.MessageQuery;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
 import io.pomelo.client.SendResult;
@@ -219,6 +222,23 @@ class AuthorizationTest {
                 .newReader()
                 .topics("%DLQ%mail")
                 .start(_ -> {}));
+  }
+
+  @Test
+  void onlyTheAdministratorOfAGroupResolvesItsDeadLetters() {
+    cluster.admin.createTopic("%DLQ%billing", 1, TopicSettings.NONE);
+    PomeloClient member = cluster.openClientWith("consumer-group=billing");
+    List<String> ids =
+        List.of(member.newProducer().send(createMessage("%DLQ%billing")).getMessageId());
+    DeadLetterAdmin denied = member.newAdminClient().getDeadLetters();
+    DeadLetterAdmin permitted =
+        cluster.openClientWith("admin-group=billing").newAdminClient().getDeadLetters();
+
+    assertFailsWith(
+        PERMISSION_DENIED, () -> denied.resolveDeadLetters("billing", ids, Resolution.DISCARD));
+    assertThat(permitted.listDeadLetters("billing", MessageQuery.ALL, 10)).hasSize(1);
+    permitted.resolveDeadLetters("billing", ids, Resolution.DISCARD);
+    assertThat(permitted.listDeadLetters("billing", MessageQuery.ALL, 10)).isEmpty();
   }
 
   @Test
