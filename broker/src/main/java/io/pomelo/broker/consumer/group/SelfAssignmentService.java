@@ -112,6 +112,11 @@ public final class SelfAssignmentService {
 
   private void handleGetOffsets(Request request, GetOffsetsRequest query) {
     TopicLookup.checkVersion(queueTable, query.requiredMetadataVersion());
+    TopicMetadata topic = queueTable.findTopic(query.queueId());
+    if (topic != null && !query.consumerGroup().isEmpty()) {
+      // A consumer that is told of no subscription may start at the queue's end.
+      TopicLookup.checkInherited(queueTable, topic);
+    }
     context
         .log()
         .confirmLeadership(
@@ -243,7 +248,8 @@ public final class SelfAssignmentService {
   private @Nullable Subscription findAvailableSubscription(
       String consumerGroup, int queueId, long holderId) {
     TopicMetadata topic = queueTable.findTopic(queueId);
-    if (topic == null) {
+    // A subscription that is about to be inherited must not be created with unstarted queues.
+    if (topic == null || queueTable.getSeals().isInheriting(topic.topicId())) {
       return null;
     }
     Subscription subscription = findSubscription(consumerGroup, queueId);

@@ -19,6 +19,11 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.inspection.SubscriptionId;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.HashRange;
+import io.pomelo.protocol.metadata.LayoutChange;
+import io.pomelo.protocol.metadata.QueueRange;
+import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -129,6 +134,26 @@ class SelfAssignmentTest {
     member.leaveGroup();
     assertThat(lockQueues(HOLDER, 0)).containsExactly(0);
     assertRefused(ErrorCode.SUBSCRIPTION_CONFLICT, member::sendJoin);
+  }
+
+  @Test
+  void movedTopicHasNoOffsetsOrLocksUntilItsSubscriptionsAreInherited() {
+    ClusterMetadata created =
+        fixture
+            .getBroker()
+            .getMetadata()
+            .createTopic(
+                1, "moved", TopicConfig.DEFAULT, List.of(new QueueRange(1, 0, 1, HashRange.ALL)));
+    TopicMetadata moved = created.getTopic("moved");
+    QueueRange successor = new QueueRange(BrokerFixture.GROUP_ID, 2, 1, HashRange.ALL);
+    LayoutChange change =
+        moved.createLayoutChange(created.getVersion() + 1, moved.queueRanges(), List.of(successor));
+    fixture.updateMetadata(created.changeLayouts(List.of(change)));
+
+    assertThat(lockQueues(HOLDER, 0, 2)).containsExactly(0);
+    RecordingConnection.Frame response =
+        executeRequest(FrameType.GET_OFFSETS, new GetOffsetsRequest(GROUP, 0, 2));
+    assertThat(response.errorCode()).isEqualTo(ErrorCode.METADATA_STALE);
   }
 
   private List<Integer> lockQueues(long holderId, Integer... queueIds) {
