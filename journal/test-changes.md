@@ -77,7 +77,8 @@ These are their author's reasons. The next section has the verdicts.
 
 A model that wrote none of them read the changes to existing tests, the simulator, the fault model and the checker. It ran nothing.
 
-Three checks are weaker than the design requires. All three are open.
+It found three checks weaker than the design requires. The remedies below have been applied since, without a further reading. In runs with
+seals, a gap in a redelivery of timers is still not detected.
 
 | Change | What it no longer detects | Remedy |
 |---|---|---|

@@ -1,5 +1,7 @@
 package io.pomelo.bench.checker;
 
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,11 @@ public final class KeyHistory {
   private final String key;
   private final UndeliveredList immediateMessages = new UndeliveredList();
   private @Nullable UndeliveredList delayedMessages;
+
+  private @Nullable Map<Integer, KeyHistory> timerHistoriesByQueue;
+
+  /** In a result of {@link #getTimerHistory}, the delivered timer with the latest due time. */
+  @Nullable TrackedMessage latestTimer;
 
   long lastRegisteredId = TrackedMessage.NO_ID;
 
@@ -35,6 +42,15 @@ public final class KeyHistory {
 
   public String getKey() {
     return key;
+  }
+
+  /** Returns the order state of the timers of one queue, for a key that may have several queues. */
+  KeyHistory getTimerHistory(int queue) {
+    if (timerHistoriesByQueue == null) {
+      timerHistoriesByQueue = new HashMap<>();
+    }
+    return timerHistoriesByQueue.computeIfAbsent(
+        queue, _ -> new KeyHistory(topic, key, highestIndexByGroup.length));
   }
 
   /** Delayed and immediate messages have no order relative to each other, hence two lists. */

@@ -329,10 +329,10 @@ public final class PromiseChecker {
     if (!message.isDelivered()) {
       checkFirstDelivery(group, message, delivery);
     }
-    long[] highestIndexByGroup = message.key.highestIndexByGroup;
+    long[] highestIndexByGroup = message.orderScope.highestIndexByGroup;
     if (message.indexInKey >= highestIndexByGroup[groupIndex]) {
       highestIndexByGroup[groupIndex] = message.indexInKey;
-    } else if (!isIndependent(message)) {
+    } else {
       reportDelivery(
           ViolationType.REORDERED,
           group,
@@ -362,18 +362,29 @@ public final class PromiseChecker {
     return message.getProhibition();
   }
 
-  private boolean isIndependent(TrackedMessage message) {
-    return message.isDelayed() && mayHaveSealedQueues;
+  /** Orders a timer among those of its own queue only. */
+  private void checkIndependentTimer(String group, TrackedMessage timer, Delivery delivery) {
+    KeyHistory scope = timer.key.getTimerHistory(timer.queue);
+    TrackedMessage latest = scope.latestTimer;
+    if (latest == null || latest.dueAtMs < timer.dueAtMs) {
+      scope.latestTimer = timer;
+    } else if (timer.mustPrecede(latest)) {
+      reportDelivery(
+          ViolationType.REORDERED, group, delivery, timer + " after message " + latest.id);
+    }
+    timer.orderScope = scope;
+    timer.indexInKey = scope.deliveredCount++;
+    recentMessages.markIndependent(timer.id);
   }
 
   private void checkFirstDelivery(String group, TrackedMessage message, Delivery delivery) {
     KeyHistory key = message.key;
-    boolean isIndependent = isIndependent(message);
+    boolean isIndependent = message.isDelayed() && mayHaveSealedQueues;
     message.queue = delivery.queue();
     message.offset = delivery.offset();
     if (message.overtakenById == TrackedMessage.NO_ID) {
       key.getUndeliveredList(message).removeDelivered(message);
-    } else if (!isIndependent || message.overtakenInQueue == message.queue) {
+    } else if (!isIndependent) {
       reportDelivery(
           ViolationType.REORDERED,
           group,
@@ -391,8 +402,7 @@ public final class PromiseChecker {
       message.transaction.confirmCommit(clock.millis());
     }
     if (isIndependent) {
-      message.indexInKey = TrackedMessage.NO_INDEX;
-      recentMessages.markIndependent(message.id);
+      checkIndependentTimer(group, message, delivery);
       return;
     }
     message.indexInKey = key.deliveredCount++;
@@ -412,7 +422,7 @@ public final class PromiseChecker {
       int groupIndex = message.receivedGroups.nextClearBit(0);
       boolean overtaken =
           message.isDelivered()
-              ? message.key.highestIndexByGroup[groupIndex] > message.indexInKey
+              ? message.orderScope.highestIndexByGroup[groupIndex] > message.indexInKey
               : message.overtakenById != TrackedMessage.NO_ID;
       ViolationType type = overtaken ? ViolationType.SKIPPED : ViolationType.LOST;
       violations.addViolation(

@@ -11,9 +11,6 @@ public final class TrackedMessage {
   static final long NEVER = Long.MAX_VALUE;
   static final long NO_ID = -1;
 
-  /** The {@link #indexInKey} of a timer that consumer groups may see at different positions. */
-  static final long NO_INDEX = -1;
-
   final long id;
   final KeyHistory key;
   final Sender sender;
@@ -32,8 +29,6 @@ public final class TrackedMessage {
   /** A later message that was delivered first, after which this one must never be delivered. */
   long overtakenById = NO_ID;
 
-  int overtakenInQueue;
-
   /** The link of {@link UndeliveredList}. */
   @Nullable TrackedMessage nextUndelivered;
 
@@ -45,6 +40,9 @@ public final class TrackedMessage {
   long offset;
   long indexInKey;
 
+  /** The history to which {@link #indexInKey} refers. */
+  KeyHistory orderScope;
+
   TrackedMessage(
       long id,
       KeyHistory key,
@@ -54,6 +52,7 @@ public final class TrackedMessage {
       DeliveryListener listener) {
     this.id = id;
     this.key = key;
+    this.orderScope = key;
     this.sender = sender;
     this.dueAtMs = dueAtMs;
     this.transaction = transaction;

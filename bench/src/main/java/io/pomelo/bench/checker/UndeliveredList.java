@@ -65,7 +65,7 @@ final class UndeliveredList {
       }
       if (delivered && current.mustPrecede(message)) {
         current.overtakenById = message.id;
-        current.overtakenInQueue = message.queue;
+
         unlinkMessage(previous, current);
       } else {
         endId = Math.min(endId, current.firstIdAfterCompletion);

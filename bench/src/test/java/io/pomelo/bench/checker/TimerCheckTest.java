@@ -143,6 +143,21 @@ class TimerCheckTest {
   }
 
   @Test
+  void rejectsAnOvertakingTimerOfTheSameQueueAfterOneOfASuccessor() {
+    history.checker.expectSealedQueues();
+    TrackedMessage earliest = history.sendTimer(DELAY_MS - 2);
+    TrackedMessage inSameQueue = history.sendTimer(DELAY_MS - 1);
+    TrackedMessage inSuccessor = history.sendTimer(DELAY_MS);
+    history.nowMs += DELAY_MS;
+    history.queue = 1;
+    history.deliverToAll(inSuccessor);
+    history.queue = 0;
+    history.deliverToAll(inSameQueue);
+    history.deliverToAll(earliest);
+    history.assertViolations(ViolationType.REORDERED);
+  }
+
+  @Test
   void rejectsAnEventThatOvertakesOneInASealedQueue() {
     history.checker.expectSealedQueues();
     TrackedMessage first = history.sendMessage();

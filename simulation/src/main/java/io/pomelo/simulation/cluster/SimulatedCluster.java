@@ -111,6 +111,11 @@ public final class SimulatedCluster {
         .toList();
   }
 
+  /** Returns whether {@code machine} was outside the cluster at the start. */
+  public boolean isSpare(Machine machine) {
+    return machine.getConfig().groupId() >= settings.groupCount();
+  }
+
   /** Returns the newest topology that any node has had. */
   public Topology getTopology() {
     return getPlan().topology();

@@ -55,7 +55,10 @@ final class DataLossFaults {
           backups.isEmpty()
               ? cluster.getMachines()
               : List.of(random.chooseElement(cluster.getMachines()))) {
-        if (machine.findReplicas().isPresent()) {
+        // A spare machine has no data before its first bootstrap.
+        if (!cluster.isSpare(machine)
+            || backups.containsKey(machine)
+            || machine.findReplicas().isPresent()) {
           backups.put(
               machine,
               new Backup(machine.getDisk().createImage(), machine.getDisk().getFileSystem()));

@@ -229,6 +229,10 @@ public final class SimulatedWorkload {
     }
   }
 
+  SimulatedCluster getCluster() {
+    return cluster;
+  }
+
   Kernel getKernel() {
     return kernel;
   }

@@ -6,11 +6,14 @@ import io.pomelo.client.OpenTransaction;
 import io.pomelo.client.Transaction;
 import io.pomelo.client.TransactionConflictException;
 import io.pomelo.client.TransactionState;
+import io.pomelo.client.cluster.MessageId;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.simulation.cluster.SimulatedCluster;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.RecoveryPath;
 import io.pomelo.simulation.kernel.SeededRandom;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -19,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class TransactionResolver {
   private final Kernel kernel;
+  private final SimulatedCluster cluster;
   private final SeededRandom random;
   private final PromiseChecker checker;
   private final TransactionLedger ledger;
@@ -27,6 +31,7 @@ final class TransactionResolver {
   TransactionResolver(SimulatedWorkload workload, ClientProcess process) {
     this.process = process;
     kernel = workload.getKernel();
+    cluster = workload.getCluster();
     random = kernel.getRandom();
     checker = workload.getChecker();
     ledger = workload.getLedger();
@@ -74,7 +79,7 @@ final class TransactionResolver {
           if (failure instanceof TransactionConflictException) {
             checker.recordDecisionConflict(tracked);
           } else {
-            checkIsTimeout(failure);
+            checkIsTimeout(transaction, failure);
           }
         });
   }
@@ -97,7 +102,7 @@ final class TransactionResolver {
             kernel.getTrace().countEvent(RecoveryPath.OPPOSITE_DECISION_REFUSED);
             process.scheduleStep(0, () -> sendDecision(transaction, tracked, isCommitted));
           } else {
-            checkIsTimeout(failure);
+            checkIsTimeout(transaction, failure);
           }
         });
   }
@@ -106,9 +111,13 @@ final class TransactionResolver {
    * A late decision may also find its group removed, which a check has made possible by deciding
    * first.
    */
-  private void checkIsTimeout(PomeloException failure) {
-    if (failure.getErrorCode() != ErrorCode.TIMEOUT
-        && failure.getErrorCode() != ErrorCode.GROUP_NOT_FOUND) {
+  private void checkIsTimeout(Transaction transaction, PomeloException failure) {
+    int groupId = Objects.requireNonNull(MessageId.tryParse(transaction.getId())).groupId();
+    boolean isRemoved =
+        failure.getErrorCode() == ErrorCode.GROUP_NOT_FOUND
+            && cluster.getTopology().groups().stream()
+                .noneMatch(group -> group.groupId() == groupId);
+    if (failure.getErrorCode() != ErrorCode.TIMEOUT && !isRemoved) {
       process.reportUnexpected(failure);
     }
   }
