@@ -184,9 +184,16 @@ public final class ClusterMessageAdmin implements MessageAdmin {
       ClusterView view, MessageId id, MessageLocation location, int maxBodyBytes) {
     // The due time limits the search to one bucket, and to the queue's entries since then.
     boolean isDelayed = location.deliverAtMs() > 0 && location.deliverAtMs() < Long.MAX_VALUE;
+    // A search of all topics would need the permission to consume all of them.
+    int topicId =
+        view.getMetadata().listTopics().stream()
+            .filter(topic -> topic.findQueue(id.groupId(), location.queueId()) != null)
+            .mapToInt(TopicMetadata::topicId)
+            .findFirst()
+            .orElse(MessageFilter.ANY);
     MessageFilter filter =
         new MessageFilter(
-            MessageFilter.ANY,
+            topicId,
             KeyHash.NO_KEY,
             id.position(),
             isDelayed ? location.deliverAtMs() : 0,
