@@ -19,6 +19,9 @@ final class Applier implements ReadCallback {
   /** One poll's work. A commit crosses four polls, so it waits for this much four times. */
   private static final int SLICE_BYTES = 128 << 10;
 
+  /** A replica that is behind takes more, or each poll's background work would keep it behind. */
+  private static final int MAX_SLICE_BYTES = 4 * SLICE_BYTES;
+
   private final RaftNode node;
   private final StateMachine machine;
   private final Checkpointer checkpointer;
@@ -52,7 +55,9 @@ final class Applier implements ReadCallback {
 
   /** Applies about {@link #SLICE_BYTES}, and asks for another poll if more is ready. */
   void applyEntries() {
-    remainingSliceBytes = Math.min(SLICE_BYTES, node.options.batchBytes());
+    long lagBytes = node.getDurableCommitPosition() - applied.endPosition();
+    remainingSliceBytes =
+        Math.min(Math.clamp(lagBytes / 4, SLICE_BYTES, MAX_SLICE_BYTES), node.options.batchBytes());
     while (true) {
       if (commandOffset == BETWEEN_ENTRIES) {
         checkpointer.checkpointIfDue(applied);

@@ -101,7 +101,7 @@ public final class StreamService implements AssignmentListener {
   }
 
   public void poll() {
-    if (streams.runTurns(cachedReader)) {
+    if (streams.runTurns(cachedReader, context.log().getApplyLagBytes())) {
       context.requestPoll();
     }
     long nowNanos = context.clock().getMonotonicNanos();

@@ -65,8 +65,10 @@ final class StreamTable {
   }
 
   /** Runs turns up to the limit for one poll, and returns whether it stopped at that limit. */
-  boolean runTurns(CachedReader cachedReader) {
-    long pollEnd = cachedReader.getProcessedBytes() + POLL_BYTES;
+  boolean runTurns(CachedReader cachedReader, long applyLagBytes) {
+    // A replica that is behind applies more in each poll, and delivery must keep up with that.
+    long pollEnd =
+        cachedReader.getProcessedBytes() + POLL_BYTES + Math.min(applyLagBytes, POLL_BYTES);
     int consecutiveBlockedCount = 0;
     while (consecutiveBlockedCount < runnableStreams.size()) {
       if (cachedReader.getProcessedBytes() >= pollEnd) {
