@@ -1,4 +1,4 @@
-# Taking one group from 30,000 to 200,000 messages a second
+# The hot path of one group
 
 ## Problem
 
@@ -37,6 +37,9 @@ Nothing here forbids 200,000/s. The first limit is the replica thread, and memor
 | G1 instead of ZGC on the nodes | A follower's replica thread; acknowledgement p50 | 0.68 core; 8.7 ms | 0.56 core; 6.2 ms |
 | Together: a 512 MiB young generation, a 25 s warm-up, and the changes of [stalls.md](stalls.md) and [timer-bodies.md](timer-bodies.md) | Acknowledgement p50, p99 at 200,000/s | 6.2, 23 ms | 3.2, 9.7 ms |
 
+[trade-off-runs.md](trade-off-runs.md) undoes four of these in alternating runs on a noisy host. It confirms only G1's gain, and not
+that of the prefetch.
+
 The short polls were the largest step. Timestamps at each stage showed a commit taking 9.7 ms, of which the disk explained 2. A commit
 crosses four polls: the leader seals, the follower submits, the follower responds, the leader applies. Each waited behind a poll that
 applied up to 1 MiB, which made the next entry larger still. The group ran at 200 commits a second, with entries of 900 KiB.
@@ -45,12 +48,14 @@ applied up to 1 MiB, which made the next entry larger still. The group ran at 20
 
 | Input | Cause | Fix | Before | After |
 |---|---|---|---|---|
-| 1 MiB bodies | 8 producers with 32 batches each overran the leader's 64 MiB backlog. It discarded each window after a refusal, and they sent it again | The window counts bytes, halves on overload and grows by one batch per round trip | 60/s on an 8-core machine that carried 525 MB/s of 64 KiB bodies | 521/s here |
-| One hot key | The checker scanned the other producers' unanswered sends for each delivery | It resumes the previous scan when that provably finds the same | 21,000/s on the 8-core machine | See [performance.md](../docs/performance.md) |
-| 10,000 clients starting | Each opened a connection only for metadata, and probed all replicas every 50 ms while the leader was slow | The first connection is kept; a slow leader is probed less | Timeouts on the 8-core machine | No failed send here |
+| 1 MiB bodies | Inferred, not profiled: 8 producers with 32 batches each overran the leader's 64 MiB backlog. It discarded each window after a refusal, and they sent it again | The window counts bytes, halves on overload and grows by one batch per round trip | 60/s; 14/s with 4 MiB | **36/s, then 438/s**; 95/s with 4 MiB |
+| One hot key | The checker scanned the other producers' unanswered sends for each delivery | It resumes the previous scan when that provably finds the same | 21,000/s | 427,000/s |
+| 10,000 clients starting | Each opened a connection only for metadata, and probed all replicas every 50 ms while the leader was slow | The first connection is kept; a slow leader is probed less | 16,148 failed sends | **19,958 failed sends**; none at 1,000/s on 32 cores |
 | 10,000 clients stopping | The network threads closed all sockets at once | 16 closes per millisecond and thread | Live p99 of the worst window 67 ms | 13.8 ms |
 
-The first and third rows compare two machines, so they do not isolate the fix.
+The first three rows ran with the nodes and the generator on one 8-core machine. Two gaps remain there. With 1 MiB bodies, one run stayed
+slow from its first second to its last and the next did not, so the window was not the whole cause. And 10,000 clients that all start
+sending at once still time out.
 
 ## What did not work
 
@@ -68,6 +73,34 @@ The first and third rows compare two machines, so they do not isolate the fix.
   the zero fill anyway.
 - **16 MiB pool chunks**, meant for 4 MiB messages, came with stalls of 8 ms where timer bodies are allocated. Reverted.
 - **Slower retries after a long election** failed the test that sends resume within 100 ms of it. Reverted.
+
+## Delivery spikes at 200,000/s: open
+
+A 35 s run at 200,000/s was within limits, and that was mistaken for the target. Three 5-minute runs were not. Their worst acknowledgement
+p99 was 9.0 to 10.3 ms, but every few seconds deliveries lag by 30 to 180 ms.
+
+| Build | Windows with a delivery p99 above 50 ms | Worst |
+|---|---|---|
+| 602d2da | 1 of 30 | 105 ms |
+| A replica that is behind applies up to 512 KiB per poll (kept) | 1 of 30 | 55 ms |
+| Also `io.netty.allocator.maxCachedBufferCapacity=524288` (reverted) | 3 of 30 | 69 ms |
+
+All four consumer groups lag together, handlers wait at most 1 ms, and no stream lacks credit or reads from disk. In the same runs, a
+follower's apply falls up to 22 MiB behind what is committed, and it is not waiting for the disk. Acknowledgements do not show that, because a
+follower responds before it applies. Of 285 stack samples taken during such lag, 26% were zeroing a new pool chunk for a delivery frame and
+5% freeing one. The third row was meant to end that and gained nothing; the samples favor safepoints, so they may overstate it. Next to
+try: a CPU profile of those intervals, frames from a ring that is never freed, and copying deliveries on the network threads.
+
+## A crash of all nodes at 200,000/s: open
+
+`benchmarks/run crash-restart --rate=200000 --warm-up=15s` kills all nodes three times, 12 s apart. Sends resumed within 2.3 s, none failed
+and nothing was lost. But deliveries did not catch up: the lag grew to 2.9 million messages, and 1,338,745 timer deliveries were over 5 s
+late, by up to 39 s. **That violates P4.** The same case at 10,000/s on an 8-core machine has no violation.
+
+With no live load, the backlog drained at only 370,000 deliveries/s. If each of its 6% timers costs a disk read, that is 22,000 reads/s,
+about this disk's limit. Staged bodies are lost in a restart, so three replicas also need 36,000 reads/s for the timers that come due.
+That is the likely cause, but the delivery latency began to grow before any timer fired, so backlog reads probably also wait behind
+those prefetches. Next to try: restaging the bodies with one sequential pass over the log.
 
 ## What limits it now
 

@@ -88,3 +88,12 @@ Seeds 0 to 99,999 pass on commit eb21892 (`bin/simulate --first-seed 0 --seed-co
 | `distant_timer_delivered` | 6,079,100 | 48,205 |
 | `message_redelivered` | 1,775,730 | 26,682 |
 | `stale_commit_rejected` | 880,943 | 94,646 |
+
+## After the speed work, growth and security
+
+On f44d777, 8,998 of seeds 0 to 8,999 pass, and seeds 9,000 to 10,199 all pass with `--growth`.
+
+Seeds 5766 and 8161 fail a check that is new: a send is refused because its topic "does not exist", although it does. In 8161, all nodes
+restart before their first checkpoint and then elect no leader. After a while such a node serves its checkpoint's metadata, so that clients
+can reach other groups, and a client that cannot reach the controller takes that copy as final. The refusal is safe, but its reason is
+wrong. This is open: the client should report that it cannot find out.
