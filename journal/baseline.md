@@ -30,3 +30,40 @@ minutes. The host's other tenants also move the result. `--find-max-rate` was no
   372 ms. The cause is not known. Until it is, these pauses decide the five-minute figures.
 - The generator uses more CPU than the three nodes together; [tail-latency.md](tail-latency.md) has the profile.
 - A consumer backlog drains slowly. On separate machines, 190,000 messages of lag took about 25 s after the load had stopped.
+
+## The tuned code against the baseline
+
+The two versions ran alternately, in the order of the rows, on a second 32-core virtual machine (AMD EPYC; a new instance for each
+rate). Each run had a new cluster and its own commit's generator, so the difference includes the generator's improvements.
+
+```sh
+bin/pomelo cluster start --directory data/c --base-port 7600 --pin-cpus 4 --disk-budget 16GiB --memory-budget 4GiB
+taskset -c 12-31 bin/pomelo bench run flash-sale --rate RATE --warm-up 22s --duration 20s --drain-timeout 4s \
+  --ledger-directory data --report report.json
+```
+
+Latencies are in milliseconds, and each p99 is that of the worse 10 s window. Steal time is how long the 32 virtual CPUs together
+waited for the host during the run's 61 to 81 s.
+
+| Offered/s | Commit | Acknowledged/s | Acknowledgement p50 | p99 | Delivery p99 | Failed sends | Violations | Within limits | Steal time, s |
+|---|---|---|---|---|---|---|---|---|---|
+| 130,000 | `baseline` | 129,643 | 17.7 | 90.8 | 101 | 0 | 0 | No | 1 |
+| 130,000 | 602d2da | 129,709 | 4.2 | 13.5 | 16.2 | 0 | 0 | Yes | 8 |
+| 130,000 | `baseline` | 129,704 | 11.0 | 44.5 | 55.5 | 0 | 0 | No | 5 |
+| 130,000 | 602d2da | 129,757 | 5.0 | 15.5 | 19.8 | 0 | 0 | Yes | 8 |
+| 130,000 | `baseline` | 131,509 | 301 | 839 | 849 | 0 | 0 | No | 443 |
+| 130,000 | 602d2da | 129,706 | 4.8 | 16.2 | 21.2 | 0 | 0 | Yes | 2 |
+| 200,000 | `baseline` | 135,764 | 10,060 | 10,117 | 10,158 | 3,600,260 | 0 | No | 310 |
+| 200,000 | 314eca3 | 137,047 | 7,528 | 9,814 | 10,625 | 1,391,790 | 0 | No | 50 |
+| 200,000 | `baseline` | 158,662 | 4,960 | 5,976 | 33,915 | 381,351 | 1,046,402 `LATE` | No | 6 |
+| 200,000 | 314eca3 | 123,030 | 7,692 | 10,191 | 10,486 | 1,664,722 | 0 | No | 275 |
+| 200,000 | `baseline` | 82,101 | 10,101 | 10,191 | 10,240 | 4,613,804 | 0 | No | 591 |
+| 200,000 | 314eca3 | 180,745 | 8,634 | 9,535 | 10,428 | 1,281,297 | 348 `LATE` | No | 91 |
+
+At 130,000/s, the tuned code's acknowledgement p99 is 6.7 and 2.9 times lower in the two pairs with little steal time.
+
+At 200,000/s, both versions were overloaded in every run, and nearly all of the p99 was schedule delay. The host was contended,
+but 50 s is only 2% of a run's CPU capacity, so steal time may not be the whole cause. No run was profiled, and 130,000/s was not
+repeated on that instance. These runs therefore do not distinguish a slower host from a regression.
+
+[peers.md](peers.md#side-by-side) has the `plain` runs and the disk's roofline from the same instances.
