@@ -91,6 +91,13 @@ follower responds before it applies. Of 285 stack samples taken during such lag,
 5% freeing one. The third row was meant to end that and gained nothing; the samples favor safepoints, so they may overstate it. Next to
 try: a CPU profile of those intervals, frames from a ring that is never freed, and copying deliveries on the network threads.
 
+A 5-minute run at 175,000/s missed for another reason: acknowledgements stalled for up to 213 ms in three consecutive windows. The
+generator's ledger, on the same disk, had syncs of up to 72 ms, which suggests the disk or its host. `plain` at 500,000/s passed on the
+build with the reverted allocator option, and in a short run without it.
+
+`flash-sale --saturate` reached 330,000 to 385,000/s, and then the generator printed nothing for five minutes, from its 15th second on.
+That was not investigated.
+
 ## A crash of all nodes at 200,000/s: open
 
 `benchmarks/run crash-restart --rate=200000 --warm-up=15s` kills all nodes three times, 12 s apart. Sends resumed within 2.3 s, none failed
