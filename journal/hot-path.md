@@ -95,8 +95,8 @@ A 5-minute run at 175,000/s missed for another reason: acknowledgements stalled 
 generator's ledger, on the same disk, had syncs of up to 72 ms, which suggests the disk or its host. `plain` at 500,000/s passed on the
 build with the reverted allocator option, and in a short run without it.
 
-`flash-sale --saturate` reached 330,000 to 385,000/s, and then the generator printed nothing for five minutes, from its 15th second on.
-That was not investigated.
+The next run, `flash-sale --saturate`, seemed to hang and was interrupted. Its report shows 361,000/s over 7 s with no stall, while the wall
+clock had advanced by five minutes. The virtual machine was probably suspended, about a minute after the stalls at 175,000/s.
 
 ## A crash of all nodes at 200,000/s: open
 
