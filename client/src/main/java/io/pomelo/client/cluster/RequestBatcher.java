@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
@@ -21,8 +20,8 @@ import java.util.function.Function;
 public final class RequestBatcher<T> {
   private static final int MAX_REQUESTS_IN_FLIGHT = 2;
 
-  /** The items of a request share the first one's deadline, which costs the others at most this. */
-  private static final long DEADLINE_TOLERANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  /** An item's timeout is reported at most this late. */
+  private static final Duration DEADLINE_TOLERANCE = Duration.ofMillis(100);
 
   private record PendingItem<T>(T item, long deadlineNanos, Callback<ErrorCode> callback) {}
 
@@ -106,46 +105,90 @@ public final class RequestBatcher<T> {
 
     private void sendRequests() {
       while (!items.isEmpty() && requestsInFlight < MAX_REQUESTS_IN_FLIGHT) {
-        long deadlineNanos = items.element().deadlineNanos();
         List<PendingItem<T>> batch = new ArrayList<>();
-        while (!items.isEmpty()
-            && batch.size() < maxItemCount
-            && items.element().deadlineNanos() - deadlineNanos <= DEADLINE_TOLERANCE_NANOS) {
+        while (!items.isEmpty() && batch.size() < maxItemCount) {
           batch.add(items.remove());
         }
         requestsInFlight++;
-        leader.sendWithRetries(
-            callFactory.apply(batch.stream().map(PendingItem::item).toList()),
-            Duration.ofNanos(Math.max(0, deadlineNanos - getNowNanos())),
-            Callback.of(
-                results -> completeBatch(batch, results), failure -> failBatch(batch, failure)));
+        new BatchRequest(this, batch).start();
       }
-    }
-
-    private void completeBatch(List<PendingItem<T>> batch, List<ErrorCode> results) {
-      if (results.size() != batch.size()) {
-        failBatch(
-            batch,
-            new RequestException(
-                ErrorCode.MALFORMED_FRAME,
-                "the response has " + results.size() + " results for " + batch.size() + " items",
-                true));
-        return;
-      }
-      for (int i = 0; i < batch.size(); i++) {
-        batch.get(i).callback().onResponse(results.get(i));
-      }
-      finishRequest();
-    }
-
-    private void failBatch(List<PendingItem<T>> batch, RequestException failure) {
-      batch.forEach(item -> item.callback().onFailure(failure));
-      finishRequest();
     }
 
     private void finishRequest() {
       requestsInFlight--;
       sendRequests();
+    }
+  }
+
+  /**
+   * A request lasts until the deadline of its last item, and earlier items time out meanwhile. With
+   * the first item's deadline, every request after a long outage would time out in flight.
+   */
+  private final class BatchRequest implements Callback<List<ErrorCode>> {
+    private final GroupQueue queue;
+    private final List<PendingItem<T>> items;
+    private final long deadlineNanos;
+    private final RetryingRequest<List<ErrorCode>> request;
+
+    /** The items before this index have their outcome. */
+    private int completedCount;
+
+    BatchRequest(GroupQueue queue, List<PendingItem<T>> items) {
+      this.queue = queue;
+      this.items = items;
+      deadlineNanos = items.get(items.size() - 1).deadlineNanos();
+      request =
+          new RetryingRequest<>(
+              cluster.getRuntime(),
+              queue.leader,
+              callFactory.apply(items.stream().map(PendingItem::item).toList()),
+              Duration.ofNanos(Math.max(0, deadlineNanos - getNowNanos())),
+              this);
+    }
+
+    void start() {
+      request.sendAttempt();
+      expireItems();
+    }
+
+    @Override
+    public void onResponse(List<ErrorCode> results) {
+      if (results.size() != items.size()) {
+        onFailure(
+            new RequestException(
+                ErrorCode.MALFORMED_FRAME,
+                "the response has " + results.size() + " results for " + items.size() + " items",
+                true));
+        return;
+      }
+      for (; completedCount < items.size(); completedCount++) {
+        items.get(completedCount).callback().onResponse(results.get(completedCount));
+      }
+      queue.finishRequest();
+    }
+
+    @Override
+    public void onFailure(RequestException failure) {
+      while (completedCount < items.size()) {
+        items.get(completedCount++).callback().onFailure(failure);
+      }
+      queue.finishRequest();
+    }
+
+    private void expireItems() {
+      while (completedCount < items.size()) {
+        PendingItem<T> item = items.get(completedCount);
+        if (deadlineNanos - item.deadlineNanos() <= DEADLINE_TOLERANCE.toNanos()) {
+          return;
+        }
+        if (getNowNanos() - item.deadlineNanos() < 0) {
+          cluster.getRuntime().schedule(DEADLINE_TOLERANCE, this::expireItems);
+          return;
+        }
+        // Later attempts still carry the item.
+        completedCount++;
+        item.callback().onFailure(request.createTimeoutException(true));
+      }
     }
   }
 }

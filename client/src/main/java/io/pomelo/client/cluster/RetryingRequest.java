@@ -13,6 +13,7 @@ final class RetryingRequest<T> implements Callback<T> {
   private final long deadlineNanos;
   private int failureCount;
   private boolean outcomeUnknown;
+  private String lastFailure = "no response";
 
   RetryingRequest(
       ClientRuntime runtime,
@@ -39,6 +40,7 @@ final class RetryingRequest<T> implements Callback<T> {
   @Override
   public void onFailure(RequestException failure) {
     outcomeUnknown |= failure.isOutcomeUnknown();
+    lastFailure = failure.getMessage();
     Duration delay = failure.getRetryDelay(failureCount++, runtime.getRandom());
     if (!failure.isRetryable()) {
       callback.onFailure(
@@ -46,15 +48,18 @@ final class RetryingRequest<T> implements Callback<T> {
     } else if (delay.compareTo(getRemainingTime()) < 0) {
       runtime.schedule(delay, this::sendAttempt);
     } else {
-      callback.onFailure(
-          new RequestException(
-              ErrorCode.TIMEOUT,
-              call.type()
-                  + " timed out"
-                  + (outcomeUnknown ? " and may have taken effect: " : ": ")
-                  + failure.getMessage(),
-              outcomeUnknown));
+      callback.onFailure(createTimeoutException(outcomeUnknown));
     }
+  }
+
+  RequestException createTimeoutException(boolean mayTakeEffect) {
+    return new RequestException(
+        ErrorCode.TIMEOUT,
+        call.type()
+            + " timed out"
+            + (mayTakeEffect ? " and may have taken effect: " : ": ")
+            + lastFailure,
+        mayTakeEffect);
   }
 
   private Duration getRemainingTime() {

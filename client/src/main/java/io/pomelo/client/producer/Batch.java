@@ -13,17 +13,14 @@ import io.pomelo.protocol.producer.ProduceResponse.Rejection;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /**
  * The encoded records of sends to one group. The buffer's lock guards it while it is queued; after
- * that it is immutable and belongs to the event loop.
+ * that it is immutable and belongs to the event loop. It grows for as long as it waits, so that
+ * throughput does not depend on latency, and it expires with its earliest send.
  */
 final class Batch {
-  /** A batch has its earliest send's deadline, which costs the other sends at most this. */
-  static final long DEADLINE_TOLERANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
   static final int FULL_BYTES = 256 << 10;
 
   private final List<PendingSend> sends = new ArrayList<>();
@@ -34,9 +31,8 @@ final class Batch {
   private int recordCount;
 
   /** Takes ownership of the empty buffer {@code records}. */
-  Batch(ByteBuf records, long deadlineNanos) {
+  Batch(ByteBuf records) {
     this.records = records;
-    this.deadlineNanos = deadlineNanos;
   }
 
   List<PendingSend> getSends() {
@@ -60,17 +56,12 @@ final class Batch {
   }
 
   boolean canAccept(PendingSend send) {
-    return !isFull()
-        && getRecordBytes() + send.getRecordBytes() <= Limits.MAX_BATCH_BYTES
-        && Math.abs(send.getDeadlineNanos() - deadlineNanos) <= DEADLINE_TOLERANCE_NANOS;
+    return !isFull() && getRecordBytes() + send.getRecordBytes() <= Limits.MAX_BATCH_BYTES;
   }
 
   void addSend(PendingSend send, Route route) {
     send.writeRecords(records, route);
     requiredMetadataVersion = Math.max(requiredMetadataVersion, route.getRequiredMetadataVersion());
-    if (send.getDeadlineNanos() - deadlineNanos < 0) {
-      deadlineNanos = send.getDeadlineNanos();
-    }
     registerSend(send);
   }
 
@@ -150,6 +141,9 @@ final class Batch {
   }
 
   private void registerSend(PendingSend send) {
+    if (sends.isEmpty() || send.getDeadlineNanos() - deadlineNanos < 0) {
+      deadlineNanos = send.getDeadlineNanos();
+    }
     sends.add(send);
     bufferBytes += send.getBufferBytes();
     recordCount += send.getMessages().size();

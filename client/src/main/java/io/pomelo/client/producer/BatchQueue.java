@@ -43,11 +43,8 @@ final class BatchQueue extends SendQueue {
   boolean addSend(PendingSend send, Route route) {
     Batch batch = batches.peekLast();
     if (batch == null || !batch.canAccept(send)) {
-      // Batches that are closed by their deadline accumulate during an outage, and must be small.
       int expectedBytes = batch == null ? previousBatchBytes : batch.getRecordBytes();
-      batch =
-          new Batch(
-              allocator.heapBuffer(expectedBytes + send.getRecordBytes()), send.getDeadlineNanos());
+      batch = new Batch(allocator.heapBuffer(expectedBytes + send.getRecordBytes()));
       batches.add(batch);
     }
     batch.addSend(send, route);
@@ -58,7 +55,9 @@ final class BatchQueue extends SendQueue {
   /** Returns whether a batch satisfies {@code newDemand}; if not, the first that does notifies. */
   boolean checkDemand(Demand newDemand) {
     Batch first = batches.peek();
-    boolean satisfied = first != null && (newDemand == Demand.ANY_BATCH || first.isFull());
+    // Only the last batch can grow, so nothing is gained by holding back another one.
+    boolean satisfied =
+        first != null && (newDemand == Demand.ANY_BATCH || first.isFull() || batches.size() > 1);
     demand = satisfied ? Demand.NONE : newDemand;
     return satisfied;
   }
@@ -68,12 +67,13 @@ final class BatchQueue extends SendQueue {
     return batches.remove();
   }
 
-  List<Batch> takeExpiredBatches(long nowNanos) {
-    List<Batch> expiredBatches = new ArrayList<>();
-    while (!batches.isEmpty() && batches.element().hasExpired(nowNanos)) {
-      expiredBatches.add(takeBatch());
-    }
-    return expiredBatches;
+  /** Removes and returns the sends that expire by {@code timeNanos}, in order. */
+  List<PendingSend> takeExpiredSends(long timeNanos) {
+    List<PendingSend> expiredSends = new ArrayList<>();
+    removeSends(
+        batch -> batch.hasExpired(timeNanos),
+        send -> timeNanos - send.getDeadlineNanos() >= 0 && expiredSends.add(send));
+    return expiredSends;
   }
 
   /** Puts a taken batch that is certainly not stored back at the head. */
@@ -88,8 +88,15 @@ final class BatchQueue extends SendQueue {
 
   @Override
   void removeSends(Predicate<PendingSend> filter) {
+    removeSends(batch -> true, filter);
+  }
+
+  private void removeSends(Predicate<Batch> batchFilter, Predicate<PendingSend> filter) {
     for (Iterator<Batch> iterator = batches.iterator(); iterator.hasNext(); ) {
       Batch batch = iterator.next();
+      if (!batchFilter.test(batch)) {
+        continue;
+      }
       long previousBytes = batch.getBufferBytes();
       batch.removeSends(filter);
       releaseBytes(previousBytes - batch.getBufferBytes());

@@ -36,8 +36,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>A batch gets its sequence when it enters the window, and every retry repeats the same
  *       bytes. The broker stores only the next sequence and answers a duplicate with the original
  *       response.
- *   <li>When the oldest batch times out, the whole window fails with it. A fence then raises the
- *       epoch before anything else is sent, so no abandoned batch is stored after a later one.
+ *   <li>When the oldest batch times out, all batches that may be stored fail with it. A fence then
+ *       raises the epoch before anything else is sent, so no abandoned batch is stored after a
+ *       later one.
  *   <li>Failures are reported only while the window is empty. All later sends of the failed keys
  *       are then either failed already or still in the buffer, where they can be withdrawn.
  *   <li>Sends are routed again only while the window is empty too, so none is stored in both a
@@ -60,10 +61,17 @@ final class ProducerSession {
 
   private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofMillis(25);
 
+  /**
+   * A session that has been idle for this long is confirmed before its next batch. If it has
+   * expired and its connection is broken too, the outcome of that batch could not be established.
+   */
+  private static final long IDLE_NANOS_BEFORE_CONFIRMATION = Duration.ofSeconds(10).toNanos();
+
   private static final class SequencedBatch {
     final Batch batch;
     final Call<ProduceResponse> call;
     boolean transmitted;
+    long transmittedAtNanos;
 
     /** Whether any attempt ended without a response. */
     boolean possiblyStored;
@@ -74,6 +82,10 @@ final class ProducerSession {
     SequencedBatch(Batch batch, Call<ProduceResponse> call) {
       this.batch = batch;
       this.call = call;
+    }
+
+    boolean mayBeStored() {
+      return transmitted || possiblyStored;
     }
   }
 
@@ -93,6 +105,9 @@ final class ProducerSession {
   private boolean epochConfirmed;
   private long lastSequence;
   private int requestsInFlight;
+
+  /** When the broker's session was last known to exist. */
+  private long lastActiveNanos;
 
   /** Set from a failed attempt until all others have ended and the backoff has passed. */
   private boolean retryPending;
@@ -134,6 +149,10 @@ final class ProducerSession {
     if (retryPending) {
       return;
     }
+    long nowNanos = runtime.getClock().getMonotonicNanos();
+    if (window.isEmpty() && nowNanos - lastActiveNanos > IDLE_NANOS_BEFORE_CONFIRMATION) {
+      epochConfirmed = false;
+    }
     if (!epochConfirmed) {
       if (requestsInFlight == 0 && buffer.hasBatch(groupId)) {
         openSession();
@@ -143,9 +162,15 @@ final class ProducerSession {
     long byteCount = 0;
     for (SequencedBatch entry : window) {
       if (!entry.transmitted && mayTransmitAfter(requestsInFlight, byteCount)) {
-        transmitBatch(entry);
+        transmitBatch(entry, nowNanos);
       }
       byteCount += entry.batch.getRecordBytes();
+    }
+    // A send that expires in flight fails all that follow it, and continuous traffic could repeat
+    // that forever. So one that is about to expire is not transmitted, or gets no more successors.
+    long cutoffNanos = nowNanos + sendTimeout.toNanos() / 10;
+    if (!window.isEmpty() && window.element().batch.hasExpired(cutoffNanos)) {
+      return;
     }
     while (failedSends.isEmpty() && mayTransmitAfter(window.size(), byteCount)) {
       Optional<Batch> batch =
@@ -155,8 +180,13 @@ final class ProducerSession {
       if (batch.isEmpty()) {
         return;
       }
-      byteCount += batch.get().getRecordBytes();
-      transmitBatch(assignSequence(batch.get()));
+      if (batch.get().hasExpired(cutoffNanos)) {
+        buffer.returnBatch(groupId, batch.get());
+        refuseExpiredSends(cutoffNanos);
+      } else {
+        byteCount += batch.get().getRecordBytes();
+        transmitBatch(assignSequence(batch.get()), nowNanos);
+      }
     }
   }
 
@@ -199,9 +229,9 @@ final class ProducerSession {
           sessionId = response.sessionId();
           lastSequence = response.lastAppliedSequence();
           epochConfirmed = true;
-          // After an outage, the oldest batch is always about to expire. Transmitting it would only
-          // abandon another window, and continuous traffic could repeat that forever.
-          failExpiredSends(runtime.getClock().getMonotonicNanos() + sendTimeout.toNanos() / 10);
+          lastActiveNanos = runtime.getClock().getMonotonicNanos();
+          // The cause of the outage is still known here.
+          refuseExpiredSends(lastActiveNanos + sendTimeout.toNanos() / 10);
           resetRetries();
         },
         failure -> {
@@ -221,8 +251,9 @@ final class ProducerSession {
     return entry;
   }
 
-  private void transmitBatch(SequencedBatch entry) {
+  private void transmitBatch(SequencedBatch entry, long nowNanos) {
     entry.transmitted = true;
+    entry.transmittedAtNanos = nowNanos;
     sendRequest(
         entry.call,
         response -> handleResponse(entry, response),
@@ -257,6 +288,7 @@ final class ProducerSession {
 
   private void handleResponse(SequencedBatch entry, ProduceResponse response) {
     entry.response = response;
+    lastActiveNanos = entry.transmittedAtNanos;
     while (!window.isEmpty() && window.element().response != null) {
       completeBatch(window.remove());
       windowLimit.recordSuccess();
@@ -352,7 +384,11 @@ final class ProducerSession {
     if (!window.isEmpty() && !window.element().batch.hasExpired(nowNanos)) {
       return true;
     }
-    failExpiredSends(nowNanos);
+    if (!window.isEmpty()) {
+      returnUnstoredBatches();
+      abandonWindow(getTimeoutCode(), describeTimeout());
+    }
+    refuseExpiredSends(nowNanos);
     if (retryPending || !window.isEmpty() || buffer.hasBatch(groupId)) {
       sendBatches();
       return true;
@@ -361,26 +397,36 @@ final class ProducerSession {
     return false;
   }
 
-  /** Fails the whole window, and the buffered batches that expire by {@code timeNanos}. */
-  private void failExpiredSends(long timeNanos) {
-    List<Batch> untransmittedBatches = buffer.takeExpiredBatches(groupId, timeNanos);
-    if (window.isEmpty() && untransmittedBatches.isEmpty()) {
-      return;
+  /** Fails the buffered sends that expire by {@code timeNanos}. */
+  private void refuseExpiredSends(long timeNanos) {
+    List<PendingSend> expiredSends = buffer.takeExpiredSends(groupId, timeNanos);
+    if (!expiredSends.isEmpty()) {
+      PomeloException failure = new SendRefusedException(getTimeoutCode(), describeTimeout());
+      expiredSends.forEach(send -> send.setFailure(failure));
+      failedSends.addAll(expiredSends);
     }
-    ErrorCode errorCode = lastFailure == null ? ErrorCode.TIMEOUT : lastFailure.getErrorCode();
-    String message =
-        "send to group "
-            + groupId
-            + " timed out after "
-            + Units.formatDuration(sendTimeout)
-            + ": "
-            + (lastFailure == null ? "no response" : lastFailure.getMessage());
-    if (!window.isEmpty()) {
-      abandonWindow(errorCode, message);
-    }
-    untransmittedBatches.forEach(
-        batch -> failBatch(batch, new SendRefusedException(errorCode, message)));
     reportFailures();
+  }
+
+  private ErrorCode getTimeoutCode() {
+    return lastFailure == null ? ErrorCode.TIMEOUT : lastFailure.getErrorCode();
+  }
+
+  private String describeTimeout() {
+    return "send to group "
+        + groupId
+        + " timed out after "
+        + Units.formatDuration(sendTimeout)
+        + ": "
+        + (lastFailure == null ? "no response" : lastFailure.getMessage());
+  }
+
+  /** Returns the batches that are certainly not stored to the buffer. The epoch must end next. */
+  private void returnUnstoredBatches() {
+    long possiblyStoredCount = window.stream().takeWhile(SequencedBatch::mayBeStored).count();
+    while (window.size() > possiblyStoredCount) {
+      buffer.returnBatch(groupId, window.removeLast().batch);
+    }
   }
 
   private void abandonWindow(ErrorCode errorCode, String message) {
@@ -388,7 +434,7 @@ final class ProducerSession {
     boolean possiblyStored = true;
     while (!window.isEmpty()) {
       SequencedBatch entry = window.remove();
-      possiblyStored &= entry.transmitted || entry.possiblyStored;
+      possiblyStored &= entry.mayBeStored();
       failBatch(
           entry.batch,
           possiblyStored

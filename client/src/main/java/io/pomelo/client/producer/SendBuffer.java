@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class SendBuffer {
   private static final long MIN_QUEUE_BYTES = 1 << 20;
+
+  /** A send with at most this much time left fails with the lookup that it has waited for. */
+  private static final long LOOKUP_DEADLINE_TOLERANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final ClientRuntime runtime;
   private final MetadataCache metadataCache;
@@ -110,8 +114,8 @@ final class SendBuffer {
         });
   }
 
-  List<Batch> takeExpiredBatches(int groupId, long nowNanos) {
-    return callLocked(() -> getQueue(groupId).takeExpiredBatches(nowNanos));
+  List<PendingSend> takeExpiredSends(int groupId, long timeNanos) {
+    return callLocked(() -> getQueue(groupId).takeExpiredSends(timeNanos));
   }
 
   void returnBatch(int groupId, Batch batch) {
@@ -331,7 +335,7 @@ final class SendBuffer {
     long nowNanos = runtime.getClock().getMonotonicNanos();
     finishLookup(
         send -> {
-          if (send.getDeadlineNanos() - nowNanos <= Batch.DEADLINE_TOLERANCE_NANOS) {
+          if (send.getDeadlineNanos() - nowNanos <= LOOKUP_DEADLINE_TOLERANCE_NANOS) {
             throw lookupFailure;
           }
           return false;
