@@ -73,7 +73,7 @@ public final class Broker implements StateMachine, RequestHandler {
       throws IOException {
     this.log = log;
     proposer = new Proposer(log);
-    dispatcher = new Dispatcher(proposer);
+    dispatcher = new Dispatcher(log, proposer);
     compacted =
         new CompactedStore(
             directory,
@@ -206,6 +206,11 @@ public final class Broker implements StateMachine, RequestHandler {
   @Override
   public boolean apply(int commandType, ByteBuf body, long position, long timestampMs) {
     return dispatcher.applyCommand(commandType, body, position, timestampMs);
+  }
+
+  @Override
+  public void onFormatVersionRaised() {
+    components.forEach(BrokerComponent::onFormatVersionRaised);
   }
 
   @Override

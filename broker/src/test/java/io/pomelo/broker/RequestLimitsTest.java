@@ -174,7 +174,7 @@ class RequestLimitsTest {
 
   @Test
   void indexErrorOfAHandlerIsNotReportedAsBadInput() {
-    Dispatcher dispatcher = new Dispatcher(new Proposer(fixture.log));
+    Dispatcher dispatcher = new Dispatcher(fixture.log, new Proposer(fixture.log));
     dispatcher.registerRequestHandler(
         FrameType.HEARTBEAT, ByteBuf::readInt, (_, index) -> Objects.checkIndex(index, 1));
     Request request = connection.newRequest(FrameType.HEARTBEAT);

@@ -16,11 +16,11 @@ import io.pomelo.cli.inspect.MessageCommand;
 import io.pomelo.cli.inspect.TimerCommand;
 import io.pomelo.cli.produce.ProduceCommand;
 import io.pomelo.cli.storage.StorageCommand;
+import io.pomelo.protocol.Release;
 import io.pomelo.protocol.Units;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -131,8 +131,7 @@ public final class PomeloCommand {
   static final class VersionProvider implements IVersionProvider {
     @Override
     public String[] getVersion() {
-      String version = PomeloCommand.class.getPackage().getImplementationVersion();
-      return new String[] {"pomelo " + Objects.requireNonNullElse(version, "(unpackaged)")};
+      return new String[] {"pomelo " + Release.getName()};
     }
   }
 }

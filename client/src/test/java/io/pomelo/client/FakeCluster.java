@@ -25,6 +25,7 @@ import io.pomelo.protocol.metadata.WatchMetadataRequest;
 import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.protocol.node.NodeRole;
 import io.pomelo.protocol.node.NodeStatus;
+import io.pomelo.protocol.node.NodeVersion;
 import io.pomelo.protocol.node.ReplicaSummary;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -224,7 +225,8 @@ final class FakeCluster {
           reportedClusterId,
           replica,
           nodeId < 3 ? null : replica,
-          null);
+          null,
+          NodeVersion.FIRST_RELEASE);
     }
   }
 }

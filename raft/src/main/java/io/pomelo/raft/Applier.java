@@ -9,6 +9,7 @@ import io.pomelo.storage.log.LogRangeException;
 import io.pomelo.storage.log.ReadCallback;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Feeds committed, locally durable entries to the state machine, from memory or else from disk. */
@@ -25,6 +26,7 @@ final class Applier implements ReadCallback {
   private final RaftNode node;
   private final StateMachine machine;
   private final Checkpointer checkpointer;
+  private final IntConsumer setFormatVersion;
   private LogPoint applied;
 
   /** The entries after {@code applied}; the reader index is at the first of them. */
@@ -46,6 +48,7 @@ final class Applier implements ReadCallback {
     this.node = node;
     this.machine = machine;
     this.checkpointer = checkpointer;
+    setFormatVersion = node::setFormatVersion;
     applied = checkpointer.getNewestPositions().applied();
   }
 
@@ -101,7 +104,8 @@ final class Applier implements ReadCallback {
     int entryEndOffset = entryOffset + LogEntry.getSize(buffer, entryOffset);
     int sliceEndOffset = Math.min(entryEndOffset, firstOffset + remainingSliceBytes);
     commandOffset =
-        EntryPayload.applyCommands(machine, buffer, entryOffset, firstOffset, sliceEndOffset);
+        EntryPayload.applyCommands(
+            machine, setFormatVersion, buffer, entryOffset, firstOffset, sliceEndOffset);
     remainingSliceBytes -= LogEntry.HEADER_SIZE + commandOffset - firstOffset;
     return commandOffset == entryEndOffset;
   }

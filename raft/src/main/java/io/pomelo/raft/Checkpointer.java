@@ -130,6 +130,7 @@ final class Checkpointer {
     store.publish(
         builder -> {
           positions.addTo(builder);
+          builder.addFormatVersion(node.getFormatVersion());
           machine.captureCheckpoint(builder);
           builder.onPublished(
               () -> {

@@ -1,8 +1,10 @@
 package io.pomelo.raft;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.storage.log.LogEntry;
+import java.util.function.IntConsumer;
 
 /**
  * The payload of a log entry: the group's {@link Membership}, then zero or more commands, each
@@ -16,6 +18,9 @@ final class EntryPayload {
   static final int ENTRY_TYPE = 1;
 
   static final int COMMAND_HEADER_SIZE = 5;
+
+  /** The one command that a replica applies itself. Its body is the new version, an i32. */
+  static final int RAISE_FORMAT_VERSION = 255;
 
   private EntryPayload() {}
 
@@ -31,30 +36,29 @@ final class EntryPayload {
     return bodyOffset;
   }
 
-  /** Applies the remaining commands of an entry, as the other overload specifies. */
-  static int applyCommands(StateMachine machine, ByteBuf buffer, int entryOffset, int firstOffset) {
-    return applyCommands(
-        machine,
-        buffer,
-        entryOffset,
-        firstOffset,
-        entryOffset + LogEntry.getSize(buffer, entryOffset));
-  }
-
   /**
    * Applies the commands of an entry that start from {@code firstOffset} and before {@code
    * endOffset}, until {@code machine} is not ready. Returns the offset after the last applied one.
    */
   static int applyCommands(
-      StateMachine machine, ByteBuf buffer, int entryOffset, int firstOffset, int endOffset) {
+      StateMachine machine,
+      IntConsumer setFormatVersion,
+      ByteBuf buffer,
+      int entryOffset,
+      int firstOffset,
+      int endOffset) {
     long entryPosition = LogEntry.getPosition(buffer, entryOffset);
     long timestampMs = LogEntry.getTimestampMs(buffer, entryOffset);
     int commandOffset = firstOffset;
     while (commandOffset < endOffset) {
       int bodyOffset = commandOffset + COMMAND_HEADER_SIZE;
       int bodyLength = buffer.getInt(commandOffset + 1);
-      if (!machine.apply(
-          buffer.getUnsignedByte(commandOffset),
+      int commandType = buffer.getUnsignedByte(commandOffset);
+      if (commandType == RAISE_FORMAT_VERSION) {
+        setFormatVersion.accept(checkSupported(buffer.getInt(bodyOffset)));
+        machine.onFormatVersionRaised();
+      } else if (!machine.apply(
+          commandType,
           buffer.slice(bodyOffset, bodyLength),
           entryPosition + bodyOffset - entryOffset,
           timestampMs)) {
@@ -63,6 +67,18 @@ final class EntryPayload {
       commandOffset = bodyOffset + bodyLength;
     }
     return commandOffset;
+  }
+
+  private static int checkSupported(int formatVersion) {
+    if (formatVersion > FormatVersion.CURRENT) {
+      throw new IllegalStateException(
+          "the group uses format version "
+              + formatVersion
+              + ", but this build supports versions up to "
+              + FormatVersion.CURRENT
+              + "; upgrade this node");
+    }
+    return formatVersion;
   }
 
   static Membership getMembership(ByteBuf buffer, int entryOffset) {

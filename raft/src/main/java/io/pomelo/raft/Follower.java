@@ -172,7 +172,8 @@ final class Follower implements RoleState {
               isUncounted,
               node.isDiskFull() || node.isBlockedByDamage(),
               log.isDiskFull(),
-              conflictHint));
+              conflictHint,
+              node.options.maxFormatVersion()));
     }
   }
 

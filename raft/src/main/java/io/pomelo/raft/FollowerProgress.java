@@ -84,6 +84,10 @@ final class FollowerProgress {
     return durablePosition;
   }
 
+  int getMaxFormatVersion() {
+    return response.maxFormatVersion();
+  }
+
   long getSequence() {
     return response.sequence();
   }

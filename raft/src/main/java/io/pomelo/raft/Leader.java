@@ -18,6 +18,7 @@ final class Leader implements RoleState {
   private final CommitLog log;
   private final Quorum quorum;
   private final ClockSkewMonitor clockSkewMonitor;
+  private final VersionNegotiation versionNegotiation;
 
   /** The end of this term's first entry. Earlier entries commit only together with it. */
   private final long firstEntryEndPosition;
@@ -35,6 +36,7 @@ final class Leader implements RoleState {
     this.log = node.log;
     quorum = new Quorum(node, verifiedRestoreIds);
     clockSkewMonitor = new ClockSkewMonitor(node);
+    versionNegotiation = new VersionNegotiation(node, this);
     openEntry = node.environment.allocator().buffer();
     appendMembershipEntry();
     firstEntryEndPosition = log.getEndPosition();
@@ -42,6 +44,19 @@ final class Leader implements RoleState {
 
   long getFirstEntryEndPosition() {
     return firstEntryEndPosition;
+  }
+
+  /** Negotiates the format version, once all earlier terms are applied. */
+  void negotiateVersion(long appliedPosition) {
+    if (appliedPosition >= firstEntryEndPosition) {
+      versionNegotiation.poll();
+    }
+  }
+
+  /** Returns whether the state machine may begin to serve requests as the leader. */
+  boolean isReady(long appliedPosition) {
+    return appliedPosition >= firstEntryEndPosition
+        && versionNegotiation.isSettled(appliedPosition);
   }
 
   Quorum getQuorum() {
@@ -192,7 +207,10 @@ final class Leader implements RoleState {
   private void promoteLearners() {
     for (Replicator replicator : quorum.getReplicators()) {
       FollowerProgress progress = replicator.getProgress();
-      if (progress != null && !progress.isVoter() && progress.isCaughtUp()) {
+      if (progress != null
+          && !progress.isVoter()
+          && progress.isCaughtUp()
+          && progress.getMaxFormatVersion() >= node.getFormatVersion()) {
         Membership current = node.getMembership();
         int nodeId = progress.getVoter().nodeId();
         changeMembership(

@@ -26,6 +26,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +59,7 @@ public final class OfflineReplica implements AutoCloseable {
   private final CallerExecutors executors;
   private final Findings findings;
   private final List<StoredCheckpoint> checkpoints = new ArrayList<>();
+  private final Map<StateMachine, DetachedLog> machineLogs = new WeakHashMap<>();
   private long verifiedBytes;
 
   private OfflineReplica(
@@ -201,8 +205,11 @@ public final class OfflineReplica implements AutoCloseable {
   /** Builds a state machine that reads this log, and has its files in {@code directory}. */
   public <M extends StateMachine> M createMachine(
       StateMachineFactory<M> factory, Checkpoint checkpoint, Path directory) throws IOException {
-    return factory.createStateMachine(
-        new DetachedLog(), checkpoint, log.getRecordReader(), log, directory);
+    DetachedLog detachedLog = new DetachedLog(checkpoint.getFormatVersion());
+    M machine =
+        factory.createStateMachine(detachedLog, checkpoint, log.getRecordReader(), log, directory);
+    machineLogs.put(machine, detachedLog);
+    return machine;
   }
 
   /**
@@ -232,9 +239,18 @@ public final class OfflineReplica implements AutoCloseable {
   private void replayEntry(
       StateMachine machine, ByteBuf entries, int entryOffset, Runnable pollMachine) {
     int commandOffset = EntryPayload.getFirstCommandOffset(entries, entryOffset);
-    while (commandOffset < entryOffset + LogEntry.getSize(entries, entryOffset)) {
+    int endOffset = entryOffset + LogEntry.getSize(entries, entryOffset);
+    DetachedLog machineLog = Objects.requireNonNull(machineLogs.get(machine));
+    while (commandOffset < endOffset) {
       int previousOffset = commandOffset;
-      commandOffset = EntryPayload.applyCommands(machine, entries, entryOffset, commandOffset);
+      commandOffset =
+          EntryPayload.applyCommands(
+              machine,
+              machineLog::setFormatVersion,
+              entries,
+              entryOffset,
+              commandOffset,
+              endOffset);
       pollMachine.run();
       if (!executors.runTasks() && commandOffset == previousOffset) {
         throw new IllegalStateException(

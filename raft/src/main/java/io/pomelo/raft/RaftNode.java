@@ -1,6 +1,7 @@
 package io.pomelo.raft;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.raft.message.AppendRequest;
 import io.pomelo.raft.message.AppendResponse;
 import io.pomelo.raft.message.HistoryUpdate;
@@ -40,6 +41,7 @@ final class RaftNode {
   private final RestoreDetector restoreDetector;
   private RoleState role;
   private Membership membership;
+  private int formatVersion = FormatVersion.V1;
   private long commitPosition;
   private long leaderCommitPosition;
   private long leaderStartPosition;
@@ -323,6 +325,15 @@ final class RaftNode {
 
   void setMembership(Membership membership) {
     this.membership = membership;
+  }
+
+  /** Returns the group's version as of the last applied command. */
+  int getFormatVersion() {
+    return formatVersion;
+  }
+
+  void setFormatVersion(int formatVersion) {
+    this.formatVersion = formatVersion;
   }
 
   /** Returns the end of the local entries that are known to be committed. */

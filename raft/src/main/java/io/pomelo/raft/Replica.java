@@ -150,7 +150,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   }
 
   private Generation<M> startGeneration(StoredState storedState) throws IOException {
-    StateLoader.LoadedMachine<M> loaded = stateLoader.createMachine(storedState, this, node.log);
+    StateLoader.LoadedMachine<M> loaded = stateLoader.createMachine(storedState, this, node);
     Path directory = loaded.state().directory();
     Checkpointer checkpointer = new Checkpointer(node, loaded.machine(), loaded.state());
     Applier applier = new Applier(node, loaded.machine(), checkpointer);
@@ -278,6 +278,9 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
       replaceGeneration(generation.directory());
     }
     updateRecoveryEnd();
+    if (node.getRoleState() instanceof Leader leader) {
+      leader.negotiateVersion(getAppliedPosition());
+    }
     announceLeadership();
     repairer.poll(getAppliedPosition());
     if (repairer.isRecovered()) {
@@ -329,7 +332,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     }
     if (announcedLeader == null
         && node.getRoleState() instanceof Leader leader
-        && getAppliedPosition() >= leader.getFirstEntryEndPosition()) {
+        && leader.isReady(getAppliedPosition())) {
       announcedLeader = leader;
       generation.machine().onLeadershipGained();
     }
@@ -417,6 +420,11 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
               + ", but does not lead");
     }
     return leader.proposeCommand(commandType, body);
+  }
+
+  @Override
+  public int getFormatVersion() {
+    return node.getFormatVersion();
   }
 
   @Override

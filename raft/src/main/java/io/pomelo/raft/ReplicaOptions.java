@@ -1,5 +1,6 @@
 package io.pomelo.raft;
 
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.storage.log.LogOptions;
 
 /**
@@ -14,6 +15,7 @@ import io.pomelo.storage.log.LogOptions;
  *     snapshot transfer
  * @param minFreeDiskBytes the free space below which a leader transfers leadership to a follower
  *     that has enough
+ * @param maxFormatVersion the version that the replica reports, above which its group does not move
  */
 public record ReplicaOptions(
     LogOptions log,
@@ -23,7 +25,8 @@ public record ReplicaOptions(
     long catchUpRetentionBytes,
     long rebuildBytesPerSecond,
     long minFreeDiskBytes,
-    ScrubOptions scrub) {
+    ScrubOptions scrub,
+    int maxFormatVersion) {
   public ReplicaOptions {
     checkPositive("batchBytes", batchBytes);
     checkPositive("maxInflightBytes", maxInflightBytes);
@@ -65,7 +68,8 @@ public record ReplicaOptions(
         catchUpRetentionBytes,
         rebuildBytesPerSecond,
         minFreeDiskBytes,
-        ScrubOptions.DEFAULT);
+        ScrubOptions.DEFAULT,
+        FormatVersion.CURRENT);
   }
 
   public ReplicaOptions withScrub(ScrubOptions newScrub) {
@@ -77,7 +81,21 @@ public record ReplicaOptions(
         catchUpRetentionBytes,
         rebuildBytesPerSecond,
         minFreeDiskBytes,
-        newScrub);
+        newScrub,
+        maxFormatVersion);
+  }
+
+  public ReplicaOptions withMaxFormatVersion(int version) {
+    return new ReplicaOptions(
+        log,
+        batchBytes,
+        maxInflightBytes,
+        checkpointIntervalBytes,
+        catchUpRetentionBytes,
+        rebuildBytesPerSecond,
+        minFreeDiskBytes,
+        scrub,
+        version);
   }
 
   static void checkPositive(String name, long value) {

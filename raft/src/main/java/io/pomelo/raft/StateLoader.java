@@ -4,7 +4,6 @@ import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.StorageExecutors;
-import io.pomelo.storage.log.CommitLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.slf4j.Logger;
@@ -47,27 +46,28 @@ final class StateLoader<M extends StateMachine> {
         environment);
   }
 
-  LoadedMachine<M> createMachine(StoredState state, ReplicatedLog replica, CommitLog log)
+  LoadedMachine<M> createMachine(StoredState state, ReplicatedLog replica, RaftNode node)
       throws IOException {
-    if (!hasPeers && state.getPositions().applied().endPosition() < log.getStartPosition()) {
+    if (!hasPeers && state.getPositions().applied().endPosition() < node.log.getStartPosition()) {
       throw new IOException(
           "directory "
               + state.directory()
               + " has no intact checkpoint, and the group has no other replica to fetch one from");
     }
     try {
-      return callFactory(state, replica, log);
+      return callFactory(state, replica, node);
     } catch (CorruptionException e) {
-      return callFactory(replaceCorruptState(state.directory(), e), replica, log);
+      return callFactory(replaceCorruptState(state.directory(), e), replica, node);
     }
   }
 
-  private LoadedMachine<M> callFactory(StoredState state, ReplicatedLog replica, CommitLog log)
+  private LoadedMachine<M> callFactory(StoredState state, ReplicatedLog replica, RaftNode node)
       throws IOException {
+    node.setFormatVersion(state.checkpoint().getFormatVersion());
     return new LoadedMachine<>(
         state,
         factory.createStateMachine(
-            replica, state.checkpoint(), log.getRecordReader(), log, state.directory()));
+            replica, state.checkpoint(), node.log.getRecordReader(), node.log, state.directory()));
   }
 
   private StoredState replaceCorruptState(Path directory, CorruptionException cause)

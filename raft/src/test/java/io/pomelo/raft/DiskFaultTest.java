@@ -159,6 +159,7 @@ class DiskFaultTest extends ThreeNodeTestBase {
     single.awaitCommands(3);
     SimulatedNode<CheckedMachine> node = single.group.awaitLeader();
     node.kill();
+    // The first two entries, of 4096 bytes each, begin the term and raise the format version.
     GroupFixture.flipLogBit(node, single.history.getFirst().position() - 1);
     assertThatThrownBy(
             () -> {
@@ -167,9 +168,9 @@ class DiskFaultTest extends ThreeNodeTestBase {
                   "the node neither leads nor applies the damaged entry",
                   20_000,
                   () ->
-                      !node.getReplica().isLeader() && node.getStatus().appliedPosition() <= 4096);
+                      !node.getReplica().isLeader() && node.getStatus().appliedPosition() <= 8192);
             })
-        .hasMessageContainingAll("00000000000000000000.log", "log position 4096", "from a backup");
+        .hasMessageContainingAll("00000000000000000000.log", "log position 8192", "from a backup");
   }
 
   /** Commits a command on the leader and the first follower only, and then stops all nodes. */

@@ -62,7 +62,7 @@ final class GroupFixture {
         for (int count = random.nextInt(1, 4); count > 0; count--) {
           byte[] body = new byte[random.nextInt(random.nextInt(20) == 0 ? 12_000 : 200)];
           random.nextBytes(body);
-          node.getReplica().propose(random.nextInt(256), Unpooled.wrappedBuffer(body));
+          node.getReplica().propose(random.nextInt(255), Unpooled.wrappedBuffer(body));
         }
         if (random.nextInt(10) == 0) {
           checkLeadershipConfirmation(node);

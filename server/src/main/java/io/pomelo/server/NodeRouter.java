@@ -3,7 +3,9 @@ package io.pomelo.server;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.Release;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.frame.RequestHandler;
@@ -12,6 +14,7 @@ import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.NodeHealth;
 import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.protocol.node.NodeStatusRequest;
+import io.pomelo.protocol.node.NodeVersion;
 import io.pomelo.protocol.node.TransferLeadershipRequest;
 import io.pomelo.server.security.RequestAuthorizer;
 import io.pomelo.server.transport.PeerFrameType;
@@ -154,7 +157,15 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
         plan == null ? null : plan.clusterId(),
         replicas == null ? null : replicas.summarizeBroker(),
         replicas == null ? null : replicas.summarizeController(),
-        includePlan ? getPlan() : null);
+        includePlan ? getPlan() : null,
+        getVersion());
+  }
+
+  private NodeVersion getVersion() {
+    return new NodeVersion(
+        Release.getName(),
+        FormatVersion.CURRENT,
+        replicas == null ? FormatVersion.CURRENT : replicas.getBrokerReplica().getFormatVersion());
   }
 
   @Override

@@ -11,6 +11,9 @@ public interface BrokerComponent {
   /** Adds the component's replicated state; its constructor restores that state. */
   default void captureCheckpoint(CheckpointBuilder builder) {}
 
+  /** Migrates the component's state, at the same log position on all replicas. */
+  default void onFormatVersionRaised() {}
+
   /** Does a bounded amount of pending work, in constant time when there is none. */
   default void poll() {}
 

@@ -6,6 +6,7 @@ import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.raft.machine.Proposer;
+import io.pomelo.raft.machine.ReplicatedLog;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -13,10 +14,7 @@ import java.util.function.Function;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
- * Routes requests and commands to the components that registered for them.
- *
- * <p>Command types are stored in the log. Each package has a range of 16: queue from 0, producer
- * from 16, transaction from 32, timer from 48, consumer from 64 and retention from 80.
+ * Routes requests and commands ({@link CommandType}) to the components that registered for them.
  */
 public final class Dispatcher {
   /** Applies one type of command; see {@link io.pomelo.raft.machine.StateMachine#apply}. */
@@ -26,6 +24,7 @@ public final class Dispatcher {
     boolean applyCommand(Command command);
   }
 
+  private final ReplicatedLog log;
   private final Proposer proposer;
   private final Map<FrameType, BiConsumer<Request, ByteBuf>> requestHandlers =
       new EnumMap<>(FrameType.class);
@@ -33,7 +32,8 @@ public final class Dispatcher {
   private long commandPosition;
   private long commandTimestampMs;
 
-  public Dispatcher(Proposer proposer) {
+  public Dispatcher(ReplicatedLog log, Proposer proposer) {
+    this.log = log;
     this.proposer = proposer;
   }
 
@@ -84,6 +84,11 @@ public final class Dispatcher {
       throw new IllegalStateException(
           "unknown command type " + commandType + " at log position " + position);
     }
+    assert CommandType.getRequiredVersion(commandType) <= log.getFormatVersion()
+        : "command type "
+            + commandType
+            + " would stop a replica of format version "
+            + log.getFormatVersion();
     commandPosition = position;
     commandTimestampMs = timestampMs;
     if (!handler.applyCommand(

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
+import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.retention.BacklogQuotas;
 import io.pomelo.broker.retention.DiskUsage;
@@ -31,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Before the log, a batch gets only retryable refusals: a deposed leader's state may be stale.
  */
 public final class ProducerService implements BrokerComponent {
-  private static final int PRODUCE = 18;
 
   /** A connection's closed sessions are dropped each time that it has this many more senders. */
   private static final int SENDER_CLEANUP_INTERVAL = 1024;
@@ -71,7 +71,7 @@ public final class ProducerService implements BrokerComponent {
         .dispatcher()
         .registerRequestHandler(FrameType.PRODUCE, Function.identity(), this::handleProduce);
 
-    context.dispatcher().registerCommandHandler(PRODUCE, this::applyProduce);
+    context.dispatcher().registerCommandHandler(CommandType.PRODUCE, this::applyProduce);
   }
 
   @Override
@@ -115,7 +115,7 @@ public final class ProducerService implements BrokerComponent {
     if (session != null && session.getEpoch() == batch.epoch()) {
       reserveSequence(request.connection(), session, batch);
     }
-    context.proposer().proposeRequest(request, PRODUCE, body.readerIndex(start));
+    context.proposer().proposeRequest(request, CommandType.PRODUCE, body.readerIndex(start));
     metrics.recordAdmission();
   }
 

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
+import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.broker.transaction.TransactionService;
 import io.pomelo.protocol.Encodable;
@@ -38,8 +39,6 @@ public final class SessionTable implements BrokerComponent {
   /** Above this many remembered rejections in all sessions, the session with the most expires. */
   static final int MAX_REJECTIONS = 1 << 18;
 
-  private static final int OPEN_SESSION = 16;
-  private static final int CLOSE_SESSION = 17;
   private static final String SECTION = "producer-sessions";
 
   private final BrokerContext context;
@@ -67,9 +66,10 @@ public final class SessionTable implements BrokerComponent {
     dispatcher.registerRequestHandler(
         FrameType.CLOSE_SESSION,
         CloseSessionRequest::decode,
-        (request, close) -> context.proposer().proposeRequest(request, CLOSE_SESSION, close));
-    dispatcher.registerCommandHandler(OPEN_SESSION, this::applyOpen);
-    dispatcher.registerCommandHandler(CLOSE_SESSION, this::applyClose);
+        (request, close) ->
+            context.proposer().proposeRequest(request, CommandType.CLOSE_SESSION, close));
+    dispatcher.registerCommandHandler(CommandType.OPEN_SESSION, this::applyOpen);
+    dispatcher.registerCommandHandler(CommandType.CLOSE_SESSION, this::applyClose);
   }
 
   @Override
@@ -134,7 +134,7 @@ public final class SessionTable implements BrokerComponent {
         .proposer()
         .proposeRequest(
             request,
-            OPEN_SESSION,
+            CommandType.OPEN_SESSION,
             target -> {
               open.encode(target);
               Wire.writeString(target, credentialName);

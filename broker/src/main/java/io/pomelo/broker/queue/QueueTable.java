@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
@@ -39,7 +40,6 @@ import org.jspecify.annotations.Nullable;
  * log position of the command that published it.
  */
 public final class QueueTable implements BrokerComponent {
-  private static final int UPDATE_METADATA = 0;
   private static final String SECTION = "queues";
 
   private final BrokerContext context;
@@ -79,7 +79,7 @@ public final class QueueTable implements BrokerComponent {
     }
     capturedMetadataVersion = metadata.getVersion();
     dispatcher.registerCommandHandler(
-        UPDATE_METADATA,
+        CommandType.UPDATE_METADATA,
         command -> {
           installMetadata(metadata.applyUpdate(MetadataUpdate.decode(command.body())));
           return true;
@@ -123,7 +123,7 @@ public final class QueueTable implements BrokerComponent {
   /** Replicates an update from the controller, if this replica leads. */
   public void proposeMetadataUpdate(MetadataUpdate update) {
     if (context.log().isLeader()) {
-      context.proposer().proposeCommand(UPDATE_METADATA, update);
+      context.proposer().proposeCommand(CommandType.UPDATE_METADATA, update);
     }
   }
 

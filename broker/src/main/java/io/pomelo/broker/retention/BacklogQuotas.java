@@ -3,6 +3,7 @@ package io.pomelo.broker.retention;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.core.CommandType;
 import io.pomelo.protocol.Wire;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
@@ -17,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * replicates the result, so apply depends on neither.
  */
 public final class BacklogQuotas implements BrokerComponent {
-  private static final int SET_QUOTA_VIOLATIONS = 81;
   private static final String SECTION = "quota-violations";
 
   private final BrokerContext context;
@@ -33,7 +33,7 @@ public final class BacklogQuotas implements BrokerComponent {
     context
         .dispatcher()
         .registerCommandHandler(
-            SET_QUOTA_VIOLATIONS,
+            CommandType.SET_QUOTA_VIOLATIONS,
             command -> {
               replaceViolations(command.body());
               return true;
@@ -67,7 +67,8 @@ public final class BacklogQuotas implements BrokerComponent {
   long proposeViolations(List<QuotaViolation> violations) {
     return context
         .proposer()
-        .proposeCommand(SET_QUOTA_VIOLATIONS, target -> Wire.writeList(target, violations));
+        .proposeCommand(
+            CommandType.SET_QUOTA_VIOLATIONS, target -> Wire.writeList(target, violations));
   }
 
   private void replaceViolations(ByteBuf source) {

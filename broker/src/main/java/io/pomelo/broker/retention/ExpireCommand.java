@@ -7,7 +7,6 @@ import java.util.Arrays;
 
 /** Raises each queue's expired position. Most are equal, so they are run-length encoded. */
 final class ExpireCommand implements Encodable {
-  static final int TYPE = 80;
 
   private final long policyVersion;
   private final long[] positions;

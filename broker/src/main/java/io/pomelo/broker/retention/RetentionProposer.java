@@ -2,6 +2,7 @@ package io.pomelo.broker.retention;
 
 import io.pomelo.broker.consumer.ConsumerService;
 import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -79,7 +80,8 @@ final class RetentionProposer {
                       context
                           .proposer()
                           .proposeCommand(
-                              ExpireCommand.TYPE, new ExpireCommand(policyVersion, positions)));
+                              CommandType.EXPIRE_MESSAGES,
+                              new ExpireCommand(policyVersion, positions)));
       expiryScan = null;
       expiryScanEndNanos = nowNanos;
     }

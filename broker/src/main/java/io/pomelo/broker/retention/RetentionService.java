@@ -4,6 +4,7 @@ import io.pomelo.broker.consumer.ConsumerService;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
+import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -37,7 +38,7 @@ public final class RetentionService implements BrokerComponent {
     this.consumers = consumers;
     this.diskUsage = diskUsage;
     this.quotas = quotas;
-    context.dispatcher().registerCommandHandler(ExpireCommand.TYPE, this::applyExpiry);
+    context.dispatcher().registerCommandHandler(CommandType.EXPIRE_MESSAGES, this::applyExpiry);
   }
 
   @Override

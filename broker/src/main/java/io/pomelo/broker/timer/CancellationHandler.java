@@ -2,6 +2,7 @@ package io.pomelo.broker.timer;
 
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
+import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.ErrorCode;
@@ -20,8 +21,6 @@ import java.util.List;
  * Serves CANCEL_TIMERS. Every replica records a cancellation; only the requested one resolves it.
  */
 final class CancellationHandler {
-  /** The body is a {@link CancelTimersRequest}. */
-  private static final int CANCEL_COMMAND = 50;
 
   private static final int MAX_UNANSWERED_TIMERS = 64 * CancelTimersRequest.MAX_TIMERS;
 
@@ -42,7 +41,7 @@ final class CancellationHandler {
   void registerHandlers(Dispatcher dispatcher) {
     dispatcher.registerRequestHandler(
         FrameType.CANCEL_TIMERS, CancelTimersRequest::decode, this::handleRequest);
-    dispatcher.registerCommandHandler(CANCEL_COMMAND, this::applyCommand);
+    dispatcher.registerCommandHandler(CommandType.CANCEL_TIMERS, this::applyCommand);
   }
 
   private void handleRequest(Request request, CancelTimersRequest cancellation) {
@@ -60,7 +59,8 @@ final class CancellationHandler {
     } else if (topics.matchesAllNames()) {
       context
           .proposer()
-          .proposeRequest(request, CANCEL_COMMAND, new CancelTimersRequest(cancellation.timers()));
+          .proposeRequest(
+              request, CommandType.CANCEL_TIMERS, new CancelTimersRequest(cancellation.timers()));
     } else if (context.proposer().checkLeadership(request)) {
       proposeFilteredRequest(request, new CancelTimersRequest(cancellation.timers(), topics));
     }
@@ -75,7 +75,10 @@ final class CancellationHandler {
             result -> {
               unansweredTimerCount -= cancellation.timers().size();
               result.ifPresentOrElse(
-                  filtered -> context.proposer().proposeRequest(request, CANCEL_COMMAND, filtered),
+                  filtered ->
+                      context
+                          .proposer()
+                          .proposeRequest(request, CommandType.CANCEL_TIMERS, filtered),
                   () ->
                       request.sendError(
                           ErrorCode.STORAGE_FAILURE,

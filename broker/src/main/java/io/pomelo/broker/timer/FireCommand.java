@@ -8,7 +8,6 @@ import io.pomelo.protocol.Encodable;
  * timer, so a repeated command, from this leader or the next, cannot fire one twice.
  */
 record FireCommand(long throughMs, int maxCount) implements Encodable {
-  static final int TYPE = 48;
 
   static FireCommand decode(ByteBuf source) {
     return new FireCommand(source.readLong(), source.readInt());

@@ -7,7 +7,6 @@ import io.pomelo.protocol.Encodable;
  * Moves the next events of the coarse bucket at {@code startMs}, if any are left, to fine buckets.
  */
 record SplitCommand(long startMs) implements Encodable {
-  static final int TYPE = 49;
 
   static SplitCommand decode(ByteBuf source) {
     return new SplitCommand(source.readLong());

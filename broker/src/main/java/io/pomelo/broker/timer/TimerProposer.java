@@ -1,6 +1,7 @@
 package io.pomelo.broker.timer;
 
 import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.core.CommandType;
 import io.pomelo.storage.schedule.ScheduleStore;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -95,7 +96,7 @@ final class TimerProposer {
     if (maxCount > 0 && unappliedTimerCount + maxCount <= windowTimers) {
       context
           .proposer()
-          .proposeCommand(FireCommand.TYPE, new FireCommand(majorityTimeMs, maxCount));
+          .proposeCommand(CommandType.FIRE_TIMERS, new FireCommand(majorityTimeMs, maxCount));
       unappliedTimerCount += maxCount;
       tokenCount -= maxCount;
       lastFireMs = monotonicMs;
@@ -113,7 +114,7 @@ final class TimerProposer {
     }
     boolean isUrgent = startMs - URGENT_SPLIT_LEAD_MS <= majorityTimeMs;
     if (isUrgent || monotonicMs - lastSplitMs >= SPLIT_INTERVAL_MS) {
-      context.proposer().proposeCommand(SplitCommand.TYPE, new SplitCommand(startMs));
+      context.proposer().proposeCommand(CommandType.SPLIT_BUCKET, new SplitCommand(startMs));
       hasUnappliedSplit = true;
       lastSplitMs = monotonicMs;
     }

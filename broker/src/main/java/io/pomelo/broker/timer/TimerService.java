@@ -3,6 +3,7 @@ package io.pomelo.broker.timer;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
+import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.inspection.TimerCount;
@@ -57,8 +58,8 @@ public final class TimerService implements BrokerComponent {
     heldTimers = new HeldTimers(checkpoint);
     new CancellationHandler(context, queueTable, store, heldTimers)
         .registerHandlers(context.dispatcher());
-    context.dispatcher().registerCommandHandler(FireCommand.TYPE, this::applyFire);
-    context.dispatcher().registerCommandHandler(SplitCommand.TYPE, this::applySplit);
+    context.dispatcher().registerCommandHandler(CommandType.FIRE_TIMERS, this::applyFire);
+    context.dispatcher().registerCommandHandler(CommandType.SPLIT_BUCKET, this::applySplit);
   }
 
   /** Returns false while a command that schedules timers must wait for schedule queue writes. */

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
+import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.broker.queue.OrderKey;
 import io.pomelo.broker.queue.QueueTable;
@@ -50,8 +51,6 @@ public final class TransactionService implements BrokerComponent {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(TransactionService.class);
 
-  private static final int DECIDE_TRANSACTIONS = 32;
-  private static final int RELEASE_MESSAGES = 33;
   private static final String OPEN_SECTION = "open-transactions";
   private static final String HISTORY_SECTION = "transaction-decisions";
   private static final int MAX_RELEASES_PER_COMMAND = 8192;
@@ -90,8 +89,8 @@ public final class TransactionService implements BrokerComponent {
         FrameType.GRANT_CHECK_CREDITS, GrantCheckCreditsRequest::decode, this::handleGrantCredits);
     dispatcher.registerLeaderHandler(
         FrameType.LIST_TRANSACTIONS, ListTransactionsRequest::decode, this::handleList);
-    dispatcher.registerCommandHandler(DECIDE_TRANSACTIONS, this::applyDecisions);
-    dispatcher.registerCommandHandler(RELEASE_MESSAGES, _ -> applyRelease());
+    dispatcher.registerCommandHandler(CommandType.DECIDE_TRANSACTIONS, this::applyDecisions);
+    dispatcher.registerCommandHandler(CommandType.RELEASE_MESSAGES, _ -> applyRelease());
   }
 
   /**
@@ -199,11 +198,12 @@ public final class TransactionService implements BrokerComponent {
           "Rolling back {} transactions that exceed their transaction-timeout", rollbacks.size());
       context
           .proposer()
-          .proposeCommand(DECIDE_TRANSACTIONS, new DecideTransactionsRequest(rollbacks));
+          .proposeCommand(
+              CommandType.DECIDE_TRANSACTIONS, new DecideTransactionsRequest(rollbacks));
     }
     if (fifos.hasReleasableMessage() && !releaseProposed) {
       releaseProposed = true;
-      context.proposer().proposeCommand(RELEASE_MESSAGES, Encodable.EMPTY);
+      context.proposer().proposeCommand(CommandType.RELEASE_MESSAGES, Encodable.EMPTY);
     }
   }
 
@@ -291,7 +291,7 @@ public final class TransactionService implements BrokerComponent {
         .proposer()
         .proposeRequest(
             request,
-            DECIDE_TRANSACTIONS,
+            CommandType.DECIDE_TRANSACTIONS,
             new DecideTransactionsRequest(decide.decisions(), producerGroups));
   }
 

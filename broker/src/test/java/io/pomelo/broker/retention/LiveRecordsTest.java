@@ -94,7 +94,7 @@ class LiveRecordsTest {
             fixture.executors.getExecutors(),
             UnpooledByteBufAllocator.DEFAULT);
     return new LiveRecords(
-        new Dispatcher(new Proposer(fixture.log)),
+        new Dispatcher(fixture.log, new Proposer(fixture.log)),
         broker.getTransactions(),
         broker.getTimers(),
         broker.getQueues(),

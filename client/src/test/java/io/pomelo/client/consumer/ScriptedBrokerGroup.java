@@ -37,6 +37,7 @@ import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.protocol.node.NodeRole;
 import io.pomelo.protocol.node.NodeStatus;
+import io.pomelo.protocol.node.NodeVersion;
 import io.pomelo.protocol.node.ReplicaSummary;
 import io.pomelo.protocol.record.RecordContent;
 import java.util.ArrayList;
@@ -337,7 +338,8 @@ final class ScriptedBrokerGroup {
           metadata.getClusterId(),
           replica,
           replica,
-          null);
+          null,
+          NodeVersion.FIRST_RELEASE);
     }
   }
 }

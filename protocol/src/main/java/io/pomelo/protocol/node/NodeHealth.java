@@ -11,10 +11,10 @@ import java.util.Optional;
 public record NodeHealth(NodeStatus status, List<HealthIssue> issues, List<MetricSample> metrics)
     implements Encodable {
   public static NodeHealth decode(ByteBuf source) {
-    return new NodeHealth(
-        NodeStatus.decode(source),
-        Wire.readList(source, HealthIssue::decode),
-        Wire.readList(source, MetricSample::decode));
+    NodeStatus status = NodeStatus.decodeWithoutVersion(source);
+    List<HealthIssue> issues = Wire.readList(source, HealthIssue::decode);
+    List<MetricSample> metrics = Wire.readList(source, MetricSample::decode);
+    return new NodeHealth(status.withVersion(NodeVersion.decodeOptional(source)), issues, metrics);
   }
 
   /** Returns why the node cannot serve clients now, if it cannot. */
@@ -37,8 +37,9 @@ public record NodeHealth(NodeStatus status, List<HealthIssue> issues, List<Metri
 
   @Override
   public void encode(ByteBuf target) {
-    status.encode(target);
+    status.encodeWithoutVersion(target);
     Wire.writeList(target, issues);
     Wire.writeList(target, metrics);
+    status.version().encode(target);
   }
 }

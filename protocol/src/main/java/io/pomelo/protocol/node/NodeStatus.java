@@ -27,7 +27,8 @@ public record NodeStatus(
     @Nullable UUID clusterId,
     @Nullable ReplicaSummary broker,
     @Nullable ReplicaSummary controller,
-    @Nullable BootstrapPlan plan)
+    @Nullable BootstrapPlan plan,
+    NodeVersion version)
     implements Encodable {
   private static final int MAX_PORT = 65_535;
 
@@ -36,6 +37,10 @@ public record NodeStatus(
   }
 
   public static NodeStatus decode(ByteBuf source) {
+    return decodeWithoutVersion(source).withVersion(NodeVersion.decodeOptional(source));
+  }
+
+  static NodeStatus decodeWithoutVersion(ByteBuf source) {
     return new NodeStatus(
         NodeDescriptor.decode(source),
         source.readLong(),
@@ -46,11 +51,32 @@ public record NodeStatus(
         source.readBoolean() ? Wire.readUuid(source) : null,
         source.readBoolean() ? ReplicaSummary.decode(source) : null,
         source.readBoolean() ? ReplicaSummary.decode(source) : null,
-        source.readBoolean() ? BootstrapPlan.decode(source) : null);
+        source.readBoolean() ? BootstrapPlan.decode(source) : null,
+        NodeVersion.FIRST_RELEASE);
+  }
+
+  NodeStatus withVersion(NodeVersion newVersion) {
+    return new NodeStatus(
+        node,
+        pid,
+        wallTimeMs,
+        dataDirectory,
+        rocketMqAddress,
+        httpAddress,
+        clusterId,
+        broker,
+        controller,
+        plan,
+        newVersion);
   }
 
   @Override
   public void encode(ByteBuf target) {
+    encodeWithoutVersion(target);
+    version.encode(target);
+  }
+
+  void encodeWithoutVersion(ByteBuf target) {
     node.encode(target);
     target.writeLong(pid).writeLong(wallTimeMs);
     Wire.writeString(target, dataDirectory);

@@ -18,7 +18,18 @@ class NodeMessagesTest {
         new BootstrapPlan(CLUSTER_ID, List.of(createNode(0, 0), createNode(300, 1)), List.of(300));
     for (NodeStatus status :
         List.of(
-            new NodeStatus(createNode(0, 0), 7, 0, "/data", "", "", null, null, null, null),
+            new NodeStatus(
+                createNode(0, 0),
+                7,
+                0,
+                "/data",
+                "",
+                "",
+                null,
+                null,
+                null,
+                null,
+                NodeVersion.FIRST_RELEASE),
             new NodeStatus(
                 createNode(300, 1),
                 7,
@@ -29,7 +40,8 @@ class NodeMessagesTest {
                 CLUSTER_ID,
                 new ReplicaSummary(NodeRole.LEARNER, 3, -1, 4096, 8192),
                 new ReplicaSummary(NodeRole.LEADER, 1, 300, 0, 0),
-                plan))) {
+                plan,
+                new NodeVersion("0.2.0", 2, 1)))) {
       ByteBuf buffer = Unpooled.buffer();
       status.encode(buffer);
 

@@ -5,6 +5,21 @@ import io.pomelo.protocol.frame.ErrorResponse;
 
 /** The log of a state machine that belongs to no running replica, and therefore never leads. */
 public final class DetachedLog implements ReplicatedLog {
+  private int formatVersion;
+
+  public DetachedLog(int formatVersion) {
+    this.formatVersion = formatVersion;
+  }
+
+  @Override
+  public int getFormatVersion() {
+    return formatVersion;
+  }
+
+  public void setFormatVersion(int formatVersion) {
+    this.formatVersion = formatVersion;
+  }
+
   @Override
   public boolean isLeader() {
     return false;

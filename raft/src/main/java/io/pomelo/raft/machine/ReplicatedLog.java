@@ -20,10 +20,16 @@ public interface ReplicatedLog {
    * Copies a command into the next entry, without moving the indexes of {@code body}. Only a leader
    * may call this. Commands are applied in proposal order, never from within this call.
    *
-   * @param commandType from 0 to 255
+   * @param commandType from 0 to 254
    * @return the position that {@link StateMachine#apply} will receive, unless leadership is lost
    */
   long propose(int commandType, ByteBuf body);
+
+  /**
+   * Returns the group's {@link io.pomelo.protocol.FormatVersion} as of the last applied command, so
+   * apply may depend on it. A command may be applied at a higher version than it was proposed at.
+   */
+  int getFormatVersion();
 
   /** Returns the bytes proposed and not yet applied, for admission control on the leader. */
   long getUnappliedBytes();

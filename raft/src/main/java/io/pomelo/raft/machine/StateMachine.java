@@ -18,6 +18,9 @@ public interface StateMachine {
    */
   boolean apply(int commandType, ByteBuf body, long position, long timestampMs);
 
+  /** Called between two commands, at the same log position on all replicas. */
+  default void onFormatVersionRaised() {}
+
   /** Does a bounded amount of pending work. Called after apply and before proposals are sealed. */
   void poll();
 

@@ -1,6 +1,7 @@
 package io.pomelo.raft.message;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.storage.log.LogPoint;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param isUsingDiskReserve whether one of its writes has lacked disk space
  * @param conflictHint null if the request was accepted; otherwise the last point of the follower's
  *     log that may match the leader's
+ * @param maxFormatVersion the highest version that the follower supports
  */
 public record AppendResponse(
     long sequence,
@@ -22,7 +24,8 @@ public record AppendResponse(
     boolean isRebuilding,
     boolean isUnfitToLead,
     boolean isUsingDiskReserve,
-    @Nullable LogPoint conflictHint)
+    @Nullable LogPoint conflictHint,
+    int maxFormatVersion)
     implements PeerMessage {
   @Override
   public MessageType getType() {
@@ -37,6 +40,7 @@ public record AppendResponse(
     if (conflictHint != null) {
       conflictHint.encode(target);
     }
+    target.writeByte(maxFormatVersion);
   }
 
   static AppendResponse decode(ByteBuf source) {
@@ -47,6 +51,7 @@ public record AppendResponse(
         source.readBoolean(),
         source.readBoolean(),
         source.readBoolean(),
-        source.readBoolean() ? LogPoint.decode(source) : null);
+        source.readBoolean() ? LogPoint.decode(source) : null,
+        FormatVersion.readOptional(source));
   }
 }

@@ -3,6 +3,7 @@ package io.pomelo.raft.machine;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.FormatVersion;
 import java.util.ArrayDeque;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -19,6 +20,7 @@ public final class LocalReplicatedLog implements ReplicatedLog {
   private final ArrayDeque<ConfirmationCallback> confirmations = new ArrayDeque<>();
   private long endPosition = FIRST_POSITION;
   private long appliedPosition = FIRST_POSITION;
+  private int formatVersion = FormatVersion.CURRENT;
   private boolean leader;
   private boolean leaderContact = true;
   private long applyLagBytes;
@@ -165,5 +167,21 @@ public final class LocalReplicatedLog implements ReplicatedLog {
   @Override
   public boolean isRecovering() {
     return false;
+  }
+
+  @Override
+  public int getFormatVersion() {
+    return formatVersion;
+  }
+
+  /** Sets the version of the state that a machine is about to be created from. */
+  public void setFormatVersion(int formatVersion) {
+    this.formatVersion = formatVersion;
+  }
+
+  /** Moves to the current version after the last applied command, and notifies {@code machine}. */
+  public void raiseFormatVersion(StateMachine machine) {
+    formatVersion = FormatVersion.CURRENT;
+    machine.onFormatVersionRaised();
   }
 }

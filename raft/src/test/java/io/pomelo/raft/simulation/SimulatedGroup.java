@@ -198,7 +198,7 @@ public final class SimulatedGroup<M extends StateMachine> {
           SimulatedNode.DIRECTORY,
           identity,
           initialMembership,
-          options,
+          options.withMaxFormatVersion(node.getMaxFormatVersion()),
           environment,
           machineProvider.createFactory(environment));
     } catch (IOException e) {

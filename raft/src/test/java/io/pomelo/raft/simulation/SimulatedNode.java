@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.raft.PeerTransport;
 import io.pomelo.raft.Replica;
 import io.pomelo.raft.ReplicaEnvironment;
@@ -40,6 +41,7 @@ public final class SimulatedNode<M extends StateMachine> implements Clock {
   private UnpooledByteBufAllocator allocator;
   private @Nullable Replica<M> replica;
   private @Nullable CrashInjector crashInjector;
+  private int maxFormatVersion = FormatVersion.CURRENT;
   private boolean isPaused;
   private long clockOffsetMs;
   private int maxDiskDelayMs;
@@ -92,6 +94,15 @@ public final class SimulatedNode<M extends StateMachine> implements Clock {
 
   public void setPaused(boolean isPaused) {
     this.isPaused = isPaused;
+  }
+
+  /** Takes effect at the next start. */
+  public void setMaxFormatVersion(int maxFormatVersion) {
+    this.maxFormatVersion = maxFormatVersion;
+  }
+
+  int getMaxFormatVersion() {
+    return maxFormatVersion;
   }
 
   public void setClockOffsetMs(long clockOffsetMs) {

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param httpAddress null in the same cases
  * @param dataDirectory null for a remote node that is down
  * @param controllerRole null unless the node answers and hosts a controller replica
+ * @param version the node's release; null if it is down
+ * @param formatVersion the version that its broker group uses; null if the node is down
  */
 public record NodeState(
     int nodeId,
@@ -31,7 +33,9 @@ public record NodeState(
     @Nullable String rocketmqAddress,
     @Nullable String httpAddress,
     @Nullable String dataDirectory,
-    @Nullable NodeRole controllerRole) {
+    @Nullable NodeRole controllerRole,
+    @Nullable String version,
+    @Nullable Integer formatVersion) {
 
   /** Returns the state of every node of the cluster that one of {@code servers} belongs to. */
   public static List<NodeState> fetchAll(NodeConnector connector, Collection<HostPort> servers)
@@ -66,7 +70,9 @@ public record NodeState(
         status.rocketMqAddress().isEmpty() ? null : status.rocketMqAddress(),
         status.httpAddress().isEmpty() ? null : status.httpAddress(),
         status.dataDirectory(),
-        status.controller() == null ? null : status.controller().role());
+        status.controller() == null ? null : status.controller().role(),
+        status.version().release(),
+        status.version().groupFormatVersion());
   }
 
   static NodeState createDown(
@@ -86,6 +92,8 @@ public record NodeState(
         rocketmqAddress,
         httpAddress,
         dataDirectory,
+        null,
+        null,
         null);
   }
 }

@@ -1,6 +1,7 @@
 package io.pomelo.simulation.cluster;
 
 import io.pomelo.broker.core.BrokerOptions;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.raft.ReplicaOptions;
 import io.pomelo.raft.ScrubOptions;
 import io.pomelo.server.ReplicaLimits;
@@ -55,6 +56,7 @@ public record ClusterSettings(
         /* minFreeDiskBytes= */ diskBytes / 9,
         new ScrubOptions(
             random.nextLogUniform(256 * KIBIBYTE, 16 * MEBIBYTE),
-            random.nextLogUniform(1000, 30_000)));
+            random.nextLogUniform(1000, 30_000)),
+        FormatVersion.CURRENT);
   }
 }

@@ -32,6 +32,11 @@ public interface CheckpointBuilder {
         });
   }
 
+  /** Records the group's version. A build that does not support it refuses the checkpoint. */
+  default void addFormatVersion(int formatVersion) {
+    addSection(Checkpoint.FORMAT_VERSION_SECTION, Unpooled.copyInt(formatVersion));
+  }
+
   /** Delays publication until the result has been run, once, on the replica thread. */
   Runnable delayPublication();
 

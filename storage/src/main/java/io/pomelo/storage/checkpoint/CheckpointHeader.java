@@ -2,6 +2,7 @@ package io.pomelo.storage.checkpoint;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.Wire;
 import io.pomelo.storage.file.FileFormat;
 import java.util.Arrays;
@@ -11,7 +12,7 @@ import java.util.zip.CRC32C;
 /** The table of contents of a checkpoint file. The sections' bytes follow it, in this order. */
 record CheckpointHeader(List<Section> sections, List<CheckpointFile> referencedFiles)
     implements Encodable {
-  static final FileFormat FORMAT = new FileFormat("PCKP", 1);
+  static final FileFormat FORMAT = new FileFormat("PCKP", FormatVersion.CURRENT);
 
   record Section(String name, int length, int checksum) implements Encodable {
     static Section describe(String name, ByteBuf content) {

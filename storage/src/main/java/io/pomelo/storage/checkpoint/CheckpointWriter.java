@@ -1,12 +1,14 @@
 package io.pomelo.storage.checkpoint;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.storage.file.FileFormat;
 import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.OpenMode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Writes one checkpoint to the temporary file, a synced chunk at a time, so that a log sync never
@@ -24,14 +26,18 @@ final class CheckpointWriter {
   CheckpointWriter(CheckpointDirectory directory, CheckpointCapture capture) throws IOException {
     this.directory = directory;
     List<CheckpointHeader.Section> sections = new ArrayList<>();
-    capture
-        .completeSections((file, length) -> files.add(directory.describeFile(file, length)))
-        .forEach(
-            (name, content) -> {
-              sections.add(CheckpointHeader.Section.describe(name, content));
-              buffers.add(content.slice());
-            });
-    buffers.addFirst(CheckpointHeader.FORMAT.encode(new CheckpointHeader(sections, files)));
+    Map<String, ByteBuf> contents =
+        capture.completeSections((file, length) -> files.add(directory.describeFile(file, length)));
+    contents.forEach(
+        (name, content) -> {
+          sections.add(CheckpointHeader.Section.describe(name, content));
+          buffers.add(content.slice());
+        });
+    FileFormat format =
+        new FileFormat(
+            CheckpointHeader.FORMAT.magic(),
+            Checkpoint.decodeFormatVersion(contents.get(Checkpoint.FORMAT_VERSION_SECTION)));
+    buffers.addFirst(format.encode(new CheckpointHeader(sections, files)));
   }
 
   /** Writes the next chunk, and returns whether it was the last. A failed call may be repeated. */

@@ -24,6 +24,8 @@ import java.util.function.Function;
  * 12  i32  payload length
  * 16       payload
  * </pre>
+ *
+ * @param version the version that is written, and the highest one that is read
  */
 public record FileFormat(String magic, int version) {
   public static final int HEADER_SIZE = 16;
@@ -78,7 +80,7 @@ public record FileFormat(String magic, int version) {
     if (buffer.getInt(0) != computeChecksum(buffer)) {
       throw new CorruptionException(file, offset, "the checksum does not match");
     }
-    if (buffer.getInt(VERSION_OFFSET) != version) {
+    if (Integer.compareUnsigned(buffer.getInt(VERSION_OFFSET), version) > 0) {
       throw new IOException(
           "file "
               + file

@@ -3,6 +3,7 @@ package io.pomelo.broker.consumer.group;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
+import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.Encodable;
@@ -32,13 +33,8 @@ import org.agrona.collections.LongHashSet;
  */
 public final class GroupCoordinator {
   // The command bodies are JoinGroupRequest, CommitProgressRequest and LeaveGroupRequest.
-  private static final int JOIN_COMMAND = 64;
-  private static final int COMMIT_COMMAND = 65;
-  private static final int REMOVE_MEMBER_COMMAND = 66;
 
   // The command bodies are an i64 membership id and a HeartbeatRequest.
-  private static final int SUSPEND_MEMBER_COMMAND = 67;
-  private static final int RESUME_MEMBER_COMMAND = 68;
 
   /** A new leader suspends the members that have not reached it after this long. */
   private static final long CONTACT_TIMEOUT_NANOS =
@@ -77,11 +73,11 @@ public final class GroupCoordinator {
         FrameType.COMMIT_PROGRESS, CommitProgressRequest::validate, this::handleCommit);
     dispatcher.registerRequestHandler(
         FrameType.LEAVE_GROUP, LeaveGroupRequest::decode, this::handleLeave);
-    dispatcher.registerCommandHandler(JOIN_COMMAND, this::applyJoin);
-    dispatcher.registerCommandHandler(COMMIT_COMMAND, this::applyCommit);
-    dispatcher.registerCommandHandler(REMOVE_MEMBER_COMMAND, this::applyRemoval);
-    dispatcher.registerCommandHandler(SUSPEND_MEMBER_COMMAND, this::applySuspension);
-    dispatcher.registerCommandHandler(RESUME_MEMBER_COMMAND, this::applyResumption);
+    dispatcher.registerCommandHandler(CommandType.JOIN_GROUP, this::applyJoin);
+    dispatcher.registerCommandHandler(CommandType.COMMIT_PROGRESS, this::applyCommit);
+    dispatcher.registerCommandHandler(CommandType.REMOVE_MEMBER, this::applyRemoval);
+    dispatcher.registerCommandHandler(CommandType.SUSPEND_MEMBER, this::applySuspension);
+    dispatcher.registerCommandHandler(CommandType.RESUME_MEMBER, this::applyResumption);
     FailureReports reports = new FailureReports(context.clock());
     inspector = new GroupInspector(dispatcher, state, leases, reports);
     new SubscriptionEditor(proposer, state, reports).registerHandlers(dispatcher);
@@ -126,7 +122,7 @@ public final class GroupCoordinator {
   private void proposeSuspension(long membershipId) {
     if (!isSuspended(membershipId)) {
       suspendingMembershipIds.add(membershipId);
-      proposer.proposeCommand(SUSPEND_MEMBER_COMMAND, target -> target.writeLong(membershipId));
+      proposer.proposeCommand(CommandType.SUSPEND_MEMBER, target -> target.writeLong(membershipId));
     }
   }
 
@@ -138,11 +134,11 @@ public final class GroupCoordinator {
 
   private void proposeExpiry(long membershipId) {
     expiredMembershipIds.add(membershipId);
-    proposer.proposeCommand(REMOVE_MEMBER_COMMAND, new LeaveGroupRequest(membershipId));
+    proposer.proposeCommand(CommandType.REMOVE_MEMBER, new LeaveGroupRequest(membershipId));
   }
 
   private void handleJoin(Request request, JoinGroupRequest join) {
-    proposer.proposeRequest(request, JOIN_COMMAND, join);
+    proposer.proposeRequest(request, CommandType.JOIN_GROUP, join);
   }
 
   private void handleHeartbeat(Request request, HeartbeatRequest heartbeat) {
@@ -150,7 +146,7 @@ public final class GroupCoordinator {
       return;
     }
     if (isSuspended(heartbeat.membershipId())) {
-      proposer.proposeRequest(request, RESUME_MEMBER_COMMAND, heartbeat);
+      proposer.proposeRequest(request, CommandType.RESUME_MEMBER, heartbeat);
       return;
     }
     log.confirmLeadership(
@@ -183,11 +179,11 @@ public final class GroupCoordinator {
 
   private void handleCommit(Request request, ByteBuf body) {
 
-    proposer.proposeRequest(request, COMMIT_COMMAND, body);
+    proposer.proposeRequest(request, CommandType.COMMIT_PROGRESS, body);
   }
 
   private void handleLeave(Request request, LeaveGroupRequest leave) {
-    proposer.proposeRequest(request, REMOVE_MEMBER_COMMAND, leave);
+    proposer.proposeRequest(request, CommandType.REMOVE_MEMBER, leave);
   }
 
   private boolean applyJoin(Command command) {

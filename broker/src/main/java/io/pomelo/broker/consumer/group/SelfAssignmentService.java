@@ -3,6 +3,7 @@ package io.pomelo.broker.consumer.group;
 import io.pomelo.broker.consumer.group.SelfAssignment.QueueLock;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
+import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.Encodable;
@@ -39,11 +40,6 @@ import org.jspecify.annotations.Nullable;
  * since.
  */
 public final class SelfAssignmentService {
-  private static final int COMMIT_OFFSETS_COMMAND = 77;
-  private static final int LOCK_QUEUES_COMMAND = 78;
-
-  /** The body is the i64 position up to which renewals have expired. */
-  private static final int EXPIRE_LOCKS_COMMAND = 79;
 
   private static final long LEASE_NANOS = TimeUnit.MILLISECONDS.toNanos(LockQueuesRequest.LEASE_MS);
 
@@ -80,17 +76,17 @@ public final class SelfAssignmentService {
         CommitOffsetsRequest::decode,
         (request, commit) ->
             proposeRequest(
-                request, COMMIT_OFFSETS_COMMAND, commit, commit.requiredMetadataVersion()));
+                request, CommandType.COMMIT_OFFSETS, commit, commit.requiredMetadataVersion()));
     dispatcher.registerLeaderHandler(
         FrameType.LOCK_QUEUES,
         LockQueuesRequest::decode,
         (request, lock) ->
-            proposeRequest(request, LOCK_QUEUES_COMMAND, lock, lock.requiredMetadataVersion()));
+            proposeRequest(request, CommandType.LOCK_QUEUES, lock, lock.requiredMetadataVersion()));
     dispatcher.registerCommandHandler(
-        COMMIT_OFFSETS_COMMAND, command -> applyRequest(command, this::commitOffsets));
+        CommandType.COMMIT_OFFSETS, command -> applyRequest(command, this::commitOffsets));
     dispatcher.registerCommandHandler(
-        LOCK_QUEUES_COMMAND, command -> applyRequest(command, this::changeLocks));
-    dispatcher.registerCommandHandler(EXPIRE_LOCKS_COMMAND, this::applyExpiry);
+        CommandType.LOCK_QUEUES, command -> applyRequest(command, this::changeLocks));
+    dispatcher.registerCommandHandler(CommandType.EXPIRE_LOCKS, this::applyExpiry);
   }
 
   public void poll() {
@@ -102,7 +98,7 @@ public final class SelfAssignmentService {
       proposedExpiryPosition = next.position();
       context
           .proposer()
-          .proposeCommand(EXPIRE_LOCKS_COMMAND, body -> body.writeLong(next.position()));
+          .proposeCommand(CommandType.EXPIRE_LOCKS, body -> body.writeLong(next.position()));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.pomelo.broker.consumer.group;
 
 import io.pomelo.broker.core.Command;
+import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
@@ -26,11 +27,6 @@ import java.util.TreeSet;
  * flight.
  */
 final class SubscriptionEditor {
-  /** The body is a boolean, whether grants are renewed, and a ChangeProgressRequest. */
-  private static final int CHANGE_PROGRESS_COMMAND = 72;
-
-  /** The body is a SubscriptionId. */
-  private static final int DELETE_SUBSCRIPTION_COMMAND = 73;
 
   private final Proposer proposer;
   private final GroupState state;
@@ -50,9 +46,9 @@ final class SubscriptionEditor {
     dispatcher.registerRequestHandler(
         FrameType.DELETE_SUBSCRIPTION,
         SubscriptionId::decode,
-        (request, id) -> proposer.proposeRequest(request, DELETE_SUBSCRIPTION_COMMAND, id));
-    dispatcher.registerCommandHandler(CHANGE_PROGRESS_COMMAND, this::applyChange);
-    dispatcher.registerCommandHandler(DELETE_SUBSCRIPTION_COMMAND, this::applyDeletion);
+        (request, id) -> proposer.proposeRequest(request, CommandType.DELETE_SUBSCRIPTION, id));
+    dispatcher.registerCommandHandler(CommandType.CHANGE_PROGRESS, this::applyChange);
+    dispatcher.registerCommandHandler(CommandType.DELETE_SUBSCRIPTION, this::applyDeletion);
   }
 
   private void handleChange(Request request, ChangeProgressRequest change) {
@@ -63,7 +59,9 @@ final class SubscriptionEditor {
             || !change.offsets().stream()
                 .allMatch(target -> isReportedByOwner(change.subscription(), target));
     proposer.proposeRequest(
-        request, CHANGE_PROGRESS_COMMAND, body -> change.encode(body.writeBoolean(renewsGrants)));
+        request,
+        CommandType.CHANGE_PROGRESS,
+        body -> change.encode(body.writeBoolean(renewsGrants)));
   }
 
   private boolean isReportedByOwner(SubscriptionId id, QueueOffset target) {

@@ -3,6 +3,7 @@ package io.pomelo.broker.consumer.group;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
+import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.broker.queue.QueueSeals.Inheritance;
 import io.pomelo.broker.queue.QueueTable;
@@ -27,8 +28,6 @@ import java.util.concurrent.TimeUnit;
  */
 public final class SubscriptionHandover {
   // The command bodies are TopicSubscribers and CompleteHandoversRequest.
-  private static final int INHERIT_COMMAND = 74;
-  private static final int COMPLETE_HANDOVERS_COMMAND = 75;
 
   private static final long REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int MAX_REQUESTS_PER_INTERVAL = 64;
@@ -51,9 +50,9 @@ public final class SubscriptionHandover {
         FrameType.COMPLETE_HANDOVERS,
         CompleteHandoversRequest::decode,
         (request, completion) ->
-            context.proposer().proposeRequest(request, COMPLETE_HANDOVERS_COMMAND, completion));
-    dispatcher.registerCommandHandler(INHERIT_COMMAND, this::applyInheritance);
-    dispatcher.registerCommandHandler(COMPLETE_HANDOVERS_COMMAND, this::applyCompletion);
+            context.proposer().proposeRequest(request, CommandType.COMPLETE_HANDOVERS, completion));
+    dispatcher.registerCommandHandler(CommandType.INHERIT_SUBSCRIPTIONS, this::applyInheritance);
+    dispatcher.registerCommandHandler(CommandType.COMPLETE_HANDOVERS, this::applyCompletion);
   }
 
   /** Returns the highest metadata version up to which no inheritance is pending. */
@@ -92,7 +91,9 @@ public final class SubscriptionHandover {
           @Override
           public void onResponse(ByteBuf body) {
             if (context.log().isLeader()) {
-              context.proposer().proposeCommand(INHERIT_COMMAND, TopicSubscribers.decode(body));
+              context
+                  .proposer()
+                  .proposeCommand(CommandType.INHERIT_SUBSCRIPTIONS, TopicSubscribers.decode(body));
             }
           }
 

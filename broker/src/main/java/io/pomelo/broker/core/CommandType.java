@@ -1,0 +1,56 @@
+package io.pomelo.broker.core;
+
+import io.pomelo.protocol.FormatVersion;
+
+/**
+ * The id of every broker command. Ids are stored in the log, so none may change or be reused. Ids
+ * from 96 need {@link FormatVersion#V2}; 255 belongs to the replica.
+ */
+public final class CommandType {
+  public static final int UPDATE_METADATA = 0;
+
+  public static final int OPEN_SESSION = 16;
+  public static final int CLOSE_SESSION = 17;
+  public static final int PRODUCE = 18;
+
+  public static final int DECIDE_TRANSACTIONS = 32;
+  public static final int RELEASE_MESSAGES = 33;
+
+  public static final int FIRE_TIMERS = 48;
+  public static final int SPLIT_BUCKET = 49;
+
+  /** The body is a {@link CancelTimersRequest}. */
+  public static final int CANCEL_TIMERS = 50;
+
+  public static final int JOIN_GROUP = 64;
+  public static final int COMMIT_PROGRESS = 65;
+  public static final int REMOVE_MEMBER = 66;
+  public static final int SUSPEND_MEMBER = 67;
+  public static final int RESUME_MEMBER = 68;
+
+  /** The body is a boolean, whether grants are renewed, and a ChangeProgressRequest. */
+  public static final int CHANGE_PROGRESS = 72;
+
+  /** The body is a SubscriptionId. */
+  public static final int DELETE_SUBSCRIPTION = 73;
+
+  public static final int INHERIT_SUBSCRIPTIONS = 74;
+  public static final int COMPLETE_HANDOVERS = 75;
+  public static final int COMMIT_OFFSETS = 77;
+  public static final int LOCK_QUEUES = 78;
+
+  /** The body is the i64 position up to which renewals have expired. */
+  public static final int EXPIRE_LOCKS = 79;
+
+  public static final int EXPIRE_MESSAGES = 80;
+  public static final int SET_QUOTA_VIOLATIONS = 81;
+
+  private static final int FIRST_V2_TYPE = 96;
+
+  private CommandType() {}
+
+  /** Returns the lowest format version whose replicas can apply {@code commandType}. */
+  public static int getRequiredVersion(int commandType) {
+    return commandType < FIRST_V2_TYPE ? FormatVersion.V1 : FormatVersion.V2;
+  }
+}

@@ -1,0 +1,24 @@
+package io.pomelo.protocol;
+
+import io.netty.buffer.ByteBuf;
+
+/**
+ * The versions of what the replicas of a group share: commands and their effects, checkpoints and
+ * peer messages. A group moves to a version once all of its members support it, and never back.
+ */
+public final class FormatVersion {
+  /** Release 0.1.0, whose nodes report no version. Every log starts at this version. */
+  public static final int V1 = 1;
+
+  public static final int V2 = 2;
+
+  /** The highest version that this build supports. */
+  public static final int CURRENT = V2;
+
+  private FormatVersion() {}
+
+  /** Reads a version from the end of a message, which a {@link #V1} sender omits. */
+  public static int readOptional(ByteBuf source) {
+    return source.isReadable() ? source.readUnsignedByte() : V1;
+  }
+}
