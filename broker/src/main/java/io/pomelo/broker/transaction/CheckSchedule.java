@@ -2,10 +2,12 @@ package io.pomelo.broker.transaction;
 
 import static io.pomelo.broker.transaction.RowPool.NO_ROW;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import org.agrona.collections.LongArrayQueue;
 import org.agrona.collections.LongHashSet;
 
@@ -26,7 +28,16 @@ final class CheckSchedule {
    * saves a lookup of every transaction when a session closes.
    */
   private final List<LongArrayQueue> levels =
-      Arrays.stream(DELAYS_SECONDS).mapToObj(_ -> new LongArrayQueue()).toList();
+      Arrays.stream(DELAYS_SECONDS)
+          .mapToObj(_ -> new LongArrayQueue())
+          .collect(Collectors.toCollection(ArrayList::new));
+
+  /**
+   * The oldest entries of the first level, which the running session scan has examined and kept.
+   */
+  private LongArrayQueue scannedEntries = new LongArrayQueue();
+
+  private LongHashSet scannedSessionIds = new LongHashSet();
 
   CheckSchedule(OpenTransactions transactions) {
     this.transactions = transactions;
@@ -51,37 +62,62 @@ final class CheckSchedule {
 
   /** Removes up to {@code maxCount} due entries per delay, and passes on those still open. */
   void takeDueTransactions(long nowNanos, int maxCount, IntConsumer consumer) {
+    takeDueEntries(scannedEntries, nowNanos, maxCount, consumer);
     for (LongArrayQueue level : levels) {
-      for (int count = 0;
-          count < maxCount && !level.isEmpty() && nowNanos - level.peekLong() >= 0;
-          count++) {
-        level.pollLong();
-        int transaction = transactions.findTransaction(level.pollLong());
-        level.pollLong();
-        if (transaction != NO_ROW) {
-          consumer.accept(transaction);
-        }
-      }
+      takeDueEntries(level, nowNanos, maxCount, consumer);
     }
   }
 
-  /** Removes and passes on the transactions of {@code sessionIds} that await their first check. */
-  void takeUncheckedTransactions(LongHashSet sessionIds, IntConsumer consumer) {
+  /**
+   * Starts a scan for the unchecked transactions of {@code sessionIds}, and takes that set over.
+   */
+  void startSessionScan(LongHashSet sessionIds) {
+    scannedSessionIds = sessionIds;
+  }
+
+  boolean isScanningSessions() {
+    return !scannedSessionIds.isEmpty();
+  }
+
+  /**
+   * Examines up to {@code maxCount} entries, and removes and passes on those that the scan finds.
+   */
+  void advanceSessionScan(int maxCount, IntConsumer consumer) {
     LongArrayQueue level = levels.getFirst();
-    for (int remaining = level.size() / 3; remaining > 0; remaining--) {
+    for (int count = 0; count < maxCount && !level.isEmpty(); count++) {
       long dueNanos = level.pollLong();
       long position = level.pollLong();
       long sessionId = level.pollLong();
-      if (!sessionIds.contains(sessionId)) {
-        level.addLong(dueNanos);
-        level.addLong(position);
-        level.addLong(sessionId);
-        continue;
+      if (scannedSessionIds.contains(sessionId)) {
+        passOnIfOpen(position, consumer);
+      } else {
+        scannedEntries.addLong(dueNanos);
+        scannedEntries.addLong(position);
+        scannedEntries.addLong(sessionId);
       }
-      int transaction = transactions.findTransaction(position);
-      if (transaction != NO_ROW) {
-        consumer.accept(transaction);
-      }
+    }
+    if (level.isEmpty()) {
+      levels.set(0, scannedEntries);
+      scannedEntries = level;
+      scannedSessionIds.clear();
+    }
+  }
+
+  private void takeDueEntries(
+      LongArrayQueue entries, long nowNanos, int maxCount, IntConsumer consumer) {
+    for (int count = 0;
+        count < maxCount && !entries.isEmpty() && nowNanos - entries.peekLong() >= 0;
+        count++) {
+      entries.pollLong();
+      passOnIfOpen(entries.pollLong(), consumer);
+      entries.pollLong();
+    }
+  }
+
+  private void passOnIfOpen(long position, IntConsumer consumer) {
+    int transaction = transactions.findTransaction(position);
+    if (transaction != NO_ROW) {
+      consumer.accept(transaction);
     }
   }
 

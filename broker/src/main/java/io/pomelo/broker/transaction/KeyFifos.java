@@ -8,6 +8,8 @@ import io.pomelo.broker.transaction.HeldMessages.State;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
 import io.pomelo.storage.ShardedLongMap;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayQueue;
 
@@ -32,6 +34,12 @@ final class KeyFifos implements Encodable {
   private final RowPool fifos;
   private final ShardedLongMap fifosByKey;
   private final LongArrayQueue releasableKeys = new LongArrayQueue();
+
+  /**
+   * The positions of messages that may wait behind a newer record. Only one that is positioned at
+   * its commit can, so this is empty unless a topic's transaction-order was altered.
+   */
+  private final NavigableSet<Long> reorderedPositions = new TreeSet<>();
 
   KeyFifos(HeldMessages messages) {
     this.messages = messages;
@@ -81,8 +89,15 @@ final class KeyFifos implements Encodable {
       messages.setNextInFifo(fifos.getInt(fifo, TAIL), message);
       fifos.set(fifo, LENGTH, fifos.get(fifo, LENGTH) + 1);
     }
+
     fifos.set(fifo, TAIL, message);
     messages.setNextInFifo(message, NO_ROW);
+  }
+
+  /** Appends a message at its commit, when records that are newer than its own may precede it. */
+  void appendCommittedMessage(int message) {
+    reorderedPositions.add(messages.getPosition(message));
+    appendMessage(message);
   }
 
   /** Records the decision of a half message that is in a FIFO. */
@@ -94,6 +109,11 @@ final class KeyFifos implements Encodable {
     }
   }
 
+  /** Returns the lowest position of a message behind a newer record, or Long.MAX_VALUE. */
+  long getLowestReorderedPosition() {
+    return reorderedPositions.isEmpty() ? Long.MAX_VALUE : reorderedPositions.first();
+  }
+
   boolean hasReleasableMessage() {
     return !releasableKeys.isEmpty();
   }
@@ -103,6 +123,9 @@ final class KeyFifos implements Encodable {
     long orderKey = releasableKeys.pollLong();
     int fifo = findFifo(orderKey);
     int message = fifos.getInt(fifo, HEAD);
+    if (!reorderedPositions.isEmpty()) {
+      reorderedPositions.remove(messages.getPosition(message));
+    }
     int next = messages.getNextInFifo(message);
     if (next == NO_ROW) {
       fifosByKey.remove(orderKey);
@@ -141,8 +164,15 @@ final class KeyFifos implements Encodable {
   /** Adds the FIFOs that {@link #encode} wrote, given the open half messages by position. */
   void restore(ByteBuf source, Long2LongHashMap halfMessages) {
     for (int fifoCount = Wire.readCount(source); fifoCount > 0; fifoCount--) {
+      long highestPosition = 0;
       for (int length = Wire.readCount(source); length > 0; length--) {
-        appendMessage(decodeEntry(source, halfMessages));
+        int message = decodeEntry(source, halfMessages);
+        if (messages.getPosition(message) < highestPosition) {
+          appendCommittedMessage(message);
+        } else {
+          highestPosition = messages.getPosition(message);
+          appendMessage(message);
+        }
       }
     }
     releasableKeys.addAll(Wire.readList(source, ByteBuf::readLong));

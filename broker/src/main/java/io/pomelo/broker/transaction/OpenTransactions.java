@@ -6,10 +6,34 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
 import io.pomelo.storage.ShardedLongMap;
+import java.util.ArrayList;
+import java.util.List;
 import org.agrona.collections.Long2LongHashMap;
 
 /** The undecided transactions, in log order. A transaction is a row number. */
 final class OpenTransactions implements Encodable {
+  /** A position in the log order of the transactions that stays valid while they are decided. */
+  final class Cursor {
+    private int next = NO_ROW;
+
+    void moveToOldest() {
+      next = oldest;
+    }
+
+    /** Returns the next transaction. After NO_ROW, the cursor ignores newer ones. */
+    int takeTransaction() {
+      int transaction = next;
+      if (transaction != NO_ROW) {
+        next = getNext(transaction);
+      }
+      return transaction;
+    }
+
+    boolean hasTransaction() {
+      return next != NO_ROW;
+    }
+  }
+
   private static final int FIRST_MESSAGE = 0;
   private static final int SESSION_ID = 1;
   private static final int PREPARED_AT = 2;
@@ -24,6 +48,7 @@ final class OpenTransactions implements Encodable {
   private final RowPool rows;
   private final ProducerGroupIds producerGroups;
   private final ShardedLongMap rowsByPosition;
+  private final List<Cursor> cursors = new ArrayList<>();
   private int oldest = NO_ROW;
   private int newest = NO_ROW;
 
@@ -60,6 +85,11 @@ final class OpenTransactions implements Encodable {
 
   /** Removes a transaction, before its messages are freed. */
   void removeTransaction(int transaction) {
+    for (int i = 0; i < cursors.size(); i++) {
+      if (cursors.get(i).next == transaction) {
+        cursors.get(i).takeTransaction();
+      }
+    }
     rowsByPosition.remove(getPosition(transaction));
     linkRows(rows.getInt(transaction, PREVIOUS), getNext(transaction));
     producerGroups.releaseId(rows.getInt(transaction, PRODUCER_GROUP));
@@ -81,6 +111,17 @@ final class OpenTransactions implements Encodable {
       transaction = getNext(transaction);
     }
     return transaction;
+  }
+
+  /** Returns a cursor at the oldest transaction, which is valid until {@link #closeCursors}. */
+  Cursor openCursor() {
+    cursors.add(new Cursor());
+    cursors.getLast().moveToOldest();
+    return cursors.getLast();
+  }
+
+  void closeCursors() {
+    cursors.clear();
   }
 
   int getOldest() {

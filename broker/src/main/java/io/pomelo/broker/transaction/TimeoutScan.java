@@ -5,19 +5,25 @@ import static io.pomelo.broker.transaction.RowPool.NO_ROW;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.MetadataUpdate;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.transaction.DecideTransactionsRequest.Decision;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds, for one term of leadership, the open transactions that have exceeded the transaction
- * timeout of every topic that they write to. It examines none while no topic has a timeout.
+ * timeout of every existing topic that they write to. A transaction whose topics are all deleted
+ * can deliver nothing, and is rolled back too. Other than after a deletion, the scan examines no
+ * transaction while no topic has a timeout.
  */
 final class TimeoutScan {
   private static final long SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Lets the transactions that were running at a topic's deletion end by their own decision. */
+  private static final long DELETION_GRACE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private static final int TRANSACTIONS_PER_POLL = 1024;
   private static final long NO_TIMEOUT = Long.MAX_VALUE;
 
@@ -26,11 +32,17 @@ final class TimeoutScan {
   private final OpenTransactions transactions;
   private final HeldMessages messages;
   private long nextScanNanos;
-  private long metadataVersion = -1;
+  private long metadataVersion;
   private long minTimeoutMs = NO_TIMEOUT;
 
-  /** The position of the last transaction that the running scan has examined, or -1. */
-  private long scannedPosition = -1;
+  private final OpenTransactions.Cursor cursor;
+  private boolean isScanning;
+
+  /** Whether the running pass also finds the transactions that have no existing topic. */
+  private boolean findsOrphans;
+
+  private boolean hasUnscannedDeletion;
+  private long orphanScanNanos;
 
   TimeoutScan(
       BrokerContext context,
@@ -41,6 +53,7 @@ final class TimeoutScan {
     this.queues = queues;
     this.transactions = transactions;
     this.messages = messages;
+    cursor = transactions.openCursor();
     nextScanNanos = context.clock().getMonotonicNanos() + SCAN_INTERVAL_NANOS;
   }
 
@@ -56,28 +69,37 @@ final class TimeoutScan {
     if (nowMs == Long.MIN_VALUE) {
       return List.of();
     }
-    updateMinTimeout();
+    readMetadataChanges(nowNanos);
+    if (!isScanning) {
+      isScanning = true;
+      findsOrphans = hasUnscannedDeletion && nowNanos - orphanScanNanos >= 0;
+      hasUnscannedDeletion &= !findsOrphans;
+      cursor.moveToOldest();
+    }
     List<Decision> rollbacks = new ArrayList<>();
-    int transaction = transactions.findTransactionAfter(scannedPosition);
     for (int count = 0; count < TRANSACTIONS_PER_POLL; count++) {
+      int transaction = cursor.takeTransaction();
       if (transaction == NO_ROW
-          || nowMs - transactions.getPreparedAtMs(transaction) < minTimeoutMs) {
-        scannedPosition = -1;
+          || (!findsOrphans && nowMs - transactions.getPreparedAtMs(transaction) < minTimeoutMs)) {
+        isScanning = false;
         nextScanNanos = nowNanos + SCAN_INTERVAL_NANOS;
         break;
       }
-      scannedPosition = transactions.getPosition(transaction);
-      if (nowMs - transactions.getPreparedAtMs(transaction) >= computeTimeoutMs(transaction)) {
-        rollbacks.add(new Decision(scannedPosition, /* commit= */ false));
+      if (hasExpired(transaction, nowMs)) {
+        rollbacks.add(new Decision(transactions.getPosition(transaction), /* commit= */ false));
       }
-      transaction = transactions.getNext(transaction);
     }
     return rollbacks;
   }
 
-  private void updateMinTimeout() {
+  private void readMetadataChanges(long nowNanos) {
     ClusterMetadata metadata = queues.getMetadata();
     if (metadata.getVersion() != metadataVersion) {
+      MetadataUpdate changes = metadata.getUpdateSince(metadataVersion);
+      if (!hasUnscannedDeletion && (changes.isFullImage() || !changes.tombstones().isEmpty())) {
+        hasUnscannedDeletion = true;
+        orphanScanNanos = nowNanos + DELETION_GRACE_NANOS;
+      }
       metadataVersion = metadata.getVersion();
       minTimeoutMs =
           metadata.listTopics().stream()
@@ -87,18 +109,23 @@ final class TimeoutScan {
     }
   }
 
-  private long computeTimeoutMs(int transaction) {
+  private boolean hasExpired(int transaction, long nowMs) {
     long timeoutMs = 0;
     for (int message = transactions.getFirstMessage(transaction);
         message != NO_ROW;
         message = messages.getNextInTransaction(message)) {
-      timeoutMs = Math.max(timeoutMs, getTimeoutMs(queues.findTopic(messages.getQueueId(message))));
+      TopicMetadata topic = queues.findTopic(messages.getQueueId(message));
+      if (topic != null) {
+        timeoutMs = Math.max(timeoutMs, getTimeoutMs(topic));
+      }
     }
-    return timeoutMs;
+    return timeoutMs == 0
+        ? findsOrphans
+        : nowMs - transactions.getPreparedAtMs(transaction) >= timeoutMs;
   }
 
-  private static long getTimeoutMs(@Nullable TopicMetadata topic) {
-    return topic == null || topic.config().transactionTimeoutMs() == 0
+  private static long getTimeoutMs(TopicMetadata topic) {
+    return topic.config().transactionTimeoutMs() == 0
         ? NO_TIMEOUT
         : topic.config().transactionTimeoutMs();
   }

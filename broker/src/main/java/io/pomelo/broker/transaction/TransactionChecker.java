@@ -67,7 +67,10 @@ final class TransactionChecker {
   /** The groups that have both a due transaction and a credit, in turn order. */
   private final SequencedSet<String> readyGroups = new LinkedHashSet<>();
 
-  private final LongHashSet closedSessionIds = new LongHashSet();
+  /** The transactions that are not in the schedule yet, after the start of the term. */
+  private final OpenTransactions.Cursor unscheduled;
+
+  private LongHashSet closedSessionIds = new LongHashSet();
   private long nextSessionScanNanos;
   private long nextAlertNanos;
   private int readsInFlight;
@@ -80,16 +83,14 @@ final class TransactionChecker {
     long nowNanos = clock.getMonotonicNanos();
     nextSessionScanNanos = nowNanos;
     nextAlertNanos = nowNanos;
-    for (int transaction = transactions.getOldest();
-        transaction != NO_ROW;
-        transaction = transactions.getNext(transaction)) {
-      transactions.setCheckCount(transaction, 0);
-      schedule.scheduleFirstCheck(transaction, nowNanos, getAgeMs(transaction));
-    }
+    unscheduled = transactions.openCursor();
   }
 
   void onTransactionOpened(int transaction) {
-    schedule.scheduleFirstCheck(transaction, clock.getMonotonicNanos(), 0);
+    // Otherwise the cursor will reach it, which keeps the schedule sorted.
+    if (!unscheduled.hasTransaction()) {
+      schedule.scheduleFirstCheck(transaction, clock.getMonotonicNanos(), 0);
+    }
   }
 
   void onSessionDisconnected(long sessionId) {
@@ -127,20 +128,41 @@ final class TransactionChecker {
     updateGroup(groupName, group);
   }
 
-  void poll() {
+  /** Does a bounded amount of work, and returns whether more is ready. */
+  boolean poll() {
     long nowNanos = clock.getMonotonicNanos();
-    if (!closedSessionIds.isEmpty() && nowNanos - nextSessionScanNanos >= 0) {
-      schedule.takeUncheckedTransactions(closedSessionIds, this::markDue);
-      closedSessionIds.clear();
-      nextSessionScanNanos = nowNanos + SESSION_SCAN_INTERVAL_NANOS;
+    for (int count = 0; count < MAX_ENTRIES_PER_POLL && unscheduled.hasTransaction(); count++) {
+      int transaction = unscheduled.takeTransaction();
+      transactions.setCheckCount(transaction, 0);
+      schedule.scheduleFirstCheck(transaction, nowNanos, getAgeMs(transaction));
     }
+    scanClosedSessions(nowNanos);
     schedule.takeDueTransactions(nowNanos, MAX_ENTRIES_PER_POLL, this::markDue);
-    while (readsInFlight < MAX_READS_IN_FLIGHT && !readyGroups.isEmpty()) {
+    for (int count = 0; count < MAX_READS_IN_FLIGHT && canSendChecks(); count++) {
       sendChecks(readyGroups.removeFirst(), nowNanos);
     }
     if (nowNanos - nextAlertNanos >= 0) {
       nextAlertNanos = nowNanos + ALERT_INTERVAL_NANOS;
       describeLongOpenTransaction().ifPresent(LOGGER::warn);
+    }
+    return unscheduled.hasTransaction() || schedule.isScanningSessions() || canSendChecks();
+  }
+
+  private boolean canSendChecks() {
+    return readsInFlight < MAX_READS_IN_FLIGHT && !readyGroups.isEmpty();
+  }
+
+  private void scanClosedSessions(long nowNanos) {
+    if (!closedSessionIds.isEmpty()
+        && !schedule.isScanningSessions()
+        && !unscheduled.hasTransaction()
+        && nowNanos - nextSessionScanNanos >= 0) {
+      schedule.startSessionScan(closedSessionIds);
+      closedSessionIds = new LongHashSet();
+    }
+    if (schedule.isScanningSessions()) {
+      schedule.advanceSessionScan(MAX_ENTRIES_PER_POLL, this::markDue);
+      nextSessionScanNanos = nowNanos + SESSION_SCAN_INTERVAL_NANOS;
     }
   }
 
@@ -162,7 +184,12 @@ final class TransactionChecker {
     boolean isSilent = group.lastGrantNanos - grant.timeNanos() > MAX_GRANT_LAG_NANOS;
     int credits = connection.isWritable() && !isSilent ? grant.credits() : 0;
     TransactionDescriber.Batch batch = describer.newBatch();
-    while (!group.duePositions.isEmpty() && batch.getSize() < credits && !batch.isFull()) {
+    for (int count = 0;
+        count < MAX_ENTRIES_PER_POLL
+            && !group.duePositions.isEmpty()
+            && batch.getSize() < credits
+            && !batch.isFull();
+        count++) {
       int transaction = transactions.findTransaction(group.duePositions.pollLong());
       if (transaction != NO_ROW) {
         transactions.setCheckCount(transaction, transactions.getCheckCount(transaction) + 1);

@@ -173,12 +173,15 @@ public final class TransactionService implements BrokerComponent {
 
   /** Returns a lower bound of the held messages' positions, or Long.MAX_VALUE if there are none. */
   public long getLowestHeldPosition() {
-    // Unless a release is under way, every held message follows an open transaction's first record.
+    // Unless a release is under way, a held message is reordered, or follows the first record of an
+    // open transaction.
     if (fifos.hasReleasableMessage()) {
       return 0;
     }
     int oldest = transactions.getOldest();
-    return oldest == NO_ROW ? Long.MAX_VALUE : transactions.getPosition(oldest);
+    return Math.min(
+        fifos.getLowestReorderedPosition(),
+        oldest == NO_ROW ? Long.MAX_VALUE : transactions.getPosition(oldest));
   }
 
   /** Returns a scan of all half messages, and of the messages that wait behind them. */
@@ -191,7 +194,9 @@ public final class TransactionService implements BrokerComponent {
     if (checker == null || timeoutScan == null) {
       return;
     }
-    checker.poll();
+    if (checker.poll()) {
+      context.requestPoll();
+    }
     List<DecideTransactionsRequest.Decision> rollbacks = timeoutScan.findRollbacks();
     if (!rollbacks.isEmpty()) {
       LOGGER.warn(
@@ -239,6 +244,7 @@ public final class TransactionService implements BrokerComponent {
 
   @Override
   public void onLeadershipLost() {
+    transactions.closeCursors();
     checker = null;
     timeoutScan = null;
   }
@@ -384,7 +390,7 @@ public final class TransactionService implements BrokerComponent {
         && !messages.isDelayed(message)
         && fifos.getLength(OrderKey.of(messages.getQueueId(message), messages.getKeyHash(message)))
             > 0) {
-      fifos.appendMessage(message);
+      fifos.appendCommittedMessage(message);
     } else {
       releaseMessage(message);
     }

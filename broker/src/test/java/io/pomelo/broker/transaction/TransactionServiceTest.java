@@ -195,4 +195,67 @@ class TransactionServiceTest {
   private TestMessage newMessage(String key, String body) {
     return TestMessage.of(orders, key, body);
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void messageThatJoinsABacklogAtItsCommitRetainsItsRecord(boolean restarts) {
+    fixture.updateMetadata(
+        fixture
+            .getBroker()
+            .getMetadata()
+            .alterTopic("orders", new TopicConfig(1000, TransactionOrder.COMMIT)));
+    long first = producer.prepare(newMessage("a", "first"));
+    fixture.updateMetadata(
+        fixture.getBroker().getMetadata().alterTopic("orders", TopicConfig.DEFAULT));
+    long second = producer.prepare(newMessage("a", "second"));
+    producer.commit(first);
+    if (restarts) {
+      fixture.publishCheckpoint();
+      fixture.restart();
+    }
+
+    assertThat(fixture.getBroker().getRetainedPosition()).isLessThanOrEqualTo(first);
+    fixture.publishCheckpoint();
+    producer.commit(second);
+    assertThat(fixture.readBodies("orders")).containsExactly("second", "first");
+    assertThat(fixture.getBroker().getTransactions().getLowestHeldPosition())
+        .isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void deletedTopicDoesNotDisableTheTimeoutOfTheOthers() {
+    TopicConfig config = TopicConfig.DEFAULT.withTransactionTimeoutMs(20_000);
+    TopicMetadata carts = fixture.createTopic("carts", 1, config);
+    TopicMetadata coupons = fixture.createTopic("coupons", 1, config);
+    long timed =
+        producer.prepare(TestMessage.of(carts, "a", "half"), TestMessage.of(coupons, "a", ""));
+    long untimed = producer.prepare(newMessage("a", "order"), TestMessage.of(coupons, "b", ""));
+    producer.send(TestMessage.of(carts, "a", "successor"));
+    fixture.deleteTopic("coupons");
+
+    fixture.advanceMs(19_000);
+    assertThat(fixture.readBodies("carts")).isEmpty();
+    fixture.advanceMs(2500);
+
+    assertThat(fixture.readBodies("carts")).containsExactly("successor");
+    assertThat(producer.commit(timed)).isEqualTo(ErrorCode.TRANSACTION_CONFLICT);
+    assertThat(producer.commit(untimed)).isEqualTo(ErrorCode.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void transactionWhoseTopicsAreAllDeletedReleasesItsMemoryAndLog(boolean restarts) {
+    fixture.advanceMs(10_000);
+    producer.prepare(newMessage("a", "half"));
+    producer.send(newMessage("a", "successor"));
+    fixture.deleteTopic("orders");
+    if (restarts) {
+      fixture.restart();
+    }
+
+    fixture.advanceMs(8000);
+
+    assertThat(fixture.getBroker().getTransactions().getUsedBytes()).isZero();
+    assertThat(fixture.getBroker().getRetainedPosition()).isEqualTo(Long.MAX_VALUE);
+  }
 }
