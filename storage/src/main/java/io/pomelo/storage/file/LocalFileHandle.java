@@ -16,12 +16,6 @@ final class LocalFileHandle implements FileHandle {
     this.channel = channel;
   }
 
-  /** The JDK exposes ENOSPC and EDQUOT only as the text of strerror(3). */
-  static boolean isDiskFull(IOException failure) {
-    String message = String.valueOf(failure.getMessage());
-    return message.contains("No space left on device") || message.contains("Disk quota exceeded");
-  }
-
   @Override
   public void readFully(ByteBuffer target, long offset) throws IOException {
     long endOffset = offset + target.remaining();
@@ -79,7 +73,7 @@ final class LocalFileHandle implements FileHandle {
   }
 
   private IOException describeFailure(String operation, IOException cause) {
-    return isDiskFull(cause)
+    return DiskFullErrors.isDiskFull(cause)
         ? new DiskFullException(file, cause)
         : new IOException("cannot " + operation + " file " + file + ": " + cause, cause);
   }

@@ -53,7 +53,7 @@ public final class LocalFileSystem implements FileSystem {
   }
 
   private static IOException classifyFailure(Path path, IOException failure) {
-    return LocalFileHandle.isDiskFull(failure) ? new DiskFullException(path, failure) : failure;
+    return DiskFullErrors.isDiskFull(failure) ? new DiskFullException(path, failure) : failure;
   }
 
   private FileChannel openDirect(Path file) throws IOException {
