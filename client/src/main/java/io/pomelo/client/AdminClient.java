@@ -43,13 +43,9 @@ public interface AdminClient {
   CompletableFuture<Void> deleteTopicAsync(String name);
 
   /** Returns the topic {@code name}, or fails with TOPIC_NOT_FOUND. */
-  default TopicMetadata describeTopic(String name) {
-    return describeCluster().getTopic(name);
-  }
+  TopicMetadata describeTopic(String name);
 
-  default CompletableFuture<TopicMetadata> describeTopicAsync(String name) {
-    return describeClusterAsync().thenApply(metadata -> metadata.getTopic(name));
-  }
+  CompletableFuture<TopicMetadata> describeTopicAsync(String name);
 
   /** Returns all topics, by name. */
   default List<TopicMetadata> listTopics() {

@@ -95,6 +95,7 @@ class ProducerTest {
 
     assertThat(cluster.awaitCompletion(sendBody("second"))).isZero();
     assertThat(missing).isNotDone();
+    cluster.nodes.get(4).resume();
     cluster.awaitRefusal(missing, ErrorCode.TOPIC_NOT_FOUND);
   }
 

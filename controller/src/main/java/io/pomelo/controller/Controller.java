@@ -48,6 +48,7 @@ public final class Controller implements StateMachine, RequestHandler {
   /** The group id under which clients watch. */
   private static final int NO_GROUP = -1;
 
+  private final ReplicatedLog log;
   private final Proposer proposer;
   private final Clock clock;
   private final MetadataCatalog catalog;
@@ -62,6 +63,7 @@ public final class Controller implements StateMachine, RequestHandler {
   public Controller(
       ReplicatedLog log, Checkpoint checkpoint, ClusterMetadata initialMetadata, Clock clock) {
     ByteBuf section = checkpoint.getSection(CHECKPOINT_SECTION);
+    this.log = log;
     this.proposer = new Proposer(log);
     this.clock = clock;
     this.catalog =
@@ -220,11 +222,23 @@ public final class Controller implements StateMachine, RequestHandler {
           ErrorCode.CLUSTER_MISMATCH,
           "the controller belongs to cluster " + clusterId + ", not " + watch.clusterId());
     }
-    if (proposer.checkLeadership(request)) {
-      if (report != null) {
-        Objects.requireNonNull(driver).addReport(report, watch.knownVersion());
-      }
-      watches.addWatch(request, watch, report == null ? NO_GROUP : report.groupId());
+    if (!proposer.checkLeadership(request)) {
+      return;
+    }
+    if (report != null) {
+      Objects.requireNonNull(driver).addReport(report, watch.knownVersion());
+      watches.addWatch(request, watch, report.groupId());
+    } else {
+      // A client concludes from the response that a topic does not exist, so a deposed leader must
+      // not send one.
+      log.confirmLeadership(
+          isConfirmed -> {
+            if (isConfirmed) {
+              watches.addWatch(request, watch, NO_GROUP);
+            } else {
+              request.sendError(ErrorCode.NOT_LEADER, "the node no longer leads the controller");
+            }
+          });
     }
   }
 

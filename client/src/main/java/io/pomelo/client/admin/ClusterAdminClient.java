@@ -108,6 +108,19 @@ public final class ClusterAdminClient implements AdminClient {
   }
 
   @Override
+  public TopicMetadata describeTopic(String name) {
+    return runBlocking(() -> describeTopicAsync(name));
+  }
+
+  @Override
+  public CompletableFuture<TopicMetadata> describeTopicAsync(String name) {
+    return cluster
+        .<ClusterMetadata>submitOperation(
+            callback -> cluster.getMetadataCache().loadLatest(List.of(name), timeout, callback))
+        .thenApply(metadata -> metadata.getTopic(name));
+  }
+
+  @Override
   public NodeStatus getNodeStatus(int nodeId) {
     return runBlocking(() -> getNodeStatusAsync(nodeId));
   }

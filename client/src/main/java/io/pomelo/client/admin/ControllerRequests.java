@@ -57,6 +57,7 @@ final class ControllerRequests {
         .getMetadataCache()
         .loadMetadata(
             metadata -> metadata.getVersion() >= version,
+            metadata -> true,
             timeout,
             Callback.of(
                 metadata -> {

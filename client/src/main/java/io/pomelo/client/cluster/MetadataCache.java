@@ -24,7 +24,8 @@ import java.util.function.Predicate;
  *
  * <p>Concurrent lookups share a round. A round asks a broker, and then the controller only if the
  * broker's copy does not satisfy a lookup: the copy may lack a topic that was created a moment ago.
- * Without a controller, the broker's copy is the answer.
+ * Only the controller can confirm that something does not exist. Without it, a lookup that the
+ * broker's copy does not satisfy fails with TIMEOUT.
  */
 public final class MetadataCache {
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(10);
@@ -40,6 +41,7 @@ public final class MetadataCache {
 
   private record Lookup(
       Predicate<ClusterMetadata> condition,
+      Predicate<ClusterMetadata> fallbackCondition,
       long deadlineNanos,
       long firstRound,
       Callback<ClusterMetadata> callback) {}
@@ -83,21 +85,41 @@ public final class MetadataCache {
 
   /** Reports the controller's current metadata, or a broker's if the controller is unreachable. */
   public void loadLatest(Duration timeout, Callback<ClusterMetadata> callback) {
-    loadMetadata(candidate -> false, timeout, callback);
+    loadLatest(List.of(), timeout, callback);
+  }
+
+  /** As the other overload, but a broker's copy is reported only if it contains {@code topics}. */
+  public void loadLatest(
+      Collection<String> topics, Duration timeout, Callback<ClusterMetadata> callback) {
+    loadMetadata(candidate -> false, containsTopics(topics), timeout, callback);
   }
 
   /** Reports metadata that contains those of {@code topics} that exist. */
   public void loadTopics(
       Collection<String> topics, Duration timeout, Callback<ClusterMetadata> callback) {
-    loadMetadata(
-        candidate -> topics.stream().allMatch(topic -> candidate.findTopic(topic) != null),
-        timeout,
-        callback);
+    loadMetadata(containsTopics(topics), timeout, callback);
   }
 
-  /** Reports the first metadata that satisfies {@code condition}, or else the latest. */
+  /** Returns the condition that the metadata contains all of {@code topics}. */
+  public static Predicate<ClusterMetadata> containsTopics(Collection<String> topics) {
+    return candidate -> topics.stream().allMatch(topic -> candidate.findTopic(topic) != null);
+  }
+
+  /** Reports the first metadata that satisfies {@code condition}, or else the controller's. */
   public void loadMetadata(
       Predicate<ClusterMetadata> condition, Duration timeout, Callback<ClusterMetadata> callback) {
+    loadMetadata(condition, condition, timeout, callback);
+  }
+
+  /**
+   * As the other overload. If the controller is unreachable, this reports a broker's copy that
+   * satisfies {@code fallbackCondition}.
+   */
+  public void loadMetadata(
+      Predicate<ClusterMetadata> condition,
+      Predicate<ClusterMetadata> fallbackCondition,
+      Duration timeout,
+      Callback<ClusterMetadata> callback) {
     ClusterMetadata cached = metadata;
     if (cached.getVersion() > 0 && condition.test(cached)) {
       runtime.execute(() -> callback.onResponse(cached));
@@ -107,6 +129,7 @@ public final class MetadataCache {
     lookups.add(
         new Lookup(
             condition,
+            fallbackCondition,
             runtime.getClock().getMonotonicNanos() + timeout.toNanos(),
             round + 1,
             callback));
@@ -220,7 +243,11 @@ public final class MetadataCache {
                   metadata = metadata.applyUpdate(latest);
                   finishRound();
                 },
-                failure -> finishRound()));
+                failure -> {
+                  takeLookups(lookup -> lookup.firstRound() <= round)
+                      .forEach(this::completeWithoutController);
+                  finishRound();
+                }));
   }
 
   private void handleBrokerFailure(RequestException failure) {
@@ -247,7 +274,7 @@ public final class MetadataCache {
     long nowNanos = runtime.getClock().getMonotonicNanos();
     for (Lookup lookup : takeLookups(candidate -> nowNanos - candidate.deadlineNanos() >= 0)) {
       if (lookup.firstRound() <= lastAnsweredRound) {
-        lookup.callback().onResponse(metadata);
+        completeWithoutController(lookup);
       } else {
         lookup
             .callback()
@@ -263,6 +290,22 @@ public final class MetadataCache {
     }
     startRound();
     return true;
+  }
+
+  private void completeWithoutController(Lookup lookup) {
+    if (lookup.fallbackCondition().test(metadata)) {
+      lookup.callback().onResponse(metadata);
+    } else {
+      lookup
+          .callback()
+          .onFailure(
+              new RequestException(
+                  ErrorCode.TIMEOUT,
+                  "cannot determine whether the topic, group or node exists: the controller is unreachable, and it is not in metadata version "
+                      + metadata.getVersion()
+                      + ", which may be outdated",
+                  false));
+    }
   }
 
   private void completeLookups(Predicate<Lookup> filter) {

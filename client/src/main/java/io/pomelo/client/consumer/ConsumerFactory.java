@@ -4,10 +4,12 @@ import io.pomelo.client.Consumer;
 import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.MessageHandler;
 import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.client.cluster.MetadataCache;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.TopicNames;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -49,11 +51,7 @@ public final class ConsumerFactory {
     // A copy cached before this call may describe a topic that has been deleted and created again.
     long cachedVersion = cluster.getMetadataCache().getMetadata().getVersion();
     Map<String, MessageSelector> selectorsByTopic = options.selectorsByTopic();
-    return loadMetadata(
-            metadata ->
-                metadata.getVersion() > cachedVersion
-                    && selectorsByTopic.keySet().stream()
-                        .allMatch(name -> metadata.findTopic(name) != null))
+    return loadTopics(selectorsByTopic.keySet(), cachedVersion + 1)
         .thenApply(
             metadata ->
                 selectorsByTopic.entrySet().stream()
@@ -71,7 +69,7 @@ public final class ConsumerFactory {
     }
     String name = TopicNames.getRetryTopic(options.consumerGroup());
     return FailureTopics.createMissingTopic(cluster, name)
-        .thenCompose(created -> loadMetadata(metadata -> metadata.findTopic(name) != null))
+        .thenCompose(created -> loadTopics(List.of(name), 0))
         .thenApply(
             metadata -> {
               List<SubscribedTopic> allTopics = new ArrayList<>(topics);
@@ -82,11 +80,17 @@ public final class ConsumerFactory {
             });
   }
 
-  private CompletableFuture<ClusterMetadata> loadMetadata(Predicate<ClusterMetadata> condition) {
+  private CompletableFuture<ClusterMetadata> loadTopics(
+      Collection<String> names, long preferredVersion) {
+    Predicate<ClusterMetadata> hasTopics = MetadataCache.containsTopics(names);
     return cluster.submitOperation(
         callback ->
             cluster
                 .getMetadataCache()
-                .loadMetadata(condition, cluster.getRequestTimeout(), callback));
+                .loadMetadata(
+                    hasTopics.and(metadata -> metadata.getVersion() >= preferredVersion),
+                    hasTopics,
+                    cluster.getRequestTimeout(),
+                    callback));
   }
 }

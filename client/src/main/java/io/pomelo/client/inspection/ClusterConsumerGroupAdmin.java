@@ -84,7 +84,7 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
   public CompletableFuture<ResetPlan> planResetAsync(
       String consumerGroup, String topicName, ResetTarget target) {
     return requests
-        .loadView()
+        .loadView(topicName)
         .thenCompose(
             view -> {
               TopicMetadata topic = view.getMetadata().getTopic(topicName);

@@ -105,7 +105,7 @@ public final class ClusterMessageAdmin implements MessageAdmin {
   public CompletableFuture<Long> findOffsetByTimeAsync(
       String topicName, int queueIndex, long timeMs) {
     return requests
-        .loadView()
+        .loadView(topicName)
         .thenCompose(
             view -> {
               TopicMetadata topic = view.getMetadata().getTopic(topicName);
@@ -176,7 +176,9 @@ public final class ClusterMessageAdmin implements MessageAdmin {
       MessageQuery query, Set<Source> sources, Predicate<MessageDetails> condition) {
     return new MergingSearch(
         requests,
-        () -> requests.loadView().thenCompose(view -> createReaders(view, query, sources)),
+        () ->
+            (query.topic().isEmpty() ? requests.loadView() : requests.loadView(query.topic()))
+                .thenCompose(view -> createReaders(view, query, sources)),
         condition.and(message -> query.key().isEmpty() || query.key().equals(message.key())));
   }
 

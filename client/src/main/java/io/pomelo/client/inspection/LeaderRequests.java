@@ -45,11 +45,14 @@ public final class LeaderRequests {
     return ClientFuture.runBlocking(cluster.getRuntime(), operation);
   }
 
-  CompletableFuture<ClusterView> loadView() {
+  /** Loads a view that lacks one of {@code topics} only if that topic does not exist. */
+  CompletableFuture<ClusterView> loadView(String... topics) {
     return cluster
         .<ClusterMetadata>submitOperation(
             callback ->
-                cluster.getMetadataCache().loadLatest(cluster.getRequestTimeout(), callback))
+                cluster
+                    .getMetadataCache()
+                    .loadLatest(List.of(topics), cluster.getRequestTimeout(), callback))
         .thenApply(ClusterView::new);
   }
 

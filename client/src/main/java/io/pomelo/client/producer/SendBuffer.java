@@ -331,10 +331,16 @@ final class SendBuffer {
         });
   }
 
+  /** A lookup that fails for one topic may have found the others. */
   private void expireDeferredSends(RequestException lookupFailure) {
     long nowNanos = runtime.getClock().getMonotonicNanos();
     finishLookup(
         send -> {
+          if (UnroutedQueue.findMissingTopic(send, updateLayout()) == null
+              && !unroutedQueue.sharesTopicWith(send)) {
+            routeWaitingSend(send);
+            return true;
+          }
           if (send.getDeadlineNanos() - nowNanos <= LOOKUP_DEADLINE_TOLERANCE_NANOS) {
             throw lookupFailure;
           }
