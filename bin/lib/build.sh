@@ -28,8 +28,7 @@ build_jars() {
   cd "$project_directory"
   rm -rf "$module/target/lib"
   ./mvnw --batch-mode --quiet --threads 1C --projects "$module" --also-make -Dquick "${@:2}"
-  cp "$module/target/pomelo-$module-$(read_version "$module").jar" \
-    server/src/main/resources/io/pomelo/server/cluster/node-jvm.options "$module/target/lib/"
+  cp "$module/target/pomelo-$module-$(read_version "$module").jar" "$module/target/lib/"
   # The old jars are unlinked, not overwritten, because running processes have them open.
   rm -rf "$build_directory/lib"
   mv "$module/target/lib" "$build_directory/lib"

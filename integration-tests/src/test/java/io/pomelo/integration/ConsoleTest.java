@@ -197,6 +197,33 @@ class ConsoleTest {
     assertThat(takeBrowserErrors()).singleElement().asString().contains("404");
   }
 
+  @Test
+  void commandsQuoteNamesForTheShell() throws IOException {
+    openPage("overview");
+    assertThat(evaluateExport("format.js", "formatCommand('dead-letter add', 'shop|stock', '0-1')"))
+        .isEqualTo("pomelo dead-letter add 'shop|stock' 0-1");
+    assertThat(evaluateExport("format.js", "formatCommand('dead-letter add', '--force', '0-1')"))
+        .isEqualTo("pomelo dead-letter add -- --force 0-1");
+  }
+
+  @Test
+  void totalIsALowerBoundWhileAGroupHasNoLeader() throws IOException {
+    openPage("overview");
+    String leader =
+        "{group_id: 0, status: {broker: {role: 'leader', term: %d}}, metrics: [{metric: 'pending_timers', label_value: '', value: %d}]}";
+    String nodes = leader.formatted(1, 5) + ", " + leader.formatted(2, 7);
+    String call = "formatTotalCount({nodes: [%s]}, 'pending_timers')";
+
+    assertThat(evaluateExport("monitor.js", call.formatted(nodes))).isEqualTo("7");
+    assertThat(evaluateExport("monitor.js", call.formatted(nodes + ", {group_id: 1, metrics: []}")))
+        .isEqualTo("at least 7");
+  }
+
+  private static Object evaluateExport(String module, String call) {
+    return browser.executeAsyncScript(
+        "import('./%s').then(module => arguments[0](module.%s))".formatted(module, call));
+  }
+
   /** Loads the page anew, with all of its files, and waits for its data. */
   private static void openPage(String page) throws IOException {
     browser.get("about:blank");

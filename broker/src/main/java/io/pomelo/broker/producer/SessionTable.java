@@ -89,6 +89,12 @@ public final class SessionTable implements BrokerComponent {
     return session != null || sessionId <= context.dispatcher().getCommandPosition();
   }
 
+  /** Returns the empty string for a session that has no producer group or does not exist. */
+  public String getProducerGroup(long sessionId) {
+    ProducerSession session = sessions.get(sessionId);
+    return session == null ? "" : session.getProducerGroup();
+  }
+
   @Nullable ProducerSession findSession(long sessionId) {
     return sessions.get(sessionId);
   }

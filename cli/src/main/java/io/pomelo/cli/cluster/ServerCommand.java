@@ -4,6 +4,7 @@ import io.pomelo.cli.OutputOption;
 import io.pomelo.server.LogConfigurator;
 import io.pomelo.server.NodeProcess;
 import io.pomelo.server.config.NodeConfig;
+import io.pomelo.server.config.NodeJvmOptions;
 import io.pomelo.server.config.Setting;
 import io.pomelo.server.config.Settings;
 import java.io.IOException;
@@ -42,13 +43,22 @@ public final class ServerCommand implements Callable<Integer> {
       description = "Validate the configuration, print the resulting values and exit.")
   private boolean checkOnly;
 
+  /**
+   * A JVM cannot resize its heap, so {@code bin/pomelo} asks for the sizes before it starts a node.
+   */
+  @Option(names = "--print-jvm-options", hidden = true)
+  private boolean printJvmOptions;
+
   @Mixin private final OutputOption output = new OutputOption();
 
   @Override
   public Integer call() throws IOException {
     LogConfigurator.useNodeLogLevel();
     NodeConfig config = NodeConfig.parse(readSettings());
-    if (checkOnly) {
+    if (printJvmOptions) {
+      NodeJvmOptions.listOptions(config.budgets())
+          .forEach(Objects.requireNonNull(command).commandLine().getOut()::println);
+    } else if (checkOnly) {
       output.printObject(config.describeValues());
     } else {
       NodeProcess.runNode(config);

@@ -133,9 +133,7 @@ public final class ConsumerGroupCommand {
         throw new CommandFailedException(
             "consumer group '"
                 + name
-                + "' has running members; stop them first. 'pomelo consumer-group describe "
-                + name
-                + "' shows their addresses");
+                + "' has running members; stop them first. 'pomelo consumer-group describe' shows their addresses");
       }
       warnOfLastSubscriptions(groups, name, subscriptions, output);
       force.requireConfirmation(

@@ -1,10 +1,8 @@
 package io.pomelo.server.cluster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.pomelo.server.config.Budgets;
+import io.pomelo.server.config.NodeJvmOptions;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.Reader;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -12,7 +10,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Properties;
 
 /**
@@ -21,9 +18,6 @@ import java.util.Properties;
  * @param cpuList the CPUs to pin the process to, in taskset's list format; empty for no pinning
  */
 record LaunchOptions(String cpuList, List<String> jvmOptions) {
-  /** A large node avoids page faults, and a smaller one keeps its idle memory low. */
-  private static final long MIN_LARGE_MEMORY_BYTES = 2L << 30;
-
   /** Set by {@code bin/pomelo}. */
   private static final String AOT_CACHE_PROPERTY = "pomelo.aotCache";
 
@@ -64,31 +58,12 @@ record LaunchOptions(String cpuList, List<String> jvmOptions) {
         "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow",
         "-Dio.netty.leakDetection.level=disabled");
-    command.addAll(readNodeJvmOptions());
+    command.addAll(NodeJvmOptions.listOptions(budgets));
     String aotCache = System.getProperty(AOT_CACHE_PROPERTY);
     if (aotCache != null) {
       Collections.addAll(command, "-XX:AOTCache=" + aotCache, "-Xlog:aot*=off");
     }
-    boolean isSmall = budgets.memoryBytes() < MIN_LARGE_MEMORY_BYTES;
-    Collections.addAll(
-        command,
-        "-XX:ActiveProcessorCount=" + budgets.threadCount(),
-        "-Xms" + budgets.getHeapBytes(),
-        "-Xmn" + budgets.getHeapBytes() / (isSmall ? 4 : 2),
-        "-Xmx" + budgets.memoryBytes(),
-        "-XX:MaxDirectMemorySize=" + 2 * budgets.memoryBytes());
-    command.add(isSmall ? "-XX:-UseTransparentHugePages" : "-XX:+AlwaysPreTouch");
     command.addAll(jvmOptions);
     return command;
-  }
-
-  private static List<String> readNodeJvmOptions() throws IOException {
-    try (InputStream options =
-        Objects.requireNonNull(LaunchOptions.class.getResourceAsStream("node-jvm.options"))) {
-      return new String(options.readAllBytes(), UTF_8)
-          .lines()
-          .filter(line -> line.startsWith("-"))
-          .toList();
-    }
   }
 }

@@ -21,7 +21,6 @@ final class ProduceFilter {
   }
 
   private final NamePatterns topics;
-  private final boolean mayPrepareTransactions;
   private final int groupId;
 
   /** Queue ids are never reused, so this needs an update only when it lacks one. */
@@ -29,13 +28,12 @@ final class ProduceFilter {
 
   ProduceFilter(Principal principal, int groupId) {
     this.topics = principal.getPatterns(Privilege.PRODUCE);
-    this.mayPrepareTransactions = !principal.getPatterns(Privilege.PRODUCER_GROUP).isEmpty();
     this.groupId = groupId;
   }
 
   /** Filters a body that has passed {@link ProduceBatch#validate}, or throws METADATA_STALE. */
   void markDeniedRecords(ByteBuf body, ClusterMetadata metadata) {
-    if (mayPrepareTransactions && topics.matchesAllNames()) {
+    if (topics.matchesAllNames()) {
       return;
     }
     PermittedQueues queues = permitted;
@@ -50,8 +48,16 @@ final class ProduceFilter {
       if (!queues.containsQueue(queueId)) {
         ProduceBatch.decode(body.slice()).checkMetadataVersion(queues.metadataVersion());
         MessageRecord.markDenied(body, index);
-      } else if (!mayPrepareTransactions
-          && MessageRecord.hasFlag(body, index, MessageRecord.FLAG_TRANSACTIONAL)) {
+      }
+    }
+  }
+
+  /** Marks the half messages of a batch whose producer group the principal may not use. */
+  static void markTransactionsDenied(ByteBuf body) {
+    for (int index = body.readerIndex() + ProduceBatch.HEADER_SIZE;
+        index < body.writerIndex();
+        index += MessageRecord.getSize(body, index)) {
+      if (MessageRecord.hasFlag(body, index, MessageRecord.FLAG_TRANSACTIONAL)) {
         MessageRecord.markDenied(body, index);
       }
     }

@@ -117,7 +117,7 @@ public final class RequestAuthorizer {
       case CLOSE_SESSION ->
           checkBody(CloseSessionRequest::decode, close -> checkSession(close.sessionId()));
       // ProduceFilter has checked the topics.
-      case PRODUCE -> checkBody(ProduceBatch::decode, batch -> checkSession(batch.sessionId()));
+      case PRODUCE -> checkBody(ProduceBatch::decode, this::checkProduce);
       case GRANT_CHECK_CREDITS ->
           checkName(
               PRODUCER_GROUP, source -> GrantCheckCreditsRequest.decode(source).producerGroup());
@@ -227,6 +227,15 @@ public final class RequestAuthorizer {
     principal.checkAnyPermission(PRODUCE);
     if (!broker.get().getSessions().checkSessionAccess(principal, sessionId)) {
       throw newUnappliedException("producer session " + sessionId);
+    }
+  }
+
+  /** A session outlives the permissions that it was opened with. */
+  private void checkProduce(ProduceBatch batch) {
+    checkSession(batch.sessionId());
+    String producerGroup = broker.get().getSessions().getProducerGroup(batch.sessionId());
+    if (!principal.isPermitted(PRODUCER_GROUP, producerGroup)) {
+      ProduceFilter.markTransactionsDenied(body);
     }
   }
 

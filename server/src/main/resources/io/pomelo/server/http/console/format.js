@@ -23,3 +23,11 @@ export const formatSize = (byteCount) => formatQuantity(byteCount, SIZE_UNITS);
 export const formatTime = (epochMs) => new Date(epochMs).toJSON()?.replace('T', ' ').replace('Z', '') ?? MISSING;
 export const formatTimeOfDay = (epochMs) => formatTime(epochMs).slice(11, 19);
 export const formatDayAndMinute = (epochMs) => formatTime(epochMs).slice(5, 16);
+
+const quoteArgument = (text) => (/^[\w.:%-]+$/.test(text) ? text : `'${text.replaceAll("'", "'\\''")}'`);
+
+/** Returns a command line in which a POSIX shell and `pomelo` read each of `values` as one positional argument. */
+export function formatCommand(subcommand, ...values) {
+  const separator = values.some((value) => value.startsWith('-')) ? ['--'] : [];
+  return ['pomelo', subcommand, ...separator, ...values.map(quoteArgument)].join(' ');
+}

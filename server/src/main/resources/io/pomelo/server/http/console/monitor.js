@@ -1,5 +1,6 @@
 // Polls the cluster overview, and keeps the charts' history. Nodes keep none.
 import { fetchQuery, waitForRefresh } from './api.js';
+import { MISSING, formatCount, formatDuration } from './format.js';
 
 const POLL_INTERVAL_MS = 2000;
 // Rates need two overviews, so the second follows the first quickly.
@@ -8,6 +9,7 @@ const MIN_HISTORY_MS = 20_000;
 const MAX_HISTORY_MS = 600_000;
 // After a longer pause, as in a hidden tab, the charts show a gap instead of an average.
 const MAX_INTERVAL_MS = 15_000;
+const LOWER_BOUND_PREFIX = 'at least ';
 
 const points = [];
 let latestPoll;
@@ -76,14 +78,34 @@ function computeIntervalValues(previous, current) {
   };
 }
 
-function listValues(overview, metric) {
-  const values = overview.nodes.flatMap((node) => findSample(node, metric)?.value ?? []);
-  return values.length > 0 ? values : [NaN];
+/** Returns a gauge of each group's newest leader. A group without one has the value undefined. */
+function listGroupValues(overview, metric) {
+  return Array.from(Map.groupBy(overview.nodes, (node) => node.group_id).values(), (nodes) => nodes
+    .filter((node) => node.status?.broker?.role === 'leader')
+    .sort((first, second) => second.status.broker.term - first.status.broker.term)
+    .map((leader) => findSample(leader, metric)?.value)[0]);
 }
 
-// Both return NaN if no node reports the gauge.
-export const sumGauge = (overview, metric) => sumValues(listValues(overview, metric));
-export const findMaxGauge = (overview, metric) => Math.max(...listValues(overview, metric));
+/** Combines a gauge over all groups. The result is only a lower bound while a group is missing. */
+function formatGauge(overview, metric, combineValues, formatValue) {
+  const values = listGroupValues(overview, metric);
+  const knownValues = values.filter(Number.isFinite);
+  if (knownValues.length === 0) {
+    return MISSING;
+  }
+  return (knownValues.length < values.length ? LOWER_BOUND_PREFIX : '') + formatValue(combineValues(knownValues));
+}
+
+export const formatTotalCount = (overview, metric) => formatGauge(overview, metric, sumValues, formatCount);
+
+export const formatMaxDuration = (overview, metric) =>
+  formatGauge(overview, metric, (seconds) => 1000 * Math.max(...seconds), formatDuration);
+
+/** Formats a sum of all nodes' rates. A node that does not answer may still serve clients. */
+export function formatTotalRate(overview, rate) {
+  const isPartial = Number.isFinite(rate) && overview.nodes.some((node) => !node.status);
+  return (isPartial ? LOWER_BOUND_PREFIX : '') + formatCount(rate);
+}
 
 function recordPoint(previous, current) {
   const timeMs = current.nodes.find((node) => node.node_id === current.node_id)?.status?.wall_time_ms ?? getClusterTimeMs();

@@ -3,7 +3,7 @@ import {
   createBadge, createCard, createCode, createColumns, createElement, createNotice, createStatistics, createTable,
 } from '../components.js';
 import { MISSING, formatCompact, formatCount, formatDuration, formatSize } from '../format.js';
-import { findSample, getHistory, getOverview, sumGauge } from '../monitor.js';
+import { findSample, formatTotalCount, formatTotalRate, getHistory, getOverview } from '../monitor.js';
 
 const ROLE_TONES = { leader: 'success', follower: 'neutral', candidate: 'warning', learner: 'warning', down: 'error' };
 
@@ -59,11 +59,11 @@ export const overviewPage = {
     return [
       renderCauses(overview.health),
       createStatistics(
-        ['Sent per second', formatCount(latest.sendRate)],
-        ['Delivered per second', formatCount(latest.deliveryRate)],
+        ['Sent per second', formatTotalRate(overview, latest.sendRate)],
+        ['Delivered per second', formatTotalRate(overview, latest.deliveryRate)],
         ['Acknowledgement p99', formatDuration(latest.acknowledgementP99Ms)],
-        ['Open transactions', formatCount(sumGauge(overview, 'open_transactions'))],
-        ['Pending timers', formatCount(sumGauge(overview, 'pending_timers'))],
+        ['Open transactions', formatTotalCount(overview, 'open_transactions')],
+        ['Pending timers', formatTotalCount(overview, 'pending_timers')],
       ),
       renderCharts(history),
       createCard('Groups and leaders', renderNodes(overview.nodes)),

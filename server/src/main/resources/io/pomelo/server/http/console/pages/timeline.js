@@ -2,7 +2,7 @@ import { fetchQuery } from '../api.js';
 import {
   createBadge, createCode, createElement, createInput, createLink, createNote, createNotice, createSelect,
 } from '../components.js';
-import { formatCount, formatSize, formatTime } from '../format.js';
+import { formatCommand, formatCount, formatSize, formatTime } from '../format.js';
 
 const STATE_TONES = { half: 'warning', waiting: 'warning', scheduled: 'info', cancelled: 'neutral', visible: 'success' };
 const PERIODS = [['', 'Any time'], ['10m', '10 minutes ago'], ['1h', '1 hour ago'], ['1d', '1 day ago']];
@@ -32,16 +32,15 @@ function renderRemedy(tone, explanation, ...commands) {
   return createNotice(tone, createElement('p', {}, explanation), createElement('pre', {}, commands.join('\n')));
 }
 
-// The commands contain only ids and group names, which have no shell metacharacters.
 function renderCauses({ state, message_id: messageId, transaction_id: transactionId, deliveries }) {
   return [
     state === 'half' && renderRemedy('warning',
       'The transaction is open. If its producer will not decide it, make the same decision as the producer\'s database:',
-      `pomelo transaction commit ${transactionId}`, `pomelo transaction rollback ${transactionId}`),
+      formatCommand('transaction commit', transactionId), formatCommand('transaction rollback', transactionId)),
     state === 'waiting' && transactionId && createNote('Waits behind transaction ', createCode(transactionId)),
     deliveries.map(({ consumer_group: name, failure }) => failure && renderRemedy('error',
       [`Attempt ${failure.attempt_count} in ${name} threw `, createCode(failure.error), '. If it can never succeed:'],
-      `pomelo dead-letter add ${name} ${messageId}`)),
+      formatCommand('dead-letter add', name, messageId))),
   ];
 }
 

@@ -4,7 +4,7 @@ import {
   createCard, createCode, createKeyLink, createNote, createSelect, createStatistics, createTable,
 } from '../components.js';
 import { formatCount, formatDuration, formatTime } from '../format.js';
-import { findMaxGauge, getClusterTimeMs, getOverview, sumGauge } from '../monitor.js';
+import { formatMaxDuration, formatTotalCount, getClusterTimeMs, getOverview } from '../monitor.js';
 
 const RANGES = [['1h', '1 hour'], ['1m', '1 minute'], ['10m', '10 minutes'], ['1d', '1 day'], ['30d', '30 days'], ['366d', '366 days']];
 
@@ -43,9 +43,9 @@ export const timersPage = {
     ]);
     return [
       createStatistics(
-        ['Pending', formatCount(sumGauge(overview, 'pending_timers'))],
+        ['Pending', formatTotalCount(overview, 'pending_timers')],
         ['Due in this range', formatCount(histogram.counts.reduce((sum, { count }) => sum + count, 0))],
-        ['Lateness', formatDuration(1000 * findMaxGauge(overview, 'timer_lateness_seconds'))],
+        ['Lateness', formatMaxDuration(overview, 'timer_lateness_seconds')],
       ),
       renderCounts(histogram),
       createCard('Next to fire', timerTable),

@@ -3,7 +3,7 @@ import {
   createCard, createCode, createErrorCount, createKeyLink, createSelect, createStatistics, createTable,
 } from '../components.js';
 import { formatCount, formatDuration } from '../format.js';
-import { findMaxGauge, getClusterTimeMs, getOverview, sumGauge } from '../monitor.js';
+import { formatMaxDuration, formatTotalCount, getClusterTimeMs, getOverview } from '../monitor.js';
 
 export const transactionsPage = {
   title: 'Open transactions',
@@ -13,8 +13,8 @@ export const transactionsPage = {
     const [transactions, overview] = await Promise.all([fetchQuery('transactions', parameters), getOverview()]);
     return [
       createStatistics(
-        ['Open', formatCount(sumGauge(overview, 'open_transactions'))],
-        ['Age of the oldest', formatDuration(1000 * findMaxGauge(overview, 'oldest_transaction_age_seconds'))],
+        ['Open', formatTotalCount(overview, 'open_transactions')],
+        ['Age of the oldest', formatMaxDuration(overview, 'oldest_transaction_age_seconds')],
       ),
       createCard('Oldest first', createTable(transactions, 'No open transactions found.', [
         ['Transaction', (open) => createCode(open.transaction_id)],

@@ -1,0 +1,36 @@
+package io.pomelo.server.config;
+
+import java.util.List;
+
+/** The options of a node's JVM, for both {@code pomelo server} and {@code cluster start}. */
+public final class NodeJvmOptions {
+  /** A large node avoids page faults, and a smaller one keeps its idle memory low. */
+  private static final long MIN_LARGE_MEMORY_BYTES = 2L << 30;
+
+  private NodeJvmOptions() {}
+
+  public static List<String> listOptions(Budgets budgets) {
+    boolean isLarge = budgets.memoryBytes() >= MIN_LARGE_MEMORY_BYTES;
+    return List.of(
+        // ZGC's load barriers cost the replica thread a fifth of its time; see
+        // journal/many-groups.md.
+        "-XX:+UseG1GC",
+        "-XX:MaxGCPauseMillis=5",
+        // An object that survives one collection belongs to the state, so copying it again only
+        // adds to pauses.
+        "-XX:MaxTenuringThreshold=1",
+        // The option for huge pages exists only on Linux.
+        "-XX:+IgnoreUnrecognizedVMOptions",
+        isLarge ? "-XX:+UseTransparentHugePages" : "-XX:-UseTransparentHugePages",
+        isLarge ? "-XX:+AlwaysPreTouch" : "-XX:-AlwaysPreTouch",
+        "-XX:+ExitOnOutOfMemoryError",
+        // Updating the memory-mapped statistics file can stall a safepoint while the disk is busy.
+        "-XX:+PerfDisableSharedMem",
+        "-XX:ActiveProcessorCount=" + budgets.threadCount(),
+        "-Xms" + budgets.getHeapBytes(),
+        "-Xmn" + budgets.getHeapBytes() / (isLarge ? 2 : 4),
+        // The node's own accounting enforces the budget, so these limits only catch defects.
+        "-Xmx" + budgets.memoryBytes(),
+        "-XX:MaxDirectMemorySize=" + 2 * budgets.memoryBytes());
+  }
+}
