@@ -275,3 +275,19 @@ tests:
             exp_annotations:
               summary: Timers of group 0 fire over 5 s late.
               runbook: docs/runbooks.md#pomelotimerslate
+
+  - interval: 1m
+    input_series:
+      - {series: 'pomelo_unresolved_dead_letters{job="pomelo", consumer_group="stock", group_id="0"}', values: 0x30}
+      - {series: 'pomelo_unresolved_dead_letters{job="pomelo", consumer_group="stock", group_id="1"}', values: 1x9 0x20}
+      - {series: 'pomelo_unresolved_dead_letters{job="pomelo", consumer_group="payment", group_id="0"}', values: 0x30}
+    alert_rule_test:
+      - {alertname: PomeloDeadLettersUnresolved, eval_time: 4m}
+      - alertname: PomeloDeadLettersUnresolved
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: "pomelo", consumer_group: "stock"}
+            exp_annotations:
+              summary: Consumer group stock has unresolved dead letters.
+              runbook: docs/runbooks.md#pomelodeadlettersunresolved
+      - {alertname: PomeloDeadLettersUnresolved, eval_time: 11m}

@@ -108,7 +108,7 @@ groups:
 
       - alert: PomeloConsumerLagGrowing
         expr: >-
-          sum by (job, consumer_group) (pomelo_consumer_lag_messages) > 100000
+          sum by (job, consumer_group) (pomelo_consumer_lag_messages{consumer_group!="%OPERATOR%"}) > 100000
           and sum by (job, consumer_group) (pomelo_consumer_lag_messages)
           > sum by (job, consumer_group) (pomelo_consumer_lag_messages offset 5m)
         for: 10m
@@ -135,6 +135,14 @@ groups:
         annotations:
           summary: A failing handler blocks keys of consumer group {{ $labels.consumer_group }}.
           runbook: docs/runbooks.md#pomelokeysblocked
+
+      - alert: PomeloDeadLettersUnresolved
+        expr: sum by (job, consumer_group) (pomelo_unresolved_dead_letters) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Consumer group {{ $labels.consumer_group }} has unresolved dead letters.
+          runbook: docs/runbooks.md#pomelodeadlettersunresolved
 
       - alert: PomeloTransactionUnresolved
         expr: max by (job, group_id) (pomelo_oldest_transaction_age_seconds) > 300

@@ -1,23 +1,35 @@
 package io.pomelo.client;
 
+import io.pomelo.protocol.inspection.SubscriptionId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Lists, adds and resolves the dead letters of consumer groups. It is thread-safe. */
 public interface DeadLetterAdmin {
   /**
-   * The consumer group whose acknowledgements mark dead letters as resolved. From the first
-   * resolution on, its subscription retains the unresolved ones.
+   * The consumer group whose acknowledgements mark dead letters as resolved, which lets them
+   * expire.
    */
-  String RESOLVING_GROUP = "%OPERATOR%";
+  String RESOLVING_GROUP = SubscriptionId.RESOLVING_GROUP;
 
   /** What happens to a dead letter that is resolved. */
   enum Resolution {
-    /** The original, which must still be retained, is delivered again to this group only. */
+    /**
+     * The message is delivered again to this group only: through its retry topic if it reads that,
+     * and otherwise as the original, which must be retained and match the group's filter.
+     */
     REDELIVER,
-    /** A new message with the same content is sent to the original's topic, for all groups. */
+    /**
+     * A new message with the same content is sent to the original's topic, for all groups.
+     * Consumers can forge dead letters, so a secured cluster requires a retained original in a
+     * topic that the group subscribes to.
+     */
     REPUBLISH,
-    DISCARD
+    DISCARD,
+    /**
+     * Like {@link #REPUBLISH}, but trusts the dead letter's content and the topic that it names.
+     */
+    REPUBLISH_UNVERIFIED
   }
 
   /**

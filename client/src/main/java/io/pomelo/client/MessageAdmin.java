@@ -32,7 +32,8 @@ public interface MessageAdmin {
 
   /**
    * Returns the offset of the first message of a queue whose {@linkplain MessageQuery time} is at
-   * least {@code timeMs}, or the queue's end offset if there is none.
+   * least {@code timeMs} or which became visible since then, or the queue's end offset if there is
+   * none. A commit or a firing of up to a second earlier can count too.
    */
   long findOffsetByTime(String topic, int queue, long timeMs);
 

@@ -1,5 +1,6 @@
 package io.pomelo.server;
 
+import io.pomelo.broker.consumer.ConsumerService;
 import io.pomelo.protocol.inspection.Cursor;
 import io.pomelo.protocol.inspection.Page;
 import io.pomelo.protocol.inspection.SubscriptionStatus;
@@ -8,9 +9,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -35,7 +38,9 @@ public final class NodeInspector {
   public List<SubscriptionStatus> listSubscriptions() throws IOException {
     List<SubscriptionStatus> statuses = new ArrayList<>();
     for (Cursor cursor = Cursor.START; cursor != null; ) {
-      Optional<Page<SubscriptionStatus>> page = readSubscriptionPage(cursor);
+      Cursor start = cursor;
+      Optional<Page<SubscriptionStatus>> page =
+          queryIfLeader(consumers -> consumers.listSubscriptions(start));
       if (page.isEmpty()) {
         return List.of();
       }
@@ -45,16 +50,19 @@ public final class NodeInspector {
     return statuses;
   }
 
-  private Optional<Page<SubscriptionStatus>> readSubscriptionPage(Cursor cursor)
-      throws IOException {
+  /** Returns the broker group's counts by consumer group if this node leads, and otherwise none. */
+  public Map<String, Long> countUnresolvedDeadLetters() throws IOException {
+    return queryIfLeader(ConsumerService::countUnresolvedDeadLetters).orElse(Map.of());
+  }
+
+  private <T> Optional<T> queryIfLeader(Function<ConsumerService, T> query) throws IOException {
     return runTask(
         () ->
             router
                 .getReplicas()
                 .map(NodeReplicas::getBrokerReplica)
                 .filter(replica -> replica.isLeader())
-                .map(
-                    replica -> replica.getStateMachine().getConsumers().listSubscriptions(cursor)));
+                .map(replica -> query.apply(replica.getStateMachine().getConsumers())));
   }
 
   private <T> T runTask(Supplier<T> task) throws IOException {

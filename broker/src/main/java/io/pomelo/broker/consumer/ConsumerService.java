@@ -4,6 +4,7 @@ import io.pomelo.broker.consumer.delivery.FetchService;
 import io.pomelo.broker.consumer.delivery.ReadScheduler;
 import io.pomelo.broker.consumer.delivery.ReplicaHealth;
 import io.pomelo.broker.consumer.delivery.StreamService;
+import io.pomelo.broker.consumer.group.DeadLetterBacklog;
 import io.pomelo.broker.consumer.group.GroupCoordinator;
 import io.pomelo.broker.consumer.group.GroupState;
 import io.pomelo.broker.consumer.group.SelfAssignmentService;
@@ -27,12 +28,14 @@ import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.queue.Prefetch;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Connects consumer groups, delivery streams and fetches to the broker's events. */
 public final class ConsumerService implements BrokerComponent, QueueListener {
   private final GroupState groups;
+  private final DeadLetterBacklog deadLetters;
   private final GroupCoordinator coordinator;
   private final SubscriptionHandover handover;
   private final SelfAssignmentService selfAssignments;
@@ -41,7 +44,8 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   private final FetchService fetches;
 
   public ConsumerService(BrokerContext context, Checkpoint checkpoint, QueueTable queueTable) {
-    groups = new GroupState(context.groupId(), checkpoint, queueTable);
+    groups = new GroupState(context, checkpoint, queueTable);
+    deadLetters = new DeadLetterBacklog(queueTable, context.groupId(), groups);
     coordinator = new GroupCoordinator(context, groups);
     handover = new SubscriptionHandover(context, queueTable, groups);
     readScheduler = new ReadScheduler(context, queueTable);
@@ -68,19 +72,27 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
 
   /** Returns the lowest watermark among the queue's subscriptions, or -1 if it has none. */
   public long getLowestUnacknowledgedOffset(int queueId) {
-    return groups.getLowestWatermark(queueId);
+    return deadLetters.isDeadLetterQueue(queueId)
+        ? deadLetters.getLowestNeededOffset(queueId)
+        : groups.getLowestWatermark(queueId);
   }
 
   /** Returns the subscription that determines {@link #getLowestUnacknowledgedOffset}. */
   public Optional<SubscriptionSummary> findSlowestSubscription(int queueId) {
-    return groups.findSlowestSubscription(queueId);
+    return deadLetters.isDeadLetterQueue(queueId)
+        ? Optional.of(deadLetters.getSlowestSubscription(queueId))
+        : groups.findSlowestSubscription(queueId);
   }
 
-  /**
-   * Returns each subscription's progress for the message at {@code offset} and {@code position}.
-   */
-  public List<GroupDelivery> listDeliveries(int queueId, long offset, long position) {
-    return coordinator.listDeliveries(queueId, offset, position);
+  /** See {@link DeadLetterBacklog#countUnresolved()}. */
+  public Map<String, Long> countUnresolvedDeadLetters() {
+    return deadLetters.countUnresolved();
+  }
+
+  /** Returns the progress for one message in each subscription that {@code principal} may see. */
+  public List<GroupDelivery> listDeliveries(
+      int queueId, long offset, long position, Principal principal) {
+    return coordinator.listDeliveries(queueId, offset, position, principal);
   }
 
   /** Returns a page of all subscriptions, as LIST_SUBSCRIPTIONS does. */
@@ -102,6 +114,16 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
     return groups.getSubscriptionVersion();
   }
 
+  /** See {@link GroupState#listChangedTopicIds}. */
+  public List<Integer> listChangedTopicIds(long subscriptionVersion) {
+    return groups.listChangedTopicIds(subscriptionVersion);
+  }
+
+  @Override
+  public void onFormatVersionRaised() {
+    groups.onFormatVersionRaised();
+  }
+
   @Override
   public void prefetchQueues(Prefetch prefetch) {
     streams.prefetchQueues(prefetch);
@@ -115,12 +137,14 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   @Override
   public void onTopicDeleted(TopicMetadata topic) {
     groups.deleteTopic(topic.topicId());
+    deadLetters.removeDeletedQueues();
     streams.onTopicDeleted(topic);
   }
 
   @Override
   public void onLayoutChanged(TopicMetadata topic) {
     groups.changeLayout(topic);
+    deadLetters.removeDeletedQueues();
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.pomelo.protocol.Units;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.growth.GrowthWait;
 import io.pomelo.protocol.growth.GrowthWait.Cause;
+import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.time.Duration;
 import java.time.Instant;
@@ -77,7 +78,15 @@ final class TopicRemainder {
               .orElse("");
       descriptions.put(
           Cause.UNACKNOWLEDGED_MESSAGES,
-          "consumer group '" + slowest + "' is up to " + unacknowledgedCount + " messages behind");
+          slowest.equals(SubscriptionId.RESOLVING_GROUP)
+              ? "up to "
+                  + unacknowledgedCount
+                  + " dead letters are unresolved; see 'pomelo dead-letter list'"
+              : "consumer group '"
+                  + slowest
+                  + "' is up to "
+                  + unacknowledgedCount
+                  + " messages behind");
     } else if (retainingQueueCount > 0 && !(hasSubscription && expiresAcknowledged)) {
       descriptions.put(
           Cause.RETENTION,

@@ -5,6 +5,7 @@ import io.pomelo.broker.consumer.ConsumerService;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Dispatcher;
+import io.pomelo.broker.queue.LogTimeSearch;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.timer.TimerService;
 import io.pomelo.broker.transaction.HeldMessageScan;
@@ -46,6 +47,7 @@ public final class InspectionService implements BrokerComponent {
   private final TimerService timers;
   private final TransactionService transactions;
   private final ConsumerService consumers;
+  private final LogTimeSearch timeSearch;
   private int activeRequestCount;
 
   public InspectionService(
@@ -59,6 +61,7 @@ public final class InspectionService implements BrokerComponent {
     this.timers = timers;
     this.transactions = transactions;
     this.consumers = consumers;
+    timeSearch = new LogTimeSearch(queues.getTimeline(), context.recordReader());
     Dispatcher dispatcher = context.dispatcher();
     dispatcher.registerLeaderHandler(
         FrameType.FIND_MESSAGES, FindMessagesRequest::decode, this::handleFind);
@@ -85,7 +88,7 @@ public final class InspectionService implements BrokerComponent {
     switch (find.source()) {
       case TRANSACTIONS -> searchTransactions(find, page);
       case TIMERS -> searchTimers(find, page);
-      case QUEUE -> new QueueSearch(queues, find, page).start();
+      case QUEUE -> new QueueSearch(queues, find, page).start(timeSearch);
     }
   }
 

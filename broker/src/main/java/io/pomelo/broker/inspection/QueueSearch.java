@@ -1,5 +1,7 @@
 package io.pomelo.broker.inspection;
 
+import io.pomelo.broker.queue.LogTimeSearch;
+import io.pomelo.broker.queue.OffsetSearch;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.queue.VisibilityTimeline;
 import io.pomelo.protocol.Limits;
@@ -37,12 +39,15 @@ final class QueueSearch {
   private final long endOffset;
 
   // Visible positions. Below the second, a message can still be earlier than the time range.
-  private final long visibleStart;
+  private long visibleStart;
   private final long uncertainEnd;
   private final long visibleEnd;
 
   /** No matching record is at or above this position. */
   private final long recordEnd;
+
+  /** From this visible position on, a message matches whatever its time is. */
+  private long lateStart = Long.MAX_VALUE;
 
   private int scannedEntryCount;
 
@@ -69,28 +74,31 @@ final class QueueSearch {
     visibleEnd = timeline.findPositionByRecord(recordEnd);
   }
 
-  void start() {
-    long startOffset = Math.min(find.cursor().major(), endOffset);
-    narrowRange(startOffset, startOffset > 0 ? startOffset : endOffset);
-  }
-
-  /** The scan's first entry has an offset from {@code lowOffset} to {@code highOffset}. */
-  private void narrowRange(long lowOffset, long highOffset) {
-    if (highOffset - lowOffset < MIN_BATCH_ENTRIES) {
-      scanFrom(lowOffset);
+  void start(LogTimeSearch timeSearch) {
+    if (!find.includesLateMessages()) {
+      seekFirstEntry();
       return;
     }
-    long middle = (lowOffset + highOffset) >>> 1;
-    readEntries(
-        middle,
-        1,
-        entries -> {
-          if (isBeforeStart(entries.getVisiblePosition(0))) {
-            narrowRange(entries.getEndOffset(), highOffset);
-          } else {
-            narrowRange(lowOffset, middle);
-          }
-        });
+    long fromMs = find.filter().fromMs();
+    timeSearch.findPosition(
+        fromMs - MAX_TIMESTAMP_LAG_MS,
+        earlyPosition ->
+            timeSearch.findPosition(
+                fromMs,
+                position -> {
+                  visibleStart = earlyPosition;
+                  lateStart = position;
+                  seekFirstEntry();
+                }));
+  }
+
+  private void seekFirstEntry() {
+    if (find.cursor().major() > 0 || !isQueuePresent()) {
+      scanFrom(find.cursor().major() > 0 ? find.cursor().major() : endOffset);
+    } else {
+      OffsetSearch.findOffset(
+          queues, find.queueId(), getFirstVisiblePosition(), this::scanFrom, page::sendFailure);
+    }
   }
 
   private void scanFrom(long offset) {
@@ -116,7 +124,7 @@ final class QueueSearch {
       }
       if (find.filter().matchesReference(position, entries.getKeyHash(index))
           && position < recordEnd
-          && !isBeforeStart(visiblePosition)) {
+          && visiblePosition >= getFirstVisiblePosition()) {
         long offset = entries.getFirstOffset() + index;
         Candidate candidate =
             new Candidate(
@@ -126,7 +134,12 @@ final class QueueSearch {
                 entries.getSize(index),
                 offset,
                 FoundMessage.NONE);
-        if (visiblePosition < uncertainEnd) {
+        // The time of a commit or a firing is known only from its command's timestamp, which may
+        // lag.
+        if (visiblePosition >= lateStart
+            || (find.includesLateMessages() && position < visiblePosition)) {
+          page.addLateCandidate(candidate);
+        } else if (visiblePosition < uncertainEnd) {
           page.addUncountedCandidate(candidate);
         } else {
           page.addCandidate(candidate);
@@ -136,8 +149,8 @@ final class QueueSearch {
     scanFrom(entries.getFirstOffset() + index);
   }
 
-  private boolean isBeforeStart(long visiblePosition) {
-    return visiblePosition < Math.max(visibleStart, queues.getExpiredPosition(find.queueId()));
+  private long getFirstVisiblePosition() {
+    return Math.max(visibleStart, queues.getExpiredPosition(find.queueId()));
   }
 
   private boolean isQueuePresent() {

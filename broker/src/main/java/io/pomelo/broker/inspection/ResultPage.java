@@ -18,6 +18,7 @@ import io.pomelo.storage.log.RecordReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the candidates of one FIND_MESSAGES request, reads their records and answers it. */
@@ -35,6 +36,10 @@ final class ResultPage {
   private final ConsumerService consumers;
   private final Runnable completionListener;
   private final List<Candidate> candidates = new ArrayList<>();
+
+  /** The record positions of the candidates that match whatever their time is. */
+  private final LongHashSet latePositions = new LongHashSet();
+
   private int expectedCount;
   private int recordBytes;
 
@@ -64,6 +69,12 @@ final class ResultPage {
   void addCandidate(Candidate candidate) {
     addUncountedCandidate(candidate);
     expectedCount++;
+  }
+
+  /** Adds a candidate that became visible in the filter's time range. */
+  void addLateCandidate(Candidate candidate) {
+    addCandidate(candidate);
+    latePositions.add(candidate.position());
   }
 
   /**
@@ -126,7 +137,8 @@ final class ResultPage {
       if (messages.size() == getMaxCount() || deliveryBytes >= MAX_BYTES) {
         return new Page<>(messages, candidate.cursor());
       }
-      if (find.filter().matchesTime(MessageFilter.getTimeMs(records, index))) {
+      if (latePositions.contains(candidate.position())
+          || find.filter().matchesTime(MessageFilter.getTimeMs(records, index))) {
         messages.add(describeMessage(candidate, records, index));
         deliveryBytes += messages.getLast().deliveries().size() * ESTIMATED_DELIVERY_BYTES;
       }
@@ -144,7 +156,11 @@ final class ResultPage {
         candidate.offset(),
         candidate.transactionPosition(),
         candidate.state() == MessageState.VISIBLE
-            ? consumers.listDeliveries(find.queueId(), candidate.offset(), candidate.position())
+            ? consumers.listDeliveries(
+                find.queueId(),
+                candidate.offset(),
+                candidate.position(),
+                request.connection().getPrincipal())
             : List.of(),
         ByteBufUtil.getBytes(records, index, candidate.size() - omittedBytes));
   }

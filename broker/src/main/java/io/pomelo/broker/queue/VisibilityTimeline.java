@@ -135,7 +135,11 @@ public final class VisibilityTimeline implements Encodable {
     return count;
   }
 
-  private long getStartPosition(int index) {
+  long getEndPosition() {
+    return endPosition;
+  }
+
+  long getStartPosition(int index) {
     return index == spans.size() ? endPosition : spans.get(index).startPosition;
   }
 

@@ -52,4 +52,10 @@ final class ExpireCommand implements Encodable {
   long[] getPositions() {
     return positions;
   }
+
+  void removeQueue(int queueId) {
+    if (queueId < positions.length) {
+      positions[queueId] = 0;
+    }
+  }
 }

@@ -18,8 +18,9 @@ import org.slf4j.LoggerFactory;
  * subscription. Unless the topic's policy is to drop, expiry stops at the first unacknowledged
  * message.
  *
- * <p>The pass spans many polls. Its result stays valid while the policy version is unchanged:
- * progress then only advances, and new messages become visible above every cutoff.
+ * <p>The pass spans many polls. A topic's result stays valid until it is altered or a subscription
+ * is created or moved back: progress otherwise only advances, and new messages become visible above
+ * every cutoff.
  */
 final class ExpiryScan {
   private static final Logger LOGGER = LoggerFactory.getLogger(ExpiryScan.class);

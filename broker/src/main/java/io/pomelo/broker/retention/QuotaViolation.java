@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Units;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.inspection.SubscriptionId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,10 +39,12 @@ record QuotaViolation(int topicId, String consumerGroup, long quotaBytes) implem
     return "the topic exceeds its backlog-quota of "
         + Units.formatSize(quotaBytes)
         + ": "
-        + (consumerGroup.isEmpty()
-            ? "it has no subscription; consume it, or expire its oldest messages with 'pomelo topic alter --retention-size' and a size below the quota"
-            : "consumer group '"
-                + consumerGroup
-                + "' is behind; run its consumers, skip with 'pomelo consumer-group reset --to-latest', or raise the quota with 'pomelo topic alter --backlog-quota'");
+        + (consumerGroup.equals(SubscriptionId.RESOLVING_GROUP)
+            ? "its dead letters are unresolved; redeliver or discard them with 'pomelo dead-letter', or raise the quota with 'pomelo topic alter --backlog-quota'"
+            : consumerGroup.isEmpty()
+                ? "it has no subscription; consume it, or expire its oldest messages with 'pomelo topic alter --retention-size' and a size below the quota"
+                : "consumer group '"
+                    + consumerGroup
+                    + "' is behind; run its consumers, skip with 'pomelo consumer-group reset --to-latest', or raise the quota with 'pomelo topic alter --backlog-quota'");
   }
 }

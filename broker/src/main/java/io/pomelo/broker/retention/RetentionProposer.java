@@ -4,6 +4,7 @@ import io.pomelo.broker.consumer.ConsumerService;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.List;
@@ -40,6 +41,8 @@ final class RetentionProposer {
   /** The {@link RetentionService#computePolicyVersion} at the start of the running scan. */
   private long policyVersion;
 
+  private long metadataVersion;
+  private int formatVersion;
   private long proposedPosition;
   private long sizeScanPosition = -1;
   private long sizeScanEndNanos;
@@ -72,22 +75,27 @@ final class RetentionProposer {
       sizeScanEndNanos = nowNanos;
     }
     if (expiryScan != null && expiryScan.advance(context::requestPoll)) {
-      expiryScan
-          .getResult()
-          .ifPresent(
-              positions ->
-                  proposedPosition =
-                      context
-                          .proposer()
-                          .proposeCommand(
-                              CommandType.EXPIRE_MESSAGES,
-                              new ExpireCommand(policyVersion, positions)));
+      expiryScan.getResult().ifPresent(this::proposeExpiry);
       expiryScan = null;
       expiryScanEndNanos = nowNanos;
     }
   }
 
+  private void proposeExpiry(long[] positions) {
+    ExpireCommand expiry = new ExpireCommand(policyVersion, positions);
+    proposedPosition =
+        formatVersion < FormatVersion.V2
+            ? context.proposer().proposeCommand(CommandType.EXPIRE_MESSAGES, expiry)
+            : context
+                .proposer()
+                .proposeCommand(
+                    CommandType.EXPIRE_UNCHANGED_TOPICS,
+                    body -> expiry.encode(body.writeLong(metadataVersion)));
+  }
+
   private void startScanIfDue(long nowNanos) {
+    metadataVersion = queues.getMetadata().getVersion();
+    formatVersion = context.log().getFormatVersion();
     policyVersion = RetentionService.computePolicyVersion(queues, consumers);
     long appliedPosition = context.dispatcher().getCommandPosition();
     long minAppliedBytes =

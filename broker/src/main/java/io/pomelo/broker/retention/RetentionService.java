@@ -10,7 +10,9 @@ import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,9 @@ public final class RetentionService implements BrokerComponent {
     this.diskUsage = diskUsage;
     this.quotas = quotas;
     context.dispatcher().registerCommandHandler(CommandType.EXPIRE_MESSAGES, this::applyExpiry);
+    context
+        .dispatcher()
+        .registerCommandHandler(CommandType.EXPIRE_UNCHANGED_TOPICS, this::applyUnchangedExpiry);
   }
 
   @Override
@@ -91,6 +96,25 @@ public final class RetentionService implements BrokerComponent {
     if (expiry.getPolicyVersion() == computePolicyVersion(queues, consumers)) {
       queues.expireMessages(expiry.getPositions());
     }
+    return true;
+  }
+
+  /**
+   * Skips only the topics that have changed since the scan began, so other changes cannot stop
+   * expiry.
+   */
+  private boolean applyUnchangedExpiry(Command command) {
+    long metadataVersion = command.body().readLong();
+    ExpireCommand expiry = ExpireCommand.decode(command.body());
+    List<TopicMetadata> changedTopics =
+        new ArrayList<>(queues.getMetadata().listTopicsChangedAfter(metadataVersion));
+    for (int topicId : consumers.listChangedTopicIds(expiry.getPolicyVersion() - metadataVersion)) {
+      Optional.ofNullable(queues.findTopicById(topicId)).ifPresent(changedTopics::add);
+    }
+    for (TopicMetadata topic : changedTopics) {
+      topic.listQueues(context.groupId()).forEach(queue -> expiry.removeQueue(queue.queueId()));
+    }
+    queues.expireMessages(expiry.getPositions());
     return true;
   }
 }

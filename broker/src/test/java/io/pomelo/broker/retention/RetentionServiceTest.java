@@ -11,11 +11,15 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
+import io.pomelo.protocol.inspection.ChangeProgressRequest;
+import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.BacklogPolicy;
+import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.metadata.TransactionOrder;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -135,6 +139,89 @@ class RetentionServiceTest {
     fixture.runUntilIdle();
 
     assertThat(fixture.readBodies("orders")).containsExactly("old");
+  }
+
+  @Test
+  void changesToOtherTopicsDuringAScanDoNotCancelItsExpiry() {
+    TopicMetadata clicks = fixture.createTopic("clicks", 1);
+    TopicMetadata views = fixture.createTopic("views", 1);
+    producer.send(
+        TestMessage.of(orders, "a", "order"),
+        TestMessage.of(clicks, "a", "click"),
+        TestMessage.of(views, "a", "view"));
+    fixture.clock.advanceMs(2 * RETENTION_MS);
+    ClusterMetadata metadata = fixture.getBroker().getMetadata();
+    fixture
+        .getBroker()
+        .proposeMetadataUpdate(
+            metadata
+                .alterTopic("views", new TopicConfig(3 * RETENTION_MS, TransactionOrder.PREPARE))
+                .getUpdateSince(metadata.getVersion()));
+    fixture.sendRequest(
+        new RecordingConnection(),
+        FrameType.JOIN_GROUP,
+        new TestSubscription(fixture, clicks, "stock").newJoinRequest());
+
+    fixture.runUntilIdle();
+
+    assertThat(fixture.readBodies("orders")).isEmpty();
+    assertThat(fixture.readBodies("clicks")).containsExactly("click");
+    assertThat(fixture.readBodies("views")).containsExactly("view");
+  }
+
+  @Test
+  void deadLettersAreRetainedUntilTheyAreResolved() {
+    TopicMetadata letters = fixture.createTopic("%DLQ%stock", 1);
+    List.of("0", "1", "2").forEach(body -> producer.send(TestMessage.of(letters, "a", body)));
+    advanceAndReclaim(2 * RETENTION_MS);
+    new TestSubscription(fixture, letters, "reader").acknowledgeUpTo(3);
+    advanceAndReclaim(2 * RETENTION_MS);
+    assertThat(fixture.readBodies(letters.name())).containsExactly("0", "1", "2");
+    assertThat(fixture.getBroker().getConsumers().countUnresolvedDeadLetters())
+        .containsExactly(Map.entry("stock", 3L));
+
+    new TestSubscription(fixture, letters, SubscriptionId.RESOLVING_GROUP).acknowledgeUpTo(2);
+    advanceAndReclaim(0);
+
+    assertThat(fixture.readBodies(letters.name())).containsExactly("2");
+    assertThat(fixture.getBroker().getConsumers().countUnresolvedDeadLetters())
+        .containsExactly(Map.entry("stock", 1L));
+  }
+
+  @Test
+  void droppedDeadLettersDoNotCountAsUnresolved() {
+    TopicMetadata letters =
+        fixture.createTopic(
+            "%DLQ%stock", 1, TopicConfig.DEFAULT.withBacklogQuota(0, BacklogPolicy.DROP));
+    producer.send(TestMessage.of(letters, "a", LARGE_BODY));
+    advanceAndReclaim(RETENTION_MS / 2);
+    producer.send(TestMessage.of(letters, "a", "recent"));
+    advanceAndReclaim(RETENTION_MS / 2);
+    fixture.advanceMs(6000);
+
+    assertThat(fixture.readBodies(letters.name())).containsExactly("recent");
+    assertThat(fixture.getBroker().getConsumers().countUnresolvedDeadLetters())
+        .containsExactly(Map.entry("stock", 1L));
+  }
+
+  @Test
+  void redeliveryOfAnExpiredMessageIsRefused() {
+    producer.send(TestMessage.of(orders, "a", "expired"));
+    acknowledgeUpTo("stock", 1);
+    advanceAndReclaim(2 * RETENTION_MS);
+
+    ChangeProgressRequest redelivery =
+        new ChangeProgressRequest(
+            new SubscriptionId("stock", orders.topicId()),
+            false,
+            ChangeProgressRequest.Action.REDELIVER,
+            List.of(new ChangeProgressRequest.QueueOffset(0, 0)));
+
+    assertThat(
+            fixture
+                .executeRequest(new RecordingConnection(), FrameType.CHANGE_PROGRESS, redelivery)
+                .errorCode())
+        .isEqualTo(ErrorCode.MESSAGE_NOT_FOUND);
   }
 
   private void sendOneBudget() {

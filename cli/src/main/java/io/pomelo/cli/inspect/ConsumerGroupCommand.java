@@ -10,6 +10,8 @@ import io.pomelo.client.ConsumerGroupDescription.BlockedKey;
 import io.pomelo.client.ConsumerGroupDescription.QueueLag;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.SubscriptionTotals;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
@@ -156,8 +158,18 @@ public final class ConsumerGroupCommand {
       String consumerGroup,
       List<SubscriptionTotals> subscriptions,
       OutputOption output) {
+    List<SubscriptionTotals> allSubscriptions;
+    try {
+      allSubscriptions = groups.listSubscriptions();
+    } catch (PomeloException e) {
+      if (e.getErrorCode() == ErrorCode.PERMISSION_DENIED) {
+        // The administrator of one group may not list the others.
+        return;
+      }
+      throw e;
+    }
     Set<String> subscribedTopics =
-        groups.listSubscriptions().stream()
+        allSubscriptions.stream()
             .filter(subscription -> !subscription.consumerGroup().equals(consumerGroup))
             .map(SubscriptionTotals::topic)
             .collect(Collectors.toSet());

@@ -59,14 +59,17 @@ public final class DeadLetterCommand {
 
     @Mixin private final QueryOptions query = new QueryOptions();
 
+    ParameterException newUsageException(String message) {
+      return new ParameterException(Objects.requireNonNull(command).commandLine(), message);
+    }
+
     void resolveDeadLetters(
         Resolution resolution, ForceOption force, ClientOptions clientOptions, OutputOption output)
         throws IOException, InterruptedException {
       if (selectsAll
           ? !ids.isEmpty()
           : ids.isEmpty() || !query.toQuery().equals(MessageQuery.ALL)) {
-        throw new ParameterException(
-            Objects.requireNonNull(command).commandLine(),
+        throw newUsageException(
             "give either dead letter ids, or --all and optionally --topic, --key, --from and --to");
       }
       try (PomeloClient client = clientOptions.openClient()) {
@@ -88,7 +91,7 @@ public final class DeadLetterCommand {
               switch (resolution) {
                 case REDELIVER ->
                     "Redeliver %d dead letters to '%s'?".formatted(count, consumerGroup);
-                case REPUBLISH ->
+                case REPUBLISH, REPUBLISH_UNVERIFIED ->
                     "Send %d dead letters to their topics again, for every consumer group?"
                         .formatted(count);
                 case DISCARD -> "Discard %d dead letters of '%s'?".formatted(count, consumerGroup);
@@ -206,7 +209,7 @@ public final class DeadLetterCommand {
   @Command(
       name = "redeliver",
       description =
-          "Deliver the originals of dead letters to the group again. They arrive after later messages of their keys.")
+          "Deliver dead letters to the group again. They arrive after later messages of their keys.")
   void redeliverDeadLetters(
       @Mixin ResolutionOptions options,
       @Option(
@@ -214,12 +217,22 @@ public final class DeadLetterCommand {
               description =
                   "Send new messages to the original topics instead, which every group receives. Use it when the originals have expired.")
           boolean republishes,
+      @Option(
+              names = "--unverified",
+              description =
+                  "With --republish on a secured cluster: trust the topic and content of a dead letter whose original has expired. The group's consumers can forge both.")
+          boolean isUnverified,
       @Mixin ForceOption force,
       @Mixin ClientOptions clientOptions,
       @Mixin OutputOption output)
       throws IOException, InterruptedException {
+    if (isUnverified && !republishes) {
+      throw options.newUsageException("--unverified needs --republish");
+    }
+    Resolution republication =
+        isUnverified ? Resolution.REPUBLISH_UNVERIFIED : Resolution.REPUBLISH;
     options.resolveDeadLetters(
-        republishes ? Resolution.REPUBLISH : Resolution.REDELIVER, force, clientOptions, output);
+        republishes ? republication : Resolution.REDELIVER, force, clientOptions, output);
   }
 
   @Command(name = "discard", description = "Mark dead letters as resolved without delivering them.")

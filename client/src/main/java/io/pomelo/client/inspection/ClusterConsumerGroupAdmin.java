@@ -29,6 +29,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Reads and changes a subscription in each broker group that holds a part of it. */
 public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
+  private record GroupQueues(int groupId, List<QueueDescription> queues) {}
+
   private final LeaderRequests requests;
   private final ClusterMessageAdmin messages;
 
@@ -49,7 +51,7 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
 
   @Override
   public CompletableFuture<List<SubscriptionTotals>> listSubscriptionsAsync() {
-    return requests.loadView().thenCompose(view -> readTotals(view, ""));
+    return requests.loadView().thenCompose(view -> readTotals(view, view.listAllGroupIds(), ""));
   }
 
   @Override
@@ -88,33 +90,46 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
         .thenCompose(
             view -> {
               TopicMetadata topic = view.getMetadata().getTopic(topicName);
-              return LeaderRequests.flatMapEach(
-                      ClusterView.listGroupIds(topic),
-                      groupId ->
-                          requests
-                              .describeQueues(groupId, topic, consumerGroup)
-                              .thenCompose(
-                                  queues ->
-                                      LeaderRequests.mapEach(
-                                          queues.stream()
-                                              .filter(
-                                                  queue ->
-                                                      queue.watermark()
-                                                          != QueueDescription.NO_SUBSCRIPTION)
-                                              .toList(),
-                                          queue -> planQueue(view, groupId, queue, target))))
+              return describeSubscription(consumerGroup, topic)
+                  .thenCompose(
+                      parts ->
+                          LeaderRequests.flatMapEach(
+                              parts,
+                              part ->
+                                  LeaderRequests.mapEach(
+                                      part.queues(),
+                                      queue -> planQueue(view, part.groupId(), queue, target))))
                   .thenApply(
-                      resets -> {
-                        if (resets.isEmpty()) {
-                          throw newNoSubscriptionException(consumerGroup, topicName);
-                        }
-                        return new ResetPlan(
-                            consumerGroup,
-                            topic,
-                            resets.stream()
-                                .sorted(Comparator.comparingInt(QueueReset::queue))
-                                .toList());
-                      });
+                      resets ->
+                          new ResetPlan(
+                              consumerGroup,
+                              topic,
+                              resets.stream()
+                                  .sorted(Comparator.comparingInt(QueueReset::queue))
+                                  .toList()));
+            });
+  }
+
+  /**
+   * Describes all queues of the topic, also in the broker groups that lack the subscription. Fails
+   * if all lack it.
+   */
+  private CompletableFuture<List<GroupQueues>> describeSubscription(
+      String consumerGroup, TopicMetadata topic) {
+    return LeaderRequests.mapEach(
+            ClusterView.listGroupIds(topic),
+            groupId ->
+                requests
+                    .describeQueues(groupId, topic, consumerGroup)
+                    .thenApply(queues -> new GroupQueues(groupId, queues)))
+        .thenApply(
+            parts -> {
+              if (parts.stream()
+                  .flatMap(part -> part.queues().stream())
+                  .allMatch(queue -> queue.watermark() == QueueDescription.NO_SUBSCRIPTION)) {
+                throw newNoSubscriptionException(consumerGroup, topic.name());
+              }
+              return parts;
             });
   }
 
@@ -134,16 +149,23 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
           .add(Map.entry(queue, reset.newOffset()));
     }
     CompletableFuture<Void> result =
-        requests.loadView().thenAccept(view -> checkSameLayout(view, plan.topic()));
+        requests
+            .loadView()
+            .thenAccept(view -> checkSameLayout(view, plan.topic()))
+            .thenCompose(checked -> describeSubscription(plan.consumerGroup(), plan.topic()))
+            .thenAccept(parts -> {});
     // Predecessors go first, so that the owner of a successor finds them unfinished again.
     for (List<Map.Entry<QueueMetadata, Long>> offsets : offsetsByOpenedVersion.values()) {
       result =
           result.thenCompose(
               previous ->
-                  requests.changeProgress(
-                      new SubscriptionId(plan.consumerGroup(), plan.topic().topicId()),
-                      ChangeProgressRequest.Action.RESET,
-                      offsets));
+                  LeaderRequests.addAdvice(
+                      requests.changeProgress(
+                          new SubscriptionId(plan.consumerGroup(), plan.topic().topicId()),
+                          /* createsSubscription= */ true,
+                          ChangeProgressRequest.Action.RESET,
+                          offsets),
+                      "only some queues may have been reset, so repeat the reset"));
     }
     return result;
   }
@@ -165,19 +187,43 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
 
   @Override
   public CompletableFuture<Void> deleteSubscriptionAsync(String consumerGroup, String topicName) {
-    // The request succeeds without a subscription, so that it can be retried. Planning fails
-    // instead.
-    return planResetAsync(consumerGroup, topicName, ResetTarget.toLatest())
+    return requests
+        .loadView()
         .thenCompose(
-            plan ->
-                LeaderRequests.runForEach(
-                    ClusterView.listGroupIds(plan.topic()),
-                    groupId ->
-                        requests.sendRequest(
-                            groupId,
-                            Call.withEmptyResponse(
-                                FrameType.DELETE_SUBSCRIPTION,
-                                new SubscriptionId(consumerGroup, plan.topic().topicId())))));
+            view -> {
+              TopicMetadata topic = view.getMetadata().getTopic(topicName);
+              Call<?> deletion =
+                  Call.withEmptyResponse(
+                      FrameType.DELETE_SUBSCRIPTION,
+                      new SubscriptionId(consumerGroup, topic.topicId()));
+              return readTotals(view, topic.listGroupIds(), consumerGroup)
+                  .thenAccept(
+                      subscriptions -> checkDeletable(subscriptions, consumerGroup, topicName))
+                  .thenCompose(
+                      checked ->
+                          LeaderRequests.addAdvice(
+                              LeaderRequests.runForEach(
+                                  topic.listGroupIds(),
+                                  groupId -> requests.sendRequest(groupId, deletion)),
+                              "some broker groups may have deleted the subscription, so repeat the deletion"));
+            });
+  }
+
+  /** One broker group must not delete its part while another refuses to. */
+  private static void checkDeletable(
+      List<SubscriptionTotals> subscriptions, String consumerGroup, String topic) {
+    int memberCount =
+        subscriptions.stream()
+            .filter(subscription -> subscription.topic().equals(topic))
+            .findFirst()
+            .orElseThrow(() -> newNoSubscriptionException(consumerGroup, topic))
+            .memberCount();
+    if (memberCount > 0) {
+      throw new PomeloException(
+          ErrorCode.SUBSCRIPTION_CONFLICT,
+          "consumer group '%s' still has %d members; stop them first"
+              .formatted(consumerGroup, memberCount));
+    }
   }
 
   static PomeloException newNoSubscriptionException(String consumerGroup, String topic) {
@@ -204,13 +250,17 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
                 Math.max(
                     queue.startOffset(),
                     Math.min(queue.endOffset(), ((ResetTarget.Offset) target).offset())));
-    return offset.thenApply(newOffset -> new QueueReset(index, queue.watermark(), newOffset));
+    long committedOffset =
+        queue.watermark() == QueueDescription.NO_SUBSCRIPTION
+            ? queue.startOffset()
+            : queue.watermark();
+    return offset.thenApply(newOffset -> new QueueReset(index, committedOffset, newOffset));
   }
 
   private CompletableFuture<List<SubscriptionTotals>> readGroupTotals(
       ClusterView view, String consumerGroup) {
     Limits.checkName("consumer group", consumerGroup);
-    return readTotals(view, consumerGroup)
+    return readTotals(view, view.listAllGroupIds(), consumerGroup)
         .thenApply(
             subscriptions -> {
               if (subscriptions.isEmpty()) {
@@ -222,10 +272,10 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
             });
   }
 
-  private CompletableFuture<List<SubscriptionTotals>> readTotals(
-      ClusterView view, String consumerGroup) {
+  CompletableFuture<List<SubscriptionTotals>> readTotals(
+      ClusterView view, List<Integer> groupIds, String consumerGroup) {
     return LeaderRequests.flatMapEach(
-            view.listAllGroupIds(),
+            groupIds,
             groupId ->
                 requests.readAllPages(
                     groupId,

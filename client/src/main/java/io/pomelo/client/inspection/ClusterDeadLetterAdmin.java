@@ -2,11 +2,13 @@ package io.pomelo.client.inspection;
 
 import io.pomelo.client.DeadLetter;
 import io.pomelo.client.DeadLetterAdmin;
+import io.pomelo.client.DeadLetterAdmin.Resolution;
 import io.pomelo.client.Message;
 import io.pomelo.client.MessageDetails;
 import io.pomelo.client.MessageQuery;
 import io.pomelo.client.Producer;
 import io.pomelo.client.ProducerOptions;
+import io.pomelo.client.SubscriptionTotals;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.consumer.FailureTopics;
 import io.pomelo.client.consumer.MessageOrigin;
@@ -34,7 +36,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,8 +46,16 @@ import org.jspecify.annotations.Nullable;
  * before it acknowledges its input, so an interruption can duplicate a message but not lose one.
  */
 public final class ClusterDeadLetterAdmin implements DeadLetterAdmin {
-  /** Bounds the bodies in memory during republishing. */
-  private static final int REPUBLISH_BATCH_SIZE = 4;
+  /** Bounds the bodies in memory while dead letters are copied. */
+  private static final int COPY_BATCH_SIZE = 4;
+
+  /** Delivers one batch of dead letters. */
+  private interface Delivery {
+    CompletableFuture<?> deliverLetters(Producer producer, List<DeadLetter> letters);
+  }
+
+  /** {@code needsBodies} tells whether {@code delivery} sends copies, which need small batches. */
+  private record Route(boolean needsBodies, Delivery delivery) {}
 
   private final ClusterClient cluster;
   private final LeaderRequests requests;
@@ -106,7 +118,10 @@ public final class ClusterDeadLetterAdmin implements DeadLetterAdmin {
                     .thenCompose(
                         original -> {
                           Message copy = createDeadLetter(consumerGroup, original);
-                          return FailureTopics.createMissingTopic(cluster, copy.getTopic())
+                          return checkProgressAccess(view, consumerGroup, original)
+                              .thenCompose(
+                                  checked ->
+                                      FailureTopics.createMissingTopic(cluster, copy.getTopic()))
                               .thenCompose(
                                   created -> useProducer(producer -> producer.sendAsync(copy)))
                               .thenCompose(
@@ -129,72 +144,218 @@ public final class ClusterDeadLetterAdmin implements DeadLetterAdmin {
   @Override
   public CompletableFuture<Void> resolveDeadLettersAsync(
       String consumerGroup, List<String> deadLetterIds, Resolution resolution) {
-    Iterator<List<String>> batches =
-        LeaderRequests.partitionList(
-                deadLetterIds.stream().distinct().toList(),
-                resolution == Resolution.REPUBLISH
-                    ? REPUBLISH_BATCH_SIZE
-                    : ChangeProgressRequest.MAX_OFFSETS)
-            .iterator();
     return requests
         .loadView()
         .thenCompose(
             view ->
-                useProducer(
-                    producer ->
-                        AsyncLoop.repeatStep(
-                            () ->
-                                batches.hasNext()
-                                    ? resolveBatch(
-                                            view,
-                                            producer,
-                                            consumerGroup,
-                                            batches.next(),
-                                            resolution)
-                                        .thenApply(resolved -> true)
-                                    : CompletableFuture.completedFuture(false))));
+                selectRoute(view, consumerGroup, resolution)
+                    .thenCompose(
+                        route -> {
+                          Iterator<List<String>> batches =
+                              LeaderRequests.partitionList(
+                                      deadLetterIds.stream().distinct().toList(),
+                                      route.needsBodies()
+                                          ? COPY_BATCH_SIZE
+                                          : ChangeProgressRequest.MAX_OFFSETS)
+                                  .iterator();
+                          return useProducer(
+                              producer ->
+                                  AsyncLoop.repeatStep(
+                                      () ->
+                                          batches.hasNext()
+                                              ? resolveBatch(
+                                                      view,
+                                                      producer,
+                                                      consumerGroup,
+                                                      batches.next(),
+                                                      route)
+                                                  .thenApply(resolved -> true)
+                                              : CompletableFuture.completedFuture(false)));
+                        }));
+  }
+
+  private CompletableFuture<Route> selectRoute(
+      ClusterView view, String consumerGroup, Resolution resolution) {
+    if (resolution == Resolution.DISCARD) {
+      return CompletableFuture.completedFuture(
+          new Route(false, (producer, letters) -> CompletableFuture.allOf()));
+    }
+    if (resolution == Resolution.REPUBLISH_UNVERIFIED
+        || (resolution == Resolution.REPUBLISH && !cluster.getRuntime().isSecured())) {
+      return CompletableFuture.completedFuture(
+          new Route(
+              true,
+              (producer, letters) ->
+                  sendMessages(
+                      producer,
+                      letters.stream().map(ClusterDeadLetterAdmin::createRepublishedCopy))));
+    }
+    return new ClusterConsumerGroupAdmin(cluster)
+        .readTotals(view, view.listAllGroupIds(), consumerGroup)
+        .thenApply(
+            subscriptions -> {
+              if (resolution == Resolution.REPUBLISH) {
+                return new Route(
+                    true,
+                    (producer, letters) ->
+                        republishOriginals(view, producer, subscriptions, letters));
+              }
+              return readsRetryTopic(consumerGroup, subscriptions)
+                  ? new Route(
+                      true,
+                      (producer, letters) ->
+                          sendMessages(
+                              producer,
+                              letters.stream()
+                                  .map(letter -> createRetryCopy(consumerGroup, letter))))
+                  : new Route(
+                      false,
+                      (producer, letters) -> redeliverOriginals(view, consumerGroup, letters));
+            });
+  }
+
+  /** A subscription without members is left over if the group's other subscriptions have some. */
+  private static boolean readsRetryTopic(
+      String consumerGroup, List<SubscriptionTotals> subscriptions) {
+    boolean isRunning =
+        subscriptions.stream().anyMatch(subscription -> subscription.memberCount() > 0);
+    return subscriptions.stream()
+        .anyMatch(
+            subscription ->
+                subscription.topic().equals(TopicNames.getRetryTopic(consumerGroup))
+                    && (subscription.memberCount() > 0 || !isRunning));
   }
 
   private CompletableFuture<Void> resolveBatch(
-      ClusterView view,
-      Producer producer,
-      String consumerGroup,
-      List<String> ids,
-      Resolution resolution) {
-    int maxBodyBytes = resolution == Resolution.REPUBLISH ? Limits.MAX_BODY_BYTES : 0;
-    return LeaderRequests.mapEach(ids, id -> messages.readMessage(view, id, maxBodyBytes))
+      ClusterView view, Producer producer, String consumerGroup, List<String> ids, Route route) {
+    return LeaderRequests.mapEach(
+            ids,
+            id -> messages.readMessage(view, id, route.needsBodies() ? Limits.MAX_BODY_BYTES : 0))
         .thenCompose(
             copies -> {
               copies.forEach(copy -> checkDeadLetter(consumerGroup, copy));
               List<DeadLetter> letters =
                   copies.stream().map(ClusterDeadLetterAdmin::toDeadLetter).toList();
-              CompletableFuture<?> delivered =
-                  switch (resolution) {
-                    case REDELIVER ->
-                        LeaderRequests.mapEach(
-                                letters,
-                                letter -> messages.readMessage(view, letter.originalMessageId(), 0))
-                            .thenCompose(
-                                originals ->
-                                    changeProgress(
-                                        view, consumerGroup, Action.REDELIVER, originals));
-                    case REPUBLISH ->
-                        CompletableFuture.allOf(
-                            letters.stream()
-                                .map(
-                                    letter ->
-                                        producer.sendAsync(
-                                            copyMessage(
-                                                letter.copy(),
-                                                letter.topic(),
-                                                MessageOrigin.removeOriginProperties(
-                                                    letter.copy().properties()))))
-                                .toArray(CompletableFuture<?>[]::new));
-                    case DISCARD -> CompletableFuture.completedFuture(true);
-                  };
-              return delivered.thenCompose(
-                  result -> changeProgress(view, RESOLVING_GROUP, Action.ACKNOWLEDGE, copies));
+              return checkProgressAccess(view, RESOLVING_GROUP, copies.get(0))
+                  .thenCompose(checked -> route.delivery().deliverLetters(producer, letters))
+                  .thenCompose(
+                      delivered ->
+                          changeProgress(view, RESOLVING_GROUP, Action.ACKNOWLEDGE, copies));
             });
+  }
+
+  /** An original can expire until it is unacknowledged, so it is looked up again afterward. */
+  private CompletableFuture<?> redeliverOriginals(
+      ClusterView view, String consumerGroup, List<DeadLetter> letters) {
+    Supplier<CompletableFuture<List<MessageDetails>>> lookup =
+        () ->
+            LeaderRequests.mapEach(
+                letters,
+                letter -> messages.readMessage(view, checkOrigin(letter).originalMessageId(), 0));
+    return LeaderRequests.addAdvice(
+        lookup
+            .get()
+            .thenCompose(
+                originals -> changeProgress(view, consumerGroup, Action.REDELIVER, originals))
+            .thenCompose(changed -> lookup.get()),
+        "the dead letter is still listed, and can be republished");
+  }
+
+  /**
+   * Sends the original, because a consumer could use a forged dead letter to write with the
+   * operator's permissions.
+   */
+  private CompletableFuture<?> republishOriginals(
+      ClusterView view,
+      Producer producer,
+      List<SubscriptionTotals> subscriptions,
+      List<DeadLetter> letters) {
+    CompletableFuture<List<MessageDetails>> verified =
+        LeaderRequests.mapEach(
+            letters,
+            letter ->
+                messages
+                    .readMessage(
+                        view, checkOrigin(letter).originalMessageId(), Limits.MAX_BODY_BYTES)
+                    .thenApply(
+                        original -> {
+                          checkVisible(original);
+                          if (!original.topic().equals(letter.topic())
+                              || subscriptions.stream()
+                                  .noneMatch(
+                                      subscription ->
+                                          subscription.topic().equals(original.topic()))) {
+                            throw new PomeloException(
+                                ErrorCode.INVALID_ARGUMENT,
+                                "dead letter %s names topic '%s', but its consumer group does not receive message %s from there"
+                                    .formatted(
+                                        letter.copy().messageId(),
+                                        letter.topic(),
+                                        original.messageId()));
+                          }
+                          return original;
+                        }));
+    return LeaderRequests.addAdvice(
+            verified,
+            "consumers can forge dead letters, so check this one before republishing it with --unverified")
+        .thenCompose(
+            originals ->
+                sendMessages(
+                    producer,
+                    originals.stream()
+                        .map(
+                            original ->
+                                copyMessage(original, original.topic(), original.properties()))));
+  }
+
+  private static CompletableFuture<?> sendMessages(Producer producer, Stream<Message> copies) {
+    // None is sent if one cannot be built.
+    return CompletableFuture.allOf(
+        copies.toList().stream().map(producer::sendAsync).toArray(CompletableFuture<?>[]::new));
+  }
+
+  private static Message createRepublishedCopy(DeadLetter letter) {
+    return copyMessage(
+        letter.copy(),
+        checkOrigin(letter).topic(),
+        MessageOrigin.removeOriginProperties(letter.copy().properties()));
+  }
+
+  /** The handler sees the original's topic and id, and has all its attempts again. */
+  private static Message createRetryCopy(String consumerGroup, DeadLetter letter) {
+    Map<String, String> properties = letter.copy().properties();
+    MessageOrigin origin = MessageOrigin.fromProperties(properties);
+    return copyMessage(
+        letter.copy(),
+        TopicNames.getRetryTopic(consumerGroup),
+        origin == null
+            ? properties
+            : new MessageOrigin(
+                    origin.topic(),
+                    origin.messageId(),
+                    origin.createdAtMs(),
+                    origin.deliverAtMs(),
+                    0,
+                    "")
+                .addToProperties(properties));
+  }
+
+  private static DeadLetter checkOrigin(DeadLetter letter) {
+    if (letter.topic().isEmpty()) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT,
+          "dead letter " + letter.copy().messageId() + " does not name its original");
+    }
+    return letter;
+  }
+
+  /** Keeps an operation that would be refused at its last step from taking its first. */
+  private CompletableFuture<?> checkProgressAccess(
+      ClusterView view, String consumerGroup, MessageDetails target) {
+    TopicMetadata topic = view.getMetadata().getTopic(target.topic());
+    return requests.checkProgressAccess(
+        ClusterView.getQueueByIndex(topic.listQueues(), target.queue()).groupId(),
+        new SubscriptionId(consumerGroup, topic.topicId()));
   }
 
   private CompletableFuture<Void> changeProgress(

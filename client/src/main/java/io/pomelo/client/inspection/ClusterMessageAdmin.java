@@ -129,10 +129,11 @@ public final class ClusterMessageAdmin implements MessageAdmin {
     if (queue.startOffset() == queue.endOffset()) {
       return CompletableFuture.completedFuture(queue.endOffset());
     }
-    MessageFilter filter =
-        new MessageFilter(
-            MessageFilter.ANY, KeyHash.NO_KEY, MessageFilter.ANY, timeMs, Long.MAX_VALUE);
-    return createReader(view, groupId, Source.QUEUE, queue.queueId(), filter, 0)
+    return new SourceReader(
+            requests,
+            view,
+            groupId,
+            FindMessagesRequest.ofFirstMessageSince(queue.queueId(), timeMs))
         .readFirstMessage()
         .thenApply(first -> first.map(MessageDetails::offset).orElse(queue.endOffset()));
   }

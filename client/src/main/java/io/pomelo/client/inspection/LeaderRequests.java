@@ -6,6 +6,7 @@ import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.DescribeQueuesRequest;
 import io.pomelo.protocol.consumer.DescribeQueuesResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
@@ -88,14 +90,41 @@ public final class LeaderRequests {
   /** Applies {@code action} at the given offsets, in as many requests as their number needs. */
   public CompletableFuture<Void> changeProgress(
       SubscriptionId subscription, Action action, List<Map.Entry<QueueMetadata, Long>> offsets) {
+    return changeProgress(
+        subscription,
+        subscription.consumerGroup().equals(DeadLetterAdmin.RESOLVING_GROUP),
+        action,
+        offsets);
+  }
+
+  /**
+   * Fails as a change of the subscription in broker group {@code groupId} would, and moves no
+   * offset.
+   */
+  CompletableFuture<?> checkProgressAccess(int groupId, SubscriptionId subscription) {
+    return sendRequest(
+        groupId,
+        Call.withEmptyResponse(
+            FrameType.CHANGE_PROGRESS,
+            new ChangeProgressRequest(
+                subscription,
+                subscription.consumerGroup().equals(DeadLetterAdmin.RESOLVING_GROUP),
+                Action.ACKNOWLEDGE,
+                List.of())));
+  }
+
+  CompletableFuture<Void> changeProgress(
+      SubscriptionId subscription,
+      boolean createsSubscription,
+      Action action,
+      List<Map.Entry<QueueMetadata, Long>> offsets) {
     Map<Integer, List<QueueOffset>> offsetsByGroupId = new TreeMap<>();
     offsets.forEach(
         entry ->
             offsetsByGroupId
                 .computeIfAbsent(entry.getKey().groupId(), groupId -> new ArrayList<>())
                 .add(new QueueOffset(entry.getKey().queueId(), entry.getValue())));
-    boolean createsSubscription =
-        subscription.consumerGroup().equals(DeadLetterAdmin.RESOLVING_GROUP);
+
     return runForEach(
         List.copyOf(offsetsByGroupId.entrySet()),
         group ->
@@ -108,6 +137,25 @@ public final class LeaderRequests {
                             FrameType.CHANGE_PROGRESS,
                             new ChangeProgressRequest(
                                 subscription, createsSubscription, action, part)))));
+  }
+
+  /**
+   * Returns {@code future}, with {@code advice} appended to the message of a {@link
+   * PomeloException}.
+   */
+  static <T> CompletableFuture<T> addAdvice(CompletableFuture<T> future, String advice) {
+    return future.exceptionallyCompose(
+        failure ->
+            CompletableFuture.failedFuture(
+                unwrapFailure(failure) instanceof PomeloException e
+                    ? new PomeloException(e.getErrorCode(), e.getMessage() + "; " + advice, e)
+                    : failure));
+  }
+
+  static Throwable unwrapFailure(Throwable failure) {
+    return failure instanceof CompletionException && failure.getCause() != null
+        ? failure.getCause()
+        : failure;
   }
 
   public static <T> List<List<T>> partitionList(List<T> elements, int partSize) {

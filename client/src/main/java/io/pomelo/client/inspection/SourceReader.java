@@ -41,14 +41,7 @@ final class SourceReader {
             requests,
             groupId,
             FrameType.FIND_MESSAGES,
-            cursor ->
-                new FindMessagesRequest(
-                    template.source(),
-                    template.queueId(),
-                    template.filter(),
-                    cursor,
-                    pageSize,
-                    template.maxBodyBytes()),
+            cursor -> template.withPage(cursor, pageSize),
             FoundMessage::decode);
   }
 

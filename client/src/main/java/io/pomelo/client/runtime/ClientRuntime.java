@@ -43,6 +43,11 @@ public interface ClientRuntime extends Executor {
     throw new UnsupportedOperationException(getClass().getSimpleName() + " does not support TLS");
   }
 
+  /** Returns whether {@link #enableSecurity} was called. */
+  default boolean isSecured() {
+    return false;
+  }
+
   /** Closes all connections and stops the threads, without waiting. */
   void close();
 }

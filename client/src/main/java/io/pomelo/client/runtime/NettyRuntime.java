@@ -142,6 +142,11 @@ public final class NettyRuntime implements ClientRuntime {
   }
 
   @Override
+  public boolean isSecured() {
+    return security != null;
+  }
+
+  @Override
   public Connection connect(ServerAddress address, Connection.Listener listener) {
     NettyConnection connection =
         new NettyConnection(

@@ -2,6 +2,7 @@ package io.pomelo.protocol.inspection;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.Wire;
 
 /**
@@ -10,9 +11,17 @@ import io.pomelo.protocol.Wire;
  * @param queueId the queue to search if {@code source} is QUEUE; otherwise ignored
  * @param maxCount the page size; the broker may use less
  * @param maxBodyBytes longer bodies are truncated
+ * @param includesLateMessages whether a QUEUE search also returns the messages whose time is before
+ *     the filter's range, but which became visible since its start
  */
 public record FindMessagesRequest(
-    Source source, int queueId, MessageFilter filter, Cursor cursor, int maxCount, int maxBodyBytes)
+    Source source,
+    int queueId,
+    MessageFilter filter,
+    Cursor cursor,
+    int maxCount,
+    int maxBodyBytes,
+    boolean includesLateMessages)
     implements Encodable {
   /** Where a message is referenced. It moves through the sources in this order only. */
   public enum Source {
@@ -24,6 +33,36 @@ public record FindMessagesRequest(
     QUEUE
   }
 
+  public FindMessagesRequest(
+      Source source,
+      int queueId,
+      MessageFilter filter,
+      Cursor cursor,
+      int maxCount,
+      int maxBodyBytes) {
+    this(
+        source, queueId, filter, cursor, maxCount, maxBodyBytes, /* includesLateMessages= */ false);
+  }
+
+  /** Asks for the first message that a consumer must read to miss none since {@code timeMs}. */
+  public static FindMessagesRequest ofFirstMessageSince(int queueId, long timeMs) {
+    return new FindMessagesRequest(
+        Source.QUEUE,
+        queueId,
+        new MessageFilter(
+            MessageFilter.ANY, KeyHash.NO_KEY, MessageFilter.ANY, timeMs, Long.MAX_VALUE),
+        Cursor.START,
+        1,
+        0,
+        /* includesLateMessages= */ true);
+  }
+
+  /** Returns this search for another page. */
+  public FindMessagesRequest withPage(Cursor start, int pageSize) {
+    return new FindMessagesRequest(
+        source, queueId, filter, start, pageSize, maxBodyBytes, includesLateMessages);
+  }
+
   public static FindMessagesRequest decode(ByteBuf buffer) {
     return new FindMessagesRequest(
         EnumCodec.readConstant(buffer, Source.class),
@@ -31,7 +70,8 @@ public record FindMessagesRequest(
         MessageFilter.decode(buffer),
         Cursor.decode(buffer),
         Wire.readVarInt(buffer),
-        Wire.readVarInt(buffer));
+        Wire.readVarInt(buffer),
+        buffer.isReadable() && buffer.readBoolean());
   }
 
   @Override
@@ -42,5 +82,8 @@ public record FindMessagesRequest(
     cursor.encode(target);
     Wire.writeVarInt(target, maxCount);
     Wire.writeVarInt(target, maxBodyBytes);
+    if (includesLateMessages) {
+      target.writeBoolean(true);
+    }
   }
 }

@@ -11,6 +11,9 @@ import io.pomelo.protocol.Wire;
  * members.
  */
 public record SubscriptionId(String consumerGroup, int topicId) implements Encodable {
+  /** The consumer group whose acknowledgements mark dead letters as resolved. */
+  public static final String RESOLVING_GROUP = "%OPERATOR%";
+
   public SubscriptionId {
     Limits.checkName("consumer group", consumerGroup);
   }

@@ -23,6 +23,10 @@ public final class TopicNames {
     return retryTopic.substring(RETRY_PREFIX.length());
   }
 
+  public static boolean isDeadLetterTopic(String name) {
+    return name.startsWith(DEAD_LETTER_PREFIX);
+  }
+
   public static String getDeadLetterTopic(String consumerGroup) {
     return DEAD_LETTER_PREFIX + consumerGroup;
   }

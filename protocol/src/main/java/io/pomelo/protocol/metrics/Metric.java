@@ -37,7 +37,9 @@ public enum Metric {
       Type.COUNTER, "Timers that have come due while the node led, cancelled ones included."),
   TIMER_LATENESS_SECONDS(Type.GAUGE, "How long the earliest pending timer has been due, or 0."),
   DISK_USED_BYTES(Type.GAUGE, "Size of the broker replica's files."),
-  DISK_CAPACITY_BYTES(Type.GAUGE, "The disk budget, or less if the device has less space.");
+  DISK_CAPACITY_BYTES(Type.GAUGE, "The disk budget, or less if the device has less space."),
+  UNRESOLVED_DEAD_LETTERS(
+      Type.GAUGE, "Dead letters that were neither redelivered nor discarded.", "consumer_group");
 
   /** The Prometheus type. */
   public enum Type {

@@ -61,6 +61,7 @@ final class PrometheusExporter {
     List<MetricSample> samples = new ArrayList<>(health.metrics());
     collectHealthMetrics(health, samples);
     collectConsumerMetrics(samples);
+    collectDeadLetterMetrics(samples);
     NodeDescriptor node = health.status().node();
     Labels nodeLabels =
         Labels.of(
@@ -109,6 +110,17 @@ final class PrometheusExporter {
       samples.add(
           new MetricSample(Metric.CONSUMER_BLOCKED_KEYS, name, (double) group.blockedKeyCount()));
       samples.add(new MetricSample(Metric.CONSUMER_MEMBERS, name, group.memberCount()));
+    }
+  }
+
+  private void collectDeadLetterMetrics(List<MetricSample> samples) throws IOException {
+    List<ConsumerGroupTotals> parts =
+        inspector.countUnresolvedDeadLetters().entrySet().stream()
+            .map(count -> new ConsumerGroupTotals(count.getKey(), 0, count.getValue(), 0))
+            .toList();
+    for (ConsumerGroupTotals group : ConsumerGroupTotals.mergeByName(parts, MAX_CONSUMER_GROUPS)) {
+      samples.add(
+          new MetricSample(Metric.UNRESOLVED_DEAD_LETTERS, group.name(), (double) group.lag()));
     }
   }
 

@@ -18,7 +18,12 @@ import io.pomelo.client.ResetTarget;
 import io.pomelo.client.SendRefusedException;
 import io.pomelo.client.SubscriptionTotals;
 import io.pomelo.client.TopicSettings;
+import io.pomelo.client.Transaction;
+import io.pomelo.client.TransactionProducer;
+import io.pomelo.client.TransactionState;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -187,6 +192,86 @@ class SubscriptionScenarioTest {
     assertThatThrownBy(() -> resetSubscription(ResetTarget.toLatest()))
         .hasMessageContaining("has no subscription");
     scenario.checkPromises();
+  }
+
+  @Test
+  void resetToATimeReplaysWhatBecameVisibleSinceThen() {
+    RecordingConsumer consumer = topic.startConsumer();
+    TransactionProducer producer =
+        topic.sender.newTransactionProducer(_ -> TransactionState.UNKNOWN);
+    scenario.awaitResult(
+        scenario
+            .awaitResult(producer.prepareAsync(topic.buildMessage("early-commit").build()))
+            .commitAsync());
+    topic.sendBodies(listBodies(0, 500));
+    Transaction transaction =
+        scenario.awaitResult(producer.prepareAsync(topic.buildMessage("late-commit").build()));
+    topic.sendBodies(List.of("successor"));
+    scenario.runForMs(2000);
+    long resetMs = scenario.kernel.getWallTimeMs();
+    scenario.awaitResult(transaction.commitAsync());
+
+    topic.sendMessages(
+        topic.listKeys().stream()
+            .map(
+                key ->
+                    topic
+                        .buildMessage("overdue")
+                        .key(key)
+                        .deliverAt(Instant.ofEpochMilli(resetMs - 60_000))
+                        .build())
+            .toList());
+    consumer.awaitBodies(505).clear();
+
+    resetSubscription(new ResetTarget.Time(resetMs));
+    scenario.runForMs(2000);
+
+    assertThat(consumer.getBodies())
+        .containsExactlyInAnyOrder("late-commit", "successor", "overdue", "overdue");
+  }
+
+  @Test
+  void redeliveryThatTheNewTagsWouldSkipKeepsTheDeadLetter() {
+    List<String> ids = changeTagsAfterDeadLetter(builder -> builder);
+
+    assertThatThrownBy(() -> resolveDeadLetters(ids, Resolution.REDELIVER))
+        .hasMessageContaining("now reads only tags [new]");
+    assertThat(listDeadLetters()).hasSize(1);
+  }
+
+  @Test
+  void unorderedGroupGetsItsDeadLetterWhateverItsTagsAndTheOriginalsAge() {
+    List<String> ids = changeTagsAfterDeadLetter(ConsumerBuilder::unordered);
+    expireOriginals();
+
+    resolveDeadLetters(ids, Resolution.REDELIVER);
+
+    assertThat(handledBodies).containsExactly("invalid");
+    assertThat(listDeadLetters()).isEmpty();
+  }
+
+  /** Returns the id of the dead letter. */
+  private List<String> changeTagsAfterDeadLetter(
+      Function<ConsumerBuilder, ConsumerBuilder> ordering) {
+    Consumer consumer = startConsumer(builder -> ordering.apply(builder).deadLetterAfter(1));
+    topic.sendMessages(List.of(topic.buildMessage("invalid").tag("old").build()));
+    scenario.runForMs(2000);
+    scenario.awaitResult(consumer.closeAsync());
+    scenario.awaitResult(
+        ordering
+            .apply(topic.sender.client.newConsumer(NAME).topic(NAME, "new"))
+            .startAsync(message -> handledBodies.add(message.getBodyAsString())));
+    return listDeadLetters().stream().map(letter -> letter.copy().messageId()).toList();
+  }
+
+  private void expireOriginals() {
+    scenario.awaitResult(
+        topic
+            .sender
+            .client
+            .newAdminClient()
+            .alterTopicAsync(NAME, TopicSettings.NONE.withRetention(Duration.ofSeconds(1))));
+    scenario.runForMs(12_000);
   }
 
   private Consumer startConsumer(Function<ConsumerBuilder, ConsumerBuilder> configuration) {

@@ -8,7 +8,9 @@ import io.pomelo.protocol.Wire;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.LongFunction;
 
 /**
@@ -17,6 +19,7 @@ import java.util.function.LongFunction;
  */
 final class GroupCheckpoint {
   private static final String SECTION_NAME = "consumer-groups";
+  private static final String VERSIONS_SECTION_NAME = "subscription-versions";
   private static final int FORMAT_VERSION = 1;
 
   private GroupCheckpoint() {}
@@ -44,6 +47,17 @@ final class GroupCheckpoint {
         });
   }
 
+  static void captureTopicVersions(GroupDirectory directory, CheckpointBuilder builder) {
+    Map<Integer, Long> versions = new TreeMap<>(directory.getVersionsByTopicId());
+    builder.addSnapshotSection(
+        VERSIONS_SECTION_NAME,
+        target ->
+            Wire.writeList(
+                target,
+                versions.entrySet(),
+                (buffer, entry) -> buffer.writeInt(entry.getKey()).writeLong(entry.getValue())));
+  }
+
   /** Restores the directory; {@code queueTable} must come from the same checkpoint. */
   static GroupDirectory restoreDirectory(
       Checkpoint checkpoint, QueueTable queueTable, int brokerGroupId) {
@@ -67,6 +81,12 @@ final class GroupCheckpoint {
     }
     directory.setLastLockPosition(section.readLong());
     directory.setExpiredLockPosition(section.readLong());
+    ByteBuf versions = checkpoint.getSection(VERSIONS_SECTION_NAME);
+    if (versions != null) {
+      for (int remaining = Wire.readCount(versions); remaining > 0; remaining--) {
+        directory.getVersionsByTopicId().put(versions.readInt(), versions.readLong());
+      }
+    }
     return directory;
   }
 

@@ -21,6 +21,7 @@ import io.pomelo.protocol.inspection.GroupDelivery;
 import io.pomelo.protocol.inspection.ListSubscriptionsRequest;
 import io.pomelo.protocol.inspection.Page;
 import io.pomelo.protocol.inspection.SubscriptionStatus;
+import io.pomelo.protocol.security.Principal;
 import io.pomelo.raft.machine.Proposer;
 import io.pomelo.raft.machine.ReplicatedLog;
 import java.util.List;
@@ -83,8 +84,9 @@ public final class GroupCoordinator {
     new SubscriptionEditor(proposer, state, reports).registerHandlers(dispatcher);
   }
 
-  public List<GroupDelivery> listDeliveries(int queueId, long offset, long position) {
-    return inspector.listDeliveries(queueId, offset, position);
+  public List<GroupDelivery> listDeliveries(
+      int queueId, long offset, long position, Principal principal) {
+    return inspector.listDeliveries(queueId, offset, position, principal);
   }
 
   public Page<SubscriptionStatus> listSubscriptions(Cursor cursor) {

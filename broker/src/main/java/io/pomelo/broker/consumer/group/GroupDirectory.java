@@ -23,6 +23,7 @@ final class GroupDirectory {
   private final NavigableMap<Integer, TopicQueues> topicsById = new TreeMap<>();
   private @Nullable TopicQueues[] topicsByQueueId = new TopicQueues[0];
   private int[] slotsByQueueId = new int[0];
+  private final Map<Integer, Long> versionsByTopicId = new TreeMap<>();
   private int subscriptionCount;
   private int subscribedQueueCount;
   private long lastMembershipId;
@@ -76,8 +77,14 @@ final class GroupDirectory {
     return subscriptionVersion;
   }
 
-  void incrementSubscriptionVersion() {
-    subscriptionVersion++;
+  /** Invalidates the expiry that was computed from the topic's earlier subscriptions. */
+  void incrementSubscriptionVersion(int topicId) {
+    versionsByTopicId.put(topicId, ++subscriptionVersion);
+  }
+
+  /** Returns the mutable map of each topic's last subscription version, since format version V2. */
+  Map<Integer, Long> getVersionsByTopicId() {
+    return versionsByTopicId;
   }
 
   /** Returns the log position of the last command that acquired or renewed queue locks. */

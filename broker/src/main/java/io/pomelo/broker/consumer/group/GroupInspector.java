@@ -15,13 +15,15 @@ import io.pomelo.protocol.inspection.Page;
 import io.pomelo.protocol.inspection.QueueStatus;
 import io.pomelo.protocol.inspection.ReportFailuresRequest;
 import io.pomelo.protocol.inspection.ReportFailuresResponse;
+import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.inspection.SubscriptionPageRequest;
 import io.pomelo.protocol.inspection.SubscriptionStatus;
 import io.pomelo.protocol.inspection.TopicFailures;
+import io.pomelo.protocol.security.Principal;
+import io.pomelo.protocol.security.Privilege;
 import io.pomelo.storage.index.QueueIndexStore;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiFunction;
 
 /** Answers operators' questions about subscriptions, and collects the members' blocked keys. */
 final class GroupInspector {
@@ -34,6 +36,10 @@ final class GroupInspector {
   private static final int SUBSCRIPTION_COST = 16;
   private static final int MAX_PAGE_QUEUES = 1024;
   private static final int MAX_PAGE_MESSAGES = 512;
+
+  private interface Listing {
+    Page<?> readPage(Subscription subscription, int firstIndex, Principal principal);
+  }
 
   private final GroupState state;
   private final GroupDirectory directory;
@@ -54,17 +60,21 @@ final class GroupInspector {
         FrameType.LIST_SUBSCRIPTIONS,
         ListSubscriptionsRequest::decode,
         (request, list) -> request.sendResponse(listSubscriptions(list)));
-    registerListing(dispatcher, FrameType.LIST_QUEUE_PROGRESS, this::listQueues);
+    registerListing(
+        dispatcher,
+        FrameType.LIST_QUEUE_PROGRESS,
+        (subscription, firstSlot, _) -> listQueues(subscription, firstSlot));
     registerListing(dispatcher, FrameType.LIST_MEMBERS, this::listMembers);
   }
 
-  List<GroupDelivery> listDeliveries(int queueId, long offset, long position) {
+  List<GroupDelivery> listDeliveries(int queueId, long offset, long position, Principal principal) {
     TopicQueues topic = directory.findTopicOfQueue(queueId);
     if (topic == null) {
       return List.of();
     }
     int slot = directory.getSlot(queueId);
     return topic.getSubscriptions().stream()
+        .filter(subscription -> isVisible(subscription, principal))
         .limit(FoundMessage.MAX_DELIVERIES)
         .map(
             subscription -> {
@@ -78,8 +88,15 @@ final class GroupInspector {
         .toList();
   }
 
-  private void registerListing(
-      Dispatcher dispatcher, FrameType type, BiFunction<Subscription, Integer, Page<?>> listing) {
+  /** Whoever may read a dead letter may also see whether it is resolved. */
+  private static boolean isVisible(Subscription subscription, Principal principal) {
+    String consumerGroup = subscription.getGroup().getName();
+    return principal.isPermitted(Privilege.MONITOR)
+        || principal.isPermitted(Privilege.CONSUMER_GROUP, consumerGroup)
+        || consumerGroup.equals(SubscriptionId.RESOLVING_GROUP);
+  }
+
+  private void registerListing(Dispatcher dispatcher, FrameType type, Listing listing) {
     dispatcher.registerLeaderHandler(
         type,
         SubscriptionPageRequest::decode,
@@ -88,8 +105,10 @@ final class GroupInspector {
           request.sendResponse(
               subscription == null
                   ? new Page<>(List.of(), null)
-                  : listing.apply(
-                      subscription, Math.clamp(page.cursor().major(), 0, Integer.MAX_VALUE)));
+                  : listing.readPage(
+                      subscription,
+                      Math.clamp(page.cursor().major(), 0, Integer.MAX_VALUE),
+                      request.connection().getPrincipal()));
         });
   }
 
@@ -204,7 +223,13 @@ final class GroupInspector {
     return new Page<>(statuses, null);
   }
 
-  private Page<MemberStatus> listMembers(Subscription subscription, int firstRank) {
+  private Page<MemberStatus> listMembers(
+      Subscription subscription, int firstRank, Principal principal) {
+    int topicId = subscription.getQueues().getTopicId();
+    // Keys and handler errors are content of the topic. Their count is not.
+    boolean showsMessages =
+        principal.isPermitted(Privilege.MONITOR)
+            || principal.isPermitted(Privilege.CONSUME, state.getTopicName(topicId));
     List<MemberStatus> statuses = new ArrayList<>();
     int messageCount = 0;
     for (int rank = firstRank; rank < subscription.getMembers().size(); rank++) {
@@ -212,7 +237,10 @@ final class GroupInspector {
         return new Page<>(statuses, new Cursor(rank, 0));
       }
       Member member = subscription.getMembers().get(rank);
-      TopicFailures failures = reports.getFailures(member, subscription.getQueues().getTopicId());
+      TopicFailures failures = reports.getFailures(member, topicId);
+      if (!showsMessages) {
+        failures = new TopicFailures(topicId, failures.blockedKeyCount(), List.of());
+      }
       statuses.add(
           new MemberStatus(
               member.getMemberId(), leases.getAddress(member.getMembershipId()), failures));

@@ -1,8 +1,10 @@
 package io.pomelo.broker.consumer.group;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.CommitProgressRequest;
 import io.pomelo.protocol.consumer.CommitProgressResponse;
@@ -16,6 +18,7 @@ import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.protocol.security.Privilege;
+import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.index.QueueIndexStore;
@@ -26,6 +29,8 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.agrona.collections.IntArrayList;
@@ -36,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupState {
 
+  private final ReplicatedLog log;
   private final QueueTable queueTable;
   private final QueueIndexStore indexStore;
   private final GroupDirectory directory;
@@ -43,7 +49,9 @@ public final class GroupState {
   private final QueueAssigner assigner = new QueueAssigner();
   private final List<AssignmentListener> listeners = new ArrayList<>();
 
-  public GroupState(int brokerGroupId, Checkpoint checkpoint, QueueTable queueTable) {
+  public GroupState(BrokerContext context, Checkpoint checkpoint, QueueTable queueTable) {
+    int brokerGroupId = context.groupId();
+    log = context.log();
 
     this.queueTable = queueTable;
     indexStore = queueTable.getIndexStore();
@@ -62,6 +70,22 @@ public final class GroupState {
 
   public void captureCheckpoint(CheckpointBuilder builder) {
     GroupCheckpoint.captureDirectory(directory, builder);
+    if (log.getFormatVersion() >= FormatVersion.V2) {
+      GroupCheckpoint.captureTopicVersions(directory, builder);
+    }
+  }
+
+  public void onFormatVersionRaised() {
+    // A replica that has restarted lacks the earlier versions.
+    directory.getVersionsByTopicId().clear();
+  }
+
+  /** Returns the topics whose subscriptions have changed since {@code subscriptionVersion}. */
+  public List<Integer> listChangedTopicIds(long subscriptionVersion) {
+    return directory.getVersionsByTopicId().entrySet().stream()
+        .filter(entry -> entry.getValue() > subscriptionVersion)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   public long getSubscriptionVersion() {
@@ -155,6 +179,7 @@ public final class GroupState {
   }
 
   public void deleteTopic(int topicId) {
+    directory.getVersionsByTopicId().remove(topicId);
     for (Subscription subscription : directory.removeTopic(topicId)) {
       for (int slot = 0; slot < subscription.getQueues().getSlotCount(); slot++) {
         endGrant(subscription, slot);
@@ -193,6 +218,11 @@ public final class GroupState {
       directory.removeTopic(metadata.topicId());
     }
     publishChanges();
+  }
+
+  /** Returns the name of a topic that has a subscription. */
+  String getTopicName(int topicId) {
+    return Objects.requireNonNull(queueTable.findTopicById(topicId)).name();
   }
 
   long getMetadataVersion() {
@@ -247,6 +277,10 @@ public final class GroupState {
 
   GroupDirectory getDirectory() {
     return directory;
+  }
+
+  QueueTable getQueueTable() {
+    return queueTable;
   }
 
   QueueIndexStore getIndexStore() {
@@ -368,7 +402,7 @@ public final class GroupState {
         new Subscription(
             group, queues, new ProgressTable(watermarks), new OwnershipTable(watermarks.length));
     directory.addSubscription(subscription);
-    directory.incrementSubscriptionVersion();
+    directory.incrementSubscriptionVersion(topicId);
     return subscription;
   }
 

@@ -183,7 +183,7 @@ public final class SelfAssignmentService {
       subscription.getSelfAssignment().markStarted(queueId);
       if (commit.allowsRewind() && commit.offset() < watermark) {
         subscription.setProgress(slot, new QueueProgress(commit.offset(), List.of()));
-        directory.incrementSubscriptionVersion();
+        directory.incrementSubscriptionVersion(subscription.getQueues().getTopicId());
       } else {
         subscription.mergeProgress(slot, commit.offset(), List.of());
       }

@@ -52,6 +52,25 @@ final class SubscriptionEditor {
   }
 
   private void handleChange(Request request, ChangeProgressRequest change) {
+    if (!proposer.checkLeadership(request)) {
+      return;
+    }
+    Subscription subscription = directory.findSubscription(change.subscription());
+    if (change.action() != Action.REDELIVER || subscription == null) {
+      proposeChange(request, change);
+      return;
+    }
+    change.offsets().forEach(target -> checkOffset(subscription, change.action(), target));
+    new RedeliveryCheck(
+            state.getQueueTable(),
+            request,
+            subscription,
+            change.offsets(),
+            () -> proposeChange(request, change))
+        .checkRemainingOffsets();
+  }
+
+  private void proposeChange(Request request, ChangeProgressRequest change) {
     // An owner that reports the message as blocking learns of its acknowledgement from the next
     // response. That avoids the duplicates of other keys that a new grant causes.
     boolean renewsGrants =
@@ -105,7 +124,7 @@ final class SubscriptionEditor {
         .forEach(target -> subscription.getSelfAssignment().markReset(target.queueId()));
     if (change.action() != Action.ACKNOWLEDGE) {
       // An expiry that was computed from the earlier watermarks must not take effect.
-      directory.incrementSubscriptionVersion();
+      directory.incrementSubscriptionVersion(change.subscription().topicId());
     }
     if (renewsGrants) {
       state.renewGrants(subscription, progressBySlot.keySet());
@@ -183,7 +202,7 @@ final class SubscriptionEditor {
     }
     if (subscription != null) {
       directory.removeSubscription(subscription);
-      directory.incrementSubscriptionVersion();
+      directory.incrementSubscriptionVersion(id.topicId());
     }
     command.sendResponse(Encodable.EMPTY);
     return true;
