@@ -12,7 +12,7 @@ import java.io.UncheckedIOException;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Feeds committed, locally durable entries to the state machine, from memory or else from disk. */
+/** Feeds committed entries to the state machine, from memory or else from disk. */
 final class Applier implements ReadCallback {
   private static final int BETWEEN_ENTRIES = -1;
   private static final long READ_RETRY_INTERVAL_MS = 50;
@@ -58,7 +58,7 @@ final class Applier implements ReadCallback {
 
   /** Applies about {@link #SLICE_BYTES}, and asks for another poll if more is ready. */
   void applyEntries() {
-    long lagBytes = node.getDurableCommitPosition() - applied.endPosition();
+    long lagBytes = node.getApplicablePosition() - applied.endPosition();
     remainingSliceBytes =
         Math.min(Math.clamp(lagBytes / 4, SLICE_BYTES, MAX_SLICE_BYTES), node.options.batchBytes());
     while (true) {
@@ -82,7 +82,7 @@ final class Applier implements ReadCallback {
   }
 
   private @Nullable ByteBuf fetchEntries() {
-    long readyPosition = node.getDurableCommitPosition();
+    long readyPosition = node.getApplicablePosition();
     if (entries == null && !isReading && applied.endPosition() < readyPosition) {
       validEndPosition = readyPosition;
       entries = node.log.getCachedEntries(applied.endPosition(), node.options.batchBytes());

@@ -5,6 +5,7 @@ import io.pomelo.storage.checkpoint.CheckpointFile;
 import io.pomelo.storage.checkpoint.CheckpointStore;
 import io.pomelo.storage.log.LogPoint;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Decides when to checkpoint, and deletes the log prefix that the checkpoints make unnecessary. */
 final class Checkpointer {
@@ -35,6 +36,11 @@ final class Checkpointer {
   private boolean isRequested;
   private long pinDeadlineMs;
   private long pinnedNumber;
+
+  /** Releases the checkpoint being published, once the log is durable up to its position. */
+  private @Nullable Runnable publicationRelease;
+
+  private long publicationPosition;
 
   Checkpointer(RaftNode node, StateMachine machine, StoredState state) {
     this.node = node;
@@ -129,6 +135,11 @@ final class Checkpointer {
     isRequested = false;
     store.publish(
         builder -> {
+          // Invariant I1: the leader may have applied entries that are not on its own disk yet.
+          publicationPosition = positions.applied().endPosition();
+          if (publicationPosition > node.log.getDurable().endPosition()) {
+            publicationRelease = builder.delayPublication();
+          }
           positions.addTo(builder);
           builder.addFormatVersion(node.getFormatVersion());
           machine.captureCheckpoint(builder);
@@ -141,11 +152,20 @@ final class Checkpointer {
         });
   }
 
+  /** Continues a publication that waits for the log, and deletes the unneeded log prefix. */
+  void poll() {
+    if (publicationRelease != null && node.log.getDurable().endPosition() >= publicationPosition) {
+      publicationRelease.run();
+      publicationRelease = null;
+    }
+    deleteLogPrefix();
+  }
+
   /**
    * A follower that exceeds its allowance needs a snapshot anyway, so nothing is kept for it. Its
    * rebuild then starts with the whole allowance.
    */
-  void deleteLogPrefix() {
+  private void deleteLogPrefix() {
     long position = Math.min(newest.retainedPosition(), newest.previousRetainedPosition());
     long catchUpBytes = position - node.getCatchUpPosition();
     if (catchUpBytes > 0

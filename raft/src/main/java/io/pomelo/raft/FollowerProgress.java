@@ -13,6 +13,7 @@ final class FollowerProgress {
   private final RaftNode node;
   private final Voter voter;
   private final long restoreId;
+  private final DiskLagMonitor diskLag;
 
   /** Everything that an earlier run of the follower can have acknowledged is below this. */
   private final long firstContactPosition;
@@ -37,6 +38,7 @@ final class FollowerProgress {
     restoreId = sender.restoreId();
     isTrusted = restoreId == MessageHeader.NOT_RESTORED;
     response = firstResponse;
+    diskLag = new DiskLagMonitor(node);
     firstContactPosition = node.log.getEndPosition();
     targetPosition = firstContactPosition;
     targetTimeMs = node.getTimeMs();
@@ -129,6 +131,14 @@ final class FollowerProgress {
 
   boolean isReadyToLead() {
     return isVoter() && isCaughtUp() && !response.isUnfitToLead();
+  }
+
+  void measureDiskLag() {
+    diskLag.recordPosition(durablePosition);
+  }
+
+  boolean isSlow() {
+    return diskLag.getSlowTimeMs() >= Timeouts.URGENT_SLOW_DISK_MS;
   }
 
   boolean isUsingDiskReserve() {

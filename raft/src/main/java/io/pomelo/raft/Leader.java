@@ -18,6 +18,7 @@ final class Leader implements RoleState {
   private final CommitLog log;
   private final Quorum quorum;
   private final ClockSkewMonitor clockSkewMonitor;
+  private final DiskLagMonitor diskLag;
   private final VersionNegotiation versionNegotiation;
 
   /** The end of this term's first entry. Earlier entries commit only together with it. */
@@ -36,6 +37,7 @@ final class Leader implements RoleState {
     this.log = node.log;
     quorum = new Quorum(node, verifiedRestoreIds);
     clockSkewMonitor = new ClockSkewMonitor(node);
+    diskLag = new DiskLagMonitor(node);
     versionNegotiation = new VersionNegotiation(node, this);
     openEntry = node.environment.allocator().buffer();
     appendMembershipEntry();
@@ -117,8 +119,9 @@ final class Leader implements RoleState {
 
   @Override
   public void replicateLog() {
-    // Proposals accumulate for exactly as long as the previous write takes.
-    if (!log.isWriting()) {
+    // Proposals accumulate until the previous entry is written here, or committed without this
+    // disk.
+    if (!log.isWriting() || node.getCommitPosition() == log.getEndPosition()) {
       sealOpenEntry();
     }
     quorum.getReplicators().forEach(Replicator::sendRequests);
@@ -129,6 +132,8 @@ final class Leader implements RoleState {
     quorum.completeConfirmations();
     replicateLog();
     node.setCatchUpPosition(quorum.computeCatchUpPosition());
+    diskLag.recordPosition(log.getDurable().endPosition());
+    quorum.measureDiskLag();
     if (node.getTimeMs() >= nextMaintenanceTimeMs) {
       nextMaintenanceTimeMs = node.getTimeMs() + Timeouts.HEARTBEAT_INTERVAL_MS;
       promoteLearners();
@@ -160,7 +165,18 @@ final class Leader implements RoleState {
       transferLeadership(RaftNode.NO_NODE, "it waits for a repair");
     } else if (node.isDiskFull()) {
       transferLeadership(RaftNode.NO_NODE, "its disk is full");
+    } else if (isSlowDiskHandoverDue()
+        && transferLeadership(RaftNode.NO_NODE, "its disk is much slower than its followers'")) {
+      node.setNextHandoverTimeMs(node.getTimeMs() + Timeouts.SLOW_DISK_HANDOVER_INTERVAL_MS);
     }
+  }
+
+  private boolean isSlowDiskHandoverDue() {
+    boolean isApplyWaiting = node.getApplicablePosition() < node.getCommitPosition();
+    return isApplyWaiting
+        ? diskLag.getSlowTimeMs() >= Timeouts.URGENT_SLOW_DISK_MS
+        : diskLag.getSlowTimeMs() >= Timeouts.SLOW_DISK_MS
+            && node.getTimeMs() >= node.getNextHandoverTimeMs();
   }
 
   /**

@@ -106,6 +106,15 @@ final class Quorum {
         node.log.getDurable().endPosition(), FollowerProgress::getDurablePosition);
   }
 
+  void measureDiskLag() {
+    for (Replicator replicator : replicators.values()) {
+      FollowerProgress progress = replicator.getProgress();
+      if (progress != null) {
+        progress.measureDiskLag();
+      }
+    }
+  }
+
   long computeWallTimeMs() {
     return computeMajorityValue(
         node.environment.clock().getWallTimeMs(), FollowerProgress::getWallTimeMs);

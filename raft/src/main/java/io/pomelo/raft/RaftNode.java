@@ -49,6 +49,7 @@ final class RaftNode {
   private long maxReportedPosition = Long.MAX_VALUE;
   private long leaderContactDeadlineNanos;
   private boolean isBlockedByDamage;
+  private long nextHandoverTimeMs;
 
   /** The latest time at which the node knew a leader. */
   private long leaderKnownTimeMs;
@@ -344,6 +345,30 @@ final class RaftNode {
   /** Returns the end of the entries that are both committed and locally durable. */
   long getDurableCommitPosition() {
     return Math.min(commitPosition, log.getDurable().endPosition());
+  }
+
+  /**
+   * Returns the end of the entries that may be applied. The leader does not wait for its own disk
+   * if a majority of others has an entry, which stays in the tail cache until it is durable. A
+   * checkpoint waits for that, and may be needed to free space, so the entry must need none.
+   */
+  long getApplicablePosition() {
+    long maxPosition =
+        Math.min(
+            log.getPreparedPosition(),
+            log.getDurable().endPosition() + options.log().tailCacheBytes() / 2);
+    return role instanceof Leader && commitPosition <= maxPosition
+        ? commitPosition
+        : getDurableCommitPosition();
+  }
+
+  /** Returns when this node may next give up leadership because its disk is slow. */
+  long getNextHandoverTimeMs() {
+    return nextHandoverTimeMs;
+  }
+
+  void setNextHandoverTimeMs(long timeMs) {
+    nextHandoverTimeMs = timeMs;
   }
 
   long getLeaderStartPosition() {

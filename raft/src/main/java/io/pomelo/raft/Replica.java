@@ -271,7 +271,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
       snapshotReceiver.poll(generation.machine().getHeadroomBytes());
     } else if (repairer.isRecovered()) {
       generation.applier().applyEntries();
-      generation.checkpointer().deleteLogPrefix();
+      generation.checkpointer().poll();
       catchUpThrottle.poll(generation.machine(), generation.checkpointer());
     } else if (repairer.canRepeatRecovery()) {
       LOGGER.info("{} repeats the recovery of its repaired state", node.name);
@@ -366,6 +366,13 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     Leader leader = findLeader();
     FollowerProgress progress = leader == null ? null : leader.getQuorum().findProgress(nodeId);
     return progress != null && progress.isReadyToLead();
+  }
+
+  /** Returns whether this replica leads, and {@code nodeId} stores much slower than a majority. */
+  public boolean isFollowerSlow(int nodeId) {
+    Leader leader = findLeader();
+    FollowerProgress progress = leader == null ? null : leader.getQuorum().findProgress(nodeId);
+    return progress != null && progress.isSlow();
   }
 
   /**

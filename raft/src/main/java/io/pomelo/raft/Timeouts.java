@@ -17,6 +17,18 @@ final class Timeouts {
   /** A replica whose log write has been running this long neither leads nor campaigns. */
   static final long DISK_STALL_MS = 1000;
 
+  /** A leader whose disk has been much slower than its followers' for this long hands over. */
+  static final long SLOW_DISK_MS = 1000;
+
+  /**
+   * A node does so at most this often. Leading may itself be what makes a disk slow, and leadership
+   * would then rotate without end.
+   */
+  static final long SLOW_DISK_HANDOVER_INTERVAL_MS = 60_000;
+
+  /** Replaces those two while acknowledgements wait for the slow disk. */
+  static final long URGENT_SLOW_DISK_MS = 400;
+
   /**
    * A replica that waits for a repair campaigns only after this long without a leader. Its log may
    * be the one that the others need.

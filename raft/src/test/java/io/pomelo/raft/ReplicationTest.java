@@ -42,12 +42,12 @@ class ReplicationTest extends ThreeNodeTestBase {
   void proposalsDuringWriteShareNextEntry() {
     fixture.setLoadEnabled(false);
     long startPosition = leader.getStatus().endPosition();
-    leader.getExecutors().logWriter.setPaused(true);
+    group.getNodes().forEach(node -> node.getExecutors().logWriter.setPaused(true));
     for (int i = 0; i < 20; i++) {
       proposeText("command " + i);
       group.runFor(4);
     }
-    leader.clearFaults();
+    group.clearFaults();
     group.runFor(100);
     assertThat(leader.getStatus().appliedPosition()).isEqualTo(startPosition + 2 * Blocks.SIZE);
   }
@@ -61,7 +61,8 @@ class ReplicationTest extends ThreeNodeTestBase {
         "a follower has applied the command",
         40,
         () -> follower.getStatus().appliedPosition() > position);
-    assertThat(leader.getStatus().appliedPosition()).isLessThan(position);
+    assertThat(leader.getStatus().durablePosition()).isLessThan(position);
+    assertThat(leader.getStatus().appliedPosition()).isGreaterThan(position);
   }
 
   @Test

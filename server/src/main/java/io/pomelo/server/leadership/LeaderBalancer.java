@@ -58,7 +58,9 @@ public final class LeaderBalancer {
     }
     lastCheckNanos = nowNanos;
     Integer successorId = findSuccessorId();
-    if (successorId == null || !replica.isFollowerReadyToLead(successorId)) {
+    if (successorId == null
+        || !replica.isFollowerReadyToLead(successorId)
+        || replica.isFollowerSlow(successorId)) {
       readyCheckCount = 0;
       return;
     }

@@ -33,6 +33,7 @@ final class BrokerAudit {
   private final Map<Integer, Long> nextOffsetsByQueueId = new HashMap<>();
   private long sampledPosition = -1;
   private boolean isReading;
+  private boolean hasLed;
 
   BrokerAudit(Kernel kernel, Machine machine, Replica<Broker> replica, GroupHistory history) {
     this.kernel = kernel;
@@ -47,11 +48,15 @@ final class BrokerAudit {
     return broker.equals(candidate);
   }
 
+  void onElectionWon() {
+    hasLed = true;
+  }
+
   void checkSample(ReplicaStatus status) {
     history.checkCommit(machine, status);
     long position = status.appliedPosition();
     // A replica with more to apply may have stopped in the middle of an entry.
-    boolean isBetweenEntries = position >= getDurableCommitPosition(status);
+    boolean isBetweenEntries = position >= getApplyLimit(status);
     if (isBetweenEntries
         && broker.listStores().stream().allMatch(RepairableStore::isRecovered)
         && position != sampledPosition
@@ -94,7 +99,7 @@ final class BrokerAudit {
   private void checkEntries(int queueId, IndexEntries entries) {
     nextOffsetsByQueueId.put(queueId, entries.getEndOffset());
     history.checkIndexEntries(machine, queueId, entries);
-    long limit = getDurableCommitPosition(replica.getStatus());
+    long limit = getApplyLimit(replica.getStatus());
     // A flipped bit can shorten the log below the checkpoint. The replica then serves no reads.
     boolean isRepairingLog = machine.getDisk().mayHoldDamage() && !replica.hasRecentLeaderContact();
     for (int index = 0; index < entries.getCount() && !isRepairingLog; index++) {
@@ -113,8 +118,11 @@ final class BrokerAudit {
     }
   }
 
-  private static long getDurableCommitPosition(ReplicaStatus status) {
-    return Math.min(status.commitPosition(), status.durablePosition());
+  /** Only a leader applies what it has not synced, and none of that may survive its process. */
+  private long getApplyLimit(ReplicaStatus status) {
+    return hasLed
+        ? status.commitPosition()
+        : Math.min(status.commitPosition(), status.durablePosition());
   }
 
   private final class DiskRead implements QueueIndexStore.ReadCallback {

@@ -6,6 +6,7 @@ import io.pomelo.server.NodeReplicas;
 import io.pomelo.simulation.cluster.ClusterObserver;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.kernel.Kernel;
+import io.pomelo.simulation.kernel.RecoveryPath;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,6 +49,14 @@ public final class InvariantChecker implements ClusterObserver {
       audits.put(machine, audit);
     }
     audit.checkSample(replica.getStatus());
+  }
+
+  @Override
+  public void onPathReached(Machine machine, RecoveryPath path) {
+    BrokerAudit audit = audits.get(machine);
+    if (path == RecoveryPath.ELECTION_WON && audit != null) {
+      audit.onElectionWon();
+    }
   }
 
   /** Compares the complete state of all brokers. The cluster must be idle, and stop afterward. */

@@ -27,6 +27,7 @@ public final class Disk {
 
   private static final int FILE_HEADER_BYTES = 48;
   private static final long UNLIMITED_CAPACITY_BYTES = 1L << 40;
+  private static final long MAX_WAIT_NANOS = 50 * Kernel.MILLISECOND;
 
   /** A copy of the data directory, which includes any flipped bits. */
   public record Image(FileTreeCopy files, boolean mayHoldDamage) {}
@@ -40,12 +41,17 @@ public final class Disk {
     }
   }
 
+  private record ThroughputLimit(long operationsPerSecond, long bytesPerSecond) {}
+
   private final Kernel kernel;
   private final long maxLatencyNanos;
   private final Runnable onBitFlipped;
   private final List<MemoryFileSystem.FaultInjector> injectors = new CopyOnWriteArrayList<>();
   private MemoryFileSystem fileSystem;
   private long maxExtraDelayNanos;
+  private final List<ThroughputLimit> throughputLimits = new ArrayList<>();
+  private long operationCount;
+  private long busyUntilNanos;
   private int stallCount;
   private boolean mayHoldDamage;
 
@@ -115,6 +121,16 @@ public final class Disk {
     return () -> maxExtraDelayNanos -= maxDelayNanos;
   }
 
+  /** Limits the I/O calls and the bytes of all threads together, until the result is run. */
+  public Runnable limitThroughput(long operationsPerSecond, long bytesPerSecond) {
+    ThroughputLimit limit = new ThroughputLimit(operationsPerSecond, bytesPerSecond);
+    throughputLimits.add(limit);
+    return () -> {
+      throughputLimits.remove(limit);
+      busyUntilNanos = 0;
+    };
+  }
+
   /** Completes no I/O task until the result is run. */
   public Runnable stallTasks() {
     stallCount++;
@@ -146,8 +162,30 @@ public final class Disk {
     return () -> injectors.remove(injector);
   }
 
-  boolean isStalled() {
-    return stallCount > 0;
+  /** Returns how long an I/O task must wait before it tries to run again; 0 if it may run. */
+  long drawWaitNanos() {
+    if (stallCount > 0) {
+      return MAX_WAIT_NANOS;
+    }
+    long busyNanos = busyUntilNanos - kernel.getTimeNanos();
+    // The random part decides which of the waiting threads is next.
+    return busyNanos <= 0 ? 0 : Math.min(busyNanos, MAX_WAIT_NANOS) + drawLatencyNanos();
+  }
+
+  /** Runs {@code task}, whose I/O then keeps a limited disk busy. */
+  void runTask(Runnable task) {
+    long initialOperationCount = operationCount;
+    long initialBytes = fileSystem.getTransferredBytes();
+    task.run();
+    long taskOperationCount = operationCount - initialOperationCount;
+    long taskBytes = fileSystem.getTransferredBytes() - initialBytes;
+    for (ThroughputLimit limit : throughputLimits) {
+      long costNanos =
+          Math.max(
+              taskOperationCount * Kernel.SECOND / limit.operationsPerSecond(),
+              taskBytes * Kernel.SECOND / limit.bytesPerSecond());
+      busyUntilNanos = Math.max(busyUntilNanos, kernel.getTimeNanos() + costNanos);
+    }
   }
 
   long drawLatencyNanos() {
@@ -185,6 +223,7 @@ public final class Disk {
   }
 
   private void observeOperation(Operation operation, Path path) throws IOException {
+    operationCount++;
     String name = path.toString();
     kernel.getTrace().recordValue(31L * name.hashCode() + operation.name().hashCode());
     for (MemoryFileSystem.FaultInjector injector : injectors) {

@@ -1,6 +1,5 @@
 package io.pomelo.simulation.cluster;
 
-import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.SimulatedProcess;
 import io.pomelo.storage.StorageExecutors;
 import java.util.ArrayDeque;
@@ -14,7 +13,6 @@ import java.util.stream.IntStream;
  */
 final class IoThreads {
   private static final int COLD_READ_THREAD_COUNT = 3;
-  private static final long STALL_CHECK_INTERVAL_NANOS = 50 * Kernel.MILLISECOND;
 
   private final SimulatedProcess process;
   private final Disk disk;
@@ -75,12 +73,13 @@ final class IoThreads {
     }
 
     private void runTask() {
-      if (disk.isStalled()) {
-        process.scheduleTask(STALL_CHECK_INTERVAL_NANOS, this::runTask);
+      long waitNanos = disk.drawWaitNanos();
+      if (waitNanos > 0) {
+        process.scheduleTask(waitNanos, this::runTask);
         return;
       }
       hasStartedTask = true;
-      tasks.element().run();
+      disk.runTask(tasks.element());
       hasStartedTask = !process.isAlive();
       tasks.remove();
       if (!tasks.isEmpty()) {

@@ -98,6 +98,10 @@ final class FaultActions {
       }
       case SLOW_DISK ->
           chooseDisk().delayTasks(random.nextLogUniform(10 * Kernel.MILLISECOND, Kernel.SECOND));
+      case LIMITED_DISK_THROUGHPUT ->
+          chooseDisk()
+              .limitThroughput(
+                  random.nextLogUniform(10, 1000), random.nextLogUniform(32 << 10, 4 << 20));
       case STALLED_DISK -> chooseDisk().stallTasks();
       case FULL_DISK -> chooseDisk().limitFreeSpace(random.nextLogUniform(1 << 10, 1 << 20));
       case SYNC_ERROR ->

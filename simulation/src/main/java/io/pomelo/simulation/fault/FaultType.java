@@ -18,6 +18,7 @@ public enum FaultType {
   CLOCK_STEP_BACKWARD(true),
   TIME_SKIP(false),
   SLOW_DISK(false),
+  LIMITED_DISK_THROUGHPUT(true),
   STALLED_DISK(true),
   FULL_DISK(false),
   SYNC_ERROR(true),

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An entry is <i>appended</i> to the tail cache, <i>submitted</i> to the write pipeline by
  * {@link #poll}, and <i>durable</i> once both it and a sync marker that covers it are synced, so
- * {@code start <= durable <= submitted <= last}. Only durable entries may be acknowledged. The
+ * {@code start <= durable <= submitted <= last}. Only durable entries count toward a commit. The
  * caller bounds the bytes that are not durable yet. A failed write or sync is rethrown on the
  * replica executor.
  */
@@ -314,6 +314,11 @@ public final class CommitLog implements LogRetention, AutoCloseable {
    */
   public long getWriteStallNanos() {
     return hasPendingEntries() ? clock.getMonotonicNanos() - lastProgressNanos : 0;
+  }
+
+  /** Returns the position up to which entries become durable even if the disk fills. */
+  public long getPreparedPosition() {
+    return preallocator.getPreparedPosition();
   }
 
   /** Returns the durations of writing and syncing each group of entries. */

@@ -106,6 +106,11 @@ final class Preallocator {
     return !isDiskFull || endPosition <= preparedPosition;
   }
 
+  /** Returns the position up to which writing the log needs no further disk space. */
+  long getPreparedPosition() {
+    return preparedPosition;
+  }
+
   /** Starts a step if one is due. Nothing below {@code retainedPosition} is needed any longer. */
   void poll(long retainedPosition, long endPosition) {
     if (isStepRunning) {

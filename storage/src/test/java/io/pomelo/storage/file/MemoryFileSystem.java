@@ -62,6 +62,7 @@ public final class MemoryFileSystem implements FileSystem {
   private final Set<Path> lockedFiles = new HashSet<>();
   private final Set<Handle> openHandles = new HashSet<>();
   private FaultInjector faultInjector = FaultInjector.NONE;
+  private long transferredBytes;
   private long capacityBytes = 1L << 40;
   private long usedBytes;
   private long nextInode = 1;
@@ -79,6 +80,11 @@ public final class MemoryFileSystem implements FileSystem {
 
   public synchronized long getUsedBytes() {
     return usedBytes;
+  }
+
+  /** Returns the total size of all reads and writes so far. */
+  public synchronized long getTransferredBytes() {
+    return transferredBytes;
   }
 
   public synchronized int getOpenHandleCount() {
@@ -285,6 +291,7 @@ public final class MemoryFileSystem implements FileSystem {
     public void readFully(ByteBuffer target, long offset) throws IOException {
       synchronized (MemoryFileSystem.this) {
         beginOperation(Operation.READ);
+        transferredBytes += target.remaining();
         checkAlignment(target, offset);
         long endOffset = offset + target.remaining();
         file.read(target, offset);
@@ -298,6 +305,7 @@ public final class MemoryFileSystem implements FileSystem {
     public void writeFully(ByteBuffer source, long offset) throws IOException {
       synchronized (MemoryFileSystem.this) {
         beginModification(Operation.WRITE);
+        transferredBytes += source.remaining();
         checkAlignment(source, offset);
         long oldSize = file.getSize();
         if (offset + source.remaining() - oldSize > getUsableBytes(path)) {

@@ -1,0 +1,106 @@
+package io.pomelo.simulation.scenario;
+
+import static io.pomelo.simulation.scenario.Scenario.getReplica;
+import static io.pomelo.simulation.scenario.ScriptedTopic.listBodies;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.raft.ReplicaStatus;
+import io.pomelo.simulation.cluster.Machine;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SlowDiskScenarioTest {
+  private static final long UNLIMITED = 1L << 30;
+
+  private final Scenario scenario = new Scenario();
+  private final ScriptedTopic topic = new ScriptedTopic(scenario, "scripted", 1);
+  private final Machine leader = scenario.awaitLeader();
+
+  @Test
+  void acknowledgementsDoNotWaitForTheLeadersDisk() {
+    SteadySender sender = new SteadySender(scenario);
+    Runnable releaseDisk = leader.getDisk().stallTasks();
+    scenario.runForMs(300);
+    releaseDisk.run();
+
+    assertThat(sender.stopAndVerify()).isLessThanOrEqualTo(SteadySender.LATENCY_TARGET_MS);
+    assertThat(scenario.awaitLeader()).isEqualTo(leader);
+    scenario.checkPromises();
+  }
+
+  @Test
+  void sendsThatTheLeaderNeverSyncedSurvivePowerLossOfAllNodes() {
+    topic.sendBodies(listBodies(0, 1));
+    Runnable releaseDisk = leader.getDisk().stallTasks();
+    topic.sendBodies(listBodies(1, 50));
+    ReplicaStatus status = getReplica(leader).getStatus();
+    assertThat(status.appliedPosition()).isGreaterThan(status.durablePosition());
+
+    scenario.cluster.getMachines().forEach(Machine::cutPower);
+    releaseDisk.run();
+    scenario.awaitRecovery();
+
+    assertThat(topic.startConsumer().awaitBodies(50)).isEqualTo(listBodies(0, 50));
+    scenario.checkPromises();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40,1000000000", "1000000,150000"})
+  void slowLeaderHandsOverOnceAndTimersStayOnTime(long operationsPerSecond, long bytesPerSecond) {
+    RecordingConsumer consumer = topic.startConsumer();
+    List<String> timers = listBodies(0, 200);
+    topic.sendTimers(timers, scenario.kernel.getWallTimeMs() + 1000, 20_000);
+    SteadySender sender = new SteadySender(scenario);
+    long term = getTerm();
+
+    Runnable liftLimit = leader.getDisk().limitThroughput(operationsPerSecond, bytesPerSecond);
+    scenario.runForMs(2000);
+    assertThat(scenario.awaitLeader()).isNotEqualTo(leader);
+    scenario.runForMs(40_000);
+
+    assertThat(getTerm()).isEqualTo(term + 1);
+    assertThat(sender.stopAndVerify()).isLessThan(1000);
+    consumer.assertTimersArriveOnTime(timers);
+    liftLimit.run();
+    scenario.checkPromises();
+  }
+
+  @Test
+  void leaderStaysWhenAllDisksAreSlow() {
+    SteadySender sender = new SteadySender(scenario);
+    long term = getTerm();
+
+    List<Runnable> limits =
+        scenario.cluster.getMachines().stream()
+            .map(machine -> machine.getDisk().limitThroughput(100, UNLIMITED))
+            .toList();
+    scenario.runForMs(40_000);
+
+    assertThat(getTerm()).isEqualTo(term);
+    limits.forEach(Runnable::run);
+    sender.stopAndVerify();
+    scenario.checkPromises();
+  }
+
+  @Test
+  void slownessThatFollowsTheLeaderMovesLeadershipOncePerNode() {
+    SteadySender sender = new SteadySender(scenario);
+    long term = getTerm();
+
+    for (int i = 0; i < 100; i++) {
+      Runnable liftLimit = scenario.awaitLeader().getDisk().limitThroughput(100, UNLIMITED);
+      scenario.runForMs(90);
+      liftLimit.run();
+    }
+
+    assertThat(getTerm()).isLessThanOrEqualTo(term + 3);
+    sender.stopAndVerify();
+    scenario.checkPromises();
+  }
+
+  private long getTerm() {
+    return getReplica(scenario.awaitLeader()).getStatus().term();
+  }
+}
