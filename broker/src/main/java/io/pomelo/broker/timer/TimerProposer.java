@@ -43,16 +43,20 @@ final class TimerProposer {
   private long tokenCount;
   private long refillMs;
 
-  /** Whether the latest applied command has reached its count. */
+  /** Whether the latest applied command has left due timers behind. */
   private boolean isBurst;
 
   private boolean hasUnappliedSplit;
+
+  /** When the leader last knew of no due timer beyond its proposed commands. */
+  private long caughtUpMs;
 
   TimerProposer(BrokerContext context, ScheduleStore store, long monotonicMs) {
     this.context = context;
     this.store = store;
     lastFireMs = monotonicMs - FIRE_INTERVAL_MS;
     refillMs = lastFireMs;
+    caughtUpMs = monotonicMs;
     lastSplitMs = monotonicMs - SPLIT_INTERVAL_MS;
   }
 
@@ -62,11 +66,19 @@ final class TimerProposer {
       proposeFire(monotonicMs, majorityTimeMs);
       proposeSplit(monotonicMs, majorityTimeMs);
     }
+    if (!isBurst) {
+      caughtUpMs = monotonicMs;
+    }
   }
 
-  void onFireApplied(FireCommand command, long firedCount) {
+  /** Returns for how long every applied fire command has left due timers behind. */
+  long getFiringLagMs(long monotonicMs) {
+    return isBurst ? monotonicMs - caughtUpMs : 0;
+  }
+
+  void onFireApplied(FireCommand command) {
     unappliedTimerCount -= command.maxCount();
-    isBurst = firedCount == command.maxCount();
+    isBurst = store.findEarliestDueMs(command.throughMs()).isPresent();
   }
 
   void onSplitApplied() {
@@ -78,6 +90,7 @@ final class TimerProposer {
       return;
     }
     OptionalLong earliestDueMs = store.findEarliestDueMs(majorityTimeMs);
+    isBurst &= earliestDueMs.isPresent();
     // Firing also deletes expired history, which must not keep its disk space until the next timer.
     if (earliestDueMs.isEmpty()
         && (unappliedTimerCount > 0 || !store.hasExpiredHistory(majorityTimeMs))) {

@@ -80,6 +80,15 @@ public final class TimerService implements BrokerComponent {
   }
 
   /**
+   * Returns, on the leader, for how long firing has been unable to consume all due timers; 0 while
+   * it keeps up. Unlike their lateness, it does not grow with a due time that a sender puts far in
+   * the past.
+   */
+  public long getFiringLagMs() {
+    return timerProposer == null ? 0 : timerProposer.getFiringLagMs(readMonotonicMs());
+  }
+
+  /**
    * Makes a delayed half message cancellable until {@link #scheduleTimer} or {@link
    * #dropHeldTimer}.
    */
@@ -224,9 +233,8 @@ public final class TimerService implements BrokerComponent {
       return false;
     }
     if (timerProposer != null) {
-      long firedCount = pendingCount - store.getPendingCount();
-      firedAsLeaderCount += firedCount;
-      timerProposer.onFireApplied(fire, firedCount);
+      firedAsLeaderCount += pendingCount - store.getPendingCount();
+      timerProposer.onFireApplied(fire);
     }
     return true;
   }

@@ -37,7 +37,9 @@ import org.jspecify.annotations.Nullable;
  * directory, and accepts every state that a crash can leave.
  */
 public final class StorageVerifier {
-  private static final BrokerOptions BROKER_OPTIONS = new BrokerOptions(256L << 20, Long.MAX_VALUE);
+  /** Staged copies of timer bodies must not hide a damaged original. */
+  private static final BrokerOptions BROKER_OPTIONS =
+      new BrokerOptions(256L << 20, Long.MAX_VALUE, /* copiesTimerBodies= */ false);
 
   /** Apply does not depend on the time, and a stopped clock starts no background work. */
   private static final Clock STOPPED_CLOCK =

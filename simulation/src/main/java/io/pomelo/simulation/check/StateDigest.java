@@ -13,8 +13,9 @@ import java.util.zip.CRC32C;
 
 /** Computes one checksum for each part of a broker's replicated state. */
 final class StateDigest implements CheckpointBuilder {
-  /** These sections list files, which differ between replicas. */
-  private static final Set<String> LOCAL_SECTIONS = Set.of("index", "schedule", "compaction");
+  /** These sections describe files, which differ between replicas. */
+  private static final Set<String> LOCAL_SECTIONS =
+      Set.of("index", "schedule", "compaction", "timer-bodies");
 
   private final Map<String, Long> parts = new TreeMap<>();
 

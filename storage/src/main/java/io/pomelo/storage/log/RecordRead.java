@@ -13,8 +13,11 @@ import java.util.stream.IntStream;
  * records.
  */
 final class RecordRead {
-  /** Reading a gap of this size costs less than another I/O call. */
-  private static final int MAX_GAP_BYTES = 16 << 10;
+  /**
+   * A gap costs as much as another I/O call at about 40 KiB, both on local flash and on a volume of
+   * 3,000 IOPS and 125 MB/s. The limit is higher because log syncs need those IOPS too.
+   */
+  private static final int MAX_GAP_BYTES = 64 << 10;
 
   private static final int MAX_RUN_BYTES = 1 << 20;
 

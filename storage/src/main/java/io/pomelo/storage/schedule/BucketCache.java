@@ -25,8 +25,8 @@ final class BucketCache {
   /** The lead for each step of loading staged bodies: two polls of an idle replica, plus slack. */
   private static final long LEAD_MS_PER_LOAD_STEP = 25;
 
-  /** The prefetch rate that the lead time assumes: one random disk read for each body. */
-  private static final long PREFETCHED_TIMERS_PER_MS = 5;
+  /** The prefetch rate that the lead time assumes: a random read for each body, at 3,000 IOPS. */
+  private static final long PREFETCHED_TIMERS_PER_MS = 2;
 
   private final QueueStore queues;
   private final BucketTable table;

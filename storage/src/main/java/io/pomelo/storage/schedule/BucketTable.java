@@ -110,6 +110,12 @@ final class BucketTable implements Encodable {
     return coarse != null ? coarse : findFineBucket(dueMs);
   }
 
+  /** Returns whether the bucket of {@code dueMs} has timers that firing has not reached. */
+  boolean hasPendingTimers(long dueMs) {
+    Bucket bucket = findBucket(dueMs);
+    return bucket != null && bucket.getPendingCount() > 0;
+  }
+
   @Nullable Bucket findCoarseBucket(long dueMs) {
     return coarseBuckets.get(Bucket.computeStartMs(dueMs, COARSE_WIDTH_MS));
   }

@@ -71,6 +71,7 @@ public final class ScheduleStore {
     ByteBuf section = checkpoint.getSection(BUCKET_SECTION);
     BucketTable table =
         section == null ? new BucketTable(queues) : BucketTable.decode(section, queues);
+    bodies.restoreCopies(checkpoint, table::hasPendingTimers);
     // The cache must hold all buckets of one command, or that command could wait forever.
     long maxTimerCount =
         Math.max(MAX_FIRE_COUNT, (memoryBudgetBytes - tailBytes) / LOADED_TIMER_BYTES);
@@ -298,12 +299,13 @@ public final class ScheduleStore {
    * milliseconds.
    */
   public void advanceReads(long wallTimeMs) {
-    bodies.releaseFiredBodies(wallTimeMs);
+    bodies.advanceFiredSeconds(wallTimeMs);
     cache.prepareBuckets(wallTimeMs);
     outcomeResolver.advanceScans();
   }
 
   public void captureCheckpoint(CheckpointBuilder builder) {
+    bodies.captureCheckpoint(builder);
     queues.captureCheckpoint(builder);
     ByteBuf section = Unpooled.buffer();
     table.encode(section);

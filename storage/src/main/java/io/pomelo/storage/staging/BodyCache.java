@@ -67,11 +67,16 @@ final class BodyCache {
   void releasePage(BodyPage page) {
     if (page.isIndexed) {
       indexedPages.remove(page.getPageId());
-
       page.visitRecords((position, _) -> addresses.remove(position));
     }
-    allocatedPageCount--;
-    page.getBuffer().release();
+    releaseBuffer(page);
+  }
+
+  /** Releases one reference to the page's buffer, which a write may retain beyond the page. */
+  void releaseBuffer(BodyPage page) {
+    if (page.getBuffer().release()) {
+      allocatedPageCount--;
+    }
   }
 
   boolean containsRecord(long position) {

@@ -1,6 +1,7 @@
 package io.pomelo.storage.staging;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Checksums;
 import io.pomelo.protocol.record.MessageRecord;
 import java.nio.ByteBuffer;
 
@@ -14,6 +15,7 @@ final class BodyPage {
   private final int pageId;
   private final ByteBuf buffer;
   private int recordCount;
+  private long highestPosition;
 
   /** Whether {@link BodyCache} finds the records of this page. */
   boolean isIndexed;
@@ -40,6 +42,15 @@ final class BodyPage {
     return recordCount;
   }
 
+  /** Returns the highest log position among the appended records. */
+  long getHighestPosition() {
+    return highestPosition;
+  }
+
+  int computeChecksum() {
+    return Checksums.computeCrc32c(buffer, 0, buffer.writerIndex());
+  }
+
   boolean hasSpaceFor(int recordSize) {
     return buffer.isWritable(computeStoredSize(recordSize));
   }
@@ -52,6 +63,7 @@ final class BodyPage {
       return -1;
     }
     recordCount++;
+    highestPosition = Math.max(highestPosition, position);
     return startIndex + Long.BYTES;
   }
 

@@ -5,11 +5,38 @@ import io.netty.buffer.ByteBufAllocator;
 import io.pomelo.storage.log.PartialRead;
 import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.log.RecordReader;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** Reads records from a {@link BodyCache} if possible, and otherwise from the log. */
-record CacheFirstReader(BodyCache cache, RecordReader log, ByteBufAllocator allocator)
-    implements RecordReader {
+final class CacheFirstReader implements RecordReader {
+  private final BodyCache cache;
+  private final FiredSeconds firedSeconds;
+  private final RecordReader log;
+  private final ByteBufAllocator allocator;
+
+  /**
+   * Reads that missed the cache while fired bodies were loading. Going to the log at once would
+   * cost a disk read per body, and slow that load.
+   */
+  private final List<Runnable> deferredReads = new ArrayList<>();
+
+  CacheFirstReader(
+      BodyCache cache, FiredSeconds firedSeconds, RecordReader log, ByteBufAllocator allocator) {
+    this.cache = cache;
+    this.firedSeconds = firedSeconds;
+    this.log = log;
+    this.allocator = allocator;
+  }
+
+  /** Starts the deferred reads that no longer have to wait. */
+  void resumeReads() {
+    List<Runnable> reads = List.copyOf(deferredReads);
+    deferredReads.clear();
+    reads.forEach(Runnable::run);
+  }
+
   @Override
   public boolean copyCached(long position, int size, ByteBuf target) {
     return log.copyCached(position, size, target) || cache.copyRecord(position, size, target);
@@ -17,6 +44,13 @@ record CacheFirstReader(BodyCache cache, RecordReader log, ByteBufAllocator allo
 
   @Override
   public void readRecords(long[] positions, int[] sizes, int count, ReadCallback callback) {
+    if (firedSeconds.isLoading()
+        && !Arrays.stream(positions, 0, count).allMatch(cache::containsRecord)) {
+      long[] retainedPositions = Arrays.copyOf(positions, count);
+      int[] retainedSizes = Arrays.copyOf(sizes, count);
+      deferredReads.add(() -> readRecords(retainedPositions, retainedSizes, count, callback));
+      return;
+    }
     if (Arrays.stream(positions, 0, count).noneMatch(cache::containsRecord)) {
       log.readRecords(positions, sizes, count, callback);
       return;

@@ -7,18 +7,23 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The copied bodies of one due second. They are not indexed, and may be in the staging file, until
- * the second is <i>loaded</i>.
+ * The copied bodies of one due second. They are not indexed, and may be only in the staging file,
+ * until the second is <i>loaded</i>.
  */
 final class StagedSecond {
   /** Index updates for this many records take well under a millisecond. */
   static final int RECORDS_PER_STEP = 4096;
 
-  private static final int READ_BYTES_PER_STEP = 512 << 10;
-
+  private final long startMs;
   private final BodyCache cache;
   private final StagingFile file;
-  private final ArrayDeque<StagingFile.Slot> slots = new ArrayDeque<>(0);
+
+  /** Pages that are only in the file. */
+  private final ArrayDeque<Slot> unreadSlots = new ArrayDeque<>(0);
+
+  /** Pages that are in memory too, and in the file for the case of a restart. */
+  private final ArrayDeque<Slot> residentSlots = new ArrayDeque<>(0);
+
   private final ArrayDeque<BodyPage> unindexedPages = new ArrayDeque<>(0);
   private final ArrayDeque<BodyPage> indexedPages = new ArrayDeque<>(0);
 
@@ -29,11 +34,26 @@ final class StagedSecond {
   private long byteCount;
   private boolean isLoadStarted;
   private boolean isReading;
-  private boolean isFired;
+  private boolean isAbandoned;
+  private long timerCount;
 
-  StagedSecond(BodyCache cache, StagingFile file) {
+  StagedSecond(long startMs, BodyCache cache, StagingFile file) {
+    this.startMs = startMs;
     this.cache = cache;
     this.file = file;
+  }
+
+  long getStartMs() {
+    return startMs;
+  }
+
+  /** Returns the latest known count of the second's timers, copied or not. */
+  long getTimerCount() {
+    return Math.max(timerCount, recordCount);
+  }
+
+  void setTimerCount(long timerCount) {
+    this.timerCount = timerCount;
   }
 
   /** Returns the count of records that need not be read from the log. */
@@ -43,7 +63,7 @@ final class StagedSecond {
 
   /** Returns an upper bound of the calls of {@link #advanceLoad} that a whole load takes. */
   long countLoadSteps() {
-    return Math.max(recordCount / RECORDS_PER_STEP, byteCount / READ_BYTES_PER_STEP);
+    return Math.max(recordCount / RECORDS_PER_STEP, byteCount / StagingFile.MAX_READ_BYTES);
   }
 
   boolean isLoadStarted() {
@@ -54,17 +74,36 @@ final class StagedSecond {
     return openPage != null && openPage.hasSpaceFor(recordSize);
   }
 
+  boolean hasOpenPage() {
+    return openPage != null;
+  }
+
+  /** Adds a page that an earlier process has written. */
+  void restoreSlot(Slot slot) {
+    unreadSlots.add(slot);
+    recordCount += slot.recordCount();
+    byteCount += slot.length();
+  }
+
   /**
-   * Replaces the open page, and returns whether there was memory for a new one.
+   * Writes the open page to a free slot, and closes it.
    *
-   * @param isResident whether the previous page stays in memory; otherwise the file must have space
+   * @param isResident whether the page also stays in memory
    */
-  boolean startPage(boolean isResident) {
-    if (openPage != null && !isResident) {
-      slots.add(file.writePage(openPage));
-    } else {
+  void writeOpenPage(boolean isResident) {
+    BodyPage page = Objects.requireNonNull(openPage);
+    (isResident ? residentSlots : unreadSlots).add(file.writePage(startMs, page));
+    if (isResident) {
       closeOpenPage();
+    } else {
+      cache.releasePage(page);
+      openPage = null;
     }
+  }
+
+  /** Closes the open page, and returns whether there was memory for a new one. */
+  boolean startPage() {
+    closeOpenPage();
     openPage = cache.allocatePage();
     if (openPage != null && isLoadStarted) {
       cache.indexPage(openPage);
@@ -73,13 +112,11 @@ final class StagedSecond {
   }
 
   /** Copies a record, if {@code source} has it, to the open page, which must have space. */
-  boolean appendRecord(long position, int size, RecordSource source) {
-    if (!cache.appendRecord(Objects.requireNonNull(openPage), position, size, source)) {
-      return false;
+  void appendRecord(long position, int size, RecordSource source) {
+    if (cache.appendRecord(Objects.requireNonNull(openPage), position, size, source)) {
+      recordCount++;
+      byteCount += size;
     }
-    recordCount++;
-    byteCount += size;
-    return true;
   }
 
   void discardOpenPage() {
@@ -90,12 +127,23 @@ final class StagedSecond {
     }
   }
 
-  void discardSlots() {
-    for (StagingFile.Slot slot : slots) {
-      recordCount -= slot.recordCount();
-      file.freeSlot(slot);
+  boolean hasSlots() {
+    return !residentSlots.isEmpty() || !unreadSlots.isEmpty();
+  }
+
+  /** Frees one slot, which must exist. */
+  void discardSlot() {
+    if (residentSlots.isEmpty()) {
+      discardUnreadSlot();
+    } else {
+      file.freeSlot(residentSlots.removeLast());
     }
-    slots.clear();
+  }
+
+  void discardSlots() {
+    while (hasSlots()) {
+      discardSlot();
+    }
   }
 
   /** Reads and indexes a few more pages, and returns whether all records are indexed. */
@@ -110,15 +158,19 @@ final class StagedSecond {
       indexedPages.add(page);
       count += page.getRecordCount();
     }
-    if (!isReading && !slots.isEmpty() && unindexedPages.isEmpty()) {
+    if (!isReading && unindexedPages.isEmpty()) {
       startRead();
     }
-    return !isReading && unindexedPages.isEmpty();
+    return isLoaded();
   }
 
-  /** Ends loading. Only {@link #releasePages} may be called afterward. */
-  void markFired() {
-    isFired = true;
+  boolean isLoaded() {
+    return isLoadStarted && !isReading && unindexedPages.isEmpty() && unreadSlots.isEmpty();
+  }
+
+  /** Ends loading and frees the slots. Only {@link #releasePages} may be called afterward. */
+  void abandonLoad() {
+    isAbandoned = true;
     discardSlots();
     closeOpenPage();
   }
@@ -145,27 +197,42 @@ final class StagedSecond {
     }
   }
 
+  private void discardUnreadSlot() {
+    Slot slot = unreadSlots.removeLast();
+    recordCount -= slot.recordCount();
+    file.freeSlot(slot);
+  }
+
   private void startRead() {
-    List<StagingFile.Slot> readSlots = new ArrayList<>();
+    List<Slot> slots = new ArrayList<>();
     List<BodyPage> pages = new ArrayList<>();
-    for (int readBytes = 0; readBytes < READ_BYTES_PER_STEP && !slots.isEmpty(); ) {
+    for (int readBytes = 0;
+        readBytes < StagingFile.MAX_READ_BYTES
+            && !unreadSlots.isEmpty()
+            && file.tryPrepareRead(unreadSlots.getFirst()); ) {
       BodyPage page = cache.allocatePage();
       if (page == null) {
         // The remaining records are prefetched from the log into the page cache.
-        discardSlots();
+        while (!unreadSlots.isEmpty()) {
+          discardUnreadSlot();
+        }
         break;
       }
-      StagingFile.Slot slot = slots.remove();
-      readSlots.add(slot);
+      slots.add(unreadSlots.remove());
       pages.add(page);
-      readBytes += slot.length();
+      readBytes += page.getBuffer().capacity();
     }
-    isReading = true;
-    file.readPages(readSlots, pages, this::finishRead);
+    if (!slots.isEmpty()) {
+      isReading = true;
+      residentSlots.addAll(slots);
+      int readRecordCount = slots.stream().mapToInt(Slot::recordCount).sum();
+      file.readPages(slots, pages, intactPages -> finishRead(readRecordCount, intactPages));
+    }
   }
 
-  private void finishRead(List<BodyPage> pages) {
+  private void finishRead(int readRecordCount, List<BodyPage> intactPages) {
     isReading = false;
-    pages.forEach(isFired ? cache::releasePage : unindexedPages::add);
+    recordCount -= readRecordCount - intactPages.stream().mapToInt(BodyPage::getRecordCount).sum();
+    intactPages.forEach(isAbandoned ? cache::releasePage : unindexedPages::add);
   }
 }

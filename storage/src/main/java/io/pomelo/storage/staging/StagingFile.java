@@ -1,7 +1,5 @@
 package io.pomelo.storage.staging;
 
-import io.pomelo.protocol.Checksums;
-import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.file.Blocks;
 import io.pomelo.storage.file.FileHandle;
@@ -13,214 +11,311 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Swaps pages out to the slots of one file. The file is never synced and is deleted at start-up.
- * Checksums stay in memory, so a lost or damaged write cannot go unnoticed. A failure only loses
- * pages, whose records are then read from the log.
+ * Stores pages in the slots of one file. A page is served only if it matches the checksum of its
+ * {@link Slot}, so a failure only loses pages, whose records are then read from the log.
  *
- * <p>Methods and callbacks run on the replica thread. All I/O runs in order on the background
- * executor, so a slot may be reused while its previous read or write is still queued.
+ * <p>Methods and callbacks run on the replica thread. Changes run in order on the background
+ * executor, so a slot may be reused while its previous write is still queued. Reads run on the cold
+ * read executor, where no checkpoint delays them.
  */
 final class StagingFile {
+  static final int MAX_READ_BYTES = 512 << 10;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(StagingFile.class);
-  private static final String FILE_NAME = "timer-bodies";
-  private static final int MAX_PAGES_PER_WRITE = 8;
-
-  /** A page in the file. */
-  record Slot(int index, int length, int recordCount, int checksum) {}
-
-  private record Transfer(Slot slot, BodyPage page) {}
-
-  private interface FileTask {
-    void run(FileHandle handle, ByteBuffer pageBuffer) throws IOException;
-  }
+  private static final int MAX_RUNNING_READS = 3;
 
   private final FileSystem fileSystem;
   private final StorageExecutors executors;
+  private final Path directory;
   private final Path path;
+  private final Path tablePath;
   private final StagingLimits limits;
   private final BodyCache cache;
-  private final BitSet usedSlots = new BitSet();
-  private final ArrayDeque<Transfer> waitingWrites = new ArrayDeque<>();
-  private int usedSlotCount;
+  private final SlotTable table;
+  private final LinkedHashMap<Slot, BodyPage> waitingWrites = new LinkedHashMap<>();
+  private final Set<Slot> runningWrites = new HashSet<>();
+  private final ArrayDeque<ByteBuffer> idleReadBuffers = new ArrayDeque<>();
+  private final AtomicBoolean hasReportedFailure = new AtomicBoolean();
+  private int runningReadCount;
   private int fileSlotCount;
 
-  /** No slot below this one is free. */
-  private int searchStartIndex;
-
-  private boolean isWriting;
+  /** Whether an earlier process may have left the files longer than {@code fileSlotCount}. */
+  private boolean hasUnusedSuffix;
 
   // These belong to the background executor.
-  private final ByteBuffer alignedBuffer;
-  private boolean hasReportedFailure;
+  private final ByteBuffer writeBuffer;
+  private boolean isDirectorySynced;
 
-  StagingFile(QueueStoreContext context, StagingLimits limits, BodyCache cache) throws IOException {
+  StagingFile(QueueStoreContext context, StagingLimits limits, BodyCache cache) {
     fileSystem = context.fileSystem();
     executors = context.executors();
-    path = context.stateDirectory().resolve(FILE_NAME);
+    directory = context.stateDirectory();
+    path = directory.resolve("timer-bodies");
+    tablePath = directory.resolve("timer-body-slots");
     this.limits = limits;
     this.cache = cache;
-    alignedBuffer = Blocks.allocateAligned(MAX_PAGES_PER_WRITE * limits.getPageSize());
-    if (fileSystem.exists(path)) {
-      executors.executeIo(executors.background(), () -> fileSystem.delete(path));
+    table = new SlotTable(limits.getPageSize());
+    writeBuffer = Blocks.allocateAligned(limits.getWritePageCount() * limits.getPageSize());
+  }
+
+  /**
+   * Returns the slots of an earlier process whose records are below {@code endPosition}. Blocks.
+   */
+  List<Slot> restoreSlots(long endPosition) throws IOException {
+    if (!fileSystem.exists(path) && !fileSystem.exists(tablePath)) {
+      return List.of();
     }
+    List<Slot> slots = List.of();
+    try (FileHandle pages = fileSystem.open(path, OpenMode.READ);
+        FileHandle entries = fileSystem.open(tablePath, OpenMode.READ)) {
+      long slotCount = Math.min(pages.getSize() / limits.getPageSize(), limits.getMaxSlotCount());
+      slots = table.loadSlots(entries, (int) slotCount, endPosition);
+    } catch (IOException e) {
+      LOGGER.info(
+          "Timer bodies that precede the restart will be read from the log: {}", e.toString());
+    }
+    fileSlotCount = table.getEndIndex();
+    hasUnusedSuffix = true;
+    return slots;
   }
 
   long getDiskBytes() {
-    return getFileOffset(fileSlotCount);
+    return getFileOffset(fileSlotCount) + SlotTable.computeFileLength(fileSlotCount);
   }
 
-  /**
-   * Returns how close the file is to refusing pages, which it does from 1 on. That is the share of
-   * its size limit in use, or how far waiting writes have grown from a quarter toward half of the
-   * memory.
-   */
-  double getUsedShare() {
-    double backlogShare =
-        4.0 * waitingWrites.size() / (double) Math.max(1, limits.getMaxPageCount()) - 1;
-    return limits.getMaxSlotCount() == 0
-        ? 1
-        : Math.max(backlogShare, (double) usedSlotCount / limits.getMaxSlotCount());
+  boolean hasFreeSlot() {
+    return table.getUsedCount() < limits.getMaxSlotCount();
   }
 
-  /** Takes ownership of {@code page}. The used share must be below 1. */
-  Slot writePage(BodyPage page) {
-    int index = usedSlots.nextClearBit(searchStartIndex);
-    usedSlots.set(index);
-    usedSlotCount++;
-    searchStartIndex = index + 1;
-    fileSlotCount = Math.max(fileSlotCount, index + 1);
+  /** Returns the share of the memory budget that waits to be written. */
+  double getBacklogShare() {
+    return (double) waitingWrites.size() / (double) Math.max(1, limits.getMaxPageCount());
+  }
+
+  /** Retains the buffer of {@code page}, which must not change any more. Needs a free slot. */
+  Slot writePage(long secondMs, BodyPage page) {
     Slot slot =
         new Slot(
-            index, page.getBuffer().writerIndex(), page.getRecordCount(), computeChecksum(page));
-    waitingWrites.add(new Transfer(slot, page));
-    if (!isWriting) {
-      submitWrites();
-    }
+            table.allocateIndex(),
+            secondMs,
+            page.getHighestPosition(),
+            page.getBuffer().writerIndex(),
+            page.getRecordCount(),
+            page.computeChecksum());
+    fileSlotCount = Math.max(fileSlotCount, slot.index() + 1);
+    page.getBuffer().retain();
+    waitingWrites.put(slot, page);
+    submitFullBatch();
     return slot;
   }
 
-  /**
-   * Reads each of {@code slots} into the corresponding empty page, and frees it. {@code callback}
-   * receives the intact pages; the others are released.
-   */
-  void readPages(List<Slot> slots, List<BodyPage> pages, Consumer<List<BodyPage>> callback) {
-    while (!waitingWrites.isEmpty()) {
+  /** Returns whether {@code slot} can be read now. If it awaits its write, this expedites that. */
+  boolean tryPrepareRead(Slot slot) {
+    if (waitingWrites.containsKey(slot) && runningWrites.isEmpty()) {
       submitWrites();
     }
-    slots.forEach(this::freeSlot);
+    return runningReadCount < MAX_RUNNING_READS
+        && !waitingWrites.containsKey(slot)
+        && !runningWrites.contains(slot);
+  }
+
+  /**
+   * Reads each of {@code slots} into the corresponding empty page. Their total size must not exceed
+   * {@link #MAX_READ_BYTES}. {@code callback} receives the intact pages; the others are released.
+   */
+  void readPages(List<Slot> slots, List<BodyPage> pages, Consumer<List<BodyPage>> callback) {
+    ByteBuffer buffer =
+        idleReadBuffers.isEmpty()
+            ? Blocks.allocateAligned(MAX_READ_BYTES)
+            : idleReadBuffers.remove();
+    runningReadCount++;
     List<BodyPage> intactPages = new ArrayList<>();
     submitTask(
-        (handle, buffer) -> {
-          for (int i = 0; i < slots.size(); i++) {
-            Slot slot = slots.get(i);
-            handle.readFully(
-                buffer.clear().limit(limits.getPageSize()), getFileOffset(slot.index()));
-            pages.get(i).restoreRecords(buffer.flip().limit(slot.length()), slot.recordCount());
-            if (computeChecksum(pages.get(i)) == slot.checksum()) {
-              intactPages.add(pages.get(i));
-            } else {
-              reportFailure(
-                  new CorruptionException(
-                      path, getFileOffset(slot.index()), "the page does not match its checksum"));
+        executors.coldRead(),
+        () -> {
+          try (FileHandle handle = openPageFile()) {
+            for (int first = 0; first < slots.size(); ) {
+              int end = findRunEnd(slots, first);
+              handle.readFully(
+                  buffer.clear().limit((end - first) * limits.getPageSize()),
+                  getFileOffset(slots.get(first).index()));
+              for (int offset = 0; first < end; first++, offset += limits.getPageSize()) {
+                Slot slot = slots.get(first);
+                if (tryRestorePage(slot, buffer.slice(offset, slot.length()), pages.get(first))) {
+                  intactPages.add(pages.get(first));
+                }
+              }
             }
           }
         },
         () -> {
+          runningReadCount--;
+          idleReadBuffers.add(buffer);
           pages.stream().filter(page -> !intactPages.contains(page)).forEach(cache::releasePage);
           callback.accept(intactPages);
         });
   }
 
   void freeSlot(Slot slot) {
-    usedSlots.clear(slot.index());
-    usedSlotCount--;
-    searchStartIndex = Math.min(searchStartIndex, slot.index());
+    table.freeSlot(slot);
+    BodyPage unwrittenPage = waitingWrites.remove(slot);
+    if (unwrittenPage != null) {
+      cache.releaseBuffer(unwrittenPage);
+    }
   }
 
   /** Returns the free slots at the end of the file to the file system, if they are half of it. */
   void shrinkFile() {
-    if (fileSlotCount > 2 * usedSlots.length() && waitingWrites.isEmpty()) {
-      fileSlotCount = usedSlots.length();
-      long size = getDiskBytes();
-      submitTask((handle, _) -> handle.truncate(size), () -> {});
+    if (hasUnusedSuffix || fileSlotCount > 2 * table.getEndIndex()) {
+      hasUnusedSuffix = false;
+      truncateFiles();
+    }
+  }
+
+  /** Makes the pages durable, except for a backlog of writes, and then their table entries. */
+  void persistSlots() {
+    submitWrites();
+    List<SlotTable.Update> updates = table.takeUpdates(fileSlotCount);
+    if (!updates.isEmpty()) {
+      submitTask(executors.background(), () -> writeTable(updates), () -> {});
     }
   }
 
   /** Drops the writes that have not started. */
   void cancelWrites() {
-    waitingWrites.forEach(write -> cache.releasePage(write.page()));
+    waitingWrites.values().forEach(cache::releaseBuffer);
     waitingWrites.clear();
   }
 
-  private void submitWrites() {
-    List<Transfer> writes = new ArrayList<>();
-    while (writes.size() < MAX_PAGES_PER_WRITE && !waitingWrites.isEmpty()) {
-      writes.add(waitingWrites.remove());
-    }
-    isWriting = !writes.isEmpty();
-    if (isWriting) {
-      submitTask(
-          (handle, buffer) -> writePages(writes, handle, buffer),
-          () -> {
-            writes.forEach(write -> cache.releasePage(write.page()));
-            submitWrites();
-          });
+  private void truncateFiles() {
+    int slotCount = table.getEndIndex();
+    fileSlotCount = slotCount;
+    submitTask(
+        executors.background(),
+        () -> {
+          try (FileHandle entries = fileSystem.open(tablePath, OpenMode.WRITE);
+              FileHandle pages = openPageFile()) {
+            entries.truncate(SlotTable.computeFileLength(slotCount));
+            pages.truncate(getFileOffset(slotCount));
+          }
+        },
+        () -> {});
+  }
+
+  private void submitFullBatch() {
+    if (runningWrites.isEmpty() && waitingWrites.size() >= limits.getWritePageCount()) {
+      submitWrites();
     }
   }
 
+  private void submitWrites() {
+    List<Slot> slots = new ArrayList<>();
+    List<BodyPage> pages = new ArrayList<>();
+    while (slots.size() < limits.getWritePageCount() && !waitingWrites.isEmpty()) {
+      Map.Entry<Slot, BodyPage> write = waitingWrites.pollFirstEntry();
+      slots.add(write.getKey());
+      pages.add(write.getValue());
+      table.addEntry(write.getKey());
+    }
+    if (slots.isEmpty()) {
+      return;
+    }
+    runningWrites.addAll(slots);
+    // Views of their own, because the replica thread may read the same buffers meanwhile.
+    List<ByteBuffer> contents = pages.stream().map(page -> page.getBuffer().nioBuffer()).toList();
+    submitTask(
+        executors.background(),
+        () -> writePages(slots, contents),
+        () -> {
+          slots.forEach(runningWrites::remove);
+          pages.forEach(cache::releaseBuffer);
+          submitFullBatch();
+        });
+  }
+
   /** Makes one write for each run of adjacent slots. Blocks. */
-  private void writePages(List<Transfer> writes, FileHandle handle, ByteBuffer buffer)
-      throws IOException {
-    int runLength = 0;
-    for (int i = 0; i < writes.size(); i++) {
-      Slot slot = writes.get(i).slot();
-      writes
-          .get(i)
-          .page()
-          .getBuffer()
-          .getBytes(0, buffer.clear().slice(runLength++ * limits.getPageSize(), slot.length()));
-      if (i + 1 == writes.size() || writes.get(i + 1).slot().index() != slot.index() + 1) {
+  private void writePages(List<Slot> slots, List<ByteBuffer> contents) throws IOException {
+    try (FileHandle handle = openPageFile()) {
+      for (int first = 0; first < slots.size(); ) {
+        int end = findRunEnd(slots, first);
+        writeBuffer.clear();
+        for (int i = first; i < end; i++) {
+          writeBuffer.position((i - first) * limits.getPageSize()).put(contents.get(i));
+        }
         handle.writeFully(
-            buffer.limit(runLength * limits.getPageSize()),
-            getFileOffset(slot.index() + 1 - runLength));
-        runLength = 0;
+            writeBuffer.position(0).limit((end - first) * limits.getPageSize()),
+            getFileOffset(slots.get(first).index()));
+        first = end;
       }
     }
   }
 
-  private void submitTask(FileTask task, Runnable onFinished) {
+  private void writeTable(List<SlotTable.Update> updates) throws IOException {
+    try (FileHandle pages = openPageFile();
+        FileHandle entries = fileSystem.open(tablePath, OpenMode.WRITE)) {
+      pages.sync();
+      for (SlotTable.Update update : updates) {
+        entries.writeFully(update.blocks(), update.fileOffset());
+      }
+      entries.sync();
+    }
+    if (!isDirectorySynced) {
+      fileSystem.syncDirectory(directory);
+      isDirectorySynced = true;
+    }
+  }
+
+  private boolean tryRestorePage(Slot slot, ByteBuffer content, BodyPage page) {
+    page.restoreRecords(content, slot.recordCount());
+    boolean isIntact = page.computeChecksum() == slot.checksum();
+    if (!isIntact) {
+      // After a crash this is no damage: the slot may have been reused since the table's update.
+      LOGGER.debug("Slot {} of {} does not match its checksum", slot.index(), path);
+    }
+    return isIntact;
+  }
+
+  private static int findRunEnd(List<Slot> slots, int first) {
+    int end = first + 1;
+    while (end < slots.size() && slots.get(end).index() == slots.get(end - 1).index() + 1) {
+      end++;
+    }
+    return end;
+  }
+
+  /** Buffered writes would reach the device in bursts, and delay log syncs. */
+  private FileHandle openPageFile() throws IOException {
+    return fileSystem.open(path, OpenMode.DIRECT_WRITE);
+  }
+
+  private void submitTask(Executor executor, StorageExecutors.IoTask task, Runnable onFinished) {
     executors.executeIo(
-        executors.background(),
+        executor,
         () -> {
-          // Buffered writes would reach the device in bursts, and delay log syncs.
-          try (FileHandle handle = fileSystem.open(path, OpenMode.DIRECT_WRITE)) {
-            task.run(handle, alignedBuffer);
+          try {
+            task.run();
           } catch (IOException e) {
-            reportFailure(e);
+            if (!hasReportedFailure.getAndSet(true)) {
+              LOGGER.warn("Some timer bodies will be read from the log: {}", e.getMessage());
+            }
           }
         },
         onFinished);
   }
 
-  private void reportFailure(IOException failure) {
-    if (!hasReportedFailure) {
-      hasReportedFailure = true;
-      LOGGER.warn("Some timer bodies will be read from the log: {}", failure.getMessage());
-    }
-  }
-
   private long getFileOffset(int slotIndex) {
     return (long) slotIndex * limits.getPageSize();
-  }
-
-  private static int computeChecksum(BodyPage page) {
-    return Checksums.computeCrc32c(page.getBuffer(), 0, page.getBuffer().writerIndex());
   }
 }

@@ -18,6 +18,11 @@ public record StagingLimits(long memoryBytes, long fileBytes, boolean isCopyEnab
   /** Limits the position index, which is on the heap, to a sixth of {@code memoryBytes}. */
   private static final int MIN_MEAN_RECORD_BYTES = 192;
 
+  /** Limits the slot table, which is on the heap, to a sixteenth of {@code memoryBytes}. */
+  private static final int MEMORY_BYTES_PER_SLOT = 1024;
+
+  private static final int MAX_WRITE_BYTES = 256 << 10;
+
   int getPageSize() {
     return Math.clamp(Long.highestOneBit(memoryBytes / MIN_PAGE_COUNT), Blocks.SIZE, MAX_PAGE_SIZE);
   }
@@ -31,6 +36,12 @@ public record StagingLimits(long memoryBytes, long fileBytes, boolean isCopyEnab
   }
 
   int getMaxSlotCount() {
-    return (int) Math.min(fileBytes / getPageSize(), Integer.MAX_VALUE);
+    long slotCount = fileBytes / (getPageSize() + SlotTable.ENTRY_BYTES);
+    return Math.toIntExact(Math.min(slotCount, memoryBytes / MEMORY_BYTES_PER_SLOT));
+  }
+
+  /** Returns how many pages are collected for one write. */
+  int getWritePageCount() {
+    return Math.clamp(getMaxPageCount() / 32, 1, MAX_WRITE_BYTES / getPageSize());
   }
 }

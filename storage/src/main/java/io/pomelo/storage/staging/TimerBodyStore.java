@@ -1,13 +1,19 @@
 package io.pomelo.storage.staging;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.pomelo.storage.checkpoint.Checkpoint;
+import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.log.RecordReader;
 import io.pomelo.storage.queue.QueueStoreContext;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -17,60 +23,91 @@ import org.agrona.collections.Long2ObjectHashMap;
  * <ol>
  *   <li>It is copied when its timer is scheduled, and stays in memory because it is due soon.
  *   <li>It is copied then, and waits in the staging file with other bodies of its due second.
- *   <li>It is read from the log when its due time approaches, which costs a disk read per body.
+ *   <li>It is read from the log when its due time approaches, which can cost a disk read per body.
  * </ol>
  *
- * <p>Everything runs on the replica thread. Seconds are identified by their start time.
+ * <p>Full pages of all three kinds are written to the staging file, so that a restart finds them.
+ * Everything runs on the replica thread. Seconds are identified by their start time.
  */
 public final class TimerBodyStore {
+  private static final String SECTION = "timer-bodies";
   private static final long RESIDENT_HORIZON_MS = 60_000;
 
-  /** Lets a consumer that is behind, or reconnects, still find the bodies of fired timers. */
-  private static final long FIRED_RETENTION_MS = 15_000;
+  /** A body that is due sooner is near the log's end, which a restart reads anyway. */
+  private static final long MIN_PERSISTED_DELAY_MS = 5000;
 
-  /** Replaces that retention above {@link #SHORTAGE_SHARE} of the memory. */
-  private static final long MIN_FIRED_RETENTION_MS = 3000;
-
-  private static final double SHORTAGE_SHARE = 0.9;
-
-  /** An empty file admits the bodies of a second beyond a page's worth of records of this size. */
+  /** A distant second is copied beyond a page's worth of records of this size. */
   private static final int THRESHOLD_RECORD_BYTES = 256;
-
-  /** How often that threshold doubles while the file fills. */
-  private static final int THRESHOLD_DOUBLINGS = 10;
 
   /** Leaves cold-read threads to apply and to consumers, however many seconds are loading. */
   private static final int MAX_RUNNING_LOADS = 3;
 
-  private record FiredSecond(StagedSecond second, long firedAtMs) {}
-
   private final StagingLimits limits;
   private final RecordReader log;
   private final RecordSource tailCache;
-  private final RecordReader reader;
+  private final CacheFirstReader reader;
   private final BodyCache cache;
   private final StagingFile file;
   private final Long2ObjectHashMap<StagedSecond> pendingSeconds = new Long2ObjectHashMap<>();
-  private final ArrayDeque<FiredSecond> firedSeconds = new ArrayDeque<>();
+  private final FiredSeconds firedSeconds;
+  private final SlotAdmission admission;
 
   /** The seconds whose open page is for the file, in the order in which those were started. */
   private final LinkedHashSet<StagedSecond> swappingSeconds = new LinkedHashSet<>();
 
   private long latestPollMs;
-  private boolean isFileEnabled = true;
+
+  /** Above the log position of every copied record. */
+  private long copiedEndPosition;
+
   private boolean areLogReadsPaused;
   private int runningLoadCount;
 
   /** Starts empty. {@code log} supplies the bodies. */
   public TimerBodyStore(
-      QueueStoreContext context, StagingLimits limits, ByteBufAllocator allocator, RecordReader log)
-      throws IOException {
+      QueueStoreContext context,
+      StagingLimits limits,
+      ByteBufAllocator allocator,
+      RecordReader log) {
     this.limits = limits;
     this.log = log;
     tailCache = log::copyCached;
     cache = new BodyCache(limits, allocator);
     file = new StagingFile(context, limits, cache);
-    reader = new CacheFirstReader(cache, log, allocator);
+    admission = new SlotAdmission(file);
+    firedSeconds = new FiredSeconds(cache);
+    reader = new CacheFirstReader(cache, firedSeconds, log, allocator);
+  }
+
+  /**
+   * Finds the pages that were written before {@code checkpoint}. It must precede all other calls,
+   * and blocks.
+   *
+   * @param isSecondPending tests the start of a second. The others have just fired, and are loaded
+   *     at once for consumers that have not received them
+   */
+  public void restoreCopies(Checkpoint checkpoint, LongPredicate isSecondPending)
+      throws IOException {
+    ByteBuf section = checkpoint.getSection(SECTION);
+    // Later positions can hold other records if the log has been restored from an older copy.
+    copiedEndPosition = section == null || !limits.isCopyEnabled() ? 0 : section.readLong();
+    SortedMap<Long, StagedSecond> seconds = new TreeMap<>();
+    for (Slot slot : file.restoreSlots(copiedEndPosition)) {
+      seconds.computeIfAbsent(slot.secondMs(), this::addSecond).restoreSlot(slot);
+    }
+    for (StagedSecond second : seconds.values()) {
+      admission.addOwner(second);
+      if (!isSecondPending.test(second.getStartMs())) {
+        onSecondFired(second.getStartMs());
+      }
+    }
+  }
+
+  /** Makes the written pages survive a restart. The checkpoint does not depend on their success. */
+  public void captureCheckpoint(CheckpointBuilder builder) {
+    file.persistSlots();
+    long endPosition = copiedEndPosition;
+    builder.addSnapshotSection(SECTION, section -> section.writeLong(endPosition));
   }
 
   /** Returns a reader of the log that also finds the bodies of loaded seconds in memory. */
@@ -88,11 +125,7 @@ public final class TimerBodyStore {
 
   /** Disabling the file discards its content, so that the log can use the disk space. */
   public void setFileEnabled(boolean isEnabled) {
-    if (isFileEnabled && !isEnabled) {
-      file.cancelWrites();
-      pendingSeconds.values().forEach(StagedSecond::discardSlots);
-    }
-    isFileEnabled = isEnabled;
+    admission.setEnabled(isEnabled);
   }
 
   /**
@@ -110,16 +143,15 @@ public final class TimerBodyStore {
         (second != null && second.isLoadStarted())
             || (delayMs < RESIDENT_HORIZON_MS
                 && cache.getUnindexedPageCount() < limits.getMaxPageCount() / 2);
-    if (!isResident
-        && !isAdmittedToFile(timerCount - (second == null ? 0 : second.getRecordCount()))) {
+    long uncopiedCount = timerCount - (second == null ? 0 : second.getRecordCount());
+    if (!isResident && uncopiedCount <= limits.getPageSize() / THRESHOLD_RECORD_BYTES) {
       return;
     }
     if (second == null) {
       second = addSecond(secondMs);
     }
-    if (second.hasSpaceFor(size) || startPage(second, isResident)) {
-      second.appendRecord(position, size, tailCache);
-    }
+    second.setTimerCount(timerCount);
+    appendRecord(second, isResident, delayMs, position, size, tailCache);
   }
 
   /** Returns how many bodies of the second need not be read from the log. */
@@ -173,10 +205,9 @@ public final class TimerBodyStore {
 
           @Override
           public void storeRecord(long position, int size, RecordSource source) {
-            boolean isPending = second.equals(pendingSeconds.get(secondMs));
-            if (isPending
-                && (second.hasSpaceFor(size) || second.startPage(/* isResident= */ true))) {
-              second.appendRecord(position, size, source);
+            if (second.equals(pendingSeconds.get(secondMs))) {
+              appendRecord(
+                  second, /* isResident= */ true, secondMs - latestPollMs, position, size, source);
             }
           }
         };
@@ -195,64 +226,76 @@ public final class TimerBodyStore {
 
   /** Reports that no timer of the second is pending. Its bodies stay readable for a while. */
   public void onSecondFired(long secondMs) {
-    StagedSecond second = pendingSeconds.remove(secondMs);
-    if (second != null) {
-      swappingSeconds.remove(second);
-      second.markFired();
-      firedSeconds.add(new FiredSecond(second, latestPollMs));
+    removeSecond(secondMs, firedSeconds::addSecond);
+  }
+
+  /** Drops the copies of the pending seconds from {@code startMs} up to {@code endMs}. */
+  public void discardSeconds(long startMs, long endMs) {
+    for (long secondMs : List.copyOf(pendingSeconds.keySet())) {
+      if (secondMs >= startMs && secondMs < endMs) {
+        removeSecond(secondMs, firedSeconds::discardSecond);
+      }
     }
   }
 
-  /** Releases a bounded number of fired bodies. Call it every few milliseconds. */
-  public void releaseFiredBodies(long wallTimeMs) {
+  /** Loads and releases a bounded number of fired bodies. Call it every few milliseconds. */
+  public void advanceFiredSeconds(long wallTimeMs) {
     latestPollMs = wallTimeMs;
-    long retentionMs =
-        cache.hasReachedShare(SHORTAGE_SHARE) ? MIN_FIRED_RETENTION_MS : FIRED_RETENTION_MS;
-    long remainingCount = StagedSecond.RECORDS_PER_STEP;
-    // The difference is negative after a backward clock step.
-    while (remainingCount > 0
-        && !firedSeconds.isEmpty()
-        && Math.abs(wallTimeMs - firedSeconds.getFirst().firedAtMs()) >= retentionMs) {
-      StagedSecond oldest = firedSeconds.getFirst().second();
-      remainingCount -= oldest.releasePages(remainingCount);
-      if (!oldest.hasPages()) {
-        firedSeconds.removeFirst();
-      }
-    }
+    firedSeconds.poll(wallTimeMs);
+    reader.resumeReads();
     file.shrinkFile();
   }
 
-  /** Releases all pages; those of running I/O follow when it completes. */
+  /** Releases all pages; those of running I/O follow when it completes. The files stay. */
   public void close() {
     file.cancelWrites();
-    List.copyOf(pendingSeconds.keySet()).forEach(this::onSecondFired);
-    firedSeconds.forEach(fired -> fired.second().releasePages(Long.MAX_VALUE));
-    firedSeconds.clear();
+    discardSeconds(Long.MIN_VALUE, Long.MAX_VALUE);
+    firedSeconds.close();
+    reader.resumeReads();
   }
 
   private boolean fitsInPage(int size) {
     return BodyPage.computeStoredSize(size) <= limits.getPageSize();
   }
 
-  /**
-   * What limits firing is the most log reads that one second needs. As the file fills, it is
-   * therefore reserved for ever larger seconds, and a burst finds space behind many ordinary ones.
-   */
-  private boolean isAdmittedToFile(long uncopiedCount) {
-    double usedShare = file.getUsedShare();
-    long threshold =
-        (long) (limits.getPageSize() / THRESHOLD_RECORD_BYTES)
-            << (int) (usedShare * THRESHOLD_DOUBLINGS);
-    return isFileEnabled && usedShare < 1 && uncopiedCount > threshold;
-  }
-
   private StagedSecond addSecond(long secondMs) {
-    StagedSecond second = new StagedSecond(cache, file);
+    StagedSecond second = new StagedSecond(secondMs, cache, file);
     pendingSeconds.put(secondMs, second);
     return second;
   }
 
-  private boolean startPage(StagedSecond second, boolean isResident) {
+  private void removeSecond(long secondMs, Consumer<StagedSecond> receiver) {
+    StagedSecond second = pendingSeconds.remove(secondMs);
+    if (second != null) {
+      swappingSeconds.remove(second);
+      admission.removeOwner(second);
+      receiver.accept(second);
+    }
+  }
+
+  private void appendRecord(
+      StagedSecond second,
+      boolean isResident,
+      long delayMs,
+      long position,
+      int size,
+      RecordSource source) {
+    if (second.hasSpaceFor(size) || startPage(second, isResident, delayMs)) {
+      second.appendRecord(position, size, source);
+      copiedEndPosition = Math.max(copiedEndPosition, position + 1);
+    }
+  }
+
+  private boolean startPage(StagedSecond second, boolean isResident, long delayMs) {
+    if (second.hasOpenPage()) {
+      if (limits.isCopyEnabled()
+          && delayMs >= MIN_PERSISTED_DELAY_MS
+          && admission.tryAdmitPage(second)) {
+        second.writeOpenPage(isResident);
+      } else if (!isResident) {
+        return false;
+      }
+    }
     swappingSeconds.remove(second);
     if (!isResident) {
       // Writing a partly filled page instead could cost a disk write for each body.
@@ -261,6 +304,6 @@ public final class TimerBodyStore {
       }
       swappingSeconds.add(second);
     }
-    return second.startPage(isResident);
+    return second.startPage();
   }
 }

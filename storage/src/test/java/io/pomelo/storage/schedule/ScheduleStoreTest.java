@@ -164,7 +164,7 @@ final class ScheduleStoreTest {
       scheduleTimers(NOW_MS + MINUTE_MS + 999 - i % 1000, 1);
     }
     store.cancelTimer(NOW_MS + MINUTE_MS + 999, 0);
-    advanceReads(NOW_MS + MINUTE_MS - 5000);
+    advanceReads(NOW_MS + MINUTE_MS - 5600);
     assertThat(prefetches.positions).isEmpty();
 
     advanceReads(NOW_MS + MINUTE_MS - 3000);

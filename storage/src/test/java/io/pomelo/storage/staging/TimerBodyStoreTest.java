@@ -7,14 +7,18 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.pomelo.protocol.record.RecordContent;
+import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.file.Blocks;
 import io.pomelo.storage.file.FileDamage;
+import io.pomelo.storage.file.FileHandle;
+import io.pomelo.storage.file.MemoryFileSystem;
+import io.pomelo.storage.file.OpenMode;
 import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.log.RecordReader;
 import io.pomelo.storage.log.RecordingReadCallback;
 import io.pomelo.storage.queue.QueueStoreEnvironment;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,11 +27,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TimerBodyStoreTest {
   private static final Path FILE = QueueStoreEnvironment.STATE_DIRECTORY.resolve("timer-bodies");
@@ -51,23 +57,26 @@ class TimerBodyStoreTest {
   }
 
   @Test
-  void bodiesThatAreDueSoonNeedNoDisk() {
+  void bodiesThatAreDueSoonNeedNoDiskRead() {
+    List<Path> reads = environment.recordOperations(MemoryFileSystem.Operation.READ);
     scheduleTimers(NEAR_MS, 1000, 200);
 
     assertThat(loadSecond(NEAR_MS)).isEqualTo(1000);
     assertThat(log.readCount).isZero();
-    assertThat(environment.fileSystem.exists(FILE)).isFalse();
+    assertThat(reads).isEmpty();
   }
 
   @Test
   void distantBodiesWaitInTheFileUntilTheirSecondIsLoaded() {
     scheduleTimers(FAR_MS, 1000, 100);
+    publishCheckpoint();
     assertThat(store.getMemoryBytes()).isEqualTo(Blocks.SIZE);
     assertThat(store.getDiskBytes()).isEqualTo(environment.fileSystem.getUsedBytes()).isPositive();
 
     assertThat(loadSecond(FAR_MS)).isEqualTo(1000);
     assertThat(log.readCount).isEqualTo(16);
-    store.releaseFiredBodies(0);
+    store.onSecondFired(FAR_MS);
+    store.advanceFiredSeconds(FAR_MS);
     environment.executors.runAll();
     assertThat(environment.fileSystem.getUsedBytes()).isZero();
   }
@@ -114,7 +123,7 @@ class TimerBodyStoreTest {
   void disabledFileReturnsItsSpace() {
     scheduleTimers(FAR_MS, 1000, 100);
     store.setFileEnabled(false);
-    store.releaseFiredBodies(0);
+    store.advanceFiredSeconds(0);
     scheduleTimers(FAR_MS, 1000, 100);
 
     assertThat(environment.fileSystem.getUsedBytes()).isZero();
@@ -150,12 +159,12 @@ class TimerBodyStoreTest {
   void firedBodiesStayReadableForAWhile() {
     scheduleTimers(NEAR_MS, 100, 200);
     loadSecond(NEAR_MS);
-    store.releaseFiredBodies(NEAR_MS);
+    store.advanceFiredSeconds(NEAR_MS);
     store.onSecondFired(NEAR_MS);
 
-    store.releaseFiredBodies(NEAR_MS + 5000);
+    store.advanceFiredSeconds(NEAR_MS + 5000);
     assertThat(countCachedBodies(NEAR_MS)).isEqualTo(100);
-    store.releaseFiredBodies(NEAR_MS + 60_000);
+    store.advanceFiredSeconds(NEAR_MS + 60_000);
     assertThat(countCachedBodies(NEAR_MS)).isZero();
     assertThat(store.getMemoryBytes()).isZero();
   }
@@ -191,27 +200,103 @@ class TimerBodyStoreTest {
     assertThat(store.canReadBodies()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {NEAR_MS, FAR_MS})
+  void copiesSurviveAPowerLoss(long secondMs) throws IOException {
+    scheduleTimers(secondMs, 1000, 200);
+    restartStore(publishCheckpoint(), _ -> true);
+    List<Path> reads = environment.recordOperations(MemoryFileSystem.Operation.READ);
+
+    assertThat(loadSecond(secondMs)).isEqualTo(1000);
+    // The page that was open, and the bodies below the threshold for distant seconds.
+    assertThat(log.readCount).isLessThanOrEqualTo(32);
+    assertThat(reads).hasSize(1);
+  }
+
   @Test
-  void restartDeletesTheFile() {
-    scheduleTimers(FAR_MS, 1000, 100);
-    store.close();
-    store = openStore(/* isCopyEnabled= */ true);
+  void copiesAfterTheCheckpointAreNotRestored() throws IOException {
+    scheduleTimers(NEAR_MS, 500, 200);
+    Checkpoint older = publishCheckpoint();
+    scheduleTimers(NEAR_MS, 500, 200);
+    publishCheckpoint();
+    restartStore(older, _ -> true);
+
+    assertThat(store.countCopiedBodies(NEAR_MS)).isBetween(480L, 500L);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void damagedSlotTableOnlyCostsLogReads(FileDamage damage) throws IOException {
+    scheduleTimers(NEAR_MS, 1000, 200);
+    Checkpoint checkpoint = publishCheckpoint();
+    damage.damageFile(environment.fileSystem, FILE.resolveSibling("timer-body-slots"), 100);
+    restartStore(checkpoint, _ -> true);
+
+    assertThat(loadSecond(NEAR_MS)).isEqualTo(1000);
+  }
+
+  @Test
+  void slotThatWasReusedAfterTheCheckpointIsNotServed() throws IOException {
+    scheduleTimers(NEAR_MS, 1000, 200);
+    Checkpoint checkpoint = publishCheckpoint();
+    store.discardSeconds(NEAR_MS, NEAR_MS + 1);
+    scheduleTimers(FAR_MS, 1000, 200);
+    try (FileHandle handle = environment.fileSystem.open(FILE, OpenMode.WRITE)) {
+      handle.sync();
+    }
+    restartStore(checkpoint, _ -> true);
+
+    assertThat(loadSecond(NEAR_MS)).isEqualTo(1000);
+    assertThat(log.readCount).isGreaterThan(800);
+  }
+
+  @Test
+  void readWaitsForASecondThatFiredBeforeItsLoad() throws IOException {
+    scheduleTimers(NEAR_MS, 1000, 200);
+    restartStore(publishCheckpoint(), _ -> false);
+    long[] positions = {5, 500, 900};
+    RecordingReadCallback callback = new RecordingReadCallback();
+
+    store.getRecordReader().readRecords(positions, log.getSizes(positions), 3, callback);
+    for (int poll = 0; poll < 5; poll++) {
+      store.advanceFiredSeconds(NEAR_MS);
+      environment.executors.runAll();
+    }
+
+    assertThat(callback.content)
+        .isEqualTo(ByteBufUtil.getBytes(log.concatenateRecords(positions, 3)));
+    assertThat(log.readCount).isZero();
+  }
+
+  @Test
+  void fileWithoutASlotTableIsEmptied() throws IOException {
+    environment.writeFile(FILE, ByteBuffer.allocate(8 * Blocks.SIZE));
+    restartStore(Checkpoint.EMPTY, _ -> true);
+    store.advanceFiredSeconds(0);
     environment.executors.runAll();
 
-    assertThat(environment.fileSystem.exists(FILE)).isFalse();
+    assertThat(environment.fileSystem.getUsedBytes()).isZero();
+  }
+
+  private Checkpoint publishCheckpoint() {
+    return environment.publishCheckpoint(store::captureCheckpoint, () -> {});
+  }
+
+  private void restartStore(Checkpoint checkpoint, LongPredicate isSecondPending)
+      throws IOException {
+    store.close();
+    environment.simulatePowerLoss();
+    store = openStore(/* isCopyEnabled= */ true);
+    store.restoreCopies(checkpoint, isSecondPending);
   }
 
   private TimerBodyStore openStore(boolean isCopyEnabled) {
-    try {
-      environment.fileSystem.createDirectories(QueueStoreEnvironment.STATE_DIRECTORY);
-      return new TimerBodyStore(
-          environment.getContext(),
-          new StagingLimits(MEMORY_BYTES, FILE_BYTES, isCopyEnabled),
-          allocator,
-          log);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    environment.fileSystem.createDirectories(QueueStoreEnvironment.STATE_DIRECTORY);
+    return new TimerBodyStore(
+        environment.getContext(),
+        new StagingLimits(MEMORY_BYTES, FILE_BYTES, isCopyEnabled),
+        allocator,
+        log);
   }
 
   /** The current time is 0. */
