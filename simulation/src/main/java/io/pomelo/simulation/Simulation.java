@@ -1,10 +1,9 @@
 package io.pomelo.simulation;
 
-import io.pomelo.broker.Broker;
-import io.pomelo.broker.queue.QueueTable;
-import io.pomelo.protocol.consumer.QueueDescription;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.simulation.check.DiskChecker;
 import io.pomelo.simulation.check.InvariantChecker;
+import io.pomelo.simulation.check.PendingWork;
 import io.pomelo.simulation.check.StaleCommitProbe;
 import io.pomelo.simulation.cluster.ClusterSettings;
 import io.pomelo.simulation.cluster.Machine;
@@ -15,6 +14,7 @@ import io.pomelo.simulation.fault.FaultSettings;
 import io.pomelo.simulation.growth.GrowthOperator;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.LogCapture;
+import io.pomelo.simulation.kernel.RecoveryPath;
 import io.pomelo.simulation.kernel.SeededRandom;
 import io.pomelo.simulation.workload.ClientMachine;
 import io.pomelo.simulation.workload.SimulatedWorkload;
@@ -23,13 +23,13 @@ import java.io.PrintWriter;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One run: load under faults, then recovery, then the delivery of everything that was promised. */
 public final class Simulation {
   private static final long FAULT_PHASE_NANOS = 25 * Kernel.SECOND;
   private static final long PROGRESS_TIMEOUT_NANOS = 90 * Kernel.SECOND;
+  private static final double UPGRADE_SHARE = 0.2;
 
   private final Kernel kernel;
   private final SimulatedCluster cluster;
@@ -85,7 +85,12 @@ public final class Simulation {
             hasGrowth ? kernel.getRandom().nextInt(1, 3) : 0);
     RuntimeException failure = null;
     try {
+      boolean isUpgrade = kernel.getRandom().nextBoolean(UPGRADE_SHARE);
+      if (isUpgrade) {
+        simulation.scheduleUpgrade();
+      }
       simulation.startCluster();
+      simulation.disks.scheduleChecks(FAULT_PHASE_NANOS);
       if (hasGrowth) {
         simulation.startGrowth();
       }
@@ -100,6 +105,7 @@ public final class Simulation {
               "simulator",
               "failed with these replicas:\n"
                   + simulation.cluster.describeReplicas()
+                  + PendingWork.describeCluster(simulation.cluster)
                   + (hasGrowth ? "\n  " + simulation.operator : ""));
     }
     return new SeedResult(
@@ -135,6 +141,26 @@ public final class Simulation {
     runUntil("every group has a leader", cluster::isHealthy);
     workload.startApplications();
     faults.startHealthChecks();
+  }
+
+  /** Nodes begin at the first format version, and support the current one after a later restart. */
+  private void scheduleUpgrade() {
+    List<Machine> machines = cluster.getMachines();
+    machines.forEach(machine -> machine.setMaxFormatVersion(FormatVersion.V1));
+    kernel.scheduleEvent(
+        kernel.getRandom().nextLong(FAULT_PHASE_NANOS / 2),
+        () -> machines.forEach(machine -> machine.setMaxFormatVersion(FormatVersion.CURRENT)));
+    kernel.scheduleEvent(
+        FAULT_PHASE_NANOS,
+        () -> {
+          if (machines
+              .getFirst()
+              .findReplicas()
+              .filter(replicas -> replicas.getBrokerReplica().getFormatVersion() > FormatVersion.V1)
+              .isPresent()) {
+            kernel.getTrace().countEvent(RecoveryPath.UPGRADED_DURING_FAULTS);
+          }
+        });
   }
 
   private void startGrowth() {
@@ -175,7 +201,7 @@ public final class Simulation {
         () ->
             !workload.hasIncompleteCalls()
                 && cluster.isIdle()
-                && cluster.allBrokersMatch(Simulation::isDrained));
+                && cluster.allBrokersMatch(broker -> PendingWork.listItems(broker).isEmpty()));
     if (operator != null) {
       // Sealed queues stay until their messages expire.
       faults.skipToLastTimer();
@@ -218,19 +244,5 @@ public final class Simulation {
 
   private void runUntil(String description, BooleanSupplier condition) {
     kernel.runUntil(description, PROGRESS_TIMEOUT_NANOS, condition);
-  }
-
-  private static boolean isDrained(Broker broker) {
-    QueueTable queues = broker.getQueues();
-    return broker.getTransactions().getOpenCount() == 0
-        && !queues.getSeals().hasInheritances()
-        && broker.getTimers().getPendingCount() == 0
-        && IntStream.range(0, queues.getQueueIdLimit())
-            .allMatch(
-                queueId -> {
-                  long offset = broker.getConsumers().getLowestUnacknowledgedOffset(queueId);
-                  return offset == QueueDescription.NO_SUBSCRIPTION
-                      || offset == queues.getIndexStore().getEndOffset(queueId);
-                });
   }
 }

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 /** Runs {@code storage verify} on disks, after some crashes and at the end of a run. */
 public final class DiskChecker implements ClusterObserver {
   private static final double VERIFIED_START_SHARE = 0.1;
+  private static final int RUNNING_CHECK_COUNT = 2;
   private static final Path SCRATCH_DIRECTORY = Path.of("/scratch");
   private static final long REPAIR_CHECK_INTERVAL_NANOS = 5 * Kernel.SECOND;
 
@@ -31,10 +32,25 @@ public final class DiskChecker implements ClusterObserver {
 
   @Override
   public void onStarting(Machine machine) {
+    if (kernel.getRandom().nextBoolean(VERIFIED_START_SHARE)) {
+      checkIntactDisk(machine);
+    }
+  }
+
+  /**
+   * Verifies running nodes at random times, which reads every record that their state references.
+   */
+  public void scheduleChecks(long durationNanos) {
+    for (int count = 0; count < RUNNING_CHECK_COUNT; count++) {
+      Machine machine = kernel.getRandom().chooseElement(cluster.listMachinesInService());
+      kernel.scheduleEvent(
+          kernel.getRandom().nextLong(durationNanos), () -> checkIntactDisk(machine));
+    }
+  }
+
+  private void checkIntactDisk(Machine machine) {
     Disk disk = machine.getDisk();
-    if (!disk.mayHoldDamage()
-        && disk.getFileSystem().exists(machine.getConfig().getPlanFile())
-        && kernel.getRandom().nextBoolean(VERIFIED_START_SHARE)) {
+    if (!disk.mayHoldDamage() && disk.getFileSystem().exists(machine.getConfig().getPlanFile())) {
       checkDisk(machine);
     }
   }

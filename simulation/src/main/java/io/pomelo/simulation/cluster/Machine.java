@@ -1,8 +1,10 @@
 package io.pomelo.simulation.cluster;
 
 import io.pomelo.broker.core.BrokerOptions;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.server.Failures;
 import io.pomelo.server.NodeReplicas;
+import io.pomelo.server.ReplicaLimits;
 import io.pomelo.server.config.Budgets;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.IoOptions;
@@ -32,6 +34,7 @@ public final class Machine implements SimulatedProcess.Observer {
   private final HostClock clock;
   private final Disk disk;
   private @Nullable NodeInstance instance;
+  private int maxFormatVersion = FormatVersion.CURRENT;
   private int restartBlockCount;
   private boolean isFetchingSnapshot;
 
@@ -77,6 +80,19 @@ public final class Machine implements SimulatedProcess.Observer {
 
   public Disk getDisk() {
     return disk;
+  }
+
+  /** Sets the version that the node supports from its next start on. */
+  public void setMaxFormatVersion(int maxFormatVersion) {
+    this.maxFormatVersion = maxFormatVersion;
+  }
+
+  ReplicaLimits getLimits() {
+    ReplicaLimits limits = cluster.getSettings().limits();
+    return new ReplicaLimits(
+        limits.broker(),
+        limits.brokerReplica().withMaxFormatVersion(maxFormatVersion),
+        limits.controllerReplica().withMaxFormatVersion(maxFormatVersion));
   }
 
   /** Returns the current process, or nothing while the node is down. */

@@ -111,13 +111,12 @@ public final class NodeInstance {
   private void recoverNode() throws IOException {
     RandomGenerator random = process.getKernel().getRandom();
     FileSystem fileSystem = machine.getDisk().getFileSystem();
-    ClusterSettings settings = cluster.getSettings();
     PeerLinks peerLinks = new PeerLinks(machine, cluster, replicaThread);
     directory = NodeDirectory.open(machine.getConfig(), fileSystem, random);
     NodeRouter newRouter =
         new NodeRouter(
             directory,
-            settings.limits(),
+            machine.getLimits(),
             new NodeEnvironment(
                 machine.getClock(),
                 random,

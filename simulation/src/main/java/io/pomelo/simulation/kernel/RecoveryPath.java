@@ -55,6 +55,7 @@ public enum RecoveryPath {
   TIMER_DELIVERED,
   DISTANT_TIMER_DELIVERED,
   MESSAGE_REDELIVERED,
+  UPGRADED_DURING_FAULTS,
   STALE_COMMIT_REJECTED;
 
   private static final List<RecoveryPath> PATHS = List.of(values());

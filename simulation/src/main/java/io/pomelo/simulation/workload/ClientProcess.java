@@ -89,7 +89,7 @@ public final class ClientProcess {
     return incompleteCallCount > 0;
   }
 
-  void reportUnexpected(Throwable failure) {
+  public void reportUnexpected(Throwable failure) {
     kernel.failRun(name + " failed: " + failure, failure);
   }
 
