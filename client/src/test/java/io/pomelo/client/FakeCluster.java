@@ -189,6 +189,8 @@ final class FakeCluster {
       requests.add(request);
       if (request.type() == FrameType.GET_NODE_STATUS) {
         request.sendResponse(createStatus());
+      } else if (request.type() == FrameType.EXCHANGE_COMMIT) {
+        request.sendError(ErrorCode.UNSUPPORTED_REQUEST, "the node is of release 0.1.0");
       } else if (request.type() == FrameType.GET_METADATA) {
         request.sendResponse(
             brokerMetadata.getUpdateSince(GetMetadataRequest.decode(body).knownVersion()));

@@ -61,7 +61,11 @@ final class Candidate implements RoleState {
   }
 
   private void winRound() {
-    if (isPreVote) {
+    if (!hasMajority() && (isPreVote || !RestoreGeneration.isFirstTerm(node.getTerm()))) {
+      node.startElection(
+          RestoreGeneration.computeNextTerm(
+              node.getTerm(), node.environment.clock().getWallTimeMs()));
+    } else if (isPreVote) {
       node.startElection();
     } else {
       node.becomeLeader(isUnanimous() ? Set.copyOf(grants.values()) : Set.of());
@@ -70,10 +74,11 @@ final class Candidate implements RoleState {
 
   /** A restored voter may have forgotten entries, so its vote is not part of a majority. */
   private boolean hasMajority() {
-    return node.getMembership()
-            .computeMajorityValue(
-                voter -> Objects.equals(grants.get(voter), MessageHeader.NOT_RESTORED) ? 1 : 0)
-        == 1;
+    return !node.witnessedCommits.isMissingFrom(node.log.getLast())
+        && node.getMembership()
+                .computeMajorityValue(
+                    voter -> Objects.equals(grants.get(voter), MessageHeader.NOT_RESTORED) ? 1 : 0)
+            == 1;
   }
 
   /** If every voter agrees, no newer log exists, so restored voters count too. */

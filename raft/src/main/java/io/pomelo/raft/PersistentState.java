@@ -70,17 +70,7 @@ final class PersistentState {
     Path file = directory.resolve(COPY_DETECTION_FILE);
     Path logDirectory = StoredLog.resolveDirectory(directory);
     // The log is created after the vote, so a missing vote is otherwise that of a new replica.
-    if (fileSystem.exists(logDirectory)
-        && VoteStore.replaceLostState(
-            directory,
-            fileSystem,
-            encodeState(
-                0,
-                RaftNode.NO_NODE,
-                /* isRestored= */ true,
-                new FileIdentity(0, 0),
-                List.of(),
-                /* pointBeforeRebuild= */ null))) {
+    if (fileSystem.exists(logDirectory) && replaceLostVote(directory, fileSystem)) {
       LOGGER.warn(
           "Neither vote file in {} is intact; the replica catches up before it votes", directory);
     }
@@ -96,6 +86,20 @@ final class PersistentState {
         VoteStore.open(directory, fileSystem, environment.executors()),
         environment.random(),
         fileSystem.getFileIdentity(file));
+  }
+
+  /** Writes the vote of a restored replica unless a vote is intact, and returns whether it did. */
+  static boolean replaceLostVote(Path directory, FileSystem fileSystem) throws IOException {
+    return VoteStore.replaceLostState(
+        directory,
+        fileSystem,
+        encodeState(
+            0,
+            RaftNode.NO_NODE,
+            /* isRestored= */ true,
+            new FileIdentity(0, 0),
+            List.of(),
+            /* pointBeforeRebuild= */ null));
   }
 
   /**

@@ -35,6 +35,8 @@ final class RaftNode {
   final ReplicaEnvironment environment;
   final CommitLog log;
   final PersistentState persistentState;
+  final WitnessedCommits witnessedCommits;
+  final DivergenceDetector divergenceDetector;
 
   private final ActiveClock activeClock;
   private final VoteHandler voteHandler;
@@ -74,12 +76,15 @@ final class RaftNode {
     leaderContactDeadlineNanos = environment.clock().getMonotonicNanos();
     voteHandler = new VoteHandler(this);
     restoreDetector = new RestoreDetector(this);
+    witnessedCommits = new WitnessedCommits(this);
+    divergenceDetector = new DivergenceDetector(this);
     role = new Follower(this, NO_NODE, Timeouts.drawRetryMs(environment.random()));
     // Entries and the term are written in parallel, so the log can be ahead after a crash.
     long logTerm = Math.max(log.getLast().term(), getVotingPoint().term());
     if (logTerm > getTerm()) {
       persistentState.setVote(logTerm, NO_NODE);
     }
+    restoreDetector.recordStoredPrefixes();
   }
 
   void handleMessage(MessageHeader sender, PeerMessage message) {
@@ -100,9 +105,11 @@ final class RaftNode {
 
   private void handleCurrentTermMessage(MessageHeader sender, PeerMessage message) {
     if (message instanceof AppendRequest request) {
-      followLeader(sender.nodeId()).handleAppend(request);
+      if (divergenceDetector.checkRequest(sender.nodeId(), request)) {
+        followLeader(sender.nodeId()).handleAppend(request);
+      }
     } else if (message instanceof AppendResponse response && role instanceof Leader leader) {
-      leader.handleResponse(sender, response);
+      divergenceDetector.forwardResponse(leader, sender, response);
     } else if (message instanceof VoteRequest request) {
       voteHandler.handleRequest(sender.nodeId(), request);
     } else if (message instanceof VoteResponse response && role instanceof Candidate candidate) {
@@ -118,10 +125,7 @@ final class RaftNode {
     if (role instanceof Follower follower && follower.getLeaderId() == leaderId) {
       return follower;
     }
-    if (role.getLeaderId() != NO_NODE) {
-      throw new IllegalStateException(
-          "nodes " + role.getLeaderId() + " and " + leaderId + " both lead term " + getTerm());
-    }
+
     LOGGER.info("{} follows node {} in term {}", name, leaderId, getTerm());
     return becomeFollower(leaderId);
   }
@@ -150,13 +154,17 @@ final class RaftNode {
 
   /** Sends {@code message}; the entries of an {@link AppendRequest} move to the transport. */
   void sendMessage(int nodeId, PeerMessage message) {
+    sendMessage(nodeId, message, persistentState.getRestoreId());
+  }
+
+  void sendMessage(int nodeId, PeerMessage message, long restoreId) {
     ByteBuf buffer = environment.allocator().buffer();
     new MessageHeader(
             message.getType(),
             identity.clusterId(),
             identity.nodeId(),
             identity.directoryId(),
-            persistentState.getRestoreId(),
+            restoreId,
             getTerm())
         .encode(buffer);
     message.encode(buffer);
@@ -185,7 +193,11 @@ final class RaftNode {
   }
 
   void startElection() {
-    persistentState.setVote(getTerm() + 1, identity.nodeId());
+    startElection(getTerm() + 1);
+  }
+
+  void startElection(long term) {
+    persistentState.setVote(term, identity.nodeId());
     LOGGER.info("{} starts an election for term {}", name, getTerm());
     changeRole(new Candidate(this, /* isPreVote= */ false));
   }

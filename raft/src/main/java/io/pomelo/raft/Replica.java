@@ -3,6 +3,7 @@ package io.pomelo.raft;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.metrics.MetricSample;
+import io.pomelo.protocol.node.CommitPoint;
 import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.raft.machine.StateMachine;
@@ -11,6 +12,7 @@ import io.pomelo.raft.message.PeerMessage;
 import io.pomelo.raft.message.RepairMessage;
 import io.pomelo.raft.message.SnapshotMessage;
 import io.pomelo.storage.StorageExecutors;
+import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.log.CommitLog;
 import io.pomelo.storage.log.LogPoint;
 import io.pomelo.storage.repair.RepairableStore;
@@ -258,6 +260,31 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     scrubber.addMetadataTask(task);
   }
 
+  /** Returns a commit for witnesses to remember, or NONE. This replica's disk contains it. */
+  public CommitPoint getStoredCommit() {
+    return node.witnessedCommits.getStoredCommit();
+  }
+
+  /** Reports a result of {@link #getStoredCommit} on any replica of the group. */
+  public void recordWitnessedCommit(CommitPoint point, String witnessName) {
+    node.witnessedCommits.recordCommit(point, witnessName);
+    announceLeadership();
+  }
+
+  /** Reports a result of {@link #getStoredCommit} in this data directory, before the first poll. */
+  public void checkStoredCommit(CommitPoint point, String witnessName) {
+    node.witnessedCommits.recordStoredCommit(point, witnessName);
+  }
+
+  /**
+   * Creates a replica without a log in {@code directory}, for a voter that has discarded its own.
+   * It votes only in unanimous elections until it has caught up. Blocks.
+   */
+  public static void createEmptyVoter(Path directory, FileSystem fileSystem) throws IOException {
+    fileSystem.createDirectories(directory);
+    PersistentState.replaceLostVote(directory, fileSystem);
+  }
+
   /** Reports that an established connection to {@code nodeId} has closed. */
   public void onPeerDisconnected(int nodeId) {
     node.getRoleState().onPeerDisconnected(nodeId);
@@ -469,6 +496,11 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   @Override
   public long getCheckpointBytes() {
     return generation.checkpointer().getCheckpointBytes();
+  }
+
+  @Override
+  public long getRestoreGeneration() {
+    return RestoreGeneration.getGeneration(node.getTerm());
   }
 
   @Override

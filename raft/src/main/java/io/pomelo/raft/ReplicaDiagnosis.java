@@ -24,6 +24,15 @@ final class ReplicaDiagnosis {
               + " of "
               + node.getGroupCommitPosition());
     }
+    if (node.getRoleState().getLeaderId() == RaftNode.NO_NODE
+        && node.witnessedCommits.isMissingFrom(node.log.getLast())) {
+      addIssue(
+          HealthCause.REPLICA_RECOVERING,
+          node.witnessedCommits.describeMissingCommit() + "; start the group's other nodes");
+    }
+    node.divergenceDetector
+        .describeDivergences()
+        .forEach(description -> addIssue(HealthCause.LOG_DIVERGED, description));
     if (hasDamage) {
       addIssue(HealthCause.DATA_DAMAGED, "is repairing damaged files from its peers; see its log");
     }

@@ -3,7 +3,6 @@ package io.pomelo.raft;
 import io.pomelo.raft.message.HistoryUpdate;
 import io.pomelo.raft.message.HistoryUpdate.StoredPrefix;
 import io.pomelo.raft.message.MessageHeader;
-import io.pomelo.storage.log.LogPoint;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -12,8 +11,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Detects a data directory that was rolled back in place, which keeps its file identities. The
@@ -21,7 +18,6 @@ import org.slf4j.LoggerFactory;
  * list, and a starting replica compares its log with its peers' lists before it takes part.
  */
 final class RestoreDetector {
-  private static final Logger LOGGER = LoggerFactory.getLogger(RestoreDetector.class);
   private static final long ANNOUNCEMENT_INTERVAL_MS = 1000;
 
   /** How long a starting replica waits for peers that may be down. It keeps asking afterward. */
@@ -44,17 +40,11 @@ final class RestoreDetector {
   void handleUpdate(MessageHeader sender, HistoryUpdate update) {
     unansweredPeerIds.remove(sender.nodeId());
     for (StoredPrefix prefix : update.prefixes()) {
-      if (prefix.directoryId().equals(node.identity.directoryId())
-          && isMissing(prefix)
-          && !node.persistentState.isRestored()) {
-        LOGGER.warn(
-            "{} has an old copy of its data: its log ends at position {}, but node {} saw it store position {}",
-            node.name,
-            node.log.getEndPosition(),
-            sender.nodeId(),
-            prefix.endPosition());
-        node.persistentState.setRestored(true);
-        node.becomeFollower(RaftNode.NO_NODE);
+      String witnessName = "node " + sender.nodeId();
+      if (prefix.directoryId().equals(node.identity.directoryId())) {
+        node.witnessedCommits.recordStoredCommit(prefix.toCommitPoint(), witnessName);
+      } else {
+        node.witnessedCommits.recordCommit(prefix.toCommitPoint(), witnessName);
       }
     }
     mergePrefixes(update.prefixes());
@@ -63,10 +53,12 @@ final class RestoreDetector {
     }
   }
 
-  private boolean isMissing(StoredPrefix prefix) {
-    LogPoint last = node.getVotingPoint();
-    return prefix.term() > last.term()
-        || (prefix.term() == last.term() && prefix.endPosition() > last.endPosition());
+  /** Passes on what an earlier run of this replica has recorded. */
+  void recordStoredPrefixes() {
+    node.persistentState
+        .getStoredPrefixes()
+        .forEach(
+            prefix -> node.witnessedCommits.recordCommit(prefix.toCommitPoint(), "an earlier run"));
   }
 
   void poll() {
@@ -104,14 +96,16 @@ final class RestoreDetector {
         directoryId, node.getTerm(), Math.min(durablePosition, node.getCommitPosition()));
   }
 
-  /** Keeps each voter's longest prefix, and returns whether that changed the persisted list. */
+  /** Keeps each voter's newest prefix, and returns whether that changed the persisted list. */
   private boolean mergePrefixes(List<StoredPrefix> newPrefixes) {
     List<StoredPrefix> oldPrefixes = node.persistentState.getStoredPrefixes();
     List<StoredPrefix> merged = new ArrayList<>();
     for (Voter voter : node.getMembership().voters()) {
       Stream.concat(oldPrefixes.stream(), newPrefixes.stream())
           .filter(prefix -> prefix.directoryId().equals(voter.directoryId()))
-          .max(Comparator.comparingLong(StoredPrefix::endPosition))
+          .max(
+              Comparator.comparingLong(StoredPrefix::term)
+                  .thenComparingLong(StoredPrefix::endPosition))
           .ifPresent(merged::add);
     }
     if (merged.equals(oldPrefixes)) {

@@ -11,7 +11,10 @@ final class VersionNegotiation {
   private final RaftNode node;
   private final Leader leader;
 
-  /** Until this time, a new group waits for its members' reports before it serves requests. */
+  /**
+   * Until this time, a new or restored group waits for its members' reports before it serves
+   * requests.
+   */
   private long reportDeadlineMs;
 
   private int proposedVersion;
@@ -22,7 +25,9 @@ final class VersionNegotiation {
     this.node = node;
     this.leader = leader;
     reportDeadlineMs =
-        node.log.getEndPosition() == 0 ? node.getTimeMs() + Timeouts.MIN_ELECTION_MS : 0;
+        node.log.getEndPosition() == 0 || RestoreGeneration.isFirstTerm(node.getTerm())
+            ? node.getTimeMs() + Timeouts.MIN_ELECTION_MS
+            : 0;
   }
 
   /** Returns whether the version is as high as it will be without a change of the members. */

@@ -83,7 +83,8 @@ public final class Node implements AutoCloseable {
                 brokerThreads.getExecutors(),
                 controllerThreads.getExecutors(),
                 this::createTransport,
-                new NodeConnections(replicaThread, this::getTopology, security)));
+                new NodeConnections(replicaThread, this::getTopology, security),
+                security == null ? () -> "" : security::getNodeSecret));
     clientListener =
         new ClientListener(
             config.budgets(), config.io(), replicaThread, router, connectionLimits, security);

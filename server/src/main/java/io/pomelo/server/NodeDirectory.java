@@ -6,6 +6,7 @@ import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.NodeDescriptor;
+import io.pomelo.raft.Replica;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.storage.CorruptionException;
@@ -16,6 +17,8 @@ import io.pomelo.storage.file.FileFormat;
 import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.file.OpenMode;
+import io.pomelo.storage.file.ReadOnlyFileSystem;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -38,6 +41,7 @@ public final class NodeDirectory implements AutoCloseable {
   private static final String CONTROLLER_MARKER = "controller-created";
 
   private final Path path;
+  private final @Nullable Path witnessDirectory;
   private final FileSystem fileSystem;
   private final DataDirectory dataDirectory;
   private final ChecksummedFile planFile;
@@ -47,6 +51,7 @@ public final class NodeDirectory implements AutoCloseable {
 
   private NodeDirectory(NodeConfig config, FileSystem fileSystem, DataDirectory dataDirectory) {
     this.path = config.dataDirectory();
+    this.witnessDirectory = config.witnessDirectory();
     this.fileSystem = fileSystem;
     this.dataDirectory = dataDirectory;
     this.planFile = new ChecksummedFile(fileSystem, config.getPlanFile(), PLAN_FORMAT);
@@ -89,6 +94,32 @@ public final class NodeDirectory implements AutoCloseable {
   }
 
   /**
+   * Replaces a replica of a stopped node by an empty one, which copies its group's log at the next
+   * start. Returns the directory that now holds the old replica.
+   */
+  public static Path discardReplica(Path path, String replicaName, FileSystem fileSystem)
+      throws IOException {
+    try (Closeable _ = DataDirectory.lockExisting(path, new ReadOnlyFileSystem(fileSystem))) {
+      Path replica = path.resolve(replicaName);
+      Path replacement = path.resolve(replicaName + ".new");
+      int number = 1;
+      while (fileSystem.exists(path.resolve(replicaName + ".discarded-" + number))) {
+        number++;
+      }
+      // Only the replacement is left if an earlier call was interrupted between its two renames.
+      if (fileSystem.exists(replica)) {
+        Replica.createEmptyVoter(replacement, fileSystem);
+        fileSystem.rename(replica, path.resolve(replicaName + ".discarded-" + number++));
+      } else if (!fileSystem.exists(replacement)) {
+        throw new IOException("data directory " + path + " has no " + replicaName + " replica");
+      }
+      fileSystem.rename(replacement, replica);
+      fileSystem.syncDirectory(path);
+      return path.resolve(replicaName + ".discarded-" + (number - 1));
+    }
+  }
+
+  /**
    * Records that the files of an added controller replica are complete, before it takes part in
    * Raft.
    */
@@ -101,6 +132,10 @@ public final class NodeDirectory implements AutoCloseable {
 
   Path getPath() {
     return path;
+  }
+
+  @Nullable Path getWitnessDirectory() {
+    return witnessDirectory;
   }
 
   public NodeDescriptor getDescriptor() {

@@ -8,6 +8,7 @@ import io.pomelo.server.transport.PeerFrameType;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.file.FileSystem;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -16,6 +17,7 @@ import java.util.random.RandomGenerator;
  *
  * @param random used on the replica thread only
  * @param controllerExecutors has the same replica executor as {@code brokerExecutors}
+ * @param nodeSecret a value that all nodes have and no client has; empty in an unsecured cluster
  */
 public record NodeEnvironment(
     Clock clock,
@@ -26,4 +28,5 @@ public record NodeEnvironment(
     StorageExecutors brokerExecutors,
     StorageExecutors controllerExecutors,
     Function<PeerFrameType, PeerTransport> transportFactory,
-    NodeRequestSender requestSender) {}
+    NodeRequestSender requestSender,
+    Supplier<String> nodeSecret) {}

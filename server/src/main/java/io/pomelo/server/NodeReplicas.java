@@ -15,12 +15,14 @@ import io.pomelo.protocol.metrics.MetricSample;
 import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.protocol.node.NodeRole;
 import io.pomelo.protocol.node.ReplicaSummary;
+import io.pomelo.protocol.node.SignedCommit;
 import io.pomelo.protocol.node.TransferLeadershipRequest;
 import io.pomelo.raft.Replica;
 import io.pomelo.raft.ReplicaStatus;
 import io.pomelo.server.leadership.LeaderBalancer;
 import io.pomelo.server.leadership.TransferHandler;
 import io.pomelo.server.transport.PeerFrameType;
+import io.pomelo.server.witness.NodeWitnesses;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -39,6 +41,7 @@ public final class NodeReplicas {
   private final List<Replica<?>> replicas = new ArrayList<>();
   private final MetadataSynchronizer synchronizer;
   private final LeaderBalancer balancer;
+  private final NodeWitnesses witnesses;
 
   NodeReplicas(
       int groupId,
@@ -46,12 +49,15 @@ public final class NodeReplicas {
       ControllerHost controllerHost,
       Clock clock,
       Supplier<Topology> topology,
-      NodeRequestSender requestSender) {
+      NodeRequestSender requestSender,
+      NodeWitnesses witnesses) {
+    this.witnesses = witnesses;
     this.broker = broker;
     this.controllerHost = controllerHost;
     this.requestSender = requestSender;
-    replicas.add(broker);
-    Optional.ofNullable(controllerHost.getOpenReplica()).ifPresent(replicas::add);
+    addReplica(groupId, broker);
+    Optional.ofNullable(controllerHost.getOpenReplica())
+        .ifPresent(controller -> addReplica(SignedCommit.CONTROLLER, controller));
 
     balancer = new LeaderBalancer(broker, groupId, topology, clock);
     synchronizer =
@@ -63,6 +69,15 @@ public final class NodeReplicas {
             new MetadataRequests(
                 groupId, requestSender, topology, () -> getBroker().createReport()),
             update -> getBroker().proposeMetadataUpdate(update));
+  }
+
+  private void addReplica(int groupId, Replica<?> replica) {
+    replicas.add(replica);
+    witnesses.addReplica(groupId, replica);
+  }
+
+  NodeWitnesses getWitnesses() {
+    return witnesses;
   }
 
   /** The result must not be kept, since installing a snapshot replaces it. */
@@ -97,12 +112,13 @@ public final class NodeReplicas {
 
   public void poll() {
     if (controllerHost.poll()) {
-      replicas.add(Objects.requireNonNull(controllerHost.getOpenReplica()));
+      addReplica(SignedCommit.CONTROLLER, Objects.requireNonNull(controllerHost.getOpenReplica()));
     }
     synchronizer.poll();
     getBroker().getConsumers().getHandover().requestSubscribers(requestSender);
     balancer.poll();
     replicas.forEach(Replica::poll);
+    witnesses.poll();
   }
 
   long getMaxPollDelayMs() {
@@ -177,6 +193,7 @@ public final class NodeReplicas {
   }
 
   public void close() {
+    witnesses.close();
     replicas.forEach(Replica::close);
   }
 

@@ -15,6 +15,7 @@ import io.pomelo.protocol.node.NodeHealth;
 import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.protocol.node.NodeStatusRequest;
 import io.pomelo.protocol.node.NodeVersion;
+import io.pomelo.protocol.node.SignedCommit;
 import io.pomelo.protocol.node.TransferLeadershipRequest;
 import io.pomelo.server.security.RequestAuthorizer;
 import io.pomelo.server.transport.PeerFrameType;
@@ -126,6 +127,10 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
           request.sendResponse(
               getStatus(request.decodeBody(body, NodeStatusRequest::decode).includePlan()));
       case GET_NODE_HEALTH -> request.sendResponse(getHealth());
+      case EXCHANGE_COMMIT ->
+          requireReplicas()
+              .getWitnesses()
+              .handleExchange(request, request.decodeBody(body, SignedCommit::decode));
       case TRANSFER_LEADERSHIP ->
           requireReplicas()
               .handleTransferRequest(

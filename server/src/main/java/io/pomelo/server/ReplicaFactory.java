@@ -14,6 +14,7 @@ import io.pomelo.raft.ReplicaEnvironment;
 import io.pomelo.raft.ReplicaIdentity;
 import io.pomelo.raft.Voter;
 import io.pomelo.server.transport.PeerFrameType;
+import io.pomelo.server.witness.NodeWitnesses;
 import io.pomelo.storage.StorageExecutors;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -65,7 +66,14 @@ public final class ReplicaFactory {
         controller,
         environment.clock(),
         topology,
-        environment.requestSender());
+        environment.requestSender(),
+        new NodeWitnesses(
+            plan.clusterId(),
+            localNode,
+            directory.getPath(),
+            directory.getWitnessDirectory(),
+            topology,
+            environment));
   }
 
   private Replica<Broker> openBroker(BootstrapPlan plan, ClusterMetadata initialMetadata)

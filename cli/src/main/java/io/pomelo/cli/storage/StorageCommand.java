@@ -5,6 +5,6 @@ import picocli.CommandLine.Command;
 /** Groups the commands for a data directory. */
 @Command(
     name = "storage",
-    description = "Inspect a stopped node's data directory.",
-    subcommands = StorageVerifyCommand.class)
+    description = "Inspect or recover a stopped node's data directory.",
+    subcommands = {StorageVerifyCommand.class, StorageDiscardLogCommand.class})
 public final class StorageCommand {}

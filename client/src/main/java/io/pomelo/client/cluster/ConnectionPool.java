@@ -57,6 +57,7 @@ public final class ConnectionPool {
 
   private final ClientRuntime runtime;
   private final Supplier<ClusterMetadata> metadata;
+  private final CommitWitness witness;
   private final Map<Integer, NodeConnection> connections = new HashMap<>();
   private final List<SeedConnection> seedConnections = new ArrayList<>();
   private final List<NodeListener> listeners = new CopyOnWriteArrayList<>();
@@ -77,6 +78,7 @@ public final class ConnectionPool {
   ConnectionPool(ClientRuntime runtime, Supplier<ClusterMetadata> metadata) {
     this.runtime = runtime;
     this.metadata = metadata;
+    witness = new CommitWitness(runtime, nodeId -> metadata.get().findNode(nodeId));
   }
 
   public void addListener(NodeListener listener) {
@@ -109,6 +111,10 @@ public final class ConnectionPool {
           new NodeConnection(
               runtime, nodeId, ServerAddress.parse(node.clientAddress()), dispatcher);
       connections.put(nodeId, connection);
+      witness.onConnectionOpened(node, connection);
+    }
+    if (call.type() == FrameType.PRODUCE) {
+      witness.onBatchSent(nodeId, connection);
     }
     connection.sendRequest(call, timeout, callback);
   }
@@ -158,6 +164,7 @@ public final class ConnectionPool {
         seedConnections.remove(seed);
         seed.nodeId = nodeId;
         connections.put(nodeId, seed.connection);
+        witness.onConnectionOpened(node, seed.connection);
         return seed.connection;
       }
     }

@@ -15,7 +15,8 @@ public enum HealthCause {
   DATA_DAMAGED,
   CLOCK_SKEW,
   BACKLOG_QUOTA_EXCEEDED,
-  TRANSACTION_UNRESOLVED;
+  TRANSACTION_UNRESOLVED,
+  LOG_DIVERGED;
 
   /** Returns false for a cause that only a view of several nodes shows. */
   public boolean isReportedByNode() {

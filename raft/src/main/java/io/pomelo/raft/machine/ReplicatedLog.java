@@ -13,6 +13,14 @@ public interface ReplicatedLog {
   /** Returns true between onLeadershipGained and onLeadershipLost. */
   boolean isLeader();
 
+  /**
+   * Returns, on the leader, a number that rises when the group may have lost committed entries, as
+   * when all its replicas were restored from backups. It starts at 0.
+   */
+  default long getRestoreGeneration() {
+    return 0;
+  }
+
   /** Returns the node to redirect clients to, or -1 if none is known. */
   int getLeaderId();
 

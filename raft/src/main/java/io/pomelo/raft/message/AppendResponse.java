@@ -43,6 +43,18 @@ public record AppendResponse(
     target.writeByte(maxFormatVersion);
   }
 
+  public AppendResponse withConflictHint(LogPoint hint) {
+    return new AppendResponse(
+        sequence,
+        durablePosition,
+        wallTimeMs,
+        isRebuilding,
+        isUnfitToLead,
+        isUsingDiskReserve,
+        hint,
+        maxFormatVersion);
+  }
+
   static AppendResponse decode(ByteBuf source) {
     return new AppendResponse(
         source.readLong(),

@@ -3,6 +3,7 @@ package io.pomelo.raft.message;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.node.CommitPoint;
 import java.util.List;
 import java.util.UUID;
 
@@ -18,6 +19,10 @@ public record HistoryUpdate(boolean isResponseRequired, List<StoredPrefix> prefi
     public void encode(ByteBuf target) {
       Wire.writeUuid(target, directoryId);
       target.writeLong(term).writeLong(endPosition);
+    }
+
+    public CommitPoint toCommitPoint() {
+      return new CommitPoint(term, endPosition);
     }
 
     public static StoredPrefix decode(ByteBuf source) {

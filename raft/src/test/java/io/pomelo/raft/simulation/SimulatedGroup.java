@@ -115,6 +115,11 @@ public final class SimulatedGroup<M extends StateMachine> {
     getOtherNodes(node).forEach(other -> network.blockLink(node.getNodeId(), other.getNodeId()));
   }
 
+  /** Allows earlier terms to have a second leader, for a test that breaks the fault model. */
+  public void forgetLeaders() {
+    leaderIdsByTerm.clear();
+  }
+
   public void clearFaults() {
     network.clearFaults();
     nodes.forEach(SimulatedNode::clearFaults);

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The validated configuration of a node; {@link Setting} describes the values. */
@@ -17,6 +19,7 @@ public record NodeConfig(
     int nodeId,
     int groupId,
     Path dataDirectory,
+    @Nullable Path witnessDirectory,
     String listenHost,
     HostPort clientAddress,
     HostPort peerAddress,
@@ -83,6 +86,7 @@ public record NodeConfig(
         nodeId,
         groupId,
         dataDirectory,
+        parseWitnessDirectory(settings, dataDirectory),
         listenHost,
         new HostPort(advertisedHost, clientPort),
         new HostPort(advertisedHost, peerPort),
@@ -109,6 +113,7 @@ public record NodeConfig(
     values.put("node_id", nodeId);
     values.put("group_id", groupId);
     values.put("data_directory", dataDirectory.toString());
+    values.put("witness_directory", Objects.toString(witnessDirectory, "none"));
     values.put("listen_host", listenHost);
     values.put("client_address", clientAddress.toString());
     values.put("peer_address", peerAddress.toString());
@@ -122,6 +127,27 @@ public record NodeConfig(
     io.describeValues(values);
     security.describeValues(values);
     return values;
+  }
+
+  private static @Nullable Path parseWitnessDirectory(Settings settings, Path dataDirectory) {
+    Optional<String> text = settings.parseValue(Setting.WITNESS_DIRECTORY, Function.identity());
+    if (text.isEmpty()) {
+      Path path = Path.of(System.getProperty("user.home"), ".local", "state", "pomelo");
+      // A user without a home directory has the relative path "?".
+      return path.isAbsolute() && !path.startsWith(dataDirectory) ? path : null;
+    }
+    if (text.get().equalsIgnoreCase("none")) {
+      return null;
+    }
+    Path path =
+        settings.parseRequiredValue(
+            Setting.WITNESS_DIRECTORY,
+            value -> settings.resolvePath(Setting.WITNESS_DIRECTORY, value));
+    if (path.startsWith(dataDirectory)) {
+      throw new ConfigurationException(
+          "witness-directory " + path + " must be outside data-directory " + dataDirectory);
+    }
+    return path;
   }
 
   private static int parseOptionalPort(

@@ -10,6 +10,9 @@ public enum Setting {
   NODE_ID("ID", "The node's id, unique in the cluster (required)."),
   GROUP_ID("ID", "The broker group that the node replicates (default: node-id / 3)."),
   DATA_DIRECTORY("DIRECTORY", "Where the node stores its data (required)."),
+  WITNESS_DIRECTORY(
+      "DIRECTORY|none",
+      "A directory on another volume than the data, for a small file that reveals a rollback (default: ~/.local/state/pomelo)."),
   LISTEN_HOST("HOST", "The local address to listen on (default: 127.0.0.1)."),
   ADVERTISED_HOST("HOST", "The host that clients and nodes connect to (default: listen-host)."),
   CLIENT_PORT("PORT", "The port for clients (default: 7400)."),

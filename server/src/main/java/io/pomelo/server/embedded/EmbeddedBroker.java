@@ -71,6 +71,7 @@ public final class EmbeddedBroker implements AutoCloseable {
               new Settings()
                   .set(Setting.NODE_ID, 0)
                   .set(Setting.DATA_DIRECTORY, directory)
+                  .set(Setting.WITNESS_DIRECTORY, "none")
                   .set(Setting.CLIENT_PORT, FreePorts.findBasePort(ClusterLayout.PORTS_PER_NODE))
                   .set(Setting.MEMORY_BUDGET, "256MiB")
                   .set(Setting.DISK_BUDGET, "1GiB")

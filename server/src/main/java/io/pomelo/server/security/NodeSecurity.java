@@ -29,18 +29,30 @@ public final class NodeSecurity implements AutoCloseable {
       new UnauthenticatedChannels(MAX_UNAUTHENTICATED_PEERS);
   private final RefusalLog refusals = new RefusalLog();
   private final TlsFailureHandler tlsFailureHandler = new TlsFailureHandler();
+  private volatile String adminSecretHash = "";
 
   private NodeSecurity(NodeConfig config, Path directory) throws IOException {
     accounts = new AccountRegistry(config.groupId(), config.security().maxConnections());
     unauthenticatedClients =
         new UnauthenticatedChannels(config.security().maxUnauthenticatedConnections());
-    tls = new TlsContexts(directory, files -> accounts.setAdminSecretHash(files.adminSecretHash()));
+    tls =
+        new TlsContexts(
+            directory,
+            files -> {
+              adminSecretHash = files.adminSecretHash();
+              accounts.setAdminSecretHash(files.adminSecretHash());
+            });
   }
 
   /** Loads the security directory of {@code config}, or returns null if it has none. */
   public static @Nullable NodeSecurity loadIfConfigured(NodeConfig config) throws IOException {
     Path directory = config.security().directory();
     return directory == null ? null : new NodeSecurity(config, directory);
+  }
+
+  /** Returns a value that all nodes share, and that no client but the administrator can compute. */
+  public String getNodeSecret() {
+    return adminSecretHash;
   }
 
   /** Applies changes of the security directory from now until {@link #close}. */

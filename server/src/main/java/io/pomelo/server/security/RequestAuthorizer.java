@@ -85,6 +85,8 @@ public final class RequestAuthorizer {
     return switch (request.type()) {
       // Every client needs these for routing. The responses omit the credentials.
       case GET_METADATA, WATCH_METADATA -> () -> {};
+      // The handler accepts only commits that a node has signed.
+      case EXCHANGE_COMMIT -> () -> {};
       // A stream belongs to its connection, and StreamService checks the queues that it gains.
       case UPDATE_STREAM, CLOSE_STREAM -> () -> {};
       // Only nodes and their RocketMQ adapters send these.

@@ -126,7 +126,8 @@ public final class NodeInstance {
                 ioThreads.createExecutors(replicaThread),
                 ioThreads.createExecutors(replicaThread),
                 peerLinks::createTransport,
-                this::sendRequest));
+                this::sendRequest,
+                () -> ""));
     router = newRouter;
     BootstrapPlan plan = directory.readPlan();
     if (plan != null) {

@@ -1,0 +1,100 @@
+package io.pomelo.raft;
+
+import io.pomelo.protocol.node.CommitPoint;
+import io.pomelo.storage.log.LogPoint;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What peers, and witnesses outside the group, have seen the group commit. A candidate that lacks
+ * it could win a majority only if a voter's disk was rolled back, so it must win unanimously. That
+ * never delays a group that has lost nothing.
+ */
+final class WitnessedCommits {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WitnessedCommits.class);
+
+  private final RaftNode node;
+  private CommitPoint newest = CommitPoint.NONE;
+  private String witnessName = "";
+  private long witnessedPosition;
+
+  WitnessedCommits(RaftNode node) {
+    this.node = node;
+  }
+
+  void recordCommit(CommitPoint point, String name) {
+    LogPoint termEnd = node.log.findTermEnd(point.term());
+    if (termEnd != null && termEnd.term() == point.term()) {
+      witnessedPosition =
+          Math.max(witnessedPosition, Math.min(termEnd.endPosition(), point.endPosition()));
+    }
+    if (!point.isNewerThan(newest)) {
+      return;
+    }
+    newest = point;
+    witnessName = name;
+    if (point.term() > node.getTerm()) {
+      // Otherwise, this node could help to elect a second leader for that term.
+      node.persistentState.setVote(point.term(), RaftNode.NO_NODE);
+      node.becomeFollower(RaftNode.NO_NODE);
+    } else if (node.getRoleState() instanceof Leader && isMissingFrom(node.log.getLast())) {
+      LOGGER.error(
+          "{} steps down, because a data volume of its group was rolled back: it {}",
+          node.name,
+          describeMissingCommit());
+      node.becomeFollower(RaftNode.NO_NODE);
+    }
+  }
+
+  /** As {@link #recordCommit}, for a point that this replica's own directory has stored. */
+  void recordStoredCommit(CommitPoint point, String name) {
+    recordCommit(point, name);
+    LogPoint last = node.getVotingPoint();
+    if (point.isNewerThan(toCommitPoint(last)) && !node.persistentState.isRestored()) {
+      LOGGER.warn(
+          "{} has an old copy of its data: its log ends at {}, but {} saw it store {}",
+          node.name,
+          toCommitPoint(last),
+          name,
+          point);
+      node.persistentState.setRestored(true);
+      node.becomeFollower(RaftNode.NO_NODE);
+    }
+  }
+
+  /** Returns whether a log that ends at {@code last} lacks a witnessed commit. */
+  boolean isMissingFrom(LogPoint last) {
+    return newest.isNewerThan(toCommitPoint(last));
+  }
+
+  String describeMissingCommit() {
+    return "has the log up to "
+        + toCommitPoint(node.log.getLast())
+        + ", but "
+        + witnessName
+        + " saw the group commit "
+        + newest;
+  }
+
+  /** Returns the end of the local entries that this replica or a witness knows to be committed. */
+  long getCommittedPosition() {
+    return Math.min(
+        Math.max(witnessedPosition, node.getCommitPosition()), node.log.getEndPosition());
+  }
+
+  /** Returns a commit that this replica has stored, or NONE while it cannot vouch for one. */
+  CommitPoint getStoredCommit() {
+    long term = node.log.getLast().term();
+    long position = node.getDurableCommitPosition();
+    LogPoint termStart =
+        Objects.requireNonNullElse(node.log.findTermEnd(term - 1), node.log.getStart());
+    return position > termStart.endPosition() && !node.isRebuilding()
+        ? new CommitPoint(term, position)
+        : CommitPoint.NONE;
+  }
+
+  private static CommitPoint toCommitPoint(LogPoint point) {
+    return new CommitPoint(point.term(), point.endPosition());
+  }
+}

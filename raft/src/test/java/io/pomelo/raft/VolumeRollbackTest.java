@@ -1,0 +1,196 @@
+package io.pomelo.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.protocol.node.CommitPoint;
+import io.pomelo.protocol.node.HealthCause;
+import io.pomelo.protocol.node.HealthIssue;
+import io.pomelo.raft.message.VoteRequest;
+import io.pomelo.raft.simulation.SimulatedNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * The leader and the follower commit while the other follower is down. All stop, and the follower
+ * is rolled back in place, so that only the old leader has those commits.
+ */
+class VolumeRollbackTest extends ThreeNodeTestBase {
+  private CommitPoint lostCommit = CommitPoint.NONE;
+  private List<CheckedMachine.AppliedCommand> lostHistory = List.of();
+  private int sharedCommandCount;
+
+  @Test
+  void ownWitnessKeepsRolledBackReplicaFromVoting() throws IOException {
+    rollBackFollower(/* beginsTerm= */ false);
+    follower.start();
+    follower.getReplica().checkStoredCommit(lostCommit, "the test");
+    otherFollower.start();
+
+    assertGroupWaitsForOldLeader();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void witnessAtEitherReplicaPreventsElection(long seed) throws IOException {
+    startGroup(seed);
+    rollBackFollower(seed % 4 < 2);
+    follower.start();
+    otherFollower.start();
+    (seed % 2 == 0 ? follower : otherFollower)
+        .getReplica()
+        .recordWitnessedCommit(lostCommit, "the test");
+
+    assertGroupWaitsForOldLeader();
+  }
+
+  @Test
+  void witnessDoesNotBlockGroupWithDeadNodeAndLaggingRestart() {
+    otherFollower.kill();
+    fixture.awaitCommands(50);
+    CommitPoint commit = leader.getReplica().getStoredCommit();
+    leader.kill();
+    CommitPoint ownCommit = follower.getReplica().getStoredCommit();
+    follower.cutPower();
+
+    for (SimulatedNode<CheckedMachine> node : List.of(follower, otherFollower)) {
+      node.start();
+      node.getReplica().recordWitnessedCommit(commit, "the test");
+    }
+    follower.getReplica().checkStoredCommit(ownCommit, "the test");
+
+    fixture.assertConvergence(List.of(follower, otherFollower));
+    assertThat(group.awaitLeader().getReplica().getRestoreGeneration()).isZero();
+  }
+
+  @Test
+  void groupRolledBackAsWholeStartsNewGenerationAndThenIgnoresOldWitnesses() throws IOException {
+    settleLog();
+    List<SimulatedNode.DiskImage> images = new ArrayList<>();
+    for (SimulatedNode<CheckedMachine> node : group.getNodes()) {
+      images.add(node.copyDisk());
+    }
+    commitLostCommands(/* beginsTerm= */ true);
+    for (SimulatedNode<CheckedMachine> node : group.getNodes()) {
+      node.restoreDisk(images.get(node.getNodeId()), /* isInPlace= */ true);
+    }
+    forgetLostCommands();
+    for (SimulatedNode<CheckedMachine> node : group.getNodes()) {
+      node.start();
+      node.getReplica().recordWitnessedCommit(lostCommit, "the test");
+    }
+    fixture.assertConvergence();
+    assertThat(group.awaitLeader().getReplica().getRestoreGeneration()).isPositive();
+
+    leader.kill();
+    follower.getReplica().recordWitnessedCommit(lostCommit, "the test");
+    fixture.assertConvergence(List.of(follower, otherFollower));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void divergedLogIsNamedAndKeptUntilOneSideIsDiscarded(long seed) throws IOException {
+    startGroup(seed);
+    rollBackFollower(/* beginsTerm= */ seed % 3 > 0);
+    forgetLostCommands();
+    group.forgetLeaders();
+    follower.start();
+    otherFollower.start();
+    fixture.setLoadEnabled(true);
+    fixture.awaitCommands(group.getRandom().nextInt(3, 25));
+    group.runFor(10);
+    fixture.setLoadEnabled(false);
+    group.runFor(1500);
+
+    // Each machine checks what it applies against one history, so none may follow the other side.
+    leader.start();
+    group.runUntil("the divergence is named", 10_000, this::isDivergenceReported);
+    group.runFor(5000);
+    assertThat(leader.getStatus().endPosition()).isGreaterThanOrEqualTo(lostCommit.endPosition());
+    group.runUntil("the divergence is still named", 5000, this::isDivergenceReported);
+
+    group.getNodes().forEach(SimulatedNode::kill);
+    if (seed % 2 == 0) {
+      discardLog(leader);
+    } else {
+      discardLog(follower);
+      discardLog(otherFollower);
+      fixture.history.clear();
+      fixture.history.addAll(lostHistory);
+    }
+    group.getNodes().forEach(SimulatedNode::start);
+    fixture.assertConvergence();
+    assertThat(isDivergenceReported()).isFalse();
+  }
+
+  private void rollBackFollower(boolean beginsTerm) throws IOException {
+    settleLog();
+    otherFollower.kill();
+    SimulatedNode.DiskImage image = follower.copyDisk();
+    commitLostCommands(beginsTerm);
+    leader.kill();
+    follower.restoreDisk(image, /* isInPlace= */ true);
+    // Drops the messages in flight, which could reveal the rollback.
+    group.runFor(100);
+  }
+
+  private void settleLog() {
+    fixture.setLoadEnabled(false);
+    group.runFor(1500);
+    sharedCommandCount = fixture.history.size();
+  }
+
+  /** With {@code beginsTerm}, the next election among the others repeats the lost term. */
+  private void commitLostCommands(boolean beginsTerm) {
+    if (beginsTerm) {
+      // Only the old leader can win this election.
+      group
+          .getNetwork()
+          .setFilter(
+              (header, _, message) ->
+                  header.nodeId() == leader.getNodeId() || !(message instanceof VoteRequest));
+      leader.kill();
+      leader.start();
+      group.awaitLeader();
+      group.getNetwork().setFilter((_, _, _) -> true);
+    }
+    fixture.setLoadEnabled(true);
+    fixture.awaitCommands(12);
+    fixture.setLoadEnabled(false);
+    group.runFor(1500);
+    lostCommit = follower.getReplica().getStoredCommit();
+    lostHistory = List.copyOf(fixture.history);
+  }
+
+  private void forgetLostCommands() {
+    fixture.history.subList(sharedCommandCount, fixture.history.size()).clear();
+  }
+
+  private void assertGroupWaitsForOldLeader() {
+    fixture.assertNoLeaderFor(5000);
+    assertThat(listIssues())
+        .anyMatch(issue -> issue.message().contains("the test saw the group commit " + lostCommit));
+    leader.start();
+    fixture.assertConvergence();
+  }
+
+  private static void discardLog(SimulatedNode<CheckedMachine> node) throws IOException {
+    node.getFileSystem().deleteRecursively(SimulatedNode.DIRECTORY);
+    Replica.createEmptyVoter(SimulatedNode.DIRECTORY, node.getFileSystem());
+  }
+
+  private boolean isDivergenceReported() {
+    return listIssues().stream().anyMatch(issue -> issue.cause() == HealthCause.LOG_DIVERGED);
+  }
+
+  private List<HealthIssue> listIssues() {
+    List<HealthIssue> issues = new ArrayList<>();
+    group.getNodes().stream()
+        .filter(SimulatedNode::isRunning)
+        .forEach(node -> node.getReplica().collectHealthIssues(issues));
+    return issues;
+  }
+}
