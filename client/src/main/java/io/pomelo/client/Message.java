@@ -62,6 +62,9 @@ public final class Message {
   public static final class Builder {
     private static final byte[] EMPTY_BODY = {};
 
+    /** Above every delay in milliseconds, and every time in epoch seconds before the year 5138. */
+    private static final long MIN_DUE_TIME_MS = 100_000_000_000L;
+
     private final String topic;
     private String key = "";
     private String tag = "";
@@ -135,11 +138,24 @@ public final class Message {
       return this;
     }
 
-    /** Delivers the message no earlier than {@code dueTime}, and at once if that has passed. */
+    /**
+     * Delivers the message no earlier than {@code dueTime}, and at once if that has passed. The
+     * epoch itself means no delay.
+     *
+     * @throws SendRefusedException for any other time before March 1973, which is a value in
+     *     another unit or a delay, and would deliver the message at once
+     */
     public Builder deliverAt(Instant dueTime) {
-      deliverAtMs =
+      long dueTimeMs =
           convertToMillis(
               "due time", Duration.ofSeconds(dueTime.getEpochSecond(), dueTime.getNano()));
+      if (dueTimeMs != MessageRecord.NOT_DELAYED && dueTimeMs < MIN_DUE_TIME_MS) {
+        throw new SendRefusedException(
+            ErrorCode.INVALID_ARGUMENT,
+            "due time is %d ms after the epoch (%s); expected epoch milliseconds, not epoch seconds or a delay"
+                .formatted(dueTimeMs, dueTime));
+      }
+      deliverAtMs = dueTimeMs;
       delayMs = 0;
       return this;
     }

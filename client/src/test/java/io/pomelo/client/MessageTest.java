@@ -46,8 +46,18 @@ class MessageTest {
   void roundsDueTimeUp() {
     assertThat(builder.delay(Duration.ofNanos(1_000_001)).build().getDeliverAtMs(100))
         .isEqualTo(102);
-    assertThat(builder.deliverAt(Instant.ofEpochSecond(5, 1)).build().getDeliverAtMs(100))
-        .isEqualTo(5001);
+    assertThat(
+            builder.deliverAt(Instant.ofEpochSecond(1_800_000_005, 1)).build().getDeliverAtMs(100))
+        .isEqualTo(1_800_000_005_001L);
+  }
+
+  @Test
+  void refusesDueTimeInEpochSecondsOrAsADelay() {
+    for (long value : new long[] {1_800_001_800, Duration.ofMinutes(30).toMillis()}) {
+      assertThatThrownBy(() -> builder.deliverAt(Instant.ofEpochMilli(value)))
+          .isInstanceOf(SendRefusedException.class)
+          .hasMessageContaining("due time is " + value + " ms after the epoch");
+    }
   }
 
   @Test

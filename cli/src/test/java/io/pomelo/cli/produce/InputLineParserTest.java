@@ -57,6 +57,8 @@ class InputLineParserTest {
       {"body":"x","delay_ms":-1}                  | delay is -1 ms
       {"body":"x","delay_ms":9223372036854775807} | above the limit of 31622400000 ms
       {"body":"x","delay_ms":9223372036854775808} | out of range
+      {"body":"x","deliver_at_ms":1800001800}     | not epoch seconds
+      {"body":"x","deliver_at_ms":1800001800.25}  | not epoch seconds
       {"body":"x","delay_ms":1,"deliver_at_ms":2} | mutually exclusive
       {"body":"x","properties":{"a":null}}        | field 'a' must be a string, but is null
       {"body":"x","transaction":"abort"}          | commit, rollback or open, but is 'abort'
