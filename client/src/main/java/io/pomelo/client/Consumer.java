@@ -16,13 +16,14 @@ public interface Consumer extends AutoCloseable {
   /**
    * Starts no further handler calls, waits for the running ones, commits progress and leaves the
    * group. Returns {@link #getTermination}. A handler may call this method; its message is
-   * acknowledged when it returns.
+   * acknowledged when it returns. If calls are still running after {@link
+   * ConsumerBuilder#closeTimeout}, the consumer leaves without them and terminates with TIMEOUT.
    */
   CompletableFuture<Void> closeAsync();
 
   /**
-   * Like {@link #closeAsync}, and waits for termination unless a handler is the caller. A failure
-   * is logged, not thrown.
+   * Like {@link #closeAsync}, and waits for termination unless the caller is a handler of the same
+   * client. A failure is logged, not thrown.
    */
   @Override
   void close();

@@ -20,7 +20,10 @@ public interface ConsumerBuilder {
     return topics(List.of(topics));
   }
 
-  /** Subscribes to the messages of {@code topic} that have one of {@code tags}; none means all. */
+  /**
+   * Subscribes to the messages of {@code topic} that have one of {@code tags}; none means all. If
+   * several calls name one topic, the consumer receives the messages that any of them selects.
+   */
   ConsumerBuilder topic(String topic, String... tags);
 
   /**
@@ -72,19 +75,36 @@ public interface ConsumerBuilder {
   /** Sets how often progress is committed. The default is 500 ms. */
   ConsumerBuilder commitInterval(Duration commitInterval);
 
-  /** Sets the retry delay, which doubles per failure. The default is from 100 ms to 30 s. */
+  /**
+   * Limits how long closing waits for running handler calls. They are then interrupted, and their
+   * messages stay unacknowledged. The default is 10 s.
+   */
+  ConsumerBuilder closeTimeout(Duration closeTimeout);
+
+  /** Limits the messages in one call of a {@link BatchHandler}. The default is 500. */
+  ConsumerBuilder maxBatchSize(int maxBatchSize);
+
+  /**
+   * Sets the retry delay, which doubles per failure. The default is from 100 ms to 30 s, and to 5
+   * minutes for an unordered consumer.
+   */
   ConsumerBuilder retryBackoff(Duration initialDelay, Duration maxDelay);
 
   /**
    * Moves a message to the topic {@code %DLQ%group} once {@code attemptCount} handler calls have
-   * failed. The default is 16 for an unordered consumer, and never for an ordered one.
+   * failed. By default, an unordered consumer does so once its retry delays total 6 hours, and an
+   * ordered one never.
    */
   ConsumerBuilder deadLetterAfter(int attemptCount);
 
   /**
    * For a handler that buffers its output: a message counts as acknowledged only after a call of
    * {@code output.flush()} that began after its handler returned. One call covers many messages. If
-   * it throws, the consumer terminates with that exception.
+   * it throws, the consumer acknowledges no further message and terminates with that exception.
+   *
+   * <p>Calls of {@code flush} never overlap. Unless {@link #concurrency} is 1, handlers run during
+   * them, so {@code flush} must remove from the buffer only what it writes. A handler must never
+   * discard buffered output. {@link #startBatch} needs no buffer, and retries after a failure.
    */
   ConsumerBuilder flushBeforeAcknowledging(Flushable output);
 
@@ -98,4 +118,13 @@ public interface ConsumerBuilder {
 
   /** Like {@link #start}, without blocking. */
   CompletableFuture<Consumer> startAsync(MessageHandler handler);
+
+  /**
+   * Like {@link #start}, for a handler of batches. A batch holds the messages that are ready when
+   * the call begins, up to {@link #maxBatchSize}.
+   */
+  Consumer startBatch(BatchHandler handler);
+
+  /** Like {@link #startBatch}, without blocking. */
+  CompletableFuture<Consumer> startBatchAsync(BatchHandler handler);
 }

@@ -79,10 +79,17 @@ public final class PomeloClient implements AutoCloseable {
     return new ClusterAdminClient(cluster);
   }
 
-  /** Closes all consumers, waits for incomplete sends and requests, and closes the connections. */
+  /**
+   * Closes all consumers, waits for incomplete sends and requests, and closes the connections. In a
+   * message handler of this client it returns at once, and closing continues after the handler.
+   */
   @Override
   public void close() {
-    ClientFuture.runBlocking(cluster.getRuntime(), this::closeAsync);
+    if (consumerFactory.isHandlerThread()) {
+      var unused = closeAsync();
+    } else {
+      ClientFuture.runBlocking(cluster.getRuntime(), this::closeAsync);
+    }
   }
 
   public CompletableFuture<Void> closeAsync() {

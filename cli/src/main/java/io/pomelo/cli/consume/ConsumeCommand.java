@@ -42,6 +42,9 @@ public final class ConsumeCommand implements Callable<Integer> {
   /** Bounds the exit after a signal, when standard output or the cluster does not respond. */
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
 
+  /** The reader of standard output, such as a pager, may take its time over the last lines. */
+  private static final Duration CLOSE_TIMEOUT = Duration.ofDays(1);
+
   @Spec private @Nullable CommandSpec command;
   @Mixin private final ClientOptions clientOptions = new ClientOptions();
   @Mixin private final OutputOption output = new OutputOption();
@@ -94,6 +97,7 @@ public final class ConsumeCommand implements Callable<Integer> {
         builder.filteredTopic(topic, filter);
       }
       builder.orderedByQueue().concurrency(1).flushBeforeAcknowledging(printer);
+      builder.closeTimeout(CLOSE_TIMEOUT);
       if (startAtLatest) {
         builder.startAtLatest();
       }

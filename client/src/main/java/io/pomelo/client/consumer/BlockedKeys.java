@@ -12,9 +12,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The messages that are retried in place, for reports to the leader. An entry is removed by the
- * next report after its message has succeeded, so that a successful handler call costs nothing
- * here.
+ * The messages that are retried in place or whose call hangs, for reports to the leader. An entry
+ * is removed by the next report after its message has succeeded, so that a successful handler call
+ * costs nothing here.
  */
 final class BlockedKeys {
   /** One message and its wait for the next attempt. */
@@ -56,7 +56,7 @@ final class BlockedKeys {
   /** In order of the first failure. */
   private final Map<Long, Entry> entriesByPosition = new LinkedHashMap<>();
 
-  Entry recordFailure(OwnedQueue queue, BufferedMessage message, Throwable failure, long nowMs) {
+  Entry recordFailure(OwnedQueue queue, BufferedMessage message, String error, long failureMs) {
     Entry entry = entriesByPosition.get(message.getPosition());
     BlockingMessage description =
         new BlockingMessage(
@@ -67,8 +67,8 @@ final class BlockedKeys {
             message.getKey(),
             new HandlerFailure(
                 message.getAttempt(),
-                entry == null ? nowMs : entry.description.failure().firstFailureMs(),
-                MessageOrigin.describeFailure(failure)));
+                entry == null ? failureMs : entry.description.failure().firstFailureMs(),
+                error));
     if (entry == null || !entry.queue.equals(queue)) {
       entry = new Entry(queue, description);
       entriesByPosition.put(message.getPosition(), entry);
@@ -105,7 +105,10 @@ final class BlockedKeys {
         .toList();
   }
 
-  /** Skips a message now if it waits for its next attempt, and otherwise after its next failure. */
+  /**
+   * Skips a message now if it waits for its next attempt, and otherwise once its call fails or
+   * hangs.
+   */
   void skipMessage(long position) {
     Entry entry = entriesByPosition.get(position);
     if (entry != null && entry.wasReported) {

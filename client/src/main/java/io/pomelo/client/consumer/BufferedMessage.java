@@ -52,7 +52,10 @@ final class BufferedMessage implements ReceivedMessage {
 
   @Override
   public String getKey() {
-    return MessageRecord.getKey(record, 0);
+    String key = MessageRecord.getKey(record, 0);
+    return origin == null || !key.isEmpty()
+        ? key
+        : MessageRecord.getProperties(record, 0).getOrDefault(MessageOrigin.KEY, "");
   }
 
   @Override
@@ -120,6 +123,13 @@ final class BufferedMessage implements ReceivedMessage {
         + ", offset "
         + offset
         + ")";
+  }
+
+  /** Throws if this is a retry of a topic that a consumer with {@code options} does not read. */
+  void checkTopicSubscribed(ConsumerOptions options) throws UnsubscribedTopicException {
+    if (origin != null && !options.selectorsByTopic().containsKey(origin.topic())) {
+      throw new UnsubscribedTopicException(origin.topic());
+    }
   }
 
   long getPosition() {

@@ -2,13 +2,11 @@ package io.pomelo.client.consumer;
 
 import io.pomelo.client.Consumer;
 import io.pomelo.client.ConsumerBuilder;
-import io.pomelo.client.MessageHandler;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.cluster.MetadataCache;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.TopicNames;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -35,9 +33,14 @@ public final class ConsumerFactory {
     return new DefaultConsumerBuilder(this, cluster.getRuntime(), "");
   }
 
-  CompletableFuture<Consumer> startConsumer(ConsumerOptions options, MessageHandler handler) {
+  /** Returns whether the caller is a handler of this client, which closing would wait for. */
+  public boolean isHandlerThread() {
+    return HandlerPool.isHandlerThread(cluster.getRuntime());
+  }
+
+  CompletableFuture<Consumer> startConsumer(ConsumerOptions options, ApplicationHandler handler) {
     return loadApplicationTopics(options)
-        .thenCompose(topics -> addRetryTopic(options, topics))
+        .thenCompose(topics -> createRetryTopic(options).thenApply(created -> topics))
         .thenCompose(
             topics ->
                 cluster.<Consumer>submitOperation(
@@ -62,22 +65,14 @@ public final class ConsumerFactory {
                     .toList());
   }
 
-  private CompletableFuture<List<SubscribedTopic>> addRetryTopic(
-      ConsumerOptions options, List<SubscribedTopic> topics) {
+  /** {@link SourceSet} subscribes to the topic once the cached metadata has it. */
+  private CompletableFuture<?> createRetryTopic(ConsumerOptions options) {
     if (options.ordering() != Ordering.NONE) {
-      return CompletableFuture.completedFuture(topics);
+      return CompletableFuture.completedFuture(true);
     }
     String name = TopicNames.getRetryTopic(options.consumerGroup());
     return FailureTopics.createMissingTopic(cluster, name)
-        .thenCompose(created -> loadTopics(List.of(name), 0))
-        .thenApply(
-            metadata -> {
-              List<SubscribedTopic> allTopics = new ArrayList<>(topics);
-              allTopics.removeIf(topic -> topic.metadata().name().equals(name));
-              allTopics.add(
-                  new SubscribedTopic(metadata.getTopic(name), MessageSelector.ALL, true));
-              return allTopics;
-            });
+        .thenCompose(created -> loadTopics(List.of(name), 0));
   }
 
   private CompletableFuture<ClusterMetadata> loadTopics(

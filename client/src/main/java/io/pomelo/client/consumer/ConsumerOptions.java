@@ -22,6 +22,8 @@ record ConsumerOptions(
     Executor executor,
     int prefetchBytes,
     Duration commitInterval,
+    Duration closeTimeout,
+    int maxBatchSize,
     RetryPolicy retryPolicy,
     @Nullable Flushable output) {
   boolean isReader() {

@@ -1,7 +1,6 @@
 package io.pomelo.client.consumer;
 
 import io.pomelo.client.Consumer;
-import io.pomelo.client.MessageHandler;
 import io.pomelo.client.cluster.Callback;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.cluster.RequestException;
@@ -39,6 +38,7 @@ final class DefaultConsumer implements Consumer {
   private final CompletableFuture<Void> termination;
   private final Deadline partialStart;
   private final Deadline startDeadline;
+  private final Deadline closeDeadline;
   private final ResourceRegistry.Resource registration = this::closeQuietly;
 
   /** Whether the application has asked for the termination. If not, a failure is logged. */
@@ -53,7 +53,7 @@ final class DefaultConsumer implements Consumer {
       ClusterClient cluster,
       ConsumerOptions options,
       List<SubscribedTopic> topics,
-      MessageHandler handler,
+      ApplicationHandler handler,
       IntSupplier streamIds,
       Callback<Consumer> startCallback) {
     this.cluster = cluster;
@@ -63,6 +63,7 @@ final class DefaultConsumer implements Consumer {
     this.termination = new ClientFuture<>(runtime);
     this.partialStart = new Deadline(runtime.getClock());
     this.startDeadline = new Deadline(runtime.getClock());
+    this.closeDeadline = new Deadline(runtime.getClock());
 
     this.handlerPool =
         new HandlerPool(options, handler, runtime.getClock(), runtime, this::requestStop);
@@ -110,7 +111,7 @@ final class DefaultConsumer implements Consumer {
 
   @Override
   public void close() {
-    if (HandlerPool.isHandlerThread()) {
+    if (HandlerPool.isHandlerThread(runtime)) {
       requestStop(null);
     } else {
       ClientFuture.runBlocking(runtime, this::closeQuietly);
@@ -133,6 +134,7 @@ final class DefaultConsumer implements Consumer {
     }
     if (!closing) {
       closing = true;
+      closeDeadline.setAfter(options.closeTimeout());
       sourceSet.beginClose();
     }
   }
@@ -145,7 +147,12 @@ final class DefaultConsumer implements Consumer {
     Collection<MessageSource> sources = sourceSet.listSources();
     sources.forEach(MessageSource::poll);
     if (closing) {
-      if (sources.stream().allMatch(MessageSource::isClosed)) {
+      // The sources' deadlines are later than this one, so it is checked after them.
+      boolean isClosed = sources.stream().allMatch(MessageSource::isClosed);
+      if (closeDeadline.hasPassed()) {
+        abandonCalls();
+      }
+      if (isClosed) {
         completeTermination();
         return;
       }
@@ -158,6 +165,17 @@ final class DefaultConsumer implements Consumer {
       checkStart();
     }
     runtime.schedule(POLL_INTERVAL, this::poll);
+  }
+
+  private void abandonCalls() {
+    int callCount = handlerPool.abandonCalls();
+    if (callCount > 0) {
+      beginClose(
+          new PomeloException(
+              ErrorCode.TIMEOUT,
+              "%d handler calls did not return within closeTimeout (%s) and were interrupted; their messages will be delivered again"
+                  .formatted(callCount, Units.formatDuration(options.closeTimeout()))));
+    }
   }
 
   private void checkStart() {

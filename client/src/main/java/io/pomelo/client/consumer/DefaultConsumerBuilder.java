@@ -1,5 +1,6 @@
 package io.pomelo.client.consumer;
 
+import io.pomelo.client.BatchHandler;
 import io.pomelo.client.Consumer;
 import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.MessageHandler;
@@ -11,7 +12,6 @@ import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
 import io.pomelo.protocol.consumer.StartPosition;
-import io.pomelo.protocol.consumer.TopicSubscription;
 import io.pomelo.protocol.metadata.TopicNames;
 import java.io.Flushable;
 import java.time.Duration;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates and collects {@link ConsumerOptions}. */
 final class DefaultConsumerBuilder implements ConsumerBuilder {
-  private static final int DEFAULT_UNORDERED_ATTEMPTS = 16;
+  private static final int MAX_BATCH_SIZE = 1_000_000;
   private static final int MAX_CONCURRENCY = 100_000;
   private static final int MIN_PREFETCH_BYTES = 16 << 10;
   private static final int MAX_PREFETCH_BYTES = 1 << 30;
@@ -45,8 +45,10 @@ final class DefaultConsumerBuilder implements ConsumerBuilder {
   private Executor executor;
   private int prefetchBytes = 32 << 20;
   private Duration commitInterval = Duration.ofMillis(500);
-  private Duration initialRetryDelay = Duration.ofMillis(100);
-  private Duration maxRetryDelay = Duration.ofSeconds(30);
+  private Duration closeTimeout = Duration.ofSeconds(10);
+  private int maxBatchSize = 500;
+  private Duration initialRetryDelay = RetryPolicy.DEFAULT_INITIAL_DELAY;
+  private @Nullable Duration maxRetryDelay;
   private OptionalInt maxAttempts = OptionalInt.empty();
   private @Nullable Flushable output;
 
@@ -65,19 +67,17 @@ final class DefaultConsumerBuilder implements ConsumerBuilder {
 
   @Override
   public ConsumerBuilder topic(String topic, String... tags) {
-    // The wire message checks the limits on tags; its topic id is not known yet.
-    return addTopic(
-        topic, new MessageSelector(new TopicSubscription(0, List.of(tags)).tags(), null));
+    return addTopic(topic, new MessageSelector(List.of(tags), List.of()));
   }
 
   @Override
   public ConsumerBuilder filteredTopic(String topic, String condition) {
-    return addTopic(topic, new MessageSelector(List.of(), SqlFilter.parse(condition)));
+    return addTopic(topic, new MessageSelector(List.of(), List.of(SqlFilter.parse(condition))));
   }
 
   private ConsumerBuilder addTopic(String topic, MessageSelector selector) {
     TopicNames.checkName(topic);
-    selectorsByTopic.put(topic, selector);
+    selectorsByTopic.merge(topic, selector, MessageSelector::unionWith);
     // One topic is reserved for retries.
     Limits.checkLimit(
         "subscription size",
@@ -146,6 +146,20 @@ final class DefaultConsumerBuilder implements ConsumerBuilder {
   }
 
   @Override
+  public ConsumerBuilder closeTimeout(Duration closeTimeout) {
+    checkDuration("closeTimeout", closeTimeout, 1);
+    this.closeTimeout = closeTimeout;
+    return this;
+  }
+
+  @Override
+  public ConsumerBuilder maxBatchSize(int maxBatchSize) {
+    checkRange("maxBatchSize", maxBatchSize, 1, MAX_BATCH_SIZE);
+    this.maxBatchSize = maxBatchSize;
+    return this;
+  }
+
+  @Override
   public ConsumerBuilder retryBackoff(Duration initialDelay, Duration maxDelay) {
     checkDuration("initialDelay", initialDelay, 1);
     checkDuration("maxDelay", maxDelay, initialDelay.toMillis());
@@ -175,13 +189,23 @@ final class DefaultConsumerBuilder implements ConsumerBuilder {
 
   @Override
   public CompletableFuture<Consumer> startAsync(MessageHandler handler) {
+    return startConsumer(ApplicationHandler.forMessages(handler));
+  }
+
+  @Override
+  public Consumer startBatch(BatchHandler handler) {
+    return ClientFuture.runBlocking(runtime, () -> startBatchAsync(handler));
+  }
+
+  @Override
+  public CompletableFuture<Consumer> startBatchAsync(BatchHandler handler) {
+    return startConsumer(ApplicationHandler.forBatches(handler));
+  }
+
+  private CompletableFuture<Consumer> startConsumer(ApplicationHandler handler) {
     if (selectorsByTopic.isEmpty()) {
       throw new PomeloException(ErrorCode.INVALID_ARGUMENT, "a consumer needs at least one topic");
     }
-    int defaultAttempts =
-        ordering == Ordering.NONE ? DEFAULT_UNORDERED_ATTEMPTS : RetryPolicy.UNLIMITED;
-    RetryPolicy retryPolicy =
-        new RetryPolicy(initialRetryDelay, maxRetryDelay, maxAttempts.orElse(defaultAttempts));
     return factory.startConsumer(
         new ConsumerOptions(
             consumerGroup,
@@ -193,9 +217,24 @@ final class DefaultConsumerBuilder implements ConsumerBuilder {
             executor,
             prefetchBytes,
             commitInterval,
-            retryPolicy,
+            closeTimeout,
+            maxBatchSize,
+            createRetryPolicy(),
             output),
-        Objects.requireNonNull(handler, "handler"));
+        handler);
+  }
+
+  private RetryPolicy createRetryPolicy() {
+    boolean isUnordered = ordering == Ordering.NONE;
+    Duration maxDelay =
+        Objects.requireNonNullElse(
+            maxRetryDelay,
+            isUnordered
+                ? RetryPolicy.DEFAULT_UNORDERED_MAX_DELAY
+                : RetryPolicy.DEFAULT_ORDERED_MAX_DELAY);
+    return isUnordered && maxAttempts.isEmpty()
+        ? RetryPolicy.forDefaultPeriod(initialRetryDelay, maxDelay)
+        : new RetryPolicy(initialRetryDelay, maxDelay, maxAttempts.orElse(RetryPolicy.UNLIMITED));
   }
 
   private void checkHasGroup(String method) {

@@ -7,9 +7,7 @@ import io.pomelo.protocol.consumer.DeliveryEntries;
 import io.pomelo.protocol.record.MessageRecord;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,16 +26,16 @@ final class Dispatcher {
 
   private final ConsumerContext context;
   private final OwnedQueues queues;
-  private final PrefetchBudget budget;
+  private final MessageBuffer messages = new MessageBuffer();
   private final Deadline lease;
   private final Refetcher refetcher;
   private final Runnable budgetListener;
   private final BlockedKeys blockedKeys = new BlockedKeys();
-
-  /** Stopped queues with running handlers. A newer grant of such a queue waits for them. */
-  private final Map<Integer, OwnedQueue> stoppingQueues = new HashMap<>();
-
+  private final StoppingGrants stoppingGrants;
+  private final SlowCallMonitor slowCallMonitor;
+  private final Deadline closeDeadline;
   private List<KeyFifo> suspendedFifos = new ArrayList<>();
+  private boolean isResumeDue;
 
   /** {@code budgetListener} runs after handled or dropped messages have left the budget. */
   Dispatcher(
@@ -49,10 +47,22 @@ final class Dispatcher {
       Runnable budgetListener) {
     this.context = context;
     this.queues = queues;
-    this.budget = new PrefetchBudget();
     this.lease = lease;
-    this.refetcher = new Refetcher(context, replicas, budget, membershipId, this::advanceFifo);
+    this.refetcher = new Refetcher(context, replicas, messages, membershipId, this::advanceFifo);
     this.budgetListener = budgetListener;
+    this.stoppingGrants = queues.getStoppingGrants();
+    this.closeDeadline = new Deadline(context.getClock());
+    this.slowCallMonitor = new SlowCallMonitor(context, queues, messages, this);
+  }
+
+  void poll() {
+    if (slowCallMonitor.checkCalls() || isResumeDue) {
+      if (isResumeDue) {
+        resumeFifos();
+      }
+      onMessagesRemoved();
+      context.handlerPool().exchangeTasks();
+    }
   }
 
   BlockedKeys getBlockedKeys() {
@@ -60,7 +70,7 @@ final class Dispatcher {
   }
 
   PrefetchBudget getBudget() {
-    return budget;
+    return messages.getBudget();
   }
 
   /** Dispatches the {@link DeliveryEntries} in {@code buffer}; returns the size of all records. */
@@ -110,8 +120,9 @@ final class Dispatcher {
     }
   }
 
-  /** Continues the FIFOs that were suspended, after a lease renewal. */
+  /** Continues those of the suspended FIFOs that no longer have to wait. */
   void resumeFifos() {
+    isResumeDue = false;
     List<KeyFifo> fifos = suspendedFifos;
     suspendedFifos = new ArrayList<>();
     fifos.forEach(this::advanceFifo);
@@ -123,10 +134,8 @@ final class Dispatcher {
       queue.markStopped();
       queue.getFifos().stream()
           .filter(fifo -> fifo.getState() != State.RUNNING)
-          .forEach(this::removeFifo);
-      if (queue.hasRunningTasks()) {
-        stoppingQueues.put(queue.getQueueId(), queue);
-      }
+          .forEach(messages::removeFifo);
+      stoppingGrants.updateGrant(queue);
     }
     if (!stoppedQueues.isEmpty()) {
       context.handlerPool().cancelStoppedTasks();
@@ -140,23 +149,47 @@ final class Dispatcher {
     droppedQueues.forEach(queues::removeQueue);
   }
 
-  boolean hasStoppingQueues() {
-    return !stoppingQueues.isEmpty();
+  void beginClose() {
+    closeDeadline.setAfter(context.options().closeTimeout());
   }
 
-  /** Acknowledges {@code handledCount} messages; {@code failure} belongs to the one after them. */
-  void onTaskCompleted(KeyFifo fifo, int handledCount, @Nullable Throwable failure) {
-    for (int i = 0; i < handledCount; i++) {
-      fifo.getQueue().acknowledgeOffset(removeFirstMessage(fifo).getOffset());
-      fifo.setFailureCount(0);
-    }
+  /** Returns whether a closing source, whose queues are stopped, need not wait for any call. */
+  boolean isDrained() {
+    return stoppingGrants.isEmpty() || closeDeadline.hasPassed();
+  }
+
+  /** Returns whether {@code task} belongs to this broker group, which awaits its outcome. */
+  boolean isRunning(HandlerTask task) {
+    return equals(task.getDispatcher()) && !task.isFinished();
+  }
+
+  /** Continues with the pending messages of a sealed task's FIFO, whatever its outcome will be. */
+  void abandonTask(HandlerTask task) {
+    task.ignoreOutcome();
+    messages.dropMessages(task.getFifo(), 0);
+    task.getFifo().clearFailures();
+    advanceFifo(task.getFifo());
+  }
+
+  /**
+   * Acknowledges {@code handledCount} messages; {@code failure} belongs to the one after them.
+   *
+   * @param isFailureShared whether another message of the same batch may have caused it
+   */
+  void onTaskCompleted(
+      KeyFifo fifo, int handledCount, @Nullable Throwable failure, boolean isFailureShared) {
+    messages.acknowledgeMessages(fifo, handledCount);
     if (failure == null
         || failure instanceof StopConsumingException
         || fifo.getQueue().isStopped()) {
       advanceFifo(fifo);
     } else {
-      handleFailure(fifo, failure);
+      handleFailure(fifo, failure, isFailureShared);
     }
+    onMessagesRemoved();
+  }
+
+  private void onMessagesRemoved() {
     refetcher.sendRequests();
     budgetListener.run();
   }
@@ -169,10 +202,10 @@ final class Dispatcher {
     } else if (fifo.getMessageCount() == 0) {
       newFifos.add(fifo);
     }
-    if (fifo.getFailureCount() > 0 || fifo.hasDroppedMessages()) {
+    if (fifo.hasFailed() || fifo.hasDroppedMessages()) {
       fifo.addDroppedOffset(entries.getStartOffset());
     } else {
-      appendMessage(fifo, new BufferedMessage(queue, entries, buffer, false));
+      messages.appendMessage(fifo, new BufferedMessage(queue, entries, buffer, false));
     }
   }
 
@@ -180,40 +213,47 @@ final class Dispatcher {
   private void advanceFifo(KeyFifo fifo) {
     OwnedQueue queue = fifo.getQueue();
     if (queue.isStopped()) {
-      removeFifo(fifo);
-      if (!queue.hasRunningTasks() && stoppingQueues.remove(queue.getQueueId(), queue)) {
-        resumeFifos();
-      }
+      // A newer grant may have suspended the same key.
+      isResumeDue |= fifo.getState() == State.RUNNING;
+      messages.removeFifo(fifo);
+      stoppingGrants.updateGrant(queue);
+    } else if (fifo.getMessageCount() == 0 && !fifo.hasDroppedMessages()) {
+      messages.removeFifo(fifo);
+    } else if (!queue.isDispatchable() || stoppingGrants.isKeyRunning(fifo)) {
+      // This wait lasts as long as another handler call, so it must hold no budget.
+      messages.dropMessages(fifo, 0);
+      suspendFifo(fifo);
     } else if (fifo.getMessageCount() > 0) {
       startTask(fifo);
-    } else if (fifo.hasDroppedMessages()) {
+    } else {
       fifo.setState(State.WAITING);
       refetcher.refetchMessages(fifo);
-    } else {
-      removeFifo(fifo);
     }
   }
 
+  private void suspendFifo(KeyFifo fifo) {
+    fifo.setState(State.WAITING);
+    suspendedFifos.add(fifo);
+  }
+
   private void startTask(KeyFifo fifo) {
-    if (!mayDispatch(context.getClock().getMonotonicNanos())
-        || (hasStoppingQueues() && stoppingQueues.containsKey(fifo.getQueue().getQueueId()))) {
-      fifo.setState(State.WAITING);
-      suspendedFifos.add(fifo);
+    if (!mayDispatch(context.getClock().getMonotonicNanos())) {
+      suspendFifo(fifo);
       return;
     }
     fifo.setState(State.RUNNING);
     fifo.setHasWaitingMessages(fifo.hasDroppedMessages());
-    fifo.getFirstMessage().setLocalFailureCount(fifo.getFailureCount());
+    fifo.prepareAttempt();
     context.handlerPool().submitTask(new HandlerTask(this, fifo));
   }
 
-  private void handleFailure(KeyFifo fifo, Throwable failure) {
+  private void handleFailure(KeyFifo fifo, Throwable failure, boolean isFailureShared) {
     BufferedMessage message = fifo.getFirstMessage();
     FailureHandler failureHandler = context.failureHandler();
     failureHandler.logFailure(message, failure);
-    fifo.setFailureCount(fifo.getFailureCount() + 1);
-    dropSuccessors(fifo);
-    if (!failureHandler.isForwarded(message)) {
+    fifo.recordFailure();
+    messages.dropMessages(fifo, 1);
+    if (isFailureShared || !failureHandler.isForwarded(message, failure)) {
       scheduleRetry(fifo, failure);
       return;
     }
@@ -222,7 +262,7 @@ final class Dispatcher {
         failure,
         isStored -> {
           if (isStored || fifo.getQueue().isStopped()) {
-            onTaskCompleted(fifo, isStored ? 1 : 0, null);
+            onTaskCompleted(fifo, isStored ? 1 : 0, null, false);
           } else {
             scheduleRetry(fifo, failure);
           }
@@ -230,26 +270,19 @@ final class Dispatcher {
         });
   }
 
-  private void dropSuccessors(KeyFifo fifo) {
-    BufferedMessage failedMessage = removeFirstMessage(fifo);
-    while (fifo.getMessageCount() > 0) {
-      fifo.addDroppedOffset(removeFirstMessage(fifo).getOffset());
-    }
-    // Only delivery may wait for a blocked key: other keys need the refetch budget to recover.
-    failedMessage.clearRefetched();
-    appendMessage(fifo, failedMessage);
-  }
-
   private void scheduleRetry(KeyFifo fifo, Throwable failure) {
     BufferedMessage message = fifo.getFirstMessage();
     if (message.getSize() > MAX_BLOCKED_KEY_BYTES) {
-      fifo.addDroppedOffset(removeFirstMessage(fifo).getOffset());
-      budget.addReservedBytes(fifo.setReservedBytes(MAX_BLOCKED_KEY_BYTES));
+      messages.dropMessages(fifo, 0);
+      messages.reserveBytes(fifo, MAX_BLOCKED_KEY_BYTES);
     }
     fifo.setState(State.WAITING);
     BlockedKeys.Entry blocked =
         blockedKeys.recordFailure(
-            fifo.getQueue(), message, failure, context.getClock().getWallTimeMs());
+            fifo.getQueue(),
+            message,
+            MessageOrigin.describeFailure(failure),
+            context.getClock().getWallTimeMs());
     blocked.startWaiting(() -> resumeBlockedFifo(fifo, blocked));
     context
         .getRuntime()
@@ -264,32 +297,12 @@ final class Dispatcher {
     if (blocked.isSkipped() && !fifo.getQueue().isStopped()) {
       // A large message was dropped instead, and is not refetched once it is acknowledged.
       if (fifo.getMessageCount() > 0) {
-        removeFirstMessage(fifo);
+        messages.removeFirstMessage(fifo);
       }
       fifo.getQueue().acknowledgeOffset(blocked.getOffset());
-      fifo.setFailureCount(0);
+      fifo.clearFailures();
     }
     advanceFifo(fifo);
     context.handlerPool().exchangeTasks();
-  }
-
-  private void appendMessage(KeyFifo fifo, BufferedMessage message) {
-    budget.addMessage(message);
-    fifo.appendMessage(message);
-  }
-
-  private BufferedMessage removeFirstMessage(KeyFifo fifo) {
-    BufferedMessage message = fifo.removeFirstMessage();
-    budget.removeMessage(message);
-    return message;
-  }
-
-  private void removeFifo(KeyFifo fifo) {
-    while (fifo.getMessageCount() > 0) {
-      removeFirstMessage(fifo);
-    }
-    budget.addReservedBytes(fifo.setReservedBytes(0));
-    fifo.setState(State.IDLE);
-    fifo.getQueue().removeFifo(fifo);
   }
 }

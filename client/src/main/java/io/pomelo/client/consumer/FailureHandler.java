@@ -19,6 +19,11 @@ final class FailureHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(FailureHandler.class);
   private static final Duration LOG_INTERVAL = Duration.ofSeconds(5);
 
+  /** This member's settings do not apply to the messages of another member's topic. */
+  private static final RetryPolicy UNSUBSCRIBED_TOPIC_POLICY =
+      RetryPolicy.forDefaultPeriod(
+          RetryPolicy.DEFAULT_INITIAL_DELAY, RetryPolicy.DEFAULT_ORDERED_MAX_DELAY);
+
   private final ClusterClient cluster;
   private final ConsumerOptions options;
   private final Deadline nextLogLine;
@@ -51,14 +56,15 @@ final class FailureHandler {
   }
 
   /** Returns whether a failed message moves to another topic instead of being retried in place. */
-  boolean isForwarded(ReceivedMessage message) {
+  boolean isForwarded(ReceivedMessage message, Throwable failure) {
     return options.ordering() == Ordering.NONE
+        || failure instanceof UnsubscribedTopicException
         || options.retryPolicy().isLastAttempt(message.getAttempt());
   }
 
   /** Sends a copy of {@code message}, and reports on the event loop whether it is stored. */
   void forwardMessage(ReceivedMessage message, Throwable failure, Consumer<Boolean> completion) {
-    boolean isDeadLetter = options.retryPolicy().isLastAttempt(message.getAttempt());
+    boolean isDeadLetter = getRetryPolicy(failure).isLastAttempt(message.getAttempt());
     CompletableFuture<?> topicReady =
         isDeadLetter ? createDeadLetterTopic() : CompletableFuture.completedFuture(true);
     var unused =
@@ -102,12 +108,23 @@ final class FailureHandler {
         isDeadLetter
             ? Message.builder(TopicNames.getDeadLetterTopic(options.consumerGroup()))
             : Message.builder(TopicNames.getRetryTopic(options.consumerGroup()))
-                .delay(options.retryPolicy().getDelayAfter(message.getAttempt()));
-    return copy.key(message.getKey())
-        .tag(message.getTag())
+                .delay(getRetryPolicy(failure).getDelayAfter(message.getAttempt()));
+    if (!isDeadLetter && failure instanceof UnsubscribedTopicException) {
+      // With its key, the copy would return to the same queue, and so to this member.
+      copy.property(MessageOrigin.KEY, message.getKey());
+    } else {
+      copy.key(message.getKey());
+    }
+    return copy.tag(message.getTag())
         .properties(MessageOrigin.addOriginProperties(message, failure))
         .body(message.getBody())
         .build();
+  }
+
+  private RetryPolicy getRetryPolicy(Throwable failure) {
+    return failure instanceof UnsubscribedTopicException
+        ? UNSUBSCRIBED_TOPIC_POLICY
+        : options.retryPolicy();
   }
 
   private Producer getProducer() {

@@ -80,6 +80,7 @@ final class GroupMember implements MessageSource, NodeListener {
 
   @Override
   public void poll() {
+    dispatcher.poll();
     if (state == State.CLOSING) {
       continueClosing();
     }
@@ -123,6 +124,7 @@ final class GroupMember implements MessageSource, NodeListener {
   @Override
   public void beginClose() {
     state = State.CLOSING;
+    dispatcher.beginClose();
     if (membership != null) {
       membership.stopDelivery();
     }
@@ -291,7 +293,7 @@ final class GroupMember implements MessageSource, NodeListener {
   private void continueClosing() {
     if (membership == null) {
       // A join in flight may create a membership, which must be left.
-      if (!requestInFlight) {
+      if (!requestInFlight && dispatcher.isDrained()) {
         finishClosing();
       }
     } else if (membership.isReadyToLeave()) {

@@ -30,6 +30,7 @@ final class GroupMembership {
   private final long membershipId;
   private final DeliveryStream stream;
   private final ProgressCommitter committer;
+  private final QueueReleaser releaser;
   private final MembershipHandovers handovers;
   private final FailureReporter failureReporter;
   private int version;
@@ -50,6 +51,7 @@ final class GroupMembership {
     this.stream =
         new DeliveryStream(context, replicas, queues, dispatcher.getBudget(), membershipId);
     this.committer = new ProgressCommitter(context, leader, queues, membershipId);
+    this.releaser = new QueueReleaser(context, queues, dispatcher, committer);
     this.topics = topics;
     this.sourceSet = sourceSet;
     this.handovers = new MembershipHandovers(context, queues, topics, stream, committer);
@@ -72,12 +74,13 @@ final class GroupMembership {
   void poll() {
     stream.poll();
     handovers.poll(membershipId, version);
+    releaser.poll();
     committer.poll();
     failureReporter.poll();
-    List<OwnedQueue> advancedQueues = queues.takeAdvancedQueues();
-    if (!advancedQueues.isEmpty()) {
+    List<OwnedQueue> repositionedQueues = queues.takeRepositionedQueues();
+    if (!repositionedQueues.isEmpty()) {
       stream.updateQueues(
-          advancedQueues.stream().map(OwnedQueue::getQueueId).toList(), advancedQueues);
+          repositionedQueues.stream().map(OwnedQueue::getQueueId).toList(), repositionedQueues);
     }
   }
 
@@ -107,16 +110,8 @@ final class GroupMembership {
       }
     }
     dispatcher.stopQueues(replacedQueues);
-    List<OwnedQueue> revokedQueues = new ArrayList<>();
-    for (int queueId : update.revokedQueueIds()) {
-      OwnedQueue queue = queues.findQueue(queueId);
-      if (queue != null && !queue.isStopped()) {
-        revokedQueues.add(queue);
-      }
-    }
-    dispatcher.stopQueues(revokedQueues);
-    committer.releaseQueues(revokedQueues);
-    stream.updateQueues(update.revokedQueueIds(), grantedQueues);
+    update.revokedQueueIds().forEach(releaser::revokeQueue);
+    stream.updateQueues(List.of(), grantedQueues);
     version = update.version();
   }
 
@@ -139,7 +134,7 @@ final class GroupMembership {
 
   /** Returns whether all progress is known, after {@link #stopDelivery}. */
   boolean isReadyToLeave() {
-    return !dispatcher.hasStoppingQueues() && !committer.isCommitting();
+    return dispatcher.isDrained() && !committer.isCommitting();
   }
 
   /** Commits the final progress, leaves the group, and then runs {@code completion}. */

@@ -1,11 +1,11 @@
 package io.pomelo.client.consumer;
 
-import io.pomelo.client.MessageHandler;
+import io.pomelo.client.BatchHandler;
 import io.pomelo.protocol.Clock;
 import java.io.Flushable;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -31,14 +31,20 @@ final class HandlerPool {
   private static final int TASKS_PER_MEAN = 64;
   private static final int STARTING_FLAG = 1;
   private static final int WORKER_INCREMENT = 2;
-  private static final ThreadLocal<Boolean> IS_WORKER = ThreadLocal.withInitial(() -> false);
+
+  /** The event loop of the client whose worker the thread is running. */
+  private static final ThreadLocal<@Nullable Executor> WORKER_EVENT_LOOP = new ThreadLocal<>();
 
   private final ConsumerOptions options;
-  private final MessageHandler handler;
+  private final ApplicationHandler handler;
   private final Clock clock;
   private final Executor eventLoop;
-
   private final StopListener stopListener;
+  private final @Nullable OutputFlusher flusher;
+
+  /** The running workers, and those that have ended since the last poll. */
+  private final ConcurrentLinkedQueue<HandlerWorker> workers = new ConcurrentLinkedQueue<>();
+
   private final ConcurrentLinkedQueue<HandlerTask> readyTasks = new ConcurrentLinkedQueue<>();
   private final ConcurrentLinkedQueue<HandlerTask> completedTasks = new ConcurrentLinkedQueue<>();
   private final AtomicInteger readyTaskCount = new AtomicInteger();
@@ -52,10 +58,11 @@ final class HandlerPool {
   private volatile boolean stopped;
   private volatile long reportThresholdBytes;
   private @Nullable HandlerTask oldestTaskAtLastPoll;
+  private boolean abandoned;
 
   HandlerPool(
       ConsumerOptions options,
-      MessageHandler handler,
+      ApplicationHandler handler,
       Clock clock,
       Executor eventLoop,
       StopListener stopListener) {
@@ -63,8 +70,10 @@ final class HandlerPool {
     this.handler = handler;
     this.clock = clock;
     this.eventLoop = eventLoop;
-
     this.stopListener = stopListener;
+    Flushable output = options.output();
+    this.flusher =
+        output == null ? null : new OutputFlusher(output, stopListener, this::completeTask);
   }
 
   /** Handled messages are reported once they total {@code byteCount}, to free credit. */
@@ -72,8 +81,9 @@ final class HandlerPool {
     reportThresholdBytes = byteCount;
   }
 
-  static boolean isHandlerThread() {
-    return IS_WORKER.get();
+  /** Returns whether the caller is a worker of the client that has {@code eventLoop}. */
+  static boolean isHandlerThread(Executor eventLoop) {
+    return eventLoop.equals(WORKER_EVENT_LOOP.get());
   }
 
   /** Prevents further handler calls, permanently. Any thread may call this. */
@@ -97,10 +107,12 @@ final class HandlerPool {
     long meanNanos = meanTaskNanos;
     for (HandlerTask task = completedTasks.poll(); task != null; task = completedTasks.poll()) {
       meanNanos += (task.getDurationNanos() - meanNanos) / TASKS_PER_MEAN;
-      task.reportOutcome();
+      if (!abandoned) {
+        task.reportOutcome();
+      }
     }
     meanTaskNanos = meanNanos;
-    startWorker();
+    startWorkerForReadyTasks();
   }
 
   /** Like {@link #exchangeTasks}, and detects that formerly fast handlers have begun to block. */
@@ -110,7 +122,36 @@ final class HandlerPool {
       meanTaskNanos = HandlerTask.TIME_SLICE_NANOS;
     }
     oldestTaskAtLastPoll = oldestTask;
+    workers.removeIf(HandlerWorker::hasEnded);
     exchangeTasks();
+    // Neither a partial batch nor a flush may wait for a worker whose handler call hangs.
+    if (!readyTasks.isEmpty() || (flusher != null && flusher.isFlushDue())) {
+      startWorker();
+    }
+  }
+
+  /** Returns whether tasks wait for a worker. */
+  boolean hasReadyTasks() {
+    return !readyTasks.isEmpty();
+  }
+
+  /** Omits abandoned calls. */
+  List<HandlerWorker.Call> listRunningCalls() {
+    return abandoned
+        ? List.of()
+        : workers.stream().map(HandlerWorker::findCall).filter(Objects::nonNull).toList();
+  }
+
+  /**
+   * Interrupts the running calls, and returns their number. A call may swallow the interrupt and
+   * return without having done its work, so all later outcomes are ignored.
+   */
+  int abandonCalls() {
+    exchangeTasks();
+    List<HandlerWorker.Call> calls = listRunningCalls();
+    abandoned = true;
+    calls.forEach(HandlerWorker.Call::interrupt);
+    return calls.size();
   }
 
   /** Completes the queued tasks that may no longer run, so that they wait for no worker. */
@@ -136,13 +177,21 @@ final class HandlerPool {
     return task;
   }
 
+  /** A partial batch keeps growing until a running worker takes it, or until the next poll. */
+  private void startWorkerForReadyTasks() {
+    if (!readyTasks.isEmpty()
+        && (handler.batchHandler() == null
+            || workerState.get() == 0
+            || readyTaskCount.get() >= options.maxBatchSize())) {
+      startWorker();
+    }
+  }
+
   private void startWorker() {
     int state;
     do {
       state = workerState.get();
-      if ((state & STARTING_FLAG) != 0
-          || state / WORKER_INCREMENT >= options.concurrency()
-          || readyTasks.isEmpty()) {
+      if ((state & STARTING_FLAG) != 0 || state / WORKER_INCREMENT >= options.concurrency()) {
         return;
       }
     } while (!workerState.compareAndSet(state, state + WORKER_INCREMENT + STARTING_FLAG));
@@ -161,58 +210,98 @@ final class HandlerPool {
 
   private void runWorker() {
     workerState.addAndGet(-STARTING_FLAG);
-    boolean wasWorker = IS_WORKER.get();
-    IS_WORKER.set(true);
+    HandlerWorker worker = new HandlerWorker();
+    workers.add(worker);
+    Executor outerEventLoop = WORKER_EVENT_LOOP.get();
+    WORKER_EVENT_LOOP.set(eventLoop);
     try {
-      Flushable output = options.output();
-      if (output == null) {
-        for (HandlerTask task = runNextTask(); task != null; task = runNextTask()) {
-          completeTask(task);
-        }
-      } else {
-        while (!readyTasks.isEmpty()) {
-          runAndFlushTasks(output);
+      long unflushedNanos = 0;
+      for (HandlerTask task = takeReadyTask(); task != null; task = takeReadyTask()) {
+        BatchHandler batchHandler = handler.batchHandler();
+        unflushedNanos +=
+            batchHandler == null || task.isIsolated()
+                ? runTask(worker, task)
+                : runBatch(worker, batchHandler, task);
+        if (unflushedNanos >= HandlerTask.TIME_SLICE_NANOS) {
+          unflushedNanos = 0;
+          flushOutput(worker);
         }
       }
+      flushOutput(worker);
     } finally {
-      IS_WORKER.set(wasWorker);
+      WORKER_EVENT_LOOP.set(outerEventLoop);
+      worker.markEnded();
       workerState.addAndGet(-WORKER_INCREMENT);
     }
     // A task may have been queued while this worker still counted toward the limit.
-    startWorker();
+    startWorkerForReadyTasks();
   }
 
-  private @Nullable HandlerTask runNextTask() {
-    HandlerTask task = takeReadyTask();
-    if (task != null) {
-      if (readyTaskCount.get() * (double) meanTaskNanos >= (double) WAKE_UP_COST_NANOS) {
-        startWorker();
-      }
-      task.callHandler(handler, clock);
-      // A handler that restored its interrupt status must not fail the handlers of other keys.
-      Thread.interrupted();
-      if (task.hasRequestedStop()) {
-        stopListener.onStopRequested(null);
-      }
+  /** Returns the duration of the task's calls. */
+  private long runTask(HandlerWorker worker, HandlerTask task) {
+    if (readyTaskCount.get() * (double) meanTaskNanos >= (double) WAKE_UP_COST_NANOS) {
+      startWorker();
+    }
+    long startNanos = clock.getMonotonicNanos();
+    worker.beginCall(List.of(task), startNanos);
+    task.callHandler(handler.messageHandler(), options, clock, startNanos);
+    worker.endCall();
+    finishTask(task);
+    return task.getDurationNanos();
+  }
+
+  /** Runs one batch of {@code firstTask} and the tasks behind it, and returns its duration. */
+  private long runBatch(HandlerWorker worker, BatchHandler batchHandler, HandlerTask firstTask) {
+    HandlerBatch batch = new HandlerBatch(options.maxBatchSize());
+    for (HandlerTask task = firstTask;
+        task != null;
+        task = batch.isFull() ? null : takeBatchableTask()) {
+      batch.addTask(task);
+    }
+    if (batch.isFull() && !readyTasks.isEmpty()) {
+      startWorker();
+    }
+    long startNanos = clock.getMonotonicNanos();
+    if (!batch.getTasks().stream().allMatch(task -> task.mayCallHandler(startNanos))) {
+      // The event loop creates new tasks for the FIFOs that may continue.
+      batch.getTasks().forEach(this::completeTask);
+      return 0;
+    }
+    worker.beginCall(batch.getTasks(), startNanos);
+    batch.callHandler(batchHandler, clock, startNanos);
+    worker.endCall();
+    batch.getTasks().forEach(this::finishTask);
+    return firstTask.getDurationNanos();
+  }
+
+  private @Nullable HandlerTask takeBatchableTask() {
+    HandlerTask oldestTask = readyTasks.peek();
+    HandlerTask task = oldestTask == null || oldestTask.isIsolated() ? null : takeReadyTask();
+    if (task != null && task.isIsolated()) {
+      // Another worker took the oldest task in between.
+      submitTask(task);
+      return null;
     }
     return task;
   }
 
-  private void runAndFlushTasks(Flushable output) {
-    List<HandlerTask> tasks = new ArrayList<>();
-    long durationNanos = 0;
-    HandlerTask task;
-    while (durationNanos < HandlerTask.TIME_SLICE_NANOS && (task = runNextTask()) != null) {
-      tasks.add(task);
-      durationNanos += task.getDurationNanos();
+  private void finishTask(HandlerTask task) {
+    if (task.hasRequestedStop()) {
+      stopListener.onStopRequested(null);
     }
-    try {
-      output.flush();
-    } catch (IOException | RuntimeException | Error e) {
-      tasks.forEach(HandlerTask::discardOutcome);
-      stopListener.onStopRequested(e);
+    if (flusher == null) {
+      completeTask(task);
+    } else {
+      flusher.addTask(task);
     }
-    tasks.forEach(this::completeTask);
+  }
+
+  private void flushOutput(HandlerWorker worker) {
+    if (flusher != null) {
+      worker.beginCall(List.of(), clock.getMonotonicNanos());
+      flusher.flushTasks();
+      worker.endCall();
+    }
   }
 
   private void completeTask(HandlerTask task) {

@@ -1,42 +1,76 @@
 package io.pomelo.client.consumer;
 
 import io.pomelo.client.MessageHandler;
+import io.pomelo.client.ReceivedMessage;
 import io.pomelo.client.StopConsumingException;
 import io.pomelo.protocol.Clock;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serial handler calls for the messages that a {@link KeyFifo} held when the task was created. A
- * handler thread runs it; the event loop reads the outcome after the pool has passed it back.
+ * The handler calls for the messages that a {@link KeyFifo} held when the task was created: one for
+ * each message, or a part of one {@link HandlerBatch}. A handler thread runs it; the event loop
+ * reads the outcome after the pool has passed it back.
  */
 final class HandlerTask {
   /** Bounds how long a busy key delays its own acknowledgements and keeps its thread. */
   static final long TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  private static final AtomicIntegerFieldUpdater<HandlerTask> CALL_INDEX =
+      AtomicIntegerFieldUpdater.newUpdater(HandlerTask.class, "callIndex");
+
   private final Dispatcher dispatcher;
   private final KeyFifo fifo;
   private final BufferedMessage firstMessage;
   private final int messageCount;
+  private final boolean isIsolated;
+
+  /** The index of the message in the current call; its complement once the task is sealed. */
+  private volatile int callIndex;
+
+  // Written by the handler thread.
+  private int batchedCount;
+  private long lastBatchedOffset;
   private int handledCount;
   private long handledBytes;
   private long durationNanos;
   private @Nullable Throwable failure;
+  private boolean isFailureShared;
+
+  // Owned by the event loop.
+  private int acknowledgedCount;
+  private boolean isFinished;
 
   HandlerTask(Dispatcher dispatcher, KeyFifo fifo) {
     this.dispatcher = dispatcher;
     this.fifo = fifo;
     this.firstMessage = fifo.getFirstMessage();
     this.messageCount = fifo.getMessageCount();
+    this.isIsolated = fifo.isIsolated();
+  }
+
+  Dispatcher getDispatcher() {
+    return dispatcher;
+  }
+
+  KeyFifo getFifo() {
+    return fifo;
+  }
+
+  /** See {@link KeyFifo#isIsolated}. */
+  boolean isIsolated() {
+    return isIsolated;
   }
 
   /** Handles a prefix of the messages, checking the lease immediately before each call. */
-  void callHandler(MessageHandler handler, Clock clock) {
-    long startNanos = clock.getMonotonicNanos();
+  void callHandler(MessageHandler handler, ConsumerOptions options, Clock clock, long startNanos) {
     BufferedMessage message = firstMessage;
     while (durationNanos < TIME_SLICE_NANOS && mayCallHandler(startNanos + durationNanos)) {
       try {
+        message.checkTopicSubscribed(options);
         handler.handleMessage(message);
       } catch (Throwable e) {
         failure = e;
@@ -45,15 +79,39 @@ final class HandlerTask {
         durationNanos = clock.getMonotonicNanos() - startNanos;
       }
       handledBytes += message.getSize();
-      if (++handledCount == messageCount) {
+      // The event loop changes the links only after sealing the task, so a link is read first.
+      BufferedMessage next = message.getNext();
+      if (++handledCount == messageCount
+          || !CALL_INDEX.compareAndSet(this, handledCount - 1, handledCount)) {
+        return;
+      }
+      message = Objects.requireNonNull(next);
+    }
+  }
+
+  boolean mayCallHandler(long nowNanos) {
+    return fifo.getQueue().isDispatchable() && dispatcher.mayDispatch(nowNanos);
+  }
+
+  /** Appends a prefix of the messages to {@code batch}, until that has {@code maxSize}. */
+  void addToBatch(List<ReceivedMessage> batch, int maxSize) {
+    BufferedMessage message = firstMessage;
+    while (true) {
+      batch.add(message);
+      handledBytes += message.getSize();
+      lastBatchedOffset = message.getOffset();
+      if (++batchedCount == messageCount || batch.size() == maxSize) {
         return;
       }
       message = Objects.requireNonNull(message.getNext());
     }
   }
 
-  boolean mayCallHandler(long nowNanos) {
-    return !fifo.getQueue().isStopped() && dispatcher.mayDispatch(nowNanos);
+  void setBatchOutcome(@Nullable Throwable batchFailure, int batchSize, long batchNanos) {
+    failure = batchFailure;
+    isFailureShared = batchFailure != null && batchSize > 1;
+    handledCount = batchFailure == null ? batchedCount : 0;
+    durationNanos = batchNanos;
   }
 
   /** Forgets the handler calls, so that none of the messages is acknowledged. */
@@ -62,9 +120,44 @@ final class HandlerTask {
     failure = null;
   }
 
+  /**
+   * Makes the current call the task's last, on the event loop, which may then change the FIFO.
+   * Returns the number of unacknowledged messages whose call has returned.
+   */
+  int seal() {
+    return ~CALL_INDEX.updateAndGet(this, index -> index < 0 ? index : ~index) - acknowledgedCount;
+  }
+
+  /** Returns the number of messages in the current call. */
+  int getCallSize() {
+    return Math.max(1, batchedCount);
+  }
+
+  /** Excludes messages from the outcome that were acknowledged after {@link #seal}. */
+  void addAcknowledged(int count) {
+    acknowledgedCount += count;
+  }
+
+  /** Returns whether the outcome has been reported, or will be ignored. */
+  boolean isFinished() {
+    return isFinished;
+  }
+
+  void ignoreOutcome() {
+    isFinished = true;
+  }
+
   /** Passes the outcome to the dispatcher, on the event loop. */
   void reportOutcome() {
-    dispatcher.onTaskCompleted(fifo, handledCount, failure);
+    if (isFinished) {
+      return;
+    }
+    isFinished = true;
+    fifo.getQueue().onCallReturned(durationNanos);
+    if (isFailureShared) {
+      fifo.isolateThrough(lastBatchedOffset);
+    }
+    dispatcher.onTaskCompleted(fifo, handledCount - acknowledgedCount, failure, isFailureShared);
   }
 
   /** Returns whether the FIFO has work that cannot start until the outcome is reported. */

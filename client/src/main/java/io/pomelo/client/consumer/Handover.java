@@ -102,6 +102,13 @@ final class Handover {
         });
   }
 
+  long getLowestDeferredOffset() {
+    return deferralsByKeyHash.values().stream()
+        .mapToLong(Deferral::firstOffset)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   /** Replaces what is known of one predecessor, and continues whatever no longer has to wait. */
   void updatePredecessor(int predecessorIndex, PredecessorKeys keys) {
     backlogIndexes.remove(predecessorIndex);

@@ -18,7 +18,8 @@ final class KeyFifo {
      */
     RUNNING,
     /**
-     * For a retry delay, a refetch, the lease, or the handlers of an earlier grant of the queue.
+     * For a retry delay, a refetch, the lease, a paused queue, or the key's call of an earlier
+     * grant.
      */
     WAITING
   }
@@ -32,6 +33,8 @@ final class KeyFifo {
   private long droppedStartOffset;
   private long droppedEndOffset;
   private int failureCount;
+  private long failedOffset;
+  private long isolatedEndOffset;
   private int reservedBytes;
 
   /** Read by the handler thread, which then reports its task's completion without delay. */
@@ -65,6 +68,14 @@ final class KeyFifo {
 
   BufferedMessage getFirstMessage() {
     return Objects.requireNonNull(head);
+  }
+
+  BufferedMessage getMessage(int index) {
+    BufferedMessage message = getFirstMessage();
+    for (int i = 0; i < index; i++) {
+      message = Objects.requireNonNull(message.getNext());
+    }
+    return message;
   }
 
   void appendMessage(BufferedMessage message) {
@@ -114,13 +125,38 @@ final class KeyFifo {
     droppedStartOffset = offset;
   }
 
-  /** Returns the number of failed handler calls for the first message. */
-  int getFailureCount() {
-    return failureCount;
+  /** Returns whether the first message, which may have been dropped, has failed. */
+  boolean hasFailed() {
+    return failureCount > 0;
   }
 
-  void setFailureCount(int failureCount) {
-    this.failureCount = failureCount;
+  void recordFailure() {
+    failureCount++;
+    failedOffset = getFirstMessage().getOffset();
+  }
+
+  void clearFailures() {
+    failureCount = 0;
+  }
+
+  /** Passes the failure count to the first message, unless the failed one has expired. */
+  void prepareAttempt() {
+    if (failureCount > 0 && getFirstMessage().getOffset() != failedOffset) {
+      failureCount = 0;
+    }
+    getFirstMessage().setLocalFailureCount(failureCount);
+  }
+
+  /** Isolates the messages up to {@code offset}, which were part of a failed batch. */
+  void isolateThrough(long offset) {
+    isolatedEndOffset = offset + 1;
+  }
+
+  /** Returns whether the first message may be the cause of a failure, and so joins no batch. */
+  boolean isIsolated() {
+    return failureCount > 0
+        || getFirstMessage().getOffset() < isolatedEndOffset
+        || queue.getTopic().isRetryTopic();
   }
 
   /** Replaces the prefetch bytes held in place of a dropped first message; returns the change. */

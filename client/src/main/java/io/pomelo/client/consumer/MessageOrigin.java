@@ -21,6 +21,10 @@ public record MessageOrigin(
     int failureCount,
     String failure) {
   private static final String PREFIX = "pomelo.origin.";
+
+  /** The key of a copy that is stored without one, so that it reaches another queue. */
+  static final String KEY = PREFIX + "key";
+
   private static final String TOPIC = PREFIX + "topic";
   private static final String MESSAGE_ID = PREFIX + "message_id";
   private static final String CREATED_AT = PREFIX + "created_at_ms";

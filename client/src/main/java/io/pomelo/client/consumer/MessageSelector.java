@@ -8,30 +8,60 @@ import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.consumer.TopicSubscription;
 import io.pomelo.protocol.record.MessageRecord;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * Which messages of a topic a consumer handles.
- *
- * @param tags empty for all tags
+ * Which messages of a topic a consumer handles: those that have one of the tags or satisfy one of
+ * the conditions, or all if both lists are empty.
  */
-record MessageSelector(List<String> tags, @Nullable SqlFilter condition) {
-  static final MessageSelector ALL = new MessageSelector(List.of(), null);
+record MessageSelector(List<String> tags, List<SqlFilter> conditions) {
+  static final MessageSelector ALL = new MessageSelector(List.of(), List.of());
+
+  MessageSelector {
+    // The wire message sorts the tags and checks their limits; its topic id is not known yet.
+    tags = new TopicSubscription(0, tags).tags();
+  }
+
+  MessageSelector unionWith(MessageSelector other) {
+    return selectsAll() || other.selectsAll()
+        ? ALL
+        : new MessageSelector(
+            Stream.concat(tags.stream(), other.tags.stream()).toList(),
+            Stream.concat(conditions.stream(), other.conditions.stream()).toList());
+  }
 
   /** Brokers compare only the tag's hash, and evaluate no condition. */
   boolean matchesRecord(ByteBuf buffer, int index) {
-    return (tags.isEmpty() || tags.contains(MessageRecord.getTag(buffer, index)))
-        && (condition == null
-            || condition.matches(
-                MessageRecord.getTag(buffer, index), MessageRecord.getProperties(buffer, index)));
+    if (selectsAll()) {
+      return true;
+    }
+    String tag = MessageRecord.getTag(buffer, index);
+    if (tags.contains(tag)) {
+      return true;
+    }
+    if (conditions.isEmpty()) {
+      return false;
+    }
+    Map<String, String> properties = MessageRecord.getProperties(buffer, index);
+    return conditions.stream().anyMatch(condition -> condition.matches(tag, properties));
   }
 
+  /** A condition may select any tag, so the tags beside one are only part of its hash. */
   TopicSubscription toSubscription(int topicId) {
-    return new TopicSubscription(
-        topicId,
-        tags,
-        condition == null
-            ? KeyHash.NO_KEY
-            : KeyHash.hashKey(condition.getExpression().getBytes(UTF_8)));
+    if (conditions.isEmpty()) {
+      return new TopicSubscription(topicId, tags);
+    }
+    String description =
+        Stream.concat(
+                conditions.stream().map(SqlFilter::getExpression).distinct().sorted(),
+                tags.stream())
+            .collect(Collectors.joining("\0"));
+    return new TopicSubscription(topicId, List.of(), KeyHash.hashKey(description.getBytes(UTF_8)));
+  }
+
+  private boolean selectsAll() {
+    return tags.isEmpty() && conditions.isEmpty();
   }
 }

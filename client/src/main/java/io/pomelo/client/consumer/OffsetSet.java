@@ -77,6 +77,22 @@ final class OffsetSet {
     }
   }
 
+  /** Removes all members below {@code endOffset}. */
+  void removeBefore(long endOffset) {
+    moveRecentToBlocks();
+    olderBlocks
+        .headMap(endOffset)
+        .entrySet()
+        .removeIf(block -> clearBefore(block.getValue(), endOffset - block.getKey()));
+    clearBefore(newestBlock, endOffset - newestBlockStart);
+  }
+
+  /** Returns whether {@code block} is empty afterward. */
+  private static boolean clearBefore(BitSet block, long endIndex) {
+    block.clear(0, (int) Math.max(0, Math.min(endIndex, BLOCK_SIZE)));
+    return block.isEmpty();
+  }
+
   boolean contains(long offset) {
     if (offset >= recentStart) {
       return offset - recentStart < Long.SIZE && (recentBits & (1L << (offset - recentStart))) != 0;

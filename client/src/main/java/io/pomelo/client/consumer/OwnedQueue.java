@@ -41,13 +41,16 @@ final class OwnedQueue {
   private int runningTaskCount;
   private boolean progressChanged;
 
-  /**
-   * An earlier grant in this membership, which a reset replaced while its handlers were running.
-   */
-  private @Nullable OwnedQueue replacedQueue;
+  private boolean stopped;
+  private @Nullable Revocation revocation;
 
-  /** Read by handler threads before each handler call. */
-  private volatile boolean stopped;
+  /**
+   * The end of the highest gap that a refetch has returned; see {@link #acknowledgeExpiredOffsets}.
+   */
+  private long refetchedGapEndOffset;
+
+  /** Whether the queue is paused or stopped. Read by handler threads before each handler call. */
+  private volatile boolean halted;
 
   OwnedQueue(OwnedQueues owner, SubscribedTopic topic, QueueGrant grant) {
     this.owner = owner;
@@ -75,9 +78,9 @@ final class OwnedQueue {
     this.handover = handover;
   }
 
-  /** Returns false once the queue is stopped, and while a predecessor has a backlog. */
+  /** Returns false while the queue is paused or stopped, or a predecessor has a backlog. */
   boolean isReadable() {
-    return !stopped && (handover == null || handover.isOpen());
+    return !halted && (handover == null || handover.isOpen());
   }
 
   /** See {@link Handover#deferMessage}. */
@@ -148,7 +151,7 @@ final class OwnedQueue {
     }
     if (ranges.get(grantRangeIndex).endOffset() - offset > MAX_STREAMED_RANGE) {
       nextOffset = ranges.get(grantRangeIndex).endOffset();
-      owner.onOffsetAdvanced(this);
+      owner.repositionQueue(this);
     }
     return true;
   }
@@ -162,6 +165,34 @@ final class OwnedQueue {
     markProgressChanged();
   }
 
+  /** Notes a gap in a refetch, which stands for the messages of other keys and for expired ones. */
+  void onGapRefetched(long endOffset) {
+    refetchedGapEndOffset = Math.max(refetchedGapEndOffset, endOffset);
+    markProgressChanged();
+  }
+
+  /**
+   * Acknowledges the dropped messages that expired before their refetch. Every other pending offset
+   * belongs to a FIFO or to the handover, so those below all of them have expired.
+   */
+  private void acknowledgeExpiredOffsets() {
+    // A stopped queue has discarded its FIFOs.
+    if (stopped || refetchedGapEndOffset == 0) {
+      return;
+    }
+    long endOffset = refetchedGapEndOffset;
+    for (KeyFifo fifo : getFifos()) {
+      endOffset = Math.min(endOffset, fifo.getLowestOffset());
+    }
+    if (handover != null) {
+      endOffset = Math.min(endOffset, handover.getLowestDeferredOffset());
+    }
+    pendingOffsets.removeBefore(endOffset);
+    if (endOffset == refetchedGapEndOffset) {
+      refetchedGapEndOffset = 0;
+    }
+  }
+
   /** Includes this queue in the next commit. */
   void markProgressChanged() {
     if (!progressChanged) {
@@ -172,6 +203,7 @@ final class OwnedQueue {
 
   /** Returns a commit of everything acknowledged so far. */
   QueueCommit takeCommit() {
+    acknowledgeExpiredOffsets();
     progressChanged = false;
     QueueProgress progress = pendingOffsets.getComplement(nextOffset);
     if (!grant.progress().ranges().isEmpty()) {
@@ -182,21 +214,22 @@ final class OwnedQueue {
 
   /** Returns whether the progress is final: no handler call is running or can start. */
   boolean isReleasable() {
-    return stopped
-        && !hasRunningTasks()
-        && (replacedQueue == null || !replacedQueue.hasRunningTasks());
+    return stopped && !hasRunningTasksOfAnyGrant();
   }
 
-  /** Keeps this grant from being released while a handler call of {@code replaced} is running. */
-  void awaitHandlersOf(OwnedQueue replaced) {
-    replacedQueue = replaced.hasRunningTasks() ? replaced : replaced.replacedQueue;
+  boolean hasRunningTasksOfAnyGrant() {
+    return hasRunningTasks() || owner.getStoppingGrants().containsQueue(getQueueId());
   }
 
-  KeyFifo getOrCreateFifo(long fifoKey) {
+  @Nullable KeyFifo findFifo(long fifoKey) {
     if (firstFifo != null && firstFifo.getKey() == fifoKey) {
       return firstFifo;
     }
-    KeyFifo fifo = otherFifos == null ? null : otherFifos.get(fifoKey);
+    return otherFifos == null ? null : otherFifos.get(fifoKey);
+  }
+
+  KeyFifo getOrCreateFifo(long fifoKey) {
+    KeyFifo fifo = findFifo(fifoKey);
     if (fifo != null) {
       return fifo;
     }
@@ -233,7 +266,34 @@ final class OwnedQueue {
 
   /** Prevents further handler calls, permanently. */
   void markStopped() {
+    acknowledgeExpiredOffsets();
     stopped = true;
+    halted = true;
+  }
+
+  /** Prevents or allows further handler calls, unless the queue is stopped. */
+  void setPaused(boolean isPaused) {
+    halted = isPaused || stopped;
+  }
+
+  /** Returns whether the queue is neither paused nor stopped. Any thread may call this. */
+  boolean isDispatchable() {
+    return !halted;
+  }
+
+  boolean isRevoked() {
+    return revocation != null;
+  }
+
+  void setRevocation(Revocation revocation) {
+    this.revocation = revocation;
+  }
+
+  /** Call this before the FIFO of the call advances. */
+  void onCallReturned(long durationNanos) {
+    if (revocation != null) {
+      revocation.onCallReturned(durationNanos);
+    }
   }
 
   boolean isStopped() {

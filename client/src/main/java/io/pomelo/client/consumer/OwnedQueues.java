@@ -20,7 +20,8 @@ final class OwnedQueues {
   private final IntObjectHashMap<OwnedQueue> queuesById = new IntObjectHashMap<>();
 
   private List<OwnedQueue> changedQueues = new ArrayList<>();
-  private final Set<OwnedQueue> advancedQueues = new LinkedHashSet<>();
+  private final Set<OwnedQueue> repositionedQueues = new LinkedHashSet<>();
+  private final StoppingGrants stoppingGrants = new StoppingGrants();
   private volatile int queueCount;
 
   OwnedQueues(ConsumerContext context, int groupId) {
@@ -30,6 +31,10 @@ final class OwnedQueues {
 
   int getGroupId() {
     return groupId;
+  }
+
+  StoppingGrants getStoppingGrants() {
+    return stoppingGrants;
   }
 
   /** Any thread may call this. */
@@ -45,10 +50,7 @@ final class OwnedQueues {
   /** Adds a queue, and replaces an earlier grant of it. */
   OwnedQueue addQueue(SubscribedTopic topic, QueueGrant grant) {
     OwnedQueue queue = new OwnedQueue(this, topic, grant);
-    OwnedQueue replaced = queuesById.put(scrambleId(grant.queueId()), queue);
-    if (replaced != null) {
-      queue.awaitHandlersOf(replaced);
-    }
+    queuesById.put(scrambleId(grant.queueId()), queue);
     queueCount = queuesById.size();
     return queue;
   }
@@ -83,14 +85,14 @@ final class OwnedQueues {
         .toList();
   }
 
-  /** Notes that {@code queue} has moved its next offset far ahead of the delivery stream. */
-  void onOffsetAdvanced(OwnedQueue queue) {
-    advancedQueues.add(queue);
+  /** Has the delivery stream continue at the next offset of {@code queue}, if that is readable. */
+  void repositionQueue(OwnedQueue queue) {
+    repositionedQueues.add(queue);
   }
 
-  List<OwnedQueue> takeAdvancedQueues() {
-    List<OwnedQueue> queues = advancedQueues.stream().filter(this::containsQueue).toList();
-    advancedQueues.clear();
+  List<OwnedQueue> takeRepositionedQueues() {
+    List<OwnedQueue> queues = repositionedQueues.stream().filter(this::containsQueue).toList();
+    repositionedQueues.clear();
     return queues;
   }
 

@@ -22,6 +22,11 @@ final class PrefetchBudget {
     return limitBytes - deliveredBytes;
   }
 
+  /** Returns whether delivery or refetching waits for buffered messages to leave. */
+  boolean isExhausted() {
+    return getAvailableBytes() <= 0 || !mayRefetch();
+  }
+
   boolean mayRefetch() {
     return refetchedBytes < limitBytes;
   }

@@ -64,6 +64,7 @@ final class QueueReader implements MessageSource {
 
   @Override
   public void poll() {
+    dispatcher.poll();
     if (!closing && describeCount == 0 && nextDescribe.hasPassed()) {
       nextDescribe.setAfter(DESCRIBE_INTERVAL);
       topics.listTopics().forEach(this::describeQueues);
@@ -99,13 +100,14 @@ final class QueueReader implements MessageSource {
   @Override
   public void beginClose() {
     closing = true;
+    dispatcher.beginClose();
     unreadQueues.clear();
     dispatcher.dropQueues(queues.listQueues());
   }
 
   @Override
   public boolean isClosed() {
-    return closing && !dispatcher.hasStoppingQueues();
+    return closing && dispatcher.isDrained();
   }
 
   private void describeQueues(SubscribedTopic topic) {

@@ -18,7 +18,7 @@ final class Refetcher {
 
   private final ConsumerContext context;
   private final ReplicaSelector replicas;
-  private final PrefetchBudget budget;
+  private final MessageBuffer messages;
   private final LongSupplier membershipId;
   private final Consumer<KeyFifo> completionListener;
   private final ArrayDeque<KeyFifo> waitingFifos = new ArrayDeque<>();
@@ -28,12 +28,12 @@ final class Refetcher {
   Refetcher(
       ConsumerContext context,
       ReplicaSelector replicas,
-      PrefetchBudget budget,
+      MessageBuffer messages,
       LongSupplier membershipId,
       Consumer<KeyFifo> completionListener) {
     this.context = context;
     this.replicas = replicas;
-    this.budget = budget;
+    this.messages = messages;
     this.membershipId = membershipId;
     this.completionListener = completionListener;
   }
@@ -48,7 +48,7 @@ final class Refetcher {
   void sendRequests() {
     while (!waitingFifos.isEmpty()
         && requestCount < MAX_REQUESTS_IN_FLIGHT
-        && budget.mayRefetch()) {
+        && messages.getBudget().mayRefetch()) {
       KeyFifo fifo = waitingFifos.remove();
       if (!fifo.getQueue().isStopped()) {
         sendRequest(fifo);
@@ -91,13 +91,12 @@ final class Refetcher {
   private void appendMessages(KeyFifo fifo, ByteBuf buffer) {
     DeliveryEntries entries = new DeliveryEntries(buffer);
     while (entries.readNext()) {
-      if (entries.isRecord()
-          && context.options().ordering().getFifoKey(entries, buffer) == fifo.getKey()
+      if (!entries.isRecord()) {
+        fifo.getQueue().onGapRefetched(entries.getEndOffset());
+      } else if (context.options().ordering().getFifoKey(entries, buffer) == fifo.getKey()
           && fifo.getQueue().isPending(entries.getStartOffset())
           && !fifo.getQueue().deferMessage(entries, buffer)) {
-        BufferedMessage message = new BufferedMessage(fifo.getQueue(), entries, buffer, true);
-        budget.addMessage(message);
-        fifo.appendMessage(message);
+        messages.appendMessage(fifo, new BufferedMessage(fifo.getQueue(), entries, buffer, true));
       }
       fifo.markRefetchedBefore(entries.getEndOffset());
     }

@@ -9,6 +9,27 @@ import java.time.Duration;
  */
 record RetryPolicy(Duration initialDelay, Duration maxDelay, int maxAttempts) {
   static final int UNLIMITED = Integer.MAX_VALUE;
+  static final Duration DEFAULT_INITIAL_DELAY = Duration.ofMillis(100);
+  static final Duration DEFAULT_ORDERED_MAX_DELAY = Duration.ofSeconds(30);
+
+  /** Longer, because each retry of an unordered consumer stores another copy of the message. */
+  static final Duration DEFAULT_UNORDERED_MAX_DELAY = Duration.ofMinutes(5);
+
+  /** Outlasts an outage of a database that is repaired within a working shift. */
+  private static final Duration DEFAULT_RETRY_PERIOD = Duration.ofHours(6);
+
+  /** Returns the policy that dead-letters a message once its delays total the default period. */
+  static RetryPolicy forDefaultPeriod(Duration initialDelay, Duration maxDelay) {
+    RetryPolicy unlimited = new RetryPolicy(initialDelay, maxDelay, UNLIMITED);
+    long maxDelayMs = maxDelay.toMillis();
+    long remainingMs = DEFAULT_RETRY_PERIOD.toMillis();
+    int attempt = 1;
+    while (remainingMs > 0 && unlimited.getDelayAfter(attempt).toMillis() < maxDelayMs) {
+      remainingMs -= unlimited.getDelayAfter(attempt++).toMillis();
+    }
+    long maxDelayCount = (Math.max(0, remainingMs) + maxDelayMs - 1) / maxDelayMs;
+    return new RetryPolicy(initialDelay, maxDelay, attempt + (int) maxDelayCount);
+  }
 
   /** Returns the delay that follows attempt number {@code attempt}, counted from 1. */
   Duration getDelayAfter(int attempt) {

@@ -4,6 +4,7 @@ import io.pomelo.client.cluster.MetadataCache;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.metadata.TopicNames;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -47,6 +48,7 @@ final class SourceSet {
 
   /** Creates the first sources. */
   void openSources() {
+    findNewRetryTopic(metadataCache.getMetadata()).ifPresent(this::setRetryTopic);
     topics.forEach(this::distributeTopic);
     dividePrefetchBudget();
   }
@@ -136,9 +138,16 @@ final class SourceSet {
             index, new SubscribedTopic(current, known.selector(), known.isRetryTopic()));
       }
     }
-    if (!changesByIndex.isEmpty()) {
+    Optional<SubscribedTopic> retryTopic = findNewRetryTopic(metadata);
+    if (retryTopic.isPresent()
+        && !Collections.disjoint(leavingGroupIds, retryTopic.get().metadata().listGroupIds())) {
+      return false;
+    }
+    if (!changesByIndex.isEmpty() || retryTopic.isPresent()) {
       changesByIndex.forEach(topics::set);
       changesByIndex.values().forEach(this::distributeTopic);
+      retryTopic.ifPresent(this::setRetryTopic);
+      retryTopic.ifPresent(this::distributeTopic);
       sourcesByGroupId.forEach(
           (groupId, source) -> {
             if (source.getTopics().listTopics().isEmpty()) {
@@ -148,6 +157,36 @@ final class SourceSet {
       dividePrefetchBudget();
     }
     return true;
+  }
+
+  /**
+   * Returns the group's retry topic if it exists and is not read as such yet. Ordered members read
+   * it too, because the unordered members that wrote to it may be gone.
+   */
+  private Optional<SubscribedTopic> findNewRetryTopic(ClusterMetadata metadata) {
+    ConsumerOptions options = context.options();
+    TopicMetadata current =
+        options.isReader()
+            ? null
+            : metadata.findTopic(TopicNames.getRetryTopic(options.consumerGroup()));
+    return current == null || !isNewRetryTopic(current)
+        ? Optional.empty()
+        : Optional.of(new SubscribedTopic(current, MessageSelector.ALL, true));
+  }
+
+  /** An ordered consumer that names the retry topic reads it as an ordinary topic. */
+  private boolean isNewRetryTopic(TopicMetadata current) {
+    boolean isOrdered = context.options().ordering() != Ordering.NONE;
+    return topics.stream()
+        .noneMatch(
+            topic ->
+                topic.metadata().topicId() == current.topicId()
+                    && (topic.isRetryTopic() || isOrdered));
+  }
+
+  private void setRetryTopic(SubscribedTopic retryTopic) {
+    topics.removeIf(topic -> topic.metadata().name().equals(retryTopic.metadata().name()));
+    topics.add(retryTopic);
   }
 
   private void leaveGroup(int groupId) {

@@ -1,6 +1,7 @@
 package io.pomelo.client.consumer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.pomelo.client.Consumer;
 import io.pomelo.client.ConsumerBuilder;
@@ -8,9 +9,11 @@ import io.pomelo.client.MessageHandler;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.ReceivedMessage;
 import io.pomelo.client.runtime.ManualRuntime;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * A client and a {@link ScriptedBrokerGroup} in virtual time. Handlers run on the test's thread;
@@ -64,5 +67,18 @@ final class ConsumerFixture {
       runtime.advanceMs(STEP_MS);
       runtime.takeBlockingTasks().forEach(Runnable::run);
     }
+  }
+
+  /** For handlers that run on real threads. */
+  void advanceUntil(BooleanSupplier condition) {
+    await()
+        .pollInSameThread()
+        .pollInterval(Duration.ofMillis(1))
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> {
+              advanceMs(10);
+              return condition.getAsBoolean();
+            });
   }
 }

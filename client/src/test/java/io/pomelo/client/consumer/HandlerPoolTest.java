@@ -2,17 +2,18 @@ package io.pomelo.client.consumer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import io.pomelo.client.Consumer;
+import io.pomelo.protocol.Clock;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -68,12 +69,12 @@ class HandlerPoolTest {
                   runningCount.decrementAndGet();
                 });
     appendDistinctKeys(20_000, "fast");
-    advanceUntil(() -> fixture.brokers.getProgress(0).watermark() == 20_000);
+    fixture.advanceUntil(() -> fixture.brokers.getProgress(0).watermark() == 20_000);
 
     appendDistinctKeys(200, "blocking");
-    advanceUntil(() -> runningCount.get() >= 50);
+    fixture.advanceUntil(() -> runningCount.get() >= 50);
     release.countDown();
-    advanceUntil(() -> fixture.brokers.getProgress(0).watermark() == 20_200);
+    fixture.advanceUntil(() -> fixture.brokers.getProgress(0).watermark() == 20_200);
 
     assertThat(start).isCompleted();
     assertThat(maxRunningCount).hasValue(50);
@@ -93,19 +94,61 @@ class HandlerPoolTest {
     assertThat(fixture.brokers.getProgress(0).watermark()).isZero();
   }
 
-  private void appendDistinctKeys(int count, String body) {
-    IntStream.range(0, count).forEach(i -> fixture.brokers.appendMessage(0, "key-" + i, "", body));
+  @Test
+  void callThatSwallowsTheInterruptAtTheCloseTimeoutIsNotAcknowledged() {
+    CountDownLatch callStart = new CountDownLatch(1);
+    CountDownLatch callEnd = new CountDownLatch(1);
+    Consumer consumer =
+        fixture.startConsumer(
+            fixture.newBuilder().executor(executor).closeTimeout(Duration.ofMillis(100)),
+            message -> {
+              callStart.countDown();
+              try {
+                new CountDownLatch(1).await();
+              } catch (InterruptedException e) {
+                callEnd.countDown();
+              }
+            });
+    fixture.appendMessages("a1");
+    fixture.advanceUntil(() -> callStart.getCount() == 0);
+
+    CompletableFuture<Void> termination = consumer.closeAsync();
+    fixture.advanceUntil(() -> callEnd.getCount() == 0 && termination.isDone());
+
+    assertThat(termination).isCompletedExceptionally();
+    assertThat(fixture.brokers.getProgress(0).watermark()).isZero();
   }
 
-  private void advanceUntil(BooleanSupplier condition) {
-    await()
-        .pollInSameThread()
-        .pollInterval(Duration.ofMillis(1))
-        .atMost(Duration.ofMinutes(1))
-        .until(
-            () -> {
-              fixture.advanceMs(10);
-              return condition.getAsBoolean();
-            });
+  @Test
+  void queueWhoseCallsAreAllSlowAndOverlapIsReleased() {
+    Clock clock = fixture.runtime.getClock();
+    Map<CountDownLatch, Long> endTimesMsByCall = new ConcurrentHashMap<>();
+    fixture.startConsumer(
+        fixture.newBuilder().executor(executor),
+        message -> {
+          CountDownLatch call = new CountDownLatch(1);
+          endTimesMsByCall.put(call, clock.getWallTimeMs() + 3000);
+          call.await();
+        });
+    AtomicInteger stepCount = new AtomicInteger();
+
+    fixture.advanceUntil(
+        () -> {
+          fixture.advanceMs(90);
+          fixture.brokers.appendMessage(0, "key-" + stepCount.incrementAndGet(), "", "");
+          if (stepCount.get() == 50) {
+            fixture.brokers.revokeQueue(0);
+          }
+          endTimesMsByCall.entrySet().stream()
+              .filter(call -> call.getValue() <= clock.getWallTimeMs())
+              .forEach(call -> call.getKey().countDown());
+          return !fixture.brokers.isGranted(0);
+        });
+
+    assertThat(fixture.brokers.getProgress(0).watermark()).isPositive();
+  }
+
+  private void appendDistinctKeys(int count, String body) {
+    IntStream.range(0, count).forEach(i -> fixture.brokers.appendMessage(0, "key-" + i, "", body));
   }
 }

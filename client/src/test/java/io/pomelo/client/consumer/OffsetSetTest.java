@@ -9,6 +9,8 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -48,5 +50,17 @@ class OffsetSetTest {
             .filter(range -> range.startOffset() < range.endOffset())
             .toList();
     return new QueueProgress(members.isEmpty() ? endOffset : members.first(), ranges);
+  }
+
+  @Test
+  void removesAllMembersBeforeAnOffset() {
+    OffsetSet set = new OffsetSet();
+    LongStream.range(0, 10_000).forEach(i -> set.add(2 * i));
+
+    for (long endOffset : new long[] {0, 4097, 19_990, 20_000}) {
+      set.removeBefore(endOffset);
+      assertThat(LongStream.range(0, 20_000))
+          .allMatch(offset -> set.contains(offset) == (offset >= endOffset && offset % 2 == 0));
+    }
   }
 }

@@ -150,7 +150,8 @@ class OrderedDispatchTest {
   @Test
   void tagsAreComparedExactlyOnDeliveryAndOnRefetch() {
     failingKeys.add("a");
-    fixture.startConsumer(fixture.newBuilder().topic("orders", "paid"), this::failSelectedKeys);
+    fixture.startConsumer(
+        fixture.client.newConsumer("stock").topic("orders", "paid"), this::failSelectedKeys);
     List.of("paid", "created", "", "paid", "created")
         .forEach(tag -> brokers.appendMessage(0, "a", tag, ""));
     fixture.advanceMs(50);
@@ -212,6 +213,61 @@ class OrderedDispatchTest {
 
     assertThat(fixture.listHandledBodies()).containsExactly("a1", "a2", "a3");
     assertThat(brokers.hasMember()).isFalse();
+  }
+
+  @Test
+  void repeatedTopicCallsSelectTheUnion() {
+    fixture.startConsumer(
+        fixture
+            .client
+            .newConsumer("stock")
+            .topic("orders", "paid")
+            .filteredTopic("orders", "TAGS = 'shipped'")
+            .topic("orders", "created")
+            .filteredTopic("orders", "TAGS = 'refunded'"),
+        message -> {});
+
+    List.of("created", "paid", "viewed", "shipped", "refunded")
+        .forEach(tag -> brokers.appendMessage(0, "a", tag, tag));
+    fixture.advanceMs(100);
+
+    assertThat(fixture.listHandledBodies())
+        .containsExactly("created", "paid", "shipped", "refunded");
+  }
+
+  @Test
+  void expiredMessagesOfABlockedKeyAreAcknowledgedAndOthersAreNot() {
+    failingKeys.addAll(List.of("a", "c"));
+    fixture.startConsumer(this::failSelectedKeys);
+    for (int i = 0; i < 3000; i++) {
+      fixture.appendMessages("a" + i, "b" + i);
+    }
+    fixture.appendMessages("c1", "a-retained", "c2");
+    fixture.advanceMs(200);
+    fixture.handledMessages.clear();
+
+    brokers.expireMessages(0, 6000);
+    failingKeys.remove("a");
+    fixture.advanceMs(2000);
+
+    assertThat(fixture.listHandledBodies()).containsExactly("a0", "a-retained");
+    assertThat(brokers.getProgress(0))
+        .isEqualTo(new QueueProgress(6000, List.of(new OffsetRange(6001, 6002))));
+  }
+
+  @Test
+  void successorOfAnExpiredMessageStartsAtTheFirstAttempt() {
+    failingKeys.add("a");
+    fixture.startConsumer(this::failSelectedKeys);
+    fixture.appendMessages("a".repeat(10_000), "a2");
+    fixture.advanceMs(500);
+
+    brokers.expireMessages(0, 1);
+    failingKeys.clear();
+    fixture.advanceMs(2000);
+
+    assertThat(fixture.handledMessages).map(ReceivedMessage::getAttempt).containsExactly(1);
+    assertThat(brokers.getProgress(0).watermark()).isEqualTo(2);
   }
 
   private void failSelectedKeys(ReceivedMessage message) throws IOException {

@@ -3,16 +3,20 @@ package io.pomelo.client.consumer;
 import static io.pomelo.client.consumer.ScriptedBrokerGroup.QUEUE_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pomelo.client.Consumer;
+import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.ReceivedMessage;
 import io.pomelo.protocol.consumer.QueueProgress;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -28,7 +32,10 @@ class RandomFaultTest {
   private final List<BitSet> handledOffsets = List.of(new BitSet(), new BitSet());
   private final Set<Integer> runningKeys = new HashSet<>();
   private final List<String> violations = new ArrayList<>();
+  private final Set<String> slowKeys = new HashSet<>();
   private Random random;
+  private int stepCount;
+  private boolean isInjecting = true;
 
   static IntStream listSeeds() {
     return IntStream.range(0, 40);
@@ -38,18 +45,56 @@ class RandomFaultTest {
   @MethodSource("listSeeds")
   void noMessageIsSkippedReorderedOrCommittedUnhandled(int seed) {
     random = new Random(seed);
-    fixture.startConsumer(
-        fixture
-            .newBuilder()
-            .prefetchBytes(16 << 10)
-            .commitInterval(Duration.ofMillis(100))
-            .retryBackoff(Duration.ofMillis(10), Duration.ofMillis(200)),
-        this::handleMessage);
+    fixture.startConsumer(newBuilder(), this::handleMessage);
+    injectFaultsAndCheck();
+  }
 
-    for (int step = 0; step < 300; step++) {
-      IntStream.range(0, random.nextInt(10)).forEach(i -> appendMessage());
-      injectFault();
-      fixture.advanceMs(random.nextInt(200));
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void promisesHoldWithSlowCallsAndBatches(int seed) {
+    random = new Random(seed);
+    CompletableFuture<Consumer> start =
+        seed % 2 == 0
+            ? newBuilder().startAsync(message -> handleSlowly(List.of(message)))
+            : newBuilder().maxBatchSize(8).startBatchAsync(this::handleSlowly);
+    injectFaultsAndCheck();
+    assertThat(start).isCompleted();
+  }
+
+  private ConsumerBuilder newBuilder() {
+    return fixture
+        .newBuilder()
+        .prefetchBytes(16 << 10)
+        .commitInterval(Duration.ofMillis(100))
+        .retryBackoff(Duration.ofMillis(10), Duration.ofMillis(200));
+  }
+
+  /** Messages and faults continue during the slow calls. */
+  private void handleSlowly(List<ReceivedMessage> messages) throws IOException {
+    List<String> keys = messages.stream().map(ReceivedMessage::getKey).distinct().toList();
+    if (!Collections.disjoint(slowKeys, keys)) {
+      violations.add("keys " + keys + " ran during a call of " + slowKeys);
+    }
+    if (isInjecting && slowKeys.size() < 3 && random.nextInt(100) == 0) {
+      slowKeys.addAll(keys);
+      IntStream.range(0, random.nextInt(40)).forEach(step -> runStep());
+      keys.forEach(slowKeys::remove);
+    }
+    for (ReceivedMessage message : messages) {
+      handleMessage(message);
+    }
+  }
+
+  private void runStep() {
+    IntStream.range(0, random.nextInt(10)).forEach(i -> appendMessage());
+    injectFault();
+    fixture.advanceMs(random.nextInt(200));
+    isInjecting = ++stepCount < 300;
+  }
+
+  private void injectFaultsAndCheck() {
+    while (isInjecting) {
+      runStep();
       checkCommittedProgress();
     }
     IntStream.range(0, 3).forEach(brokers::resumeNode);

@@ -28,6 +28,8 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Frames;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.frame.RequestHandler;
+import io.pomelo.protocol.inspection.BlockingMessage;
+import io.pomelo.protocol.inspection.ReportFailuresRequest;
 import io.pomelo.protocol.inspection.ReportFailuresResponse;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.HashRange;
@@ -61,6 +63,7 @@ final class ScriptedBrokerGroup {
   private static final class StoredQueue {
     final List<ByteBuf> records = new ArrayList<>();
     QueueProgress progress = new QueueProgress(0, List.of());
+    long startOffset;
     int epoch;
     boolean granted;
     boolean revoked;
@@ -83,6 +86,8 @@ final class ScriptedBrokerGroup {
   private final List<StoredQueue> queues = List.of(new StoredQueue(), new StoredQueue());
   private final Map<Integer, Stream> streamsByNodeId = new TreeMap<>();
   private final Set<Integer> pausedNodeIds = new HashSet<>();
+  private final List<Long> skippedPositions = new ArrayList<>();
+  private List<BlockingMessage> blockingMessages = List.of();
   private long membershipId;
   private boolean joined;
   private int version;
@@ -108,6 +113,21 @@ final class ScriptedBrokerGroup {
     new RecordContent(key, tag, Map.of(), body.getBytes(UTF_8))
         .writeRecord(record, queueId, 0, 0, 0);
     queues.get(queueId).records.add(record);
+  }
+
+  /** Makes fetches return a gap for the messages below {@code endOffset}. */
+  void expireMessages(int queueId, long endOffset) {
+    queues.get(queueId).startOffset = endOffset;
+  }
+
+  /** Returns the member's latest report. */
+  List<BlockingMessage> listBlockingMessages() {
+    return blockingMessages;
+  }
+
+  /** Acts as an operator who dead-letters all reported messages. */
+  void skipBlockingMessages() {
+    blockingMessages.forEach(message -> skippedPositions.add(message.position()));
   }
 
   int getEndOffset(int queueId) {
@@ -247,9 +267,19 @@ final class ScriptedBrokerGroup {
       for (long offset = request.startOffset();
           offset < endOffset && target.readableBytes() < request.maxBytes();
           offset++) {
-        writeEntry(target, request.queueId(), offset);
+        if (offset < queues.get(request.queueId()).startOffset) {
+          DeliveryEntries.writeGap(target, request.queueId(), offset, offset + 1);
+        } else {
+          writeEntry(target, request.queueId(), offset);
+        }
       }
     };
+  }
+
+  private ReportFailuresResponse storeReport(ReportFailuresRequest request) {
+    blockingMessages =
+        request.topics().stream().flatMap(topic -> topic.messages().stream()).toList();
+    return new ReportFailuresResponse(skippedPositions);
   }
 
   private void checkMembership(long senderId) {
@@ -274,7 +304,7 @@ final class ScriptedBrokerGroup {
             case JOIN_GROUP -> joinGroup();
             case HEARTBEAT -> describeAssignment(HeartbeatRequest.decode(body).membershipId());
             case COMMIT_PROGRESS -> commitProgress(CommitProgressRequest.decode(body));
-            case REPORT_FAILURES -> new ReportFailuresResponse(List.of());
+            case REPORT_FAILURES -> storeReport(ReportFailuresRequest.decode(body));
             case FETCH -> fetchEntries(FetchRequest.decode(body));
             case DESCRIBE_QUEUES ->
                 new DescribeQueuesResponse(

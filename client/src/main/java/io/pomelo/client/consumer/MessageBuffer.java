@@ -1,0 +1,64 @@
+package io.pomelo.client.consumer;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Changes the messages of one broker group's FIFOs, and charges them to its prefetch budget. */
+final class MessageBuffer {
+  private final PrefetchBudget budget = new PrefetchBudget();
+
+  PrefetchBudget getBudget() {
+    return budget;
+  }
+
+  void appendMessage(KeyFifo fifo, BufferedMessage message) {
+    budget.addMessage(message);
+    fifo.appendMessage(message);
+  }
+
+  BufferedMessage removeFirstMessage(KeyFifo fifo) {
+    BufferedMessage message = fifo.removeFirstMessage();
+    budget.removeMessage(message);
+    return message;
+  }
+
+  void acknowledgeMessages(KeyFifo fifo, int count) {
+    for (int i = 0; i < count; i++) {
+      fifo.getQueue().acknowledgeOffset(removeFirstMessage(fifo).getOffset());
+      fifo.clearFailures();
+    }
+  }
+
+  /** Drops all but the first {@code keptCount} messages, to be refetched later. */
+  void dropMessages(KeyFifo fifo, int keptCount) {
+    List<BufferedMessage> keptMessages = new ArrayList<>();
+    while (fifo.getMessageCount() > 0) {
+      BufferedMessage message = removeFirstMessage(fifo);
+      if (keptMessages.size() < keptCount) {
+        keptMessages.add(message);
+      } else {
+        fifo.addDroppedOffset(message.getOffset());
+      }
+    }
+    for (BufferedMessage message : keptMessages) {
+      // Only delivery may wait for a blocked key: other keys need the refetch budget to recover.
+      message.clearRefetched();
+      appendMessage(fifo, message);
+    }
+  }
+
+  /** Charges {@code byteCount} for a FIFO beside its messages, instead of the earlier amount. */
+  void reserveBytes(KeyFifo fifo, int byteCount) {
+    budget.addReservedBytes(fifo.setReservedBytes(byteCount));
+  }
+
+  /** Discards the messages, whose offsets stay unacknowledged, and removes the FIFO. */
+  void removeFifo(KeyFifo fifo) {
+    while (fifo.getMessageCount() > 0) {
+      removeFirstMessage(fifo);
+    }
+    reserveBytes(fifo, 0);
+    fifo.setState(KeyFifo.State.IDLE);
+    fifo.getQueue().removeFifo(fifo);
+  }
+}

@@ -1,0 +1,41 @@
+package io.pomelo.client.consumer;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The stopped grants that still have running handler calls. A newer grant of such a queue waits
+ * with the keys of those calls, and is not released before they have returned.
+ */
+final class StoppingGrants {
+  private final Map<Integer, List<OwnedQueue>> grantsByQueueId = new HashMap<>();
+
+  /** Adds a stopped grant while it has running calls, and otherwise removes it. */
+  void updateGrant(OwnedQueue queue) {
+    List<OwnedQueue> grants =
+        grantsByQueueId.computeIfAbsent(queue.getQueueId(), id -> new ArrayList<>());
+    grants.remove(queue);
+    if (queue.hasRunningTasks()) {
+      grants.add(queue);
+    } else if (grants.isEmpty()) {
+      grantsByQueueId.remove(queue.getQueueId());
+    }
+  }
+
+  boolean isEmpty() {
+    return grantsByQueueId.isEmpty();
+  }
+
+  boolean containsQueue(int queueId) {
+    return grantsByQueueId.containsKey(queueId);
+  }
+
+  /** A stopped grant keeps only the FIFOs that are running. */
+  boolean isKeyRunning(KeyFifo fifo) {
+    return !isEmpty()
+        && grantsByQueueId.getOrDefault(fifo.getQueue().getQueueId(), List.of()).stream()
+            .anyMatch(grant -> grant.findFifo(fifo.getKey()) != null);
+  }
+}

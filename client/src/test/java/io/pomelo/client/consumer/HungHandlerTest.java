@@ -1,0 +1,158 @@
+package io.pomelo.client.consumer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+
+import io.pomelo.client.Consumer;
+import io.pomelo.protocol.consumer.OffsetRange;
+import io.pomelo.protocol.consumer.QueueProgress;
+import io.pomelo.protocol.inspection.BlockingMessage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The first call for "a-hung" lasts as long as a test's {@link #runDuringHungCall} body. */
+class HungHandlerTest {
+  private static final int PREFETCH_BYTES = 16 << 10;
+
+  private final ConsumerFixture fixture = new ConsumerFixture();
+  private final ScriptedBrokerGroup brokers = fixture.brokers;
+  private final List<Runnable> hungCallBodies = new ArrayList<>();
+  private final Consumer consumer =
+      fixture.startConsumer(
+          fixture.newBuilder().prefetchBytes(PREFETCH_BYTES),
+          message -> {
+            if (message.getBodyAsString().equals("a-hung") && !hungCallBodies.isEmpty()) {
+              hungCallBodies.remove(0).run();
+            }
+          });
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3000})
+  void revokedQueueServesOtherKeysUntilTheCallReturns(int revocationDelayMs) {
+    runDuringHungCall(
+        () -> {
+          fixture.advanceMs(revocationDelayMs);
+          brokers.revokeQueue(0);
+          fixture.advanceMs(600);
+          fixture.appendMessages("b1", "a2", "b2");
+          fixture.advanceMs(1500);
+          assertThat(fixture.listHandledBodies()).containsExactly("a1", "b1", "b2");
+          assertThat(brokers.isGranted(0)).isTrue();
+        });
+
+    assertThat(fixture.listHandledBodies()).containsExactly("a1", "b1", "b2", "a-hung");
+    assertThat(brokers.isGranted(0)).isFalse();
+    assertThat(brokers.getProgress(0))
+        .isEqualTo(new QueueProgress(3, List.of(new OffsetRange(4, 5))));
+  }
+
+  @Test
+  void newGrantWaitsOnlyWithTheKeyOfTheCall() {
+    runDuringHungCall(
+        () -> {
+          fixture.advanceMs(2000);
+          brokers.endMembership();
+          fixture.advanceMs(1000);
+          fixture.appendMessages("a2", "b1");
+          fixture.advanceMs(4000);
+          assertThat(fixture.listHandledBodies()).containsExactly("a1", "b1");
+          assertThat(brokers.listBlockingMessages())
+              .map(BlockingMessage::offset)
+              .containsExactly(1L);
+        });
+
+    assertThat(fixture.listHandledBodies()).containsExactly("a1", "b1", "a-hung", "a-hung", "a2");
+  }
+
+  @Test
+  void backlogOfTheKeyDoesNotExhaustThePrefetchBudget() {
+    List<String> backlog =
+        IntStream.range(0, 100).mapToObj(i -> "a" + i + " ".repeat(1000)).toList();
+    runDuringHungCall(
+        () -> {
+          backlog.forEach(fixture::appendMessages);
+          fixture.appendMessages("b1");
+          fixture.advanceMs(2000);
+          assertThat(fixture.listHandledBodies()).containsExactly("a1", "b1");
+        });
+
+    assertThat(fixture.listHandledBodies().subList(3, 103)).isEqualTo(backlog);
+    assertThat(brokers.getProgress(0).watermark()).isEqualTo(103);
+  }
+
+  @Test
+  void callIsReportedAsBlockingUntilItReturns() {
+    runDuringHungCall(
+        () -> {
+          fixture.advanceMs(7000);
+          assertThat(brokers.getProgress(0).watermark()).isEqualTo(1);
+          assertThat(brokers.listBlockingMessages())
+              .singleElement()
+              .satisfies(
+                  message -> {
+                    assertThat(message.key()).isEqualTo("a");
+                    assertThat(message.offset()).isEqualTo(1);
+                    assertThat(message.failure().error()).contains("has not returned after");
+                  });
+        });
+
+    assertThat(brokers.listBlockingMessages()).isEmpty();
+  }
+
+  @Test
+  void keyContinuesAfterAnOperatorDeadLettersTheMessage() {
+    runDuringHungCall(
+        () -> {
+          fixture.appendMessages("a2");
+          fixture.advanceMs(7000);
+          brokers.skipBlockingMessages();
+          fixture.advanceMs(3000);
+          assertThat(fixture.listHandledBodies()).containsExactly("a1", "a2");
+          assertThat(brokers.getProgress(0).watermark()).isEqualTo(3);
+        });
+
+    assertThat(fixture.listHandledBodies()).containsExactly("a1", "a2", "a-hung");
+  }
+
+  @Test
+  void closeLeavesTheGroupAfterItsTimeoutAndCommitsOnlyReturnedCalls() {
+    runDuringHungCall(
+        () -> {
+          CompletableFuture<Void> termination = consumer.closeAsync();
+          fixture.advanceMs(9000);
+          assertThat(brokers.hasMember()).isTrue();
+          fixture.advanceMs(1200);
+          assertThat(brokers.hasMember()).isFalse();
+          assertThatThrownBy(() -> termination.getNow(null)).hasMessageContaining("closeTimeout");
+        });
+
+    assertThat(brokers.getProgress(0)).isEqualTo(new QueueProgress(1, List.of()));
+  }
+
+  @Test
+  void handlerMayCloseItsClient() {
+    assertTimeoutPreemptively(
+        Duration.ofMinutes(1), () -> runDuringHungCall(fixture.client::close));
+
+    assertThat(consumer.getTermination()).isCompleted();
+    assertThat(brokers.hasMember()).isFalse();
+    assertThat(brokers.getProgress(0).watermark()).isEqualTo(2);
+  }
+
+  /** The call shares its task with an earlier one. The pool would swallow an assertion error. */
+  private void runDuringHungCall(Runnable body) {
+    FutureTask<Boolean> task = new FutureTask<>(body, true);
+    hungCallBodies.add(task);
+    fixture.appendMessages("a1", "a-hung");
+    fixture.advanceMs(2000);
+    assertThat(task).succeedsWithin(Duration.ZERO);
+  }
+}
