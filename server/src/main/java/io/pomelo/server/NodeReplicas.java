@@ -116,6 +116,7 @@ public final class NodeReplicas {
     }
     synchronizer.poll();
     getBroker().getConsumers().getHandover().requestSubscribers(requestSender);
+    getBroker().getConsumers().getSynchronizer().poll(requestSender);
     balancer.poll();
     replicas.forEach(Replica::poll);
     witnesses.poll();

@@ -10,6 +10,7 @@ import io.pomelo.broker.consumer.group.GroupState;
 import io.pomelo.broker.consumer.group.SelfAssignmentService;
 import io.pomelo.broker.consumer.group.SubscriptionHandover;
 import io.pomelo.broker.consumer.group.SubscriptionSummary;
+import io.pomelo.broker.consumer.group.SubscriptionSynchronizer;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueListener;
@@ -38,6 +39,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   private final DeadLetterBacklog deadLetters;
   private final GroupCoordinator coordinator;
   private final SubscriptionHandover handover;
+  private final SubscriptionSynchronizer synchronizer;
   private final SelfAssignmentService selfAssignments;
   private final ReadScheduler readScheduler;
   private final StreamService streams;
@@ -46,7 +48,8 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   public ConsumerService(BrokerContext context, Checkpoint checkpoint, QueueTable queueTable) {
     groups = new GroupState(context, checkpoint, queueTable);
     deadLetters = new DeadLetterBacklog(queueTable, context.groupId(), groups);
-    coordinator = new GroupCoordinator(context, groups);
+    synchronizer = new SubscriptionSynchronizer(context, groups);
+    coordinator = new GroupCoordinator(context, groups, synchronizer);
     handover = new SubscriptionHandover(context, queueTable, groups);
     readScheduler = new ReadScheduler(context, queueTable);
     selfAssignments = new SelfAssignmentService(context, queueTable, groups);
@@ -59,6 +62,10 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   /** See {@link GroupState#checkMembershipAccess}. */
   public boolean checkMembershipAccess(Principal principal, long membershipId) {
     return groups.checkMembershipAccess(principal, membershipId);
+  }
+
+  public SubscriptionSynchronizer getSynchronizer() {
+    return synchronizer;
   }
 
   public SubscriptionHandover getHandover() {
@@ -144,6 +151,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   @Override
   public void onLayoutChanged(TopicMetadata topic) {
     groups.changeLayout(topic);
+    synchronizer.onLayoutChanged();
     deadLetters.removeDeletedQueues();
   }
 
@@ -160,11 +168,13 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   @Override
   public void onLeadershipGained() {
     coordinator.onLeadershipGained();
+    synchronizer.onLeadershipGained();
   }
 
   @Override
   public void onLeadershipLost() {
     coordinator.onLeadershipLost();
+    synchronizer.onLeadershipLost();
     selfAssignments.onLeadershipLost();
   }
 

@@ -48,6 +48,8 @@ public final class CommandType {
   /** The body is the i64 metadata version of the scan, and an ExpireCommand. */
   public static final int EXPIRE_UNCHANGED_TOPICS = 176;
 
+  public static final int MERGE_SUBSCRIPTION = 177;
+
   private static final int FIRST_V2_TYPE = 96;
 
   private CommandType() {}

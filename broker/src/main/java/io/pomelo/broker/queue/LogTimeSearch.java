@@ -103,6 +103,7 @@ public final class LogTimeSearch {
 
     @Override
     public void onFailure(IOException failure) {
+
       finishSearch();
     }
 

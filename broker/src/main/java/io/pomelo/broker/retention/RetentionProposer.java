@@ -138,7 +138,7 @@ final class RetentionProposer {
 
   private void startExpiryScan(Long2LongHashMap cutoffsByTopicId) {
     long nowMs = context.log().getMajorityWallTimeMs();
-    if (nowMs != Long.MIN_VALUE) {
+    if (nowMs != Long.MIN_VALUE && !consumers.getSynchronizer().isAwaitingFirstRound()) {
       long reclaimPosition =
           queues.getGroupStatus() == GroupStatus.DRAINING
               ? Long.MAX_VALUE

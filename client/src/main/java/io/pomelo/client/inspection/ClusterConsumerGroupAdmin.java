@@ -164,7 +164,8 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
                           new SubscriptionId(plan.consumerGroup(), plan.topic().topicId()),
                           /* createsSubscription= */ true,
                           ChangeProgressRequest.Action.RESET,
-                          offsets),
+                          offsets,
+                          ChangeProgressRequest.ALWAYS_ACCEPTED),
                       "only some queues may have been reset, so repeat the reset"));
     }
     return result;

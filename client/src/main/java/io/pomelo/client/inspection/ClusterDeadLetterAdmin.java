@@ -252,11 +252,14 @@ public final class ClusterDeadLetterAdmin implements DeadLetterAdmin {
             LeaderRequests.mapEach(
                 letters,
                 letter -> messages.readMessage(view, checkOrigin(letter).originalMessageId(), 0));
+    long acceptedAtMs =
+        letters.stream().mapToLong(letter -> letter.copy().createdAtMs()).min().orElseThrow();
     return LeaderRequests.addAdvice(
         lookup
             .get()
             .thenCompose(
-                originals -> changeProgress(view, consumerGroup, Action.REDELIVER, originals))
+                originals ->
+                    changeProgress(view, consumerGroup, Action.REDELIVER, originals, acceptedAtMs))
             .thenCompose(changed -> lookup.get()),
         "the dead letter is still listed, and can be republished");
   }
@@ -360,6 +363,16 @@ public final class ClusterDeadLetterAdmin implements DeadLetterAdmin {
 
   private CompletableFuture<Void> changeProgress(
       ClusterView view, String consumerGroup, Action action, List<MessageDetails> targets) {
+    return changeProgress(
+        view, consumerGroup, action, targets, ChangeProgressRequest.ALWAYS_ACCEPTED);
+  }
+
+  private CompletableFuture<Void> changeProgress(
+      ClusterView view,
+      String consumerGroup,
+      Action action,
+      List<MessageDetails> targets,
+      long acceptedAtMs) {
     return LeaderRequests.runForEach(
         List.copyOf(
             targets.stream().collect(Collectors.groupingBy(MessageDetails::topic)).entrySet()),
@@ -368,6 +381,7 @@ public final class ClusterDeadLetterAdmin implements DeadLetterAdmin {
           List<QueueMetadata> queues = topic.listQueues();
           return requests.changeProgress(
               new SubscriptionId(consumerGroup, topic.topicId()),
+              /* createsSubscription= */ consumerGroup.equals(RESOLVING_GROUP),
               action,
               entry.getValue().stream()
                   .map(
@@ -375,7 +389,8 @@ public final class ClusterDeadLetterAdmin implements DeadLetterAdmin {
                           Map.entry(
                               ClusterView.getQueueByIndex(queues, message.queue()),
                               getOffset(message)))
-                  .toList());
+                  .toList(),
+              acceptedAtMs);
         });
   }
 

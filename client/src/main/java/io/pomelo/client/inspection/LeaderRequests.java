@@ -92,9 +92,10 @@ public final class LeaderRequests {
       SubscriptionId subscription, Action action, List<Map.Entry<QueueMetadata, Long>> offsets) {
     return changeProgress(
         subscription,
-        subscription.consumerGroup().equals(DeadLetterAdmin.RESOLVING_GROUP),
+        /* createsSubscription= */ false,
         action,
-        offsets);
+        offsets,
+        ChangeProgressRequest.ALWAYS_ACCEPTED);
   }
 
   /**
@@ -117,7 +118,8 @@ public final class LeaderRequests {
       SubscriptionId subscription,
       boolean createsSubscription,
       Action action,
-      List<Map.Entry<QueueMetadata, Long>> offsets) {
+      List<Map.Entry<QueueMetadata, Long>> offsets,
+      long acceptedAtMs) {
     Map<Integer, List<QueueOffset>> offsetsByGroupId = new TreeMap<>();
     offsets.forEach(
         entry ->
@@ -136,7 +138,7 @@ public final class LeaderRequests {
                         Call.withEmptyResponse(
                             FrameType.CHANGE_PROGRESS,
                             new ChangeProgressRequest(
-                                subscription, createsSubscription, action, part)))));
+                                subscription, createsSubscription, action, part, acceptedAtMs)))));
   }
 
   /**

@@ -3,6 +3,7 @@ package io.pomelo.protocol.frame;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Wire;
 import java.util.function.Function;
 
@@ -13,6 +14,18 @@ public record Request(ClientConnection connection, FrameType type, int requestId
    */
   public <T> T decodeBody(ByteBuf body, Function<ByteBuf, T> decoder) {
     return Wire.decodeUntrusted(body, type.name(), decoder);
+  }
+
+  /**
+   * Runs a deferred step of the handler, which may refuse the request with a {@link
+   * PomeloException}.
+   */
+  public void runOrRefuse(Runnable step) {
+    try {
+      step.run();
+    } catch (PomeloException refusal) {
+      sendError(refusal.getErrorCode(), String.valueOf(refusal.getMessage()));
+    }
   }
 
   /** Sends a successful response, unless the request is one-way. */

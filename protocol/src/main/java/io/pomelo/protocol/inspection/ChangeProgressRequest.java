@@ -12,14 +12,18 @@ import java.util.List;
  *
  * @param createsSubscription whether a missing subscription is first created, at the earliest
  *     offsets
+ * @param acceptedAtMs for a redelivery, a time at which the subscription's SQL filter accepted the
+ *     messages, or {@link #ALWAYS_ACCEPTED}
  */
 public record ChangeProgressRequest(
     SubscriptionId subscription,
     boolean createsSubscription,
     Action action,
-    List<QueueOffset> offsets)
+    List<QueueOffset> offsets,
+    long acceptedAtMs)
     implements Encodable {
   public static final int MAX_OFFSETS = 512;
+  public static final long ALWAYS_ACCEPTED = Long.MAX_VALUE;
 
   /** What happens at each offset. */
   public enum Action {
@@ -33,7 +37,7 @@ public record ChangeProgressRequest(
 
   /** An offset in one queue of the subscription. */
   public record QueueOffset(int queueId, long offset) implements Encodable {
-    static QueueOffset decode(ByteBuf source) {
+    public static QueueOffset decode(ByteBuf source) {
       return new QueueOffset(Wire.readVarInt(source), Wire.readVarLong(source));
     }
 
@@ -44,12 +48,21 @@ public record ChangeProgressRequest(
     }
   }
 
+  public ChangeProgressRequest(
+      SubscriptionId subscription,
+      boolean createsSubscription,
+      Action action,
+      List<QueueOffset> offsets) {
+    this(subscription, createsSubscription, action, offsets, ALWAYS_ACCEPTED);
+  }
+
   public static ChangeProgressRequest decode(ByteBuf source) {
     return new ChangeProgressRequest(
         SubscriptionId.decode(source),
         source.readBoolean(),
         EnumCodec.readConstant(source, Action.class),
-        Wire.readList(source, MAX_OFFSETS, QueueOffset::decode));
+        Wire.readList(source, MAX_OFFSETS, QueueOffset::decode),
+        source.isReadable() ? source.readLong() : ALWAYS_ACCEPTED);
   }
 
   @Override
@@ -58,5 +71,8 @@ public record ChangeProgressRequest(
     target.writeBoolean(createsSubscription);
     EnumCodec.writeConstant(target, action);
     Wire.writeList(target, offsets);
+    if (acceptedAtMs != ALWAYS_ACCEPTED) {
+      target.writeLong(acceptedAtMs);
+    }
   }
 }

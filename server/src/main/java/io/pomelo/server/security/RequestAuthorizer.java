@@ -90,7 +90,12 @@ public final class RequestAuthorizer {
       // A stream belongs to its connection, and StreamService checks the queues that it gains.
       case UPDATE_STREAM, CLOSE_STREAM -> () -> {};
       // Only nodes and their RocketMQ adapters send these.
-      case SYNCHRONIZE_GROUP, GET_SUBSCRIBERS, GET_OFFSETS, COMMIT_OFFSETS, LOCK_QUEUES ->
+      case SYNCHRONIZE_GROUP,
+          GET_SUBSCRIBERS,
+          GET_SUBSCRIPTION_CHANGES,
+          GET_OFFSETS,
+          COMMIT_OFFSETS,
+          LOCK_QUEUES ->
           this::denyRequest;
       case AUTHENTICATE, CHECK_TRANSACTIONS, ASSIGNMENT_CHANGED, DELIVER, STREAM_CLOSED ->
           this::denyRequest;

@@ -13,6 +13,7 @@ import io.pomelo.protocol.consumer.CommitProgressRequest;
 import io.pomelo.protocol.consumer.HeartbeatRequest;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
 import io.pomelo.protocol.consumer.LeaveGroupRequest;
+import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
@@ -20,6 +21,7 @@ import io.pomelo.protocol.inspection.Cursor;
 import io.pomelo.protocol.inspection.GroupDelivery;
 import io.pomelo.protocol.inspection.ListSubscriptionsRequest;
 import io.pomelo.protocol.inspection.Page;
+import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.inspection.SubscriptionStatus;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.raft.machine.Proposer;
@@ -46,6 +48,7 @@ public final class GroupCoordinator {
   private final ReplicatedLog log;
   private final Proposer proposer;
   private final GroupState state;
+  private final SubscriptionSynchronizer synchronizer;
   private final LeaseTable leases;
   private final GroupInspector inspector;
 
@@ -58,7 +61,9 @@ public final class GroupCoordinator {
   private long contactDeadlineNanos;
   private boolean isAwaitingContact;
 
-  public GroupCoordinator(BrokerContext context, GroupState state) {
+  public GroupCoordinator(
+      BrokerContext context, GroupState state, SubscriptionSynchronizer synchronizer) {
+    this.synchronizer = synchronizer;
     clock = context.clock();
     this.state = state;
     log = context.log();
@@ -140,6 +145,33 @@ public final class GroupCoordinator {
   }
 
   private void handleJoin(Request request, JoinGroupRequest join) {
+    if (log.isLeader() && startsAtLatest(join) && synchronizer.hasOtherGroups()) {
+      // Another broker group may know of an earlier start. If none does, they take this command's
+      // timestamp as the start, and the confirmation refreshes the clocks that it comes from.
+      synchronizer.runAfterRound(
+          () -> {
+            if (proposer.checkLeadership(request)) {
+              log.confirmLeadership(_ -> request.runOrRefuse(() -> proposeJoin(request, join)));
+            }
+          });
+    } else {
+      proposeJoin(request, join);
+    }
+  }
+
+  private boolean startsAtLatest(JoinGroupRequest join) {
+    return join.startPosition() == StartPosition.LATEST
+        && join.topics().stream()
+            .anyMatch(
+                topic ->
+                    state
+                            .getDirectory()
+                            .findSubscription(
+                                new SubscriptionId(join.consumerGroup(), topic.topicId()))
+                        == null);
+  }
+
+  private void proposeJoin(Request request, JoinGroupRequest join) {
     proposer.proposeRequest(request, CommandType.JOIN_GROUP, join);
   }
 

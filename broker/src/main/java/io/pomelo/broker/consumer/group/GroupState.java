@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.CommitProgressRequest;
 import io.pomelo.protocol.consumer.CommitProgressResponse;
@@ -14,11 +13,11 @@ import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.consumer.TopicSubscription;
 import io.pomelo.protocol.growth.CompleteHandoversRequest;
+import io.pomelo.protocol.inspection.SubscriptionHistory.Start;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.protocol.security.Privilege;
-import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.index.QueueIndexStore;
@@ -41,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupState {
 
-  private final ReplicatedLog log;
+  private final SubscriptionRegistry registry;
   private final QueueTable queueTable;
   private final QueueIndexStore indexStore;
   private final GroupDirectory directory;
@@ -51,7 +50,7 @@ public final class GroupState {
 
   public GroupState(BrokerContext context, Checkpoint checkpoint, QueueTable queueTable) {
     int brokerGroupId = context.groupId();
-    log = context.log();
+    registry = new SubscriptionRegistry(context, checkpoint);
 
     this.queueTable = queueTable;
     indexStore = queueTable.getIndexStore();
@@ -70,7 +69,8 @@ public final class GroupState {
 
   public void captureCheckpoint(CheckpointBuilder builder) {
     GroupCheckpoint.captureDirectory(directory, builder);
-    if (log.getFormatVersion() >= FormatVersion.V2) {
+    if (registry.isEnabled()) {
+      registry.captureCheckpoint(builder);
       GroupCheckpoint.captureTopicVersions(directory, builder);
     }
   }
@@ -78,6 +78,9 @@ public final class GroupState {
   public void onFormatVersionRaised() {
     // A replica that has restarted lacks the earlier versions.
     directory.getVersionsByTopicId().clear();
+    directory
+        .listSubscriptions()
+        .forEach(subscription -> registry.recordExistence(getId(subscription)));
   }
 
   /** Returns the topics whose subscriptions have changed since {@code subscriptionVersion}. */
@@ -180,6 +183,7 @@ public final class GroupState {
 
   public void deleteTopic(int topicId) {
     directory.getVersionsByTopicId().remove(topicId);
+    registry.removeTopic(topicId);
     for (Subscription subscription : directory.removeTopic(topicId)) {
       for (int slot = 0; slot < subscription.getQueues().getSlotCount(); slot++) {
         endGrant(subscription, slot);
@@ -216,6 +220,7 @@ public final class GroupState {
     }
     if (topic.getSlotCount() == 0) {
       directory.removeTopic(metadata.topicId());
+      registry.removeTopic(metadata.topicId());
     }
     publishChanges();
   }
@@ -243,9 +248,10 @@ public final class GroupState {
    * Creates a subscription that existed before the topic's queues here, unless a join already has.
    */
   void inheritSubscription(String consumerGroup, int topicId) {
-    ConsumerGroup group = directory.getOrAddGroup(consumerGroup);
-    if (group.findSubscription(topicId) == null) {
-      createSubscription(group, topicId, StartPosition.EARLIEST);
+    SubscriptionId id = new SubscriptionId(consumerGroup, topicId);
+    if (directory.findSubscription(id) == null) {
+      createSubscription(id, StartPosition.EARLIEST);
+      registry.recordExistence(id);
     }
   }
 
@@ -279,6 +285,10 @@ public final class GroupState {
     return directory;
   }
 
+  SubscriptionRegistry getRegistry() {
+    return registry;
+  }
+
   QueueTable getQueueTable() {
     return queueTable;
   }
@@ -287,8 +297,36 @@ public final class GroupState {
     return indexStore;
   }
 
-  /** Creates a subscription without members, or throws what would refuse a join that creates it. */
+  /**
+   * Like {@link #addSubscription(SubscriptionId, Start)}, for a consumer that chooses its offsets.
+   */
   Subscription addSubscription(SubscriptionId id) {
+    return addSubscription(id, Start.CHOSEN_BY_CLIENT);
+  }
+
+  /**
+   * Creates a subscription at offset 0 without members, or throws as {@link #checkCreation} does.
+   */
+  Subscription addSubscription(SubscriptionId id, Start start) {
+    checkCreation(id);
+    registry.recordCreation(id, start);
+    return createSubscription(id, StartPosition.EARLIEST);
+  }
+
+  /**
+   * Removes a subscription that has no members, if it exists. The caller records that in the
+   * registry.
+   */
+  void removeSubscription(SubscriptionId id) {
+    Subscription subscription = directory.findSubscription(id);
+    if (subscription != null) {
+      directory.removeSubscription(subscription);
+      directory.incrementSubscriptionVersion(id.topicId());
+    }
+  }
+
+  /** Throws what would refuse a join that creates the subscription. */
+  void checkCreation(SubscriptionId id) {
     checkJoin(
         new JoinGroupRequest(
             id.consumerGroup(),
@@ -296,8 +334,6 @@ public final class GroupState {
             0,
             StartPosition.EARLIEST,
             List.of(new TopicSubscription(id.topicId(), List.of()))));
-    return createSubscription(
-        directory.getOrAddGroup(id.consumerGroup()), id.topicId(), StartPosition.EARLIEST);
   }
 
   /**
@@ -335,9 +371,17 @@ public final class GroupState {
       assigner.markChanged(member);
     }
     for (TopicSubscription topic : request.topics()) {
+      SubscriptionId id = new SubscriptionId(group.getName(), topic.topicId());
       Subscription subscription = group.findSubscription(topic.topicId());
       if (subscription == null) {
-        subscription = createSubscription(group, topic.topicId(), request.startPosition());
+        subscription = createSubscription(id, request.startPosition());
+        registry.recordCreation(
+            id, request.startPosition() == StartPosition.LATEST ? Start.LATEST : Start.EARLIEST);
+      } else if (subscription.getMembers().isEmpty()) {
+        registry.recordUse(id);
+        if (subscription.getConditionHash() != topic.conditionHash()) {
+          registry.recordConditionChange(id);
+        }
       }
       if (subscription.addMember(member)) {
         subscription.setFilters(TagFilter.of(topic.tags()), topic.conditionHash());
@@ -390,8 +434,15 @@ public final class GroupState {
     return new CommitProgressResponse(rejectedQueueIds);
   }
 
-  private Subscription createSubscription(
-      ConsumerGroup group, int topicId, StartPosition startPosition) {
+  private static SubscriptionId getId(Subscription subscription) {
+    return new SubscriptionId(
+        subscription.getGroup().getName(), subscription.getQueues().getTopicId());
+  }
+
+  /** The caller has checked the limits, and records the creation in the registry. */
+  Subscription createSubscription(SubscriptionId id, StartPosition startPosition) {
+    int topicId = id.topicId();
+    ConsumerGroup group = directory.getOrAddGroup(id.consumerGroup());
     TopicQueues queues = directory.getOrAddTopic(topicId);
     // EARLIEST is offset 0, because start offsets differ between replicas. Delivery skips to them.
     long[] watermarks = new long[queues.getSlotCount()];

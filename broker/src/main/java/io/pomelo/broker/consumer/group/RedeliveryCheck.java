@@ -2,7 +2,6 @@ package io.pomelo.broker.consumer.group;
 
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
 import io.pomelo.storage.index.IndexEntries;
@@ -38,11 +37,7 @@ final class RedeliveryCheck implements QueueIndexStore.ReadCallback {
   void checkRemainingOffsets() {
     QueueOffset target = uncheckedOffsets.peek();
     if (target == null) {
-      try {
-        successHandler.run();
-      } catch (PomeloException refusal) {
-        request.sendError(refusal.getErrorCode(), refusal.getMessage());
-      }
+      request.runOrRefuse(successHandler);
     } else if (queueTable.findTopic(target.queueId()) == null) {
       refuseExpired(target);
     } else {

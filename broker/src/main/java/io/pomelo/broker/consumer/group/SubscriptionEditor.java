@@ -5,6 +5,7 @@ import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.frame.FrameType;
@@ -12,6 +13,7 @@ import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.Action;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
+import io.pomelo.protocol.inspection.SubscriptionHistory;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.raft.machine.Proposer;
 import java.util.LinkedHashMap;
@@ -61,6 +63,14 @@ final class SubscriptionEditor {
       return;
     }
     change.offsets().forEach(target -> checkOffset(subscription, change.action(), target));
+    if (subscription.getConditionHash() != KeyHash.NO_KEY
+        && state.getRegistry().getEntry(change.subscription()).conditionChangedMs()
+            > change.acceptedAtMs()) {
+      throw new PomeloException(
+          ErrorCode.SUBSCRIPTION_CONFLICT,
+          "consumer group '%s' has changed its SQL filter since it received the message, and may skip it"
+              .formatted(change.subscription().consumerGroup()));
+    }
     new RedeliveryCheck(
             state.getQueueTable(),
             request,
@@ -126,6 +136,9 @@ final class SubscriptionEditor {
       // An expiry that was computed from the earlier watermarks must not take effect.
       directory.incrementSubscriptionVersion(change.subscription().topicId());
     }
+    if (change.action() == Action.RESET) {
+      state.getRegistry().recordReset(change.subscription());
+    }
     if (renewsGrants) {
       state.renewGrants(subscription, progressBySlot.keySet());
     }
@@ -142,7 +155,9 @@ final class SubscriptionEditor {
           "consumer group '%s' has no subscription to the topic with id %d"
               .formatted(id.consumerGroup(), id.topicId()));
     }
-    return subscription == null ? state.addSubscription(id) : subscription;
+    return subscription == null
+        ? state.addSubscription(id, SubscriptionHistory.Start.EARLIEST)
+        : subscription;
   }
 
   private boolean containsQueue(Subscription subscription, int queueId) {
@@ -200,9 +215,10 @@ final class SubscriptionEditor {
               .formatted(id.consumerGroup(), subscription.getMembers().size()));
       return true;
     }
-    if (subscription != null) {
-      directory.removeSubscription(subscription);
-      directory.incrementSubscriptionVersion(id.topicId());
+    state.removeSubscription(id);
+    // Also without a subscription, because a copy from another broker group may be under way.
+    if (state.getQueueTable().findTopicById(id.topicId()) != null) {
+      state.getRegistry().recordDeletion(id);
     }
     command.sendResponse(Encodable.EMPTY);
     return true;

@@ -1,0 +1,197 @@
+package io.pomelo.broker.consumer.group;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.inspection.SubscriptionChanges;
+import io.pomelo.protocol.inspection.SubscriptionHistory;
+import io.pomelo.protocol.inspection.SubscriptionHistory.Start;
+import io.pomelo.protocol.inspection.SubscriptionId;
+import io.pomelo.storage.checkpoint.Checkpoint;
+import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The history of each subscription, and of recently deleted ones, in the order of their changes.
+ * Other broker groups copy it. It is replicated, and empty below format version V2.
+ */
+final class SubscriptionRegistry {
+  /** The use time of a subscription that was inherited, or that predates format version V2. */
+  static final long UNKNOWN_USE_MS = 1;
+
+  /**
+   * Bounds memory. A forgotten deletion can only bring back a subscription that another group still
+   * has.
+   */
+  static final int MAX_DELETIONS = 1024;
+
+  private static final String SECTION_NAME = "subscription-histories";
+
+  /**
+   * A history, and what only this group needs to know.
+   *
+   * @param startPosition the visible position below which the subscription has skipped messages by
+   *     starting at the latest; 0 if it has not, or if it was reset since
+   * @param conditionChangedMs when the members' SQL condition last changed, or 0
+   */
+  record Entry(
+      long sequence, SubscriptionHistory history, long startPosition, long conditionChangedMs)
+      implements Encodable {
+    static Entry decode(ByteBuf source) {
+      return new Entry(
+          source.readLong(),
+          SubscriptionHistory.decode(source),
+          source.readLong(),
+          source.readLong());
+    }
+
+    @Override
+    public void encode(ByteBuf target) {
+      history.encode(target.writeLong(sequence));
+      target.writeLong(startPosition).writeLong(conditionChangedMs);
+    }
+  }
+
+  private final BrokerContext context;
+  private final Map<SubscriptionId, Entry> entriesById = new HashMap<>();
+  private final NavigableMap<Long, Entry> entriesBySequence = new TreeMap<>();
+
+  /**
+   * In the same order in all groups, so that they forget the same deletions and stop exchanging
+   * them.
+   */
+  private final NavigableSet<SubscriptionHistory> deletions =
+      new TreeSet<>(
+          Comparator.comparingLong(SubscriptionHistory::deletedMs)
+              .thenComparingInt(history -> history.id().topicId())
+              .thenComparing(history -> history.id().consumerGroup()));
+
+  private long lastSequence;
+
+  SubscriptionRegistry(BrokerContext context, Checkpoint checkpoint) {
+    this.context = context;
+    ByteBuf section = checkpoint.getSection(SECTION_NAME);
+    if (section != null) {
+      lastSequence = section.readLong();
+      Wire.readList(section, Entry::decode).forEach(this::putEntry);
+    }
+  }
+
+  boolean isEnabled() {
+    return context.log().getFormatVersion() >= FormatVersion.V2;
+  }
+
+  void captureCheckpoint(CheckpointBuilder builder) {
+    long sequence = lastSequence;
+    List<Entry> entries = List.copyOf(entriesBySequence.values());
+    builder.addSnapshotSection(
+        SECTION_NAME, target -> Wire.writeList(target.writeLong(sequence), entries));
+  }
+
+  /** Returns an entry with an empty history if nothing is known. */
+  Entry getEntry(SubscriptionId id) {
+    Entry entry = entriesById.get(id);
+    return entry == null ? new Entry(0, SubscriptionHistory.createEmpty(id), 0, 0) : entry;
+  }
+
+  SubscriptionChanges listChanges(long afterSequence, long metadataVersion) {
+    List<Entry> entries =
+        entriesBySequence.tailMap(afterSequence, false).values().stream()
+            .limit(SubscriptionChanges.MAX_HISTORIES)
+            .toList();
+    return new SubscriptionChanges(
+        context.log().getLeaderId(),
+        metadataVersion,
+        entries.size() < SubscriptionChanges.MAX_HISTORIES
+            ? lastSequence
+            : entries.getLast().sequence(),
+        entries.stream().map(Entry::history).toList());
+  }
+
+  /** Returns whether {@code history} is that of a deletion which would be forgotten at once. */
+  boolean isTooOld(SubscriptionHistory history) {
+    return !history.isLive()
+        && deletions.size() == MAX_DELETIONS
+        && deletions.floor(history) == null;
+  }
+
+  void recordCreation(SubscriptionId id, Start start) {
+    SubscriptionHistory used = getEntry(id).history().withUse(getTimeMs());
+    putHistory(
+        used.withStart(start, used.usedMs()),
+        start == Start.LATEST ? context.dispatcher().getCommandPosition() : 0);
+  }
+
+  /** Records a subscription whose creation this group has not seen. */
+  void recordExistence(SubscriptionId id) {
+    putHistory(getEntry(id).history().withUse(UNKNOWN_USE_MS), 0);
+  }
+
+  void recordUse(SubscriptionId id) {
+    Entry entry = getEntry(id);
+    putHistory(entry.history().withUse(getTimeMs()), entry.startPosition());
+  }
+
+  void recordDeletion(SubscriptionId id) {
+    putHistory(getEntry(id).history().withDeletion(getTimeMs()), 0);
+  }
+
+  void recordReset(SubscriptionId id) {
+    putHistory(getEntry(id).history(), 0);
+  }
+
+  void recordConditionChange(SubscriptionId id) {
+    Entry entry = getEntry(id);
+    if (isEnabled()) {
+      putEntry(new Entry(entry.sequence(), entry.history(), entry.startPosition(), getTimeMs()));
+    }
+  }
+
+  void putHistory(SubscriptionHistory history, long startPosition) {
+    if (isEnabled()) {
+      Entry previous = getEntry(history.id());
+      long sequence = history.equals(previous.history()) ? previous.sequence() : ++lastSequence;
+      putEntry(new Entry(sequence, history, startPosition, previous.conditionChangedMs()));
+    }
+  }
+
+  void removeTopic(int topicId) {
+    entriesById.keySet().stream()
+        .filter(id -> id.topicId() == topicId)
+        .toList()
+        .forEach(this::removeEntry);
+  }
+
+  private long getTimeMs() {
+    return context.dispatcher().getCommandTimestampMs();
+  }
+
+  private void putEntry(Entry entry) {
+    removeEntry(entry.history().id());
+    entriesById.put(entry.history().id(), entry);
+    entriesBySequence.put(entry.sequence(), entry);
+    if (!entry.history().isLive()) {
+      deletions.add(entry.history());
+      if (deletions.size() > MAX_DELETIONS) {
+        removeEntry(deletions.first().id());
+      }
+    }
+  }
+
+  private void removeEntry(SubscriptionId id) {
+    Entry entry = entriesById.remove(id);
+    if (entry != null) {
+      entriesBySequence.remove(entry.sequence());
+      deletions.remove(entry.history());
+    }
+  }
+}

@@ -1,0 +1,262 @@
+package io.pomelo.broker.consumer.group;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.consumer.group.SubscriptionMerger.Effect;
+import io.pomelo.broker.consumer.group.SubscriptionMerger.Plan;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.frame.ErrorResponse;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.NodeRequestSender;
+import io.pomelo.protocol.inspection.SubscriptionChanges;
+import io.pomelo.protocol.inspection.SubscriptionHistory;
+import io.pomelo.protocol.metadata.NodeMetadata;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies the subscription changes of one other broker group, during one term of leadership. A
+ * <em>round</em> ends when that group's leader has reported all its changes and they are merged, or
+ * when each of its replicas has been tried.
+ */
+final class SubscriptionSource {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SubscriptionSource.class);
+  private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long REFUSAL_RETRY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private final BrokerContext context;
+  private final QueueTable queueTable;
+  private final SubscriptionMerger merger;
+  private final int groupId;
+
+  /** The received histories that may still need a command. */
+  private final List<SubscriptionHistory> unmergedHistories = new ArrayList<>();
+
+  /** Belongs to the first of {@link #unmergedHistories}. */
+  private @Nullable StartOffsetSearch search;
+
+  private long proposedPosition;
+  private long sequence;
+  private int nodeIndex;
+
+  private boolean isRoundActive;
+  private int remainingAttemptCount;
+  private boolean hasAnswered;
+  private boolean hasReachedLeader;
+  private boolean hasLeader = true;
+  private long startedEpoch;
+  private long finishedEpoch;
+
+  private long requestCount;
+  private boolean isAwaitingResponse;
+
+  /**
+   * The response timeout while a request is in flight, and the next round's start between rounds.
+   */
+  private long deadlineNanos;
+
+  private OptionalLong retryNanos = OptionalLong.empty();
+
+  SubscriptionSource(
+      BrokerContext context, QueueTable queueTable, SubscriptionMerger merger, int groupId) {
+    this.context = context;
+    this.queueTable = queueTable;
+    this.merger = merger;
+    this.groupId = groupId;
+    deadlineNanos = context.clock().getMonotonicNanos();
+  }
+
+  /** Returns false if the last round did not reach the group's leader. */
+  boolean hasLeader() {
+    return hasLeader;
+  }
+
+  /** Returns the {@code epoch} at which the last finished round had started. */
+  long getFinishedEpoch() {
+    return finishedEpoch;
+  }
+
+  /** Makes the next request ask for all histories again. */
+  void restartCopy() {
+    sequence = 0;
+  }
+
+  /** Starts a round periodically, and whenever {@code epoch} has increased. */
+  void poll(NodeRequestSender sender, long epoch, long nowNanos) {
+    if (!mergeHistories(nowNanos)) {
+      return;
+    }
+    if (isAwaitingResponse) {
+      if (nowNanos - deadlineNanos < 0) {
+        return;
+      }
+      skipNode();
+    }
+    if (isRoundActive && remainingAttemptCount <= 0) {
+      finishRound(nowNanos);
+    }
+    if (!isRoundActive && (epoch > startedEpoch || nowNanos - deadlineNanos >= 0)) {
+      startRound(epoch, nowNanos);
+    }
+    if (isRoundActive && remainingAttemptCount > 0) {
+      sendRequest(sender, nowNanos);
+    }
+  }
+
+  private List<NodeMetadata> listNodes() {
+    return queueTable.getMetadata().listGroupNodes(groupId);
+  }
+
+  private void startRound(long epoch, long nowNanos) {
+    if (retryNanos.isPresent() && nowNanos - retryNanos.getAsLong() >= 0) {
+      retryNanos = OptionalLong.empty();
+      restartCopy();
+    }
+    isRoundActive = true;
+    startedEpoch = epoch;
+    hasAnswered = false;
+    hasReachedLeader = false;
+    remainingAttemptCount = listNodes().size();
+  }
+
+  private void finishRound(long nowNanos) {
+    isRoundActive = false;
+    finishedEpoch = startedEpoch;
+    hasLeader = hasReachedLeader;
+    deadlineNanos = nowNanos + ROUND_INTERVAL_NANOS;
+    if (!hasAnswered) {
+      // A group that is restored from a backup uses its sequences again.
+      restartCopy();
+    }
+  }
+
+  private void skipNode() {
+    isAwaitingResponse = false;
+    remainingAttemptCount--;
+    nodeIndex++;
+  }
+
+  private void sendRequest(NodeRequestSender sender, long nowNanos) {
+    List<NodeMetadata> nodes = listNodes();
+    int nodeId = nodes.get(Math.floorMod(nodeIndex, nodes.size())).nodeId();
+    long requestNumber = ++requestCount;
+    long afterSequence = sequence;
+    isAwaitingResponse = true;
+    deadlineNanos = nowNanos + RESPONSE_TIMEOUT_NANOS;
+    sender.sendRequest(
+        nodeId,
+        FrameType.GET_SUBSCRIPTION_CHANGES,
+        body -> body.writeLong(afterSequence),
+        new NodeRequestSender.Callback() {
+          @Override
+          public void onResponse(ByteBuf body) {
+            SubscriptionChanges changes = SubscriptionChanges.decode(body);
+            // A response that arrives after its timeout is used too, because the link may be that
+            // slow.
+            boolean isAccepted = afterSequence == sequence && unmergedHistories.isEmpty();
+            if (isAccepted) {
+              acceptChanges(changes);
+            }
+            if (isAwaitingResponse && requestNumber == requestCount) {
+              isAwaitingResponse = false;
+              if (isAccepted
+                  && (changes.histories().size() < SubscriptionChanges.MAX_HISTORIES
+                      || sequence != changes.sequence())) {
+                finishAttempt(changes.leaderId() == nodeId);
+              }
+            }
+          }
+
+          @Override
+          public void onFailure(ErrorCode errorCode, ErrorResponse error) {
+            if (isAwaitingResponse && requestNumber == requestCount) {
+              skipNode();
+            }
+          }
+        });
+  }
+
+  private void finishAttempt(boolean isLeader) {
+    if (isLeader) {
+      hasReachedLeader = true;
+      remainingAttemptCount = 0;
+    } else {
+      skipNode();
+    }
+  }
+
+  private void acceptChanges(SubscriptionChanges changes) {
+    hasAnswered = true;
+    unmergedHistories.addAll(changes.histories());
+    boolean hasFutureTopic =
+        changes.metadataVersion() > queueTable.getMetadata().getVersion()
+            && changes.histories().stream()
+                .anyMatch(history -> queueTable.findTopicById(history.id().topicId()) == null);
+    if (!hasFutureTopic) {
+      sequence = changes.sequence();
+    }
+  }
+
+  /** Returns whether all received histories are merged. */
+  private boolean mergeHistories(long nowNanos) {
+    if (search != null) {
+      if (!search.advanceSearch()) {
+        return false;
+      }
+      proposedPosition =
+          merger.proposeMerge(
+              unmergedHistories.getFirst(),
+              search.getPlan(),
+              search.getStartPosition(),
+              search.getOffsets());
+      search = null;
+    }
+    if (unmergedHistories.isEmpty()
+        || context.dispatcher().getCommandPosition() < proposedPosition) {
+      return unmergedHistories.isEmpty();
+    }
+    List<SubscriptionHistory> histories = List.copyOf(unmergedHistories);
+    unmergedHistories.clear();
+    histories.forEach(history -> mergeHistory(history, nowNanos));
+    return unmergedHistories.isEmpty();
+  }
+
+  private void mergeHistory(SubscriptionHistory history, long nowNanos) {
+    Plan plan;
+    try {
+      plan = merger.planMerge(history);
+    } catch (PomeloException refusal) {
+      if (retryNanos.isEmpty()) {
+        retryNanos = OptionalLong.of(nowNanos + REFUSAL_RETRY_NANOS);
+        LOGGER.warn(
+            "The subscription of consumer group {} to the topic with id {} cannot be copied from broker group {}: {}",
+            history.id().consumerGroup(),
+            history.id().topicId(),
+            groupId,
+            refusal.getMessage());
+      }
+      return;
+    }
+    if (plan.effect() == Effect.NONE) {
+      return;
+    }
+    if (!StartOffsetSearch.isNeeded(plan)) {
+      proposedPosition = merger.proposeMerge(history, plan, 0, List.of());
+      unmergedHistories.add(history);
+    } else if (search == null) {
+      search = new StartOffsetSearch(context, queueTable, plan);
+      unmergedHistories.addFirst(history);
+      context.requestPoll();
+    } else {
+      unmergedHistories.add(history);
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package io.pomelo.broker.consumer.group;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.NodeRequestSender;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Makes a subscription that exists in one broker group exist in all that hold its topic, although
+ * its consumers may have reached only some. Each leader copies the changes of the next group in the
+ * ring of each topic's groups, and looks past those that have no leader. The requests therefore do
+ * not grow with the number of groups.
+ */
+public final class SubscriptionSynchronizer {
+  /** Well below the 3 s after which a consumer starts without a broker group. */
+  private static final long MAX_JOIN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long MAX_EXPIRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final int MAX_WAITING_JOINS = 4096;
+  private static final long FIRST_EPOCH = 1;
+
+  private record WaitingJoin(long epoch, long deadlineNanos, Runnable continuation) {}
+
+  private final BrokerContext context;
+  private final QueueTable queueTable;
+  private final SubscriptionRegistry registry;
+  private final SubscriptionMerger merger;
+  private final Map<Integer, SubscriptionSource> sourcesByGroupId = new TreeMap<>();
+  private final ArrayDeque<WaitingJoin> waitingJoins = new ArrayDeque<>();
+
+  /** For each distinct placement of a local topic, its other groups, starting after this one. */
+  private Set<List<Integer>> rings = Set.of();
+
+  private long ringsMetadataVersion = -1;
+  private List<SubscriptionSource> activeSources = List.of();
+  private boolean areSourcesStale;
+
+  /** Increases when a round has to start, so that its result is newer than some request. */
+  private long epoch;
+
+  private boolean isFirstRoundFinished;
+  private long firstRoundDeadlineNanos;
+
+  public SubscriptionSynchronizer(BrokerContext context, GroupState state) {
+    this.context = context;
+    queueTable = state.getQueueTable();
+    registry = state.getRegistry();
+    merger = new SubscriptionMerger(context, state);
+    context
+        .dispatcher()
+        .registerRequestHandler(
+            FrameType.GET_SUBSCRIPTION_CHANGES,
+            ByteBuf::readLong,
+            (request, sequence) ->
+                request.sendResponse(registry.listChanges(sequence, state.getMetadataVersion())));
+  }
+
+  public void onLeadershipGained() {
+    epoch = FIRST_EPOCH;
+    isFirstRoundFinished = false;
+    firstRoundDeadlineNanos = context.clock().getMonotonicNanos() + MAX_EXPIRY_DELAY_NANOS;
+  }
+
+  public void onLeadershipLost() {
+    sourcesByGroupId.clear();
+    activeSources = List.of();
+    areSourcesStale = true;
+    while (!waitingJoins.isEmpty()) {
+      waitingJoins.remove().continuation().run();
+    }
+  }
+
+  /** The histories of a topic were ignored while it had no queue here. */
+  public void onLayoutChanged() {
+    sourcesByGroupId.values().forEach(SubscriptionSource::restartCopy);
+  }
+
+  /**
+   * Returns whether this leader has yet to learn of the subscriptions that its group has missed.
+   */
+  public boolean isAwaitingFirstRound() {
+    return !isFirstRoundFinished
+        && hasOtherGroups()
+        && context.clock().getMonotonicNanos() - firstRoundDeadlineNanos < 0;
+  }
+
+  /** Does nothing unless this replica leads. */
+  public void poll(NodeRequestSender sender) {
+    if (!context.log().isLeader() || !registry.isEnabled()) {
+      return;
+    }
+    updateSources();
+    long nowNanos = context.clock().getMonotonicNanos();
+    long finishedEpoch = epoch;
+    for (int index = 0; index < activeSources.size(); index++) {
+      SubscriptionSource source = activeSources.get(index);
+      boolean hadLeader = source.hasLeader();
+      source.poll(sender, epoch, nowNanos);
+      areSourcesStale |= source.hasLeader() != hadLeader;
+      finishedEpoch = Math.min(finishedEpoch, source.getFinishedEpoch());
+    }
+    if (areSourcesStale) {
+      context.requestPoll();
+      return;
+    }
+    isFirstRoundFinished |= finishedEpoch >= FIRST_EPOCH;
+    while (!waitingJoins.isEmpty()
+        && (waitingJoins.getFirst().epoch() <= finishedEpoch
+            || nowNanos - waitingJoins.getFirst().deadlineNanos() >= 0)) {
+      waitingJoins.remove().continuation().run();
+    }
+  }
+
+  /** Returns whether a local topic has queues in another group, whose subscriptions are copied. */
+  boolean hasOtherGroups() {
+    updateRings();
+    return registry.isEnabled() && !rings.isEmpty();
+  }
+
+  /**
+   * On the leader, runs {@code continuation} after a new round, a timeout, or the loss of
+   * leadership.
+   */
+  void runAfterRound(Runnable continuation) {
+    if (waitingJoins.size() == MAX_WAITING_JOINS) {
+      throw new PomeloException(
+          ErrorCode.OVERLOADED, MAX_WAITING_JOINS + " joins already wait for other broker groups");
+    }
+    waitingJoins.add(
+        new WaitingJoin(
+            ++epoch, context.clock().getMonotonicNanos() + MAX_JOIN_DELAY_NANOS, continuation));
+  }
+
+  private void updateRings() {
+    ClusterMetadata metadata = queueTable.getMetadata();
+    if (ringsMetadataVersion == metadata.getVersion()) {
+      return;
+    }
+    ringsMetadataVersion = metadata.getVersion();
+    areSourcesStale = true;
+    rings = new LinkedHashSet<>();
+    if (metadata.getGroups().size() == 1) {
+      return;
+    }
+    for (TopicMetadata topic : metadata.listTopics()) {
+      List<Integer> groupIds = new ArrayList<>(topic.listGroupIds());
+      int index = groupIds.indexOf(context.groupId());
+      if (index >= 0 && groupIds.size() > 1) {
+        Collections.rotate(groupIds, -index);
+        rings.add(groupIds.subList(1, groupIds.size()));
+      }
+    }
+  }
+
+  private void updateSources() {
+    updateRings();
+    if (!areSourcesStale) {
+      return;
+    }
+    areSourcesStale = false;
+    Set<Integer> groupIds = new HashSet<>();
+    for (List<Integer> ring : rings) {
+      for (int groupId : ring) {
+        groupIds.add(groupId);
+        if (sourcesByGroupId
+            .computeIfAbsent(groupId, id -> new SubscriptionSource(context, queueTable, merger, id))
+            .hasLeader()) {
+          break;
+        }
+      }
+    }
+    sourcesByGroupId.keySet().retainAll(groupIds);
+    activeSources = List.copyOf(sourcesByGroupId.values());
+  }
+}

@@ -1,0 +1,220 @@
+package io.pomelo.simulation.scenario;
+
+import static io.pomelo.simulation.scenario.ScriptedTopic.listBodies;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.pomelo.client.AdminClient;
+import io.pomelo.client.Consumer;
+import io.pomelo.client.ConsumerBuilder;
+import io.pomelo.client.ConsumerGroupAdmin;
+import io.pomelo.client.ResetPlan;
+import io.pomelo.client.ResetTarget;
+import io.pomelo.client.TopicSettings;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.inspection.SubscriptionId;
+import io.pomelo.simulation.cluster.Machine;
+import io.pomelo.simulation.cluster.SingleRequest;
+import io.pomelo.simulation.fault.UndoList;
+import io.pomelo.simulation.kernel.EventLoop;
+import io.pomelo.simulation.network.Host;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Subscriptions whose creation, reset or deletion reaches only some broker groups. */
+class PartialSubscriptionScenarioTest {
+  /** The name of the topic and of its consumer group. */
+  private static final String NAME = "scripted";
+
+  private static final int GROUP_COUNT = 3;
+
+  private final Scenario scenario = new Scenario(GROUP_COUNT);
+  private final ScriptedTopic topic = new ScriptedTopic(scenario, NAME, GROUP_COUNT);
+  private final AdminClient admin = topic.sender.client.newAdminClient();
+  private final ConsumerGroupAdmin groups = admin.getConsumerGroups();
+  private final List<String> handledBodies = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5000})
+  void startAtLatestCoversAGroupThatHadNoMajority(int restartDelayMs) {
+    sendToEachQueue(List.of("old"));
+    Runnable restart = stopNodes(1, 2);
+    subscribeBriefly(ConsumerBuilder::startAtLatest);
+    restart.run();
+
+    sendToEachQueue(listBodies(0, 50));
+    scenario.runForMs(restartDelayMs);
+    startConsumer(new ScriptedClient(scenario), ConsumerBuilder::startAtLatest);
+
+    assertEachQueueDelivers(listBodies(0, 50));
+    scenario.checkPromises();
+  }
+
+  @Test
+  void startAtLatestDeliversNothingThatWasSentJustBefore() {
+    for (int round = 0; round < 20; round++) {
+      sendToEachQueue(List.of("old"));
+      scenario.awaitResult(
+          topic
+              .sender
+              .client
+              .newConsumer("latest-" + round)
+              .topics(NAME)
+              .startAtLatest()
+              .startAsync(message -> handledBodies.add(message.getBodyAsString()))
+              .thenCompose(Consumer::closeAsync));
+      assertThat(getLag("latest-" + round)).isZero();
+      scenario.runForMs(37L * round);
+    }
+    assertThat(handledBodies).isEmpty();
+  }
+
+  @Test
+  void messagesOfAGroupThatHadNoMajorityCountAsLagAndDoNotExpire() {
+    scenario.awaitResult(
+        admin.alterTopicAsync(NAME, TopicSettings.NONE.withRetention(Duration.ofSeconds(1))));
+    Runnable restart = stopNodes(1, 2);
+    subscribeBriefly(builder -> builder);
+    restart.run();
+
+    sendToEachQueue(listBodies(0, 50));
+    scenario.runForMs(15_000);
+
+    assertThat(getLag(NAME)).isEqualTo(50 * GROUP_COUNT);
+    startConsumer(new ScriptedClient(scenario), builder -> builder);
+    assertEachQueueDelivers(listBodies(0, 50));
+    scenario.checkPromises();
+  }
+
+  @Test
+  void startThatNoOtherGroupCouldReportIsRepairedLater() {
+    Runnable restartFirst = stopNodes(1, 3);
+    subscribeBriefly(ConsumerBuilder::startAtLatest);
+    Runnable restartSecond = stopNodes(0, 3);
+    Runnable restartThird = stopNodes(2, 3);
+    restartFirst.run();
+    topic.sendBodies(topic.listKeys().get(1), listBodies(0, 5));
+    Consumer consumer = startConsumer(topic.sender, ConsumerBuilder::startAtLatest);
+    assertThat(consumer.getAssignedQueueCount()).isEqualTo(1);
+
+    restartSecond.run();
+    restartThird.run();
+    scenario.runUntil("the skipped messages arrive", () -> handledBodies.size() >= 5);
+
+    assertThat(handledBodies).isEqualTo(listBodies(0, 5));
+    scenario.checkPromises();
+  }
+
+  @Test
+  void resetCoversAGroupThatLacksTheSubscription() {
+    sendToEachQueue(listBodies(0, 5));
+    List<Host> otherHosts = Stream.concat(listHosts(0).stream(), listHosts(2).stream()).toList();
+    Runnable heal = new UndoList().blockBothDirections(listHosts(1), otherHosts);
+    ScriptedClient client = new ScriptedClient(scenario);
+    new UndoList().blockBothDirections(listHosts(1), List.of(client.machine.getHost()));
+    scenario.awaitResult(startConsumer(client, ConsumerBuilder::startAtLatest).closeAsync());
+
+    ResetPlan plan =
+        scenario.awaitResult(groups.planResetAsync(NAME, NAME, ResetTarget.toEarliest()));
+    scenario.awaitResult(groups.applyResetAsync(plan));
+    heal.run();
+    startConsumer(new ScriptedClient(scenario), ConsumerBuilder::startAtLatest);
+
+    assertThat(plan.queues()).hasSize(GROUP_COUNT);
+    assertEachQueueDelivers(listBodies(0, 5));
+  }
+
+  @Test
+  void deletionThatReachesOneGroupReachesAll() {
+    subscribeBriefly(builder -> builder);
+    deleteInFirstGroup();
+    scenario.runForMs(3000);
+
+    assertThatThrownBy(() -> getLag(NAME)).hasMessageContaining("does not exist");
+    scenario.checkPromises();
+  }
+
+  @Test
+  void deletionThatAGroupHasMissedDoesNotRemoveALaterSubscription() {
+    subscribeBriefly(builder -> builder);
+    Runnable restart = stopNodes(1, 2);
+    deleteInFirstGroup();
+    scenario.runForMs(3000);
+    subscribeBriefly(builder -> builder);
+    restart.run();
+
+    sendToEachQueue(listBodies(0, 5));
+    scenario.runForMs(3000);
+
+    assertThat(getLag(NAME)).isEqualTo(5 * GROUP_COUNT);
+    startConsumer(topic.sender, builder -> builder);
+    scenario.checkPromises();
+  }
+
+  private void deleteInFirstGroup() {
+    CompletableFuture<ErrorCode> result = new CompletableFuture<>();
+    SingleRequest.sendRequest(
+        topic.sender.machine.getHost(),
+        new EventLoop(topic.sender.process.getProcess(), () -> {}),
+        scenario.awaitLeader(),
+        FrameType.DELETE_SUBSCRIPTION,
+        new SubscriptionId(NAME, topic.metadata.topicId()),
+        _ -> result.complete(ErrorCode.NONE),
+        (errorCode, _) -> result.complete(errorCode));
+    assertThat(scenario.awaitResult(result)).isEqualTo(ErrorCode.NONE);
+  }
+
+  private List<Host> listHosts(int groupId) {
+    return scenario.cluster.getBrokerGroups().get(groupId).getMachines().stream()
+        .map(Machine::getHost)
+        .toList();
+  }
+
+  /** Returns the action that restarts the nodes. */
+  private Runnable stopNodes(int groupId, int nodeCount) {
+    // The workload's timers are excused for the rest of the run.
+    var _ = scenario.beginMajorityOutage();
+    List<Runnable> restarts =
+        scenario.cluster.getBrokerGroups().get(groupId).getMachines().stream()
+            .limit(nodeCount)
+            .map(Scenario::stopNode)
+            .toList();
+    return () -> restarts.forEach(Runnable::run);
+  }
+
+  private void subscribeBriefly(UnaryOperator<ConsumerBuilder> configuration) {
+    scenario.awaitResult(startConsumer(topic.sender, configuration).closeAsync());
+  }
+
+  private Consumer startConsumer(
+      ScriptedClient host, UnaryOperator<ConsumerBuilder> configuration) {
+    return scenario.awaitResult(
+        configuration
+            .apply(host.client.newConsumer(NAME).topics(NAME))
+            .startAsync(message -> handledBodies.add(message.getBodyAsString())));
+  }
+
+  private void sendToEachQueue(List<String> bodies) {
+    topic.listKeys().forEach(key -> topic.sendBodies(key, bodies));
+  }
+
+  private long getLag(String consumerGroup) {
+    return scenario.awaitResult(groups.listSubscriptionsAsync(consumerGroup)).getFirst().lag();
+  }
+
+  private void assertEachQueueDelivers(List<String> bodies) {
+    scenario.runForMs(5000);
+    assertThat(handledBodies)
+        .containsExactlyInAnyOrderElementsOf(
+            Collections.nCopies(GROUP_COUNT, bodies).stream().flatMap(List::stream).toList());
+  }
+}
