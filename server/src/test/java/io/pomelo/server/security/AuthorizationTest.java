@@ -288,6 +288,7 @@ class AuthorizationTest {
           EnumSet.of(
               FrameType.GET_METADATA,
               FrameType.WATCH_METADATA,
+              FrameType.EXCHANGE_COMMIT,
               FrameType.UPDATE_STREAM,
               FrameType.CLOSE_STREAM);
       Set<FrameType> itemizedTypes =
