@@ -1,0 +1,139 @@
+package io.pomelo.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.pomelo.client.AdminClient;
+import io.pomelo.client.CancelResult;
+import io.pomelo.client.Consumer;
+import io.pomelo.client.MessageDetails;
+import io.pomelo.client.MessageQuery;
+import io.pomelo.client.OpenTransaction;
+import io.pomelo.client.PomeloClient;
+import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.server.cluster.LocalCluster;
+import io.pomelo.server.cluster.NodeState;
+import io.pomelo.server.config.NodeConfig;
+import io.pomelo.server.verify.StorageVerifier;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Opens the data that {@code src/test/create-release-fixture} has stored with each release. */
+class ReleasedDataTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  /** The stored topology has these addresses. */
+  private static final int BASE_PORT = 7480;
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = "0.1.0")
+  void dataOfAReleaseOpensWhole(String release) throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.builder(directory)
+            .basePort(BASE_PORT)
+            .memoryBudget(256L << 20)
+            .diskBudget(256L << 20)
+            .build()) {
+      extractArchive(Path.of("src/test/resources/releases", release + ".tar.gz"));
+      verifyDirectories(cluster);
+      cluster.startNodes();
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(cluster.getNodeStates())
+                      .extracting(NodeState::formatVersion)
+                      .containsOnly(FormatVersion.CURRENT));
+
+      // The migrated state must survive a restart too.
+      cluster.killNodes(List.of(0, 1, 2));
+      cluster.startNodes();
+      try (PomeloClient client = PomeloClient.builder().servers(cluster.getServers()).build()) {
+        assertContents(client);
+      }
+      cluster.killNodes(List.of(0, 1, 2));
+      verifyDirectories(cluster);
+    }
+  }
+
+  private static void assertContents(PomeloClient client) {
+    AdminClient admin = client.newAdminClient();
+    assertThat(admin.listTopics()).extracting(TopicMetadata::name).containsExactly("orders");
+    assertThat(admin.createTopic("payments").topicId())
+        .isGreaterThan(admin.describeTopic("orders").topicId() + 1);
+    assertThat(admin.listTransactions())
+        .extracting(OpenTransaction::key)
+        .containsExactly("undecided");
+    admin.commitTransaction(admin.listTransactions().getFirst().transactionId());
+
+    List<String> otherBodies = new ArrayList<>(List.of("committed", "half", "held"));
+    MessageDetails timer =
+        admin
+            .getMessages()
+            .findMessages(MessageQuery.ALL.withKey("timer"))
+            .readPageAsync(1)
+            .join()
+            .getFirst();
+    // The timer was due a year after the fixture was made.
+    if (timer.deliverAtMs() > System.currentTimeMillis()) {
+      assertThat(client.newProducer().cancelTimer(timer.timerHandle()))
+          .isEqualTo(CancelResult.CANCELLED);
+    } else {
+      otherBodies.add("timer");
+    }
+    assertDeliveries(client, "stock", 50, otherBodies);
+    assertDeliveries(client, "audit", 0, otherBodies);
+  }
+
+  private static void assertDeliveries(
+      PomeloClient client, String group, int firstNumber, List<String> otherBodies) {
+    List<String> expectedBodies = new ArrayList<>(otherBodies);
+    IntStream.range(firstNumber, 150).forEach(number -> expectedBodies.add("event-" + number));
+    List<String> bodies = new CopyOnWriteArrayList<>();
+    try (Consumer _ =
+        client
+            .newConsumer(group)
+            .topics("orders")
+            .ordered()
+            .start(message -> bodies.add(message.getBodyAsString()))) {
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () -> assertThat(bodies).containsExactlyInAnyOrderElementsOf(expectedBodies));
+    }
+    assertThat(bodies).containsSubsequence("half", "held");
+    assertThat(
+            bodies.stream()
+                .filter(body -> body.endsWith("7"))
+                .map(body -> Integer.valueOf(body.substring("event-".length())))
+                .toList())
+        .isSortedAccordingTo(Comparator.naturalOrder());
+  }
+
+  private void extractArchive(Path archive) throws IOException, InterruptedException {
+    Process tar =
+        new ProcessBuilder(
+                "tar", "--no-same-owner", "-xzf", archive.toString(), "-C", directory.toString())
+            .inheritIO()
+            .start();
+    assertThat(tar.waitFor()).isZero();
+  }
+
+  private static void verifyDirectories(LocalCluster cluster) throws IOException {
+    for (NodeConfig config : cluster.getConfigs()) {
+      assertThat(StorageVerifier.verifyDirectory(config.dataDirectory()).findings()).isEmpty();
+    }
+  }
+}
