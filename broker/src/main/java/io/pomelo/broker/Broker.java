@@ -1,6 +1,7 @@
 package io.pomelo.broker;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.admission.ReplicaBacklog;
 import io.pomelo.broker.consumer.ConsumerService;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
@@ -51,6 +52,7 @@ public final class Broker implements StateMachine, RequestHandler {
   private final QueueTable queues;
   private final TimerService timers;
   private final TransactionService transactions;
+  private final ReplicaBacklog backlog;
   private final ConsumerService consumers;
   private final GrowthService growth;
   private final SessionTable sessions;
@@ -106,7 +108,8 @@ public final class Broker implements StateMachine, RequestHandler {
     queues = new QueueTable(context, checkpoint, environment.initialMetadata());
     timers = new TimerService(context, checkpoint, queues, timerBodies);
     transactions = new TransactionService(context, checkpoint, queues, timers);
-    consumers = new ConsumerService(context, checkpoint, queues);
+    backlog = new ReplicaBacklog(context);
+    consumers = new ConsumerService(context, checkpoint, queues, backlog);
     growth = new GrowthService(context, queues, transactions, timers, consumers);
     sessions = new SessionTable(context, checkpoint, transactions);
     liveRecords = new LiveRecords(dispatcher, transactions, timers, queues, compacted);
@@ -124,7 +127,9 @@ public final class Broker implements StateMachine, RequestHandler {
             timers,
             transactions,
             sessions,
-            new ProducerService(context, sessions, queues, timers, transactions, diskUsage, quotas),
+            backlog,
+            new ProducerService(
+                context, sessions, queues, timers, transactions, diskUsage, quotas, backlog),
             consumers,
             new InspectionService(context, queues, timers, transactions, consumers),
             growth,
@@ -258,6 +263,11 @@ public final class Broker implements StateMachine, RequestHandler {
       }
     }
     return queues.needsCheckpoint();
+  }
+
+  @Override
+  public long getBacklogDelayMs() {
+    return backlog.getDelayMs();
   }
 
   @Override

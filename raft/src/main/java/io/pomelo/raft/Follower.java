@@ -173,7 +173,8 @@ final class Follower implements RoleState {
               node.isDiskFull() || node.isBlockedByDamage(),
               log.isDiskFull(),
               conflictHint,
-              node.options.maxFormatVersion()));
+              node.options.maxFormatVersion(),
+              node.getBacklogDelayMs()));
     }
   }
 

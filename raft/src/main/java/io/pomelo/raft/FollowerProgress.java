@@ -1,5 +1,6 @@
 package io.pomelo.raft;
 
+import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.raft.message.AppendResponse;
 import io.pomelo.raft.message.MessageHeader;
 import java.util.OptionalLong;
@@ -112,6 +113,13 @@ final class FollowerProgress {
   long getWallTimeMs() {
     long ageNanos = node.environment.clock().getMonotonicNanos() - responseTimeNanos;
     return ageNanos < CLOCK_READING_LIFETIME_NANOS ? response.wallTimeMs() : Long.MIN_VALUE;
+  }
+
+  /** Returns the reported delay, or {@link StateMachine#UNKNOWN_DELAY} if it is not current. */
+  long getBacklogDelayMs() {
+    return node.getTimeMs() - responseTimeMs < Timeouts.LEADER_STICKINESS_MS
+        ? response.backlogDelayMs()
+        : StateMachine.UNKNOWN_DELAY;
   }
 
   long getCaughtUpTimeMs() {

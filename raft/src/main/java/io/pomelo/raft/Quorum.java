@@ -1,6 +1,7 @@
 package io.pomelo.raft;
 
 import io.pomelo.raft.machine.ReplicatedLog;
+import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.raft.message.AppendResponse;
 import io.pomelo.raft.message.MessageHeader;
 import java.util.ArrayDeque;
@@ -118,6 +119,19 @@ final class Quorum {
   long computeWallTimeMs() {
     return computeMajorityValue(
         node.environment.clock().getWallTimeMs(), FollowerProgress::getWallTimeMs);
+  }
+
+  /** See {@link ReplicatedLog#getFollowerBacklogDelayMs}. */
+  long computeBacklogDelayMs() {
+    return replicators.values().stream()
+        .map(Replicator::getProgress)
+        .filter(Objects::nonNull)
+        .mapToLong(FollowerProgress::getBacklogDelayMs)
+        .filter(delayMs -> delayMs != StateMachine.UNKNOWN_DELAY)
+        .sorted()
+        .limit(node.getMembership().voters().size() / 2)
+        .max()
+        .orElse(0);
   }
 
   /** Returns whether every majority includes a follower that has only its disk reserve left. */

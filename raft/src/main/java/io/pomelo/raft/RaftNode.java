@@ -2,6 +2,7 @@ package io.pomelo.raft;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.FormatVersion;
+import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.raft.message.AppendRequest;
 import io.pomelo.raft.message.AppendResponse;
 import io.pomelo.raft.message.HistoryUpdate;
@@ -52,6 +53,7 @@ final class RaftNode {
   private long leaderContactDeadlineNanos;
   private boolean isBlockedByDamage;
   private long nextHandoverTimeMs;
+  private long backlogDelayMs = StateMachine.UNKNOWN_DELAY;
 
   /** The latest time at which the node knew a leader. */
   private long leaderKnownTimeMs;
@@ -262,6 +264,15 @@ final class RaftNode {
 
   boolean isRebuilding() {
     return persistentState.getPointBeforeRebuild() != null;
+  }
+
+  long getBacklogDelayMs() {
+    return backlogDelayMs;
+  }
+
+  /** Sets the value that a follower reports to its leader. */
+  void setBacklogDelayMs(long backlogDelayMs) {
+    this.backlogDelayMs = backlogDelayMs;
   }
 
   long getMaxReportedPosition() {

@@ -314,6 +314,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
       generation.machine().poll();
       scrubber.poll();
     }
+    node.setBacklogDelayMs(generation.machine().getBacklogDelayMs());
     node.endPoll();
     leadershipTransfer.poll();
     announceLeadership();
@@ -523,7 +524,14 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     return isLeader() ? announcedLeader : null;
   }
 
-  private long getAppliedPosition() {
+  @Override
+  public long getFollowerBacklogDelayMs() {
+    Leader leader = findLeader();
+    return leader == null ? 0 : leader.getQuorum().computeBacklogDelayMs();
+  }
+
+  @Override
+  public long getAppliedPosition() {
     return generation.applier().getAppliedPosition();
   }
 

@@ -1,5 +1,6 @@
 package io.pomelo.broker.consumer;
 
+import io.pomelo.broker.admission.ReplicaBacklog;
 import io.pomelo.broker.consumer.delivery.FetchService;
 import io.pomelo.broker.consumer.delivery.ReadScheduler;
 import io.pomelo.broker.consumer.delivery.ReplicaHealth;
@@ -45,7 +46,8 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   private final StreamService streams;
   private final FetchService fetches;
 
-  public ConsumerService(BrokerContext context, Checkpoint checkpoint, QueueTable queueTable) {
+  public ConsumerService(
+      BrokerContext context, Checkpoint checkpoint, QueueTable queueTable, ReplicaBacklog backlog) {
     groups = new GroupState(context, checkpoint, queueTable);
     deadLetters = new DeadLetterBacklog(queueTable, context.groupId(), groups);
     synchronizer = new SubscriptionSynchronizer(context, groups);
@@ -54,7 +56,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
     readScheduler = new ReadScheduler(context, queueTable);
     selfAssignments = new SelfAssignmentService(context, queueTable, groups);
     ReplicaHealth health = new ReplicaHealth(context);
-    streams = new StreamService(context, queueTable, groups, readScheduler, health);
+    streams = new StreamService(context, queueTable, groups, readScheduler, health, backlog);
     fetches = new FetchService(context, queueTable, groups, readScheduler, health);
     queueTable.addListener(this);
   }

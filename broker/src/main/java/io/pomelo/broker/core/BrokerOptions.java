@@ -46,8 +46,13 @@ public record BrokerOptions(
     return memoryBudgetBytes / 64;
   }
 
-  /** Returns the proposed and unapplied bytes above which the leader refuses sends. */
+  /** Returns the proposed and unapplied bytes above which the leader admits no send. */
   public long getMaxUnappliedBytes() {
     return Math.min(memoryBudgetBytes / 32, 64L << 20);
+  }
+
+  /** Returns the budget of the sends that wait for admission. */
+  public long getWaitingSendBytes() {
+    return getMaxUnappliedBytes() / 2;
   }
 }

@@ -1,6 +1,9 @@
 package io.pomelo.broker.producer;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.admission.FairQueue;
+import io.pomelo.broker.admission.ReplicaBacklog;
+import io.pomelo.broker.admission.SendScheduler;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
@@ -21,13 +24,14 @@ import io.pomelo.protocol.producer.ProduceResponse;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The send path. The leader admits a batch and copies it into the log unchanged; apply then accepts
- * it once, in sequence, and the leader acknowledges it.
+ * The send path. The leader admits a batch, when the {@link SendScheduler} allows, and copies it
+ * into the log unchanged; apply then accepts it once, in sequence, and the leader acknowledges it.
  *
  * <p>Before the log, a batch gets only retryable refusals: a deposed leader's state may be stale.
  */
@@ -37,7 +41,7 @@ public final class ProducerService implements BrokerComponent {
   private static final int SENDER_CLEANUP_INTERVAL = 1024;
 
   /** What the leader knows of a session that sends on one connection. */
-  private static final class Sender {
+  private static final class Sender extends FairQueue.Flow {
     int epoch;
     long lastProposedSequence;
   }
@@ -48,9 +52,13 @@ public final class ProducerService implements BrokerComponent {
   private final TransactionService transactions;
   private final DiskUsage diskUsage;
   private final RecordRouter router;
+  private final ReplicaBacklog backlog;
   private final SendMetrics metrics;
   private final Map<ClientConnection, Long2ObjectHashMap<Sender>> sendersByConnection =
       new HashMap<>();
+
+  /** Present while this replica leads. */
+  private @Nullable SendScheduler<Sender> scheduler;
 
   public ProducerService(
       BrokerContext context,
@@ -59,12 +67,14 @@ public final class ProducerService implements BrokerComponent {
       TimerService timers,
       TransactionService transactions,
       DiskUsage diskUsage,
-      BacklogQuotas quotas) {
+      BacklogQuotas quotas,
+      ReplicaBacklog backlog) {
     this.context = context;
     this.sessions = sessions;
     this.queues = queues;
     this.transactions = transactions;
     this.diskUsage = diskUsage;
+    this.backlog = backlog;
     metrics = new SendMetrics(context.clock());
     router = new RecordRouter(queues, timers, transactions, quotas);
     context
@@ -75,7 +85,23 @@ public final class ProducerService implements BrokerComponent {
   }
 
   @Override
+  public void poll() {
+    if (scheduler != null) {
+      scheduler.poll();
+    }
+  }
+
+  @Override
+  public void onLeadershipGained() {
+    scheduler = new SendScheduler<>(context, backlog, this::proposeBatch, metrics::recordRefusal);
+  }
+
+  @Override
   public void onLeadershipLost() {
+    if (scheduler != null) {
+      scheduler.close();
+      scheduler = null;
+    }
     sendersByConnection.clear();
     metrics.clearAdmissions();
   }
@@ -91,6 +117,7 @@ public final class ProducerService implements BrokerComponent {
     if (senders == null) {
       return;
     }
+    senders.values().forEach(Objects.requireNonNull(scheduler)::removeFlow);
     for (long sessionId : senders.keySet()) {
       if (isTransactional(sessions.findSession(sessionId))) {
         transactions.onSessionDisconnected(sessionId);
@@ -103,28 +130,24 @@ public final class ProducerService implements BrokerComponent {
     if (!context.proposer().checkLeadership(request)) {
       return;
     }
-    int start = body.readerIndex();
-    ProduceBatch batch = ProduceBatch.decode(body);
+    Sender sender = getOrAddSender(request.connection(), ProduceBatch.getSessionId(body));
+    Objects.requireNonNull(scheduler).submitBatch(sender, request, body);
+  }
+
+  private void proposeBatch(Sender sender, Request request, ByteBuf body, long arrivalNanos) {
+    ProduceBatch batch = ProduceBatch.decode(body.duplicate());
     ProducerSession session = sessions.findSession(batch.sessionId());
-    try {
-      checkAdmission(batch, isTransactional(session));
-    } catch (PomeloException refusal) {
-      metrics.recordRefusal(refusal.getErrorCode(), batch.recordCount());
-      throw refusal;
-    }
+    checkAdmission(batch, isTransactional(session));
     if (session != null && session.getEpoch() == batch.epoch()) {
-      reserveSequence(request.connection(), session, batch);
+      reserveSequence(sender, session, batch);
     }
-    context.proposer().proposeRequest(request, CommandType.PRODUCE, body.readerIndex(start));
-    metrics.recordAdmission();
+    context.proposer().proposeRequest(request, CommandType.PRODUCE, body);
+    metrics.recordAdmission(arrivalNanos);
   }
 
   private void checkAdmission(ProduceBatch batch, boolean transactional) {
     batch.checkMetadataVersion(queues.getMetadata().getVersion());
-    checkMemory(
-        "replication backlog",
-        context.log().getUnappliedBytes(),
-        context.options().getMaxUnappliedBytes());
+
     // New transactions stop first, which leaves room for plain sends that may have to wait.
     long transactionLimit = context.options().getTransactionMemoryBytes();
     checkMemory(
@@ -145,9 +168,7 @@ public final class ProducerService implements BrokerComponent {
   /**
    * Keeps the successors of a refused batch out of the log, where apply would only discard them.
    */
-  private void reserveSequence(
-      ClientConnection connection, ProducerSession session, ProduceBatch batch) {
-    Sender sender = getOrAddSender(connection, session.getId());
+  private static void reserveSequence(Sender sender, ProducerSession session, ProduceBatch batch) {
     long lastSequence =
         Math.max(
             session.getLastAppliedSequence(),
@@ -164,7 +185,11 @@ public final class ProducerService implements BrokerComponent {
     Long2ObjectHashMap<Sender> senders =
         sendersByConnection.computeIfAbsent(connection, _ -> new Long2ObjectHashMap<>());
     if (senders.size() % SENDER_CLEANUP_INTERVAL == 0 && !senders.containsKey(sessionId)) {
-      senders.keySet().removeIf(senderId -> sessions.findSession(senderId) == null);
+      senders
+          .entrySet()
+          .removeIf(
+              entry ->
+                  sessions.findSession(entry.getKey()) == null && !entry.getValue().hasBatches());
     }
     return senders.computeIfAbsent(sessionId, _ -> new Sender());
   }
@@ -174,7 +199,11 @@ public final class ProducerService implements BrokerComponent {
       return false;
     }
     boolean wasAdmittedHere = command.request() != null;
-    long admittedNanos = wasAdmittedHere ? metrics.takeAdmissionNanos() : 0;
+    long arrivalNanos = 0;
+    if (wasAdmittedHere) {
+      arrivalNanos = metrics.takeArrivalNanos();
+      Objects.requireNonNull(scheduler).recordApply(command.body());
+    }
     ProduceBatch batch = ProduceBatch.decode(command.body());
     ProducerSession session = sessions.renewSession(command, batch.sessionId());
     if (session == null) {
@@ -197,7 +226,7 @@ public final class ProducerService implements BrokerComponent {
       command.sendResponse(response);
       if (wasAdmittedHere) {
         metrics.recordResponse(
-            admittedNanos, batch.recordCount(), command.body().readableBytes(), response);
+            arrivalNanos, batch.recordCount(), command.body().readableBytes(), response);
       }
     } else {
       session

@@ -27,8 +27,8 @@ final class SendMetrics {
   private final LatencyHistogram acknowledgementLatency = new LatencyHistogram();
   private final Map<ErrorCode, Long> refusedCounts = new EnumMap<>(ErrorCode.class);
 
-  /** The admission times of the unapplied batches, in log order. */
-  private final LongArrayQueue admissionNanos = new LongArrayQueue();
+  /** The arrival times of the unapplied batches, in log order. */
+  private final LongArrayQueue pendingArrivalNanos = new LongArrayQueue();
 
   private long sentCount;
   private long sentBytes;
@@ -38,29 +38,28 @@ final class SendMetrics {
     CAPACITY_REFUSALS.forEach(reason -> recordRefusal(reason, 0));
   }
 
-  void recordAdmission() {
-    admissionNanos.addLong(clock.getMonotonicNanos());
+  void recordAdmission(long arrivalNanos) {
+    pendingArrivalNanos.addLong(arrivalNanos);
   }
 
-  /** Returns the admission time of the oldest unapplied batch. Call it once for each batch. */
-  long takeAdmissionNanos() {
-    return admissionNanos.pollLong();
+  /** Returns the arrival time of the oldest unapplied batch. Call it once for each batch. */
+  long takeArrivalNanos() {
+    return pendingArrivalNanos.pollLong();
   }
 
   void clearAdmissions() {
-    admissionNanos.clear();
+    pendingArrivalNanos.clear();
   }
 
   void recordRefusal(ErrorCode reason, long messageCount) {
     refusedCounts.merge(reason, messageCount, Long::sum);
   }
 
-  void recordResponse(
-      long admittedNanos, int recordCount, int byteCount, ProduceResponse response) {
+  void recordResponse(long arrivalNanos, int recordCount, int byteCount, ProduceResponse response) {
     int acceptedCount = recordCount - response.rejections().size();
     sentCount += acceptedCount;
     sentBytes += byteCount;
-    acknowledgementLatency.recordDuration(clock.getMonotonicNanos() - admittedNanos, acceptedCount);
+    acknowledgementLatency.recordDuration(clock.getMonotonicNanos() - arrivalNanos, acceptedCount);
     if (acceptedCount < recordCount) {
       response.rejections().stream()
           .collect(Collectors.groupingBy(rejection -> rejection.errorCode(), Collectors.counting()))

@@ -41,6 +41,16 @@ public record ProduceBatch(
         source.readInt());
   }
 
+  /** Returns the session id of a PRODUCE body, without moving its indexes. */
+  public static long getSessionId(ByteBuf body) {
+    return body.getLong(body.readerIndex());
+  }
+
+  /** Returns the declared record count of a PRODUCE body, without moving its indexes. */
+  public static int getRecordCount(ByteBuf body) {
+    return body.getInt(body.readerIndex() + HEADER_SIZE - Integer.BYTES);
+  }
+
   @Override
   public void encode(ByteBuf target) {
     target.writeLong(sessionId).writeInt(epoch).writeLong(sequence);
@@ -75,7 +85,7 @@ public record ProduceBatch(
     Limits.checkLimit(
         "batch size", body.readableBytes() - HEADER_SIZE, Limits.MAX_BATCH_BYTES, "bytes");
     int index = body.readerIndex() + HEADER_SIZE;
-    int declaredCount = body.getInt(index - Integer.BYTES);
+    int declaredCount = getRecordCount(body);
     int recordCount = 0;
     int continuedCount = 0;
     while (index < body.writerIndex()) {

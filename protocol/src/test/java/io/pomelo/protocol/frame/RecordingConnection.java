@@ -28,7 +28,7 @@ public final class RecordingConnection implements ClientConnection {
 
   private final List<Frame> frames = new ArrayList<>();
   private boolean open = true;
-  private boolean writable = true;
+  private long writableFrameCount = Long.MAX_VALUE;
   private int lastRequestId;
 
   @Override
@@ -46,12 +46,13 @@ public final class RecordingConnection implements ClientConnection {
               Frames.getRequestId(frame),
               Unpooled.wrappedBuffer(ByteBufUtil.getBytes(Frames.getBody(frame)))));
     }
+    writableFrameCount--;
     frame.release();
   }
 
   @Override
   public boolean isWritable() {
-    return open && writable;
+    return open && writableFrameCount > 0;
   }
 
   @Override
@@ -60,7 +61,12 @@ public final class RecordingConnection implements ClientConnection {
   }
 
   public void setWritable(boolean writable) {
-    this.writable = writable;
+    acceptFrames(writable ? Long.MAX_VALUE : 0);
+  }
+
+  /** Keeps the connection writable until {@code frameCount} more frames have been sent. */
+  public void acceptFrames(long frameCount) {
+    writableFrameCount = frameCount;
   }
 
   public void close() {

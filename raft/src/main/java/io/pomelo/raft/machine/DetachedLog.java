@@ -62,6 +62,16 @@ public final class DetachedLog implements ReplicatedLog {
   }
 
   @Override
+  public long getAppliedPosition() {
+    return 0;
+  }
+
+  @Override
+  public long getFollowerBacklogDelayMs() {
+    return 0;
+  }
+
+  @Override
   public long getCheckpointBytes() {
     return 0;
   }

@@ -61,6 +61,15 @@ public interface ReplicatedLog {
   /** Returns the bytes that the leader has committed and this replica has not applied. */
   long getApplyLagBytes();
 
+  /** Returns the end of the entries whose commands have all been applied. */
+  long getAppliedPosition();
+
+  /**
+   * Returns, on the leader, the highest {@link StateMachine#getBacklogDelayMs} among the fastest
+   * followers that form a majority with it. Followers without a current report do not count.
+   */
+  long getFollowerBacklogDelayMs();
+
   /**
    * Returns the disk space of the retained checkpoints and the next, without the files that they
    * reference.

@@ -7,6 +7,8 @@ import java.util.List;
 
 /** State that is a pure function of a checkpoint and the commands after it, plus leader duties. */
 public interface StateMachine {
+  long UNKNOWN_DELAY = -1;
+
   /**
    * Applies one command that is committed and locally durable.
    *
@@ -80,6 +82,14 @@ public interface StateMachine {
   /** Returns whether the files exceed what a leader with this disk budget would admit. */
   default boolean isNearDiskBudget() {
     return false;
+  }
+
+  /**
+   * Returns how long committed work waits for this replica's own resources, or {@link
+   * #UNKNOWN_DELAY}. A follower reports it to its leader.
+   */
+  default long getBacklogDelayMs() {
+    return UNKNOWN_DELAY;
   }
 
   /** Returns the stores that the replica scrubs and repairs. */

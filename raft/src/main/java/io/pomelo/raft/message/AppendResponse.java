@@ -2,6 +2,7 @@ package io.pomelo.raft.message;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.FormatVersion;
+import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.storage.log.LogPoint;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param conflictHint null if the request was accepted; otherwise the last point of the follower's
  *     log that may match the leader's
  * @param maxFormatVersion the highest version that the follower supports
+ * @param backlogDelayMs see {@link StateMachine#getBacklogDelayMs}
  */
 public record AppendResponse(
     long sequence,
@@ -25,7 +27,8 @@ public record AppendResponse(
     boolean isUnfitToLead,
     boolean isUsingDiskReserve,
     @Nullable LogPoint conflictHint,
-    int maxFormatVersion)
+    int maxFormatVersion,
+    long backlogDelayMs)
     implements PeerMessage {
   @Override
   public MessageType getType() {
@@ -40,7 +43,7 @@ public record AppendResponse(
     if (conflictHint != null) {
       conflictHint.encode(target);
     }
-    target.writeByte(maxFormatVersion);
+    target.writeByte(maxFormatVersion).writeLong(backlogDelayMs);
   }
 
   public AppendResponse withConflictHint(LogPoint hint) {
@@ -52,7 +55,8 @@ public record AppendResponse(
         isUnfitToLead,
         isUsingDiskReserve,
         hint,
-        maxFormatVersion);
+        maxFormatVersion,
+        backlogDelayMs);
   }
 
   static AppendResponse decode(ByteBuf source) {
@@ -64,6 +68,7 @@ public record AppendResponse(
         source.readBoolean(),
         source.readBoolean(),
         source.readBoolean() ? LogPoint.decode(source) : null,
-        FormatVersion.readOptional(source));
+        FormatVersion.readOptional(source),
+        source.isReadable() ? source.readLong() : StateMachine.UNKNOWN_DELAY);
   }
 }

@@ -24,6 +24,7 @@ public final class LocalReplicatedLog implements ReplicatedLog {
   private boolean leader;
   private boolean leaderContact = true;
   private long applyLagBytes;
+  private long followerBacklogDelayMs;
   private long majorityClockOffsetMs;
 
   public LocalReplicatedLog(Clock clock) {
@@ -126,6 +127,16 @@ public final class LocalReplicatedLog implements ReplicatedLog {
     endPosition = appliedPosition;
   }
 
+  @Override
+  public long getFollowerBacklogDelayMs() {
+    return followerBacklogDelayMs;
+  }
+
+  public void setFollowerBacklogDelayMs(long followerBacklogDelayMs) {
+    this.followerBacklogDelayMs = followerBacklogDelayMs;
+  }
+
+  @Override
   public long getAppliedPosition() {
     return appliedPosition;
   }

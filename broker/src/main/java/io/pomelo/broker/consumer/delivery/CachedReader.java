@@ -21,7 +21,7 @@ final class CachedReader implements QueueCursor.EntryVisitor {
     CACHE_MISS
   }
 
-  // A queue's share of one round over a stream's queues.
+  // How far one queue may run ahead of the older messages of others.
   private static final int QUANTUM_ENTRY_COUNT = 128;
   private static final int QUANTUM_BYTES = 64 << 10;
 
@@ -59,7 +59,7 @@ final class CachedReader implements QueueCursor.EntryVisitor {
   }
 
   /** Writes up to one quantum of the cursor's queue to {@code target}, and advances the cursor. */
-  Outcome copyRecords(QueueCursor cursor, StreamOutput target) {
+  Outcome copyRecords(StreamCursor cursor, StreamOutput target) {
     int queueId = cursor.getQueueId();
     if (!indexStore.readCached(queueId, cursor.getOffset(), QUANTUM_ENTRY_COUNT, entries)) {
       processedBytes += MISS_OVERHEAD_BYTES;
@@ -73,6 +73,11 @@ final class CachedReader implements QueueCursor.EntryVisitor {
     // Each scanned offset is a record, unless visitGap has subtracted it.
     copiedRecordCount += nextOffset - cursor.getOffset();
     cursor.setOffset(nextOffset);
+    if (entries.getCount() > 0) {
+      // The last entry stands in for the next one if that is not among the entries.
+      cursor.setNextEntry(
+          entries, Math.clamp(nextOffset - entries.getFirstOffset(), 0, entries.getCount() - 1));
+    }
     if (hasMissedCache) {
       processedBytes += MISS_OVERHEAD_BYTES;
       return Outcome.CACHE_MISS;

@@ -2,6 +2,7 @@ package io.pomelo.broker.consumer.delivery;
 
 import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.index.QueueIndexStore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves those cursors of one stream whose next index entry or record is not in memory. Credit is
@@ -43,6 +44,10 @@ final class ColdReader {
 
   int getWaitingCursorCount() {
     return recent.getMerge().getCursorCount() + backlog.getMerge().getCursorCount();
+  }
+
+  @Nullable BacklogHead findHead() {
+    return BacklogHead.selectOlder(recent.findHead(), backlog.findHead());
   }
 
   void removeClosedCursors() {

@@ -3,13 +3,13 @@ package io.pomelo.broker.consumer.delivery;
 import io.pomelo.broker.consumer.group.TagFilter;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.storage.index.QueueIndexStore;
-import java.util.ArrayDeque;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One member's queues on this replica. A cursor is idle, ready, or with the {@link ColdReader}, and
- * only one of these at a time, which keeps each queue in order. Ready cursors are served
- * round-robin.
+ * only one of these at a time, which keeps each queue in order. Of the ready cursors, the one with
+ * the oldest message goes first: equal shares would leave the whole backlog in the busiest queues.
  */
 final class DeliveryStream {
   /** A stream's share of one round over all streams. */
@@ -20,7 +20,9 @@ final class DeliveryStream {
   private final StreamTable table;
   private final ColdReader coldReader;
   private final Int2ObjectHashMap<StreamCursor> cursorsByQueueId = new Int2ObjectHashMap<>();
-  private final ArrayDeque<StreamCursor> readyCursors = new ArrayDeque<>();
+  private final ReadScheduler readScheduler;
+  private final ReadyCursors readyCursors = new ReadyCursors();
+  private final StreamDelay delay = new StreamDelay();
   private boolean isTurnRequested;
   private boolean isClosed;
 
@@ -33,6 +35,7 @@ final class DeliveryStream {
     this.membershipId = membershipId;
     this.output = output;
     this.table = table;
+    this.readScheduler = readScheduler;
     coldReader = new ColdReader(this, output, indexStore, readScheduler);
   }
 
@@ -42,6 +45,15 @@ final class DeliveryStream {
 
   StreamOutput getOutput() {
     return output;
+  }
+
+  StreamDelay getDelay() {
+    return delay;
+  }
+
+  /** Returns the oldest unsent message, or null if all cursors are idle. */
+  @Nullable BacklogHead findHead() {
+    return BacklogHead.selectOlder(readyCursors.findHead(), coldReader.findHead());
   }
 
   void addCredit(int bytes) {
@@ -55,7 +67,10 @@ final class DeliveryStream {
     StreamCursor cursor = new StreamCursor(this, queueId, offset, tagFilter);
     cursorsByQueueId.put(queueId, cursor);
     table.getCursorIndex().addCursor(cursor);
-    scheduleCursor(cursor);
+    // The age of its backlog is unknown until its first turn, so it counts as the oldest.
+    cursor.isScheduled = true;
+    readyCursors.addByAge(cursor);
+    requestTurn();
   }
 
   void removeQueue(int queueId) {
@@ -65,8 +80,9 @@ final class DeliveryStream {
     }
     closeCursor(cursor);
     // A closed cursor is dropped at its next turn, which a stream without credit never gets.
-    if (readyCursors.size() + coldReader.getWaitingCursorCount() > 2 * cursorsByQueueId.size()) {
-      readyCursors.removeIf(QueueCursor::isClosed);
+    if (readyCursors.getCount() + coldReader.getWaitingCursorCount()
+        > 2 * cursorsByQueueId.size()) {
+      readyCursors.removeClosedCursors();
       coldReader.removeClosedCursors();
     }
   }
@@ -74,7 +90,9 @@ final class DeliveryStream {
   void scheduleCursor(StreamCursor cursor) {
     if (!cursor.isScheduled) {
       cursor.isScheduled = true;
-      readyCursors.add(cursor);
+      cursor.nextVisiblePosition = readScheduler.getAppliedPosition();
+      cursor.isNextDeferred = false;
+      readyCursors.addNewest(cursor);
       requestTurn();
     }
   }
@@ -100,11 +118,11 @@ final class DeliveryStream {
     while (!readyCursors.isEmpty()
         && output.getCreditBytes() > 0
         && cachedReader.getProcessedBytes() < turnEnd) {
-      StreamCursor cursor = readyCursors.remove();
+      StreamCursor cursor = readyCursors.takeOldest();
       if (!cursor.isClosed()) {
         switch (cachedReader.copyRecords(cursor, output)) {
           case END_OF_QUEUE -> cursor.isScheduled = false;
-          case LIMIT_REACHED -> readyCursors.add(cursor);
+          case LIMIT_REACHED -> readyCursors.addByAge(cursor);
           case CACHE_MISS -> coldReader.addCursor(cursor);
         }
       }

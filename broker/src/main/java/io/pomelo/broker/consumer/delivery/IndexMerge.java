@@ -36,8 +36,6 @@ final class IndexMerge {
     /** The first offset that no read has selected; the cursor follows when the reads complete. */
     long nextOffset;
 
-    long nextVisiblePosition;
-
     Source(StreamCursor cursor) {
       this.cursor = cursor;
       nextOffset = cursor.getOffset();
@@ -50,7 +48,7 @@ final class IndexMerge {
   private final QueueIndexStore indexStore;
   private final PriorityQueue<Source> loadedSources =
       new PriorityQueue<>(
-          (left, right) -> Long.compare(left.nextVisiblePosition, right.nextVisiblePosition));
+          (left, right) -> StreamCursor.OLDEST_FIRST.compare(left.cursor, right.cursor));
   private final ArrayDeque<Source> unloadedSources = new ArrayDeque<>();
   private int indexReadCount;
 
@@ -69,6 +67,13 @@ final class IndexMerge {
 
   int getCursorCount() {
     return loadedSources.size() + unloadedSources.size();
+  }
+
+  /** Returns null if no cursor waits. Cursors whose index entries are being read do not count. */
+  @Nullable BacklogHead findHead() {
+    return BacklogHead.selectOlder(
+        loadedSources.isEmpty() ? null : loadedSources.element().cursor.getHead(),
+        unloadedSources.isEmpty() ? null : unloadedSources.element().cursor.getHead());
   }
 
   void removeClosedCursors() {
@@ -112,7 +117,7 @@ final class IndexMerge {
     long limitPosition =
         loadedSources.isEmpty()
             ? Long.MAX_VALUE
-            : loadedSources.element().nextVisiblePosition + SLACK_BYTES;
+            : loadedSources.element().cursor.nextVisiblePosition + SLACK_BYTES;
     int endIndex = getNextIndex(source, entries);
     while (endIndex < entries.getCount() && entries.getVisiblePosition(endIndex) <= limitPosition) {
       endIndex++;
@@ -133,8 +138,11 @@ final class IndexMerge {
 
   private void enqueueSource(Source source, IndexEntries entries) {
     source.entries = entries;
-    source.nextVisiblePosition =
-        entries.getCount() == 0 ? 0 : entries.getVisiblePosition(getNextIndex(source, entries));
+    if (entries.getCount() == 0) {
+      source.cursor.nextVisiblePosition = 0;
+    } else {
+      source.cursor.setNextEntry(entries, getNextIndex(source, entries));
+    }
     loadedSources.add(source);
   }
 

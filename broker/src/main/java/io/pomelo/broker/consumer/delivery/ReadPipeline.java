@@ -3,6 +3,7 @@ package io.pomelo.broker.consumer.delivery;
 import io.pomelo.protocol.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the records of some cursors of one stream in log order. Reads overlap and share cursors, so
@@ -33,6 +34,12 @@ final class ReadPipeline {
     return merge;
   }
 
+  /** Returns the oldest message that is waiting or being read, or null if there is none. */
+  @Nullable BacklogHead findHead() {
+    return BacklogHead.selectOlder(
+        pendingReads.isEmpty() ? null : pendingReads.getFirst().head, merge.findHead());
+  }
+
   /** Submits reads, as far as the credit and the read limit allow. */
   void submitReads() {
     long availableBytes = output.getCreditBytes() - pendingBytes;
@@ -48,7 +55,7 @@ final class ReadPipeline {
 
   private void startRead(BatchRead read) {
     isAwaitingScheduler = false;
-    PendingRead pending = new PendingRead(read, merge.fillRead(read));
+    PendingRead pending = new PendingRead(read, merge.findHead(), merge.fillRead(read));
     pendingReads.add(pending);
     pendingBytes += read.getRecordBytes();
     read.loadRecords(pending);
@@ -57,12 +64,14 @@ final class ReadPipeline {
 
   private final class PendingRead implements BatchRead.Listener {
     private final BatchRead read;
+    private final @Nullable BacklogHead head;
     private final List<StreamCursor> finishedCursors;
     private boolean isComplete;
     private boolean isLoaded;
 
-    PendingRead(BatchRead read, List<StreamCursor> finishedCursors) {
+    PendingRead(BatchRead read, @Nullable BacklogHead head, List<StreamCursor> finishedCursors) {
       this.read = read;
+      this.head = head;
       this.finishedCursors = finishedCursors;
     }
 

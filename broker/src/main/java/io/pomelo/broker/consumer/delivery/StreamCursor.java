@@ -2,14 +2,26 @@ package io.pomelo.broker.consumer.delivery;
 
 import io.pomelo.broker.consumer.group.TagFilter;
 import io.pomelo.protocol.KeyHash;
+import io.pomelo.storage.index.IndexEntries;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /** A stream's cursor. An idle one is in no work queue, and is reached only by a new message. */
 final class StreamCursor extends QueueCursor {
+  static final Comparator<StreamCursor> OLDEST_FIRST =
+      Comparator.<StreamCursor>comparingLong(cursor -> cursor.nextVisiblePosition)
+          .thenComparingInt(QueueCursor::getQueueId);
+
   private final DeliveryStream stream;
 
   /** Whether the cursor is in one of its stream's work queues, or in a batch read. */
   boolean isScheduled;
+
+  /** While the cursor is scheduled, a lower bound of the visible position of its next message. */
+  long nextVisiblePosition;
+
+  /** See {@link BacklogHead#isDeferred}. */
+  boolean isNextDeferred;
 
   /** The link of {@link CursorIndex}, kept here to save a cache miss for each message. */
   @Nullable StreamCursor nextOfQueue;
@@ -17,6 +29,15 @@ final class StreamCursor extends QueueCursor {
   StreamCursor(DeliveryStream stream, int queueId, long offset, TagFilter tagFilter) {
     super(queueId, offset, Long.MAX_VALUE, tagFilter, KeyHash.NO_KEY);
     this.stream = stream;
+  }
+
+  void setNextEntry(IndexEntries entries, int index) {
+    nextVisiblePosition = entries.getVisiblePosition(index);
+    isNextDeferred = nextVisiblePosition > entries.getPosition(index);
+  }
+
+  BacklogHead getHead() {
+    return new BacklogHead(nextVisiblePosition, isNextDeferred);
   }
 
   DeliveryStream getStream() {

@@ -18,6 +18,10 @@ final class StreamOutput {
   private final ClientConnection connection;
   private final int streamId;
   private long creditBytes;
+
+  private boolean hasLackedCredit;
+  private long idleMs;
+  private long blockedAgeMs = Integer.MAX_VALUE;
   private @Nullable ByteBuf openFrame;
   private int nextFrameCapacity = MIN_FRAME_CAPACITY;
   private boolean hasSentSinceKeepAliveCheck;
@@ -41,11 +45,36 @@ final class StreamOutput {
   }
 
   void addCredit(int bytes) {
+    hasLackedCredit |= creditBytes <= 0;
     creditBytes += bytes;
   }
 
   void consumeCredit(int bytes) {
     creditBytes -= bytes;
+    idleMs = 0;
+  }
+
+  /** Advances the two ages below by {@code elapsedMs}, and samples the connection's state. */
+  void sampleActivity(long elapsedMs) {
+    idleMs += elapsedMs;
+    blockedAgeMs = connection.isWritable() ? blockedAgeMs + elapsedMs : 0;
+  }
+
+  /** Returns the time since a record was sent. */
+  long getIdleMs() {
+    return idleMs;
+  }
+
+  /** Returns the time since the connection was found unwritable. */
+  long getBlockedAgeMs() {
+    return blockedAgeMs;
+  }
+
+  /** Returns whether the credit has been exhausted at any time since the previous call. */
+  boolean takeCreditShortage() {
+    boolean hadShortage = hasLackedCredit || creditBytes <= 0;
+    hasLackedCredit = false;
+    return hadShortage;
   }
 
   /**

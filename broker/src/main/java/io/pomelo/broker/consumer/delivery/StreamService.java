@@ -1,5 +1,6 @@
 package io.pomelo.broker.consumer.delivery;
 
+import io.pomelo.broker.admission.ReplicaBacklog;
 import io.pomelo.broker.consumer.group.AssignmentListener;
 import io.pomelo.broker.consumer.group.GroupState;
 import io.pomelo.broker.consumer.group.TagFilter;
@@ -43,6 +44,7 @@ public final class StreamService implements AssignmentListener {
   private final GroupState groups;
   private final ReadScheduler readScheduler;
   private final ReplicaHealth health;
+  private final DeliveryMonitor monitor;
   private final CachedReader cachedReader;
   private final UnappliedGrants unappliedGrants;
   private final StreamTable streams = new StreamTable();
@@ -56,12 +58,14 @@ public final class StreamService implements AssignmentListener {
       QueueTable queueTable,
       GroupState groups,
       ReadScheduler readScheduler,
-      ReplicaHealth health) {
+      ReplicaHealth health,
+      ReplicaBacklog backlog) {
     this.context = context;
     this.queueTable = queueTable;
     this.groups = groups;
     this.readScheduler = readScheduler;
     this.health = health;
+    monitor = new DeliveryMonitor(context.clock(), streams, groups, backlog);
     indexStore = queueTable.getIndexStore();
     cachedReader = new CachedReader(queueTable, context.recordReader());
     unappliedGrants = new UnappliedGrants(context.clock());
@@ -104,6 +108,7 @@ public final class StreamService implements AssignmentListener {
     if (streams.runTurns(cachedReader, context.log().getApplyLagBytes())) {
       context.requestPoll();
     }
+    monitor.poll();
     long nowNanos = context.clock().getMonotonicNanos();
     if (nowNanos - lastCheckNanos >= CHECK_INTERVAL_NANOS) {
       lastCheckNanos = nowNanos;
@@ -159,6 +164,7 @@ public final class StreamService implements AssignmentListener {
     boolean isReader = open.membershipId() == FetchRequest.NO_MEMBERSHIP;
     long membershipId = isReader ? --lastReaderId : open.membershipId();
     health.checkAvailabilityForNewStream();
+    monitor.checkCapacityForNewStream();
     if (isReader && listReaderStreams().size() >= MAX_READER_STREAMS) {
       throw new PomeloException(
           ErrorCode.OVERLOADED,

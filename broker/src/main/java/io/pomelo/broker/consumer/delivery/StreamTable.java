@@ -2,6 +2,7 @@ package io.pomelo.broker.consumer.delivery;
 
 import io.pomelo.protocol.frame.ClientConnection;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,6 +25,11 @@ final class StreamTable {
 
   CursorIndex getCursorIndex() {
     return cursorIndex;
+  }
+
+  /** Returns a view, during whose iteration no stream may close. */
+  Collection<DeliveryStream> getStreams() {
+    return streamsByMembershipId.values();
   }
 
   /** Returns a copy, so that the caller may close streams while it iterates. */

@@ -165,6 +165,12 @@ public final class GroupState {
     return true;
   }
 
+  /** Returns the consumer group of a current membership. */
+  public Optional<String> findGroupName(long membershipId) {
+    return Optional.ofNullable(directory.findMember(membershipId))
+        .map(member -> member.getGroup().getName());
+  }
+
   /** Returns whether this replica has applied the command that issued {@code epoch}. */
   public boolean isEpochApplied(long membershipId, int epoch) {
     Member member = directory.findMember(membershipId);

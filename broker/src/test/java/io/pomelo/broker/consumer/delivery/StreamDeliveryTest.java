@@ -120,13 +120,15 @@ class StreamDeliveryTest {
   }
 
   @Test
-  void cachedQueuesTakeTurnsWhenCreditAdmitsOneRecordAtATime() {
-    IntStream.range(0, 3).forEach(queueId -> sendBacklog(queueId, 4, 100_000));
-    TestStream stream = openStream(member, Source.CACHE, 0);
+  void cachedBacklogIsServedOldestFirstWhenCreditAdmitsOneRecordAtATime() {
+    TestStream stream = openStream(member, Source.CACHE, 1);
+    List<Integer> queueIds = List.of(2, 2, 2, 0, 2, 2, 1, 0, 2, 2, 1, 2);
+    queueIds.forEach(queueId -> sendBacklog(queueId, 1, 100_000));
 
-    IntStream.range(0, 6).forEach(_ -> stream.addCredit(100_000));
-
-    assertThat(stream.takeEntries()).map(TestEntry::queueId).containsExactly(0, 1, 2, 0, 1, 2);
+    for (int queueId : queueIds) {
+      assertThat(stream.takeEntries()).map(TestEntry::queueId).containsExactly(queueId);
+      stream.addCredit(100_000 + 60);
+    }
   }
 
   @ParameterizedTest

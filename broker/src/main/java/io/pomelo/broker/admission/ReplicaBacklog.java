@@ -1,0 +1,88 @@
+package io.pomelo.broker.admission;
+
+import io.pomelo.broker.core.BrokerComponent;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.raft.machine.ReplicatedLog;
+import io.pomelo.raft.machine.StateMachine;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Measures how long accepted work waits for this replica's own CPU, disk or network: from its
+ * commit to its apply, and from its apply to its delivery.
+ */
+public final class ReplicaBacklog implements BrokerComponent {
+  /** Well above the delay at which {@link BacklogWindow} holds a group that it throttles. */
+  private static final long OUTPACED_DELAY_MS = 2 * BacklogWindow.TARGET_DELAY_MS;
+
+  private static final long RECENT_PERIOD_MS = 100;
+
+  private final BrokerContext context;
+  private final ReplicatedLog log;
+  private final CounterHistory commitPositions = new CounterHistory();
+  private final CounterHistory appliedPositions = new CounterHistory();
+
+  /** False while the replica has no leader or is recovering, when it serves no consumer. */
+  private boolean isServing;
+
+  private long deliveryDelayMs;
+
+  public ReplicaBacklog(BrokerContext context) {
+    this.context = context;
+    log = context.log();
+  }
+
+  @Override
+  public void poll() {
+    boolean wasServing = isServing;
+    isServing = log.isLeader() || log.hasRecentLeaderContact();
+    if (!isServing) {
+      return;
+    }
+    long nowMs = TimeUnit.NANOSECONDS.toMillis(context.clock().getMonotonicNanos());
+    long appliedPosition = log.getAppliedPosition();
+    if (!wasServing) {
+      // An outage is no sign of overload, so the log just before it counts as new.
+      long recentPosition = appliedPosition - context.options().getMaxUnappliedBytes();
+      commitPositions.reset(nowMs, recentPosition);
+      appliedPositions.reset(nowMs, recentPosition);
+    }
+    commitPositions.recordValue(nowMs, appliedPosition + log.getApplyLagBytes());
+    appliedPositions.recordValue(nowMs, appliedPosition);
+  }
+
+  /** Returns the time since {@code position} was applied, up to about ten seconds. */
+  public long computeAppliedAgeMs(long position) {
+    return appliedPositions.computeAgeMs(position);
+  }
+
+  public void setDeliveryDelayMs(long deliveryDelayMs) {
+    this.deliveryDelayMs = deliveryDelayMs;
+  }
+
+  /** Returns the whole delay, or {@link StateMachine#UNKNOWN_DELAY} unless the replica serves. */
+  public long getDelayMs() {
+    if (!isServing || log.isRecovering()) {
+      return StateMachine.UNKNOWN_DELAY;
+    }
+    long applyDelayMs =
+        log.getApplyLagBytes() == 0 ? 0 : commitPositions.computeAgeMs(log.getAppliedPosition());
+    return applyDelayMs + deliveryDelayMs;
+  }
+
+  /** Returns, on the leader, the delay of the fastest majority that includes it. */
+  long computeGroupDelayMs() {
+    return Math.max(getDelayMs(), log.getFollowerBacklogDelayMs());
+  }
+
+  /**
+   * Returns whether this is a follower that is far behind, and for which the leader does not slow
+   * down. The leader admits what a majority can serve, so such a follower is the only slow replica.
+   */
+  public boolean isOutpaced() {
+    long delayMs = getDelayMs();
+    return !log.isLeader()
+        && delayMs > OUTPACED_DELAY_MS
+        && 2 * commitPositions.computeMeanIncrease(delayMs, RECENT_PERIOD_MS)
+            > commitPositions.computeMeanIncrease(delayMs, delayMs);
+  }
+}

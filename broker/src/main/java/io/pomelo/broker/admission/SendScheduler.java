@@ -1,0 +1,205 @@
+package io.pomelo.broker.admission;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.admission.FairQueue.Flow;
+import io.pomelo.broker.admission.FairQueue.WaitingBatch;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.producer.ProduceBatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ObjIntConsumer;
+
+/**
+ * Admits sends, for one term of leadership, as fast as the group commits and delivers them. A batch
+ * that does not fit into the {@link CommitWindow} and the {@link BacklogWindow} waits in the {@link
+ * FairQueue}. No other request waits here, so accepted work overtakes new work.
+ *
+ * <p>Work is measured in <i>cost</i>: the bytes of a batch, plus a constant for each record.
+ */
+public final class SendScheduler<F extends Flow> {
+  /** The next step of an admitted batch. */
+  @FunctionalInterface
+  public interface BatchProposer<F> {
+    /** Proposes the batch, or throws a {@link PomeloException}. {@code body} is borrowed. */
+    void proposeBatch(F flow, Request request, ByteBuf body, long arrivalNanos);
+  }
+
+  /** Indexing and delivering a record take about as long as handling this many of its bytes. */
+  private static final int RECORD_COST = 512;
+
+  private static final long MIN_WINDOW_COST = 512 << 10;
+
+  /** Far below a send timeout, so that a client learns that its send is not stored. */
+  private static final long MAX_WAIT_MS = 1000;
+
+  private static final long EXPIRY_INTERVAL_MS = 50;
+
+  // While the windows are full, flows below their share may exceed them by a part of the
+  // throughput, so that a light client does not wait for the backlog of the heavy ones.
+  private static final int RESERVE_DIVISOR = 8;
+  private static final long MIN_RESERVE_COST_PER_SECOND = 2 * MIN_WINDOW_COST;
+  private static final long RESERVE_BURST_MS = 100;
+
+  private final BrokerContext context;
+  private final ReplicaBacklog backlog;
+  private final BatchProposer<F> proposer;
+  private final ObjIntConsumer<ErrorCode> refusalListener;
+  private final CommitWindow commitWindow;
+  private final BacklogWindow backlogWindow;
+  private final FairQueue queue;
+  private long reserveCost;
+  private long updateMs;
+  private long nextExpiryMs;
+
+  /** {@code refusalListener} receives the reason and the record count of each refused batch. */
+  public SendScheduler(
+      BrokerContext context,
+      ReplicaBacklog backlog,
+      BatchProposer<F> proposer,
+      ObjIntConsumer<ErrorCode> refusalListener) {
+    this.context = context;
+    this.backlog = backlog;
+    this.proposer = proposer;
+    this.refusalListener = refusalListener;
+    updateMs = readMonotonicMs();
+    nextExpiryMs = updateMs;
+    commitWindow = new CommitWindow(updateMs, MIN_WINDOW_COST);
+    backlogWindow = new BacklogWindow(updateMs, MIN_WINDOW_COST);
+    queue = new FairQueue(context.options().getWaitingSendBytes(), MIN_WINDOW_COST / 2);
+  }
+
+  public long getWaitingBytes() {
+    return queue.getWaitingBytes();
+  }
+
+  /** Admits, queues or refuses a PRODUCE request, whose {@code body} is borrowed. */
+  public void submitBatch(F flow, Request request, ByteBuf body) {
+    long nowNanos = context.clock().getMonotonicNanos();
+    if (queue.isEmpty() && hasLogMemory() && hasWindowCapacity()) {
+      admitBatch(flow, request, body, nowNanos);
+    } else if (queue.hasSpace(flow, body.readableBytes())) {
+      // A slice would keep the connection's whole read buffer in memory.
+      ByteBuf copy = context.allocator().buffer(body.readableBytes()).writeBytes(body);
+      queue.addBatch(flow, new WaitingBatch(request, copy, nowNanos));
+    } else {
+      refuseForOverload(request, body, queue.getWaitingBytes() + " bytes of sends are waiting");
+    }
+  }
+
+  /** Reports the apply of each admitted batch, in order. */
+  public void recordApply(ByteBuf body) {
+    commitWindow.recordApply(readMonotonicMs(), computeCost(body));
+  }
+
+  /** Updates the windows, and admits the waiting batches that fit. */
+  public void poll() {
+    long nowMs = readMonotonicMs();
+    if (nowMs != updateMs) {
+      updateLimits(nowMs);
+    }
+    admitWaitingBatches();
+    if (!queue.isEmpty() && nowMs >= nextExpiryMs) {
+      nextExpiryMs = nowMs + EXPIRY_INTERVAL_MS;
+      queue.removeFlows(
+          TimeUnit.MILLISECONDS.toNanos(nowMs - MAX_WAIT_MS),
+          batch -> {
+            refuseForOverload(
+                batch.request(), batch.body(), "a send has waited for " + MAX_WAIT_MS + " ms");
+            batch.body().release();
+          });
+    }
+  }
+
+  /** Drops the waiting batches of a flow whose connection has closed. */
+  public void removeFlow(F flow) {
+    queue.removeBatches(flow, batch -> batch.body().release());
+  }
+
+  /** Refuses the waiting batches, and redirects their clients to the next leader. */
+  public void close() {
+    queue.removeFlows(
+        context.clock().getMonotonicNanos(),
+        batch -> {
+          batch
+              .request()
+              .sendError(
+                  ErrorCode.NOT_LEADER,
+                  context.log().getLeaderId(),
+                  "the node lost leadership before it admitted the send");
+          batch.body().release();
+        });
+  }
+
+  private void updateLimits(long nowMs) {
+    commitWindow.updateLimit(nowMs, !queue.isEmpty());
+    backlogWindow.updateLimit(nowMs, commitWindow.getAdmittedCost(), backlog.computeGroupDelayMs());
+    long costPerSecond =
+        Math.max(
+            MIN_RESERVE_COST_PER_SECOND, commitWindow.computeCostPerSecond() / RESERVE_DIVISOR);
+    reserveCost =
+        Math.min(
+            reserveCost + costPerSecond * (nowMs - updateMs) / 1000,
+            costPerSecond * RESERVE_BURST_MS / 1000);
+    updateMs = nowMs;
+  }
+
+  private void admitWaitingBatches() {
+    while (!queue.isEmpty() && hasLogMemory()) {
+      @SuppressWarnings("unchecked") // Only submitBatch adds flows.
+      F flow = (F) queue.getNextFlow();
+      boolean usesReserve = !hasWindowCapacity();
+      if (usesReserve && (reserveCost <= 0 || !queue.isBelowShare(flow))) {
+        return;
+      }
+      WaitingBatch batch = queue.takeBatch();
+      long cost = admitBatch(flow, batch.request(), batch.body(), batch.arrivalNanos());
+      batch.body().release();
+      reserveCost -= usesReserve ? cost : 0;
+    }
+  }
+
+  /** Returns the cost of the batch, or 0 if the proposer has refused it. */
+  private long admitBatch(F flow, Request request, ByteBuf body, long arrivalNanos) {
+    long cost = computeCost(body);
+    try {
+      proposer.proposeBatch(flow, request, body, arrivalNanos);
+      commitWindow.recordAdmission(readMonotonicMs(), cost);
+    } catch (PomeloException refusal) {
+      refuseBatch(request, body, refusal.getErrorCode(), refusal.getMessage());
+      cost = 0;
+    }
+    queue.chargeFlow(flow, cost);
+    return cost;
+  }
+
+  private boolean hasLogMemory() {
+    return context.log().getUnappliedBytes() <= context.options().getMaxUnappliedBytes();
+  }
+
+  private boolean hasWindowCapacity() {
+    return commitWindow.hasCapacity() && backlogWindow.hasCapacity(commitWindow.getAdmittedCost());
+  }
+
+  private void refuseForOverload(Request request, ByteBuf body, String reason) {
+    refuseBatch(
+        request,
+        body,
+        ErrorCode.OVERLOADED,
+        "the group receives more sends than it can store and deliver: " + reason);
+  }
+
+  private void refuseBatch(Request request, ByteBuf body, ErrorCode errorCode, String message) {
+    refusalListener.accept(errorCode, ProduceBatch.getRecordCount(body));
+    request.sendError(errorCode, message);
+  }
+
+  private static long computeCost(ByteBuf body) {
+    return body.readableBytes() + (long) RECORD_COST * ProduceBatch.getRecordCount(body);
+  }
+
+  private long readMonotonicMs() {
+    return TimeUnit.NANOSECONDS.toMillis(context.clock().getMonotonicNanos());
+  }
+}

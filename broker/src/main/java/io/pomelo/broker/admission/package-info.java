@@ -1,0 +1,5 @@
+/** Decides how many sends the leader admits, and whose. */
+@NullMarked
+package io.pomelo.broker.admission;
+
+import org.jspecify.annotations.NullMarked;

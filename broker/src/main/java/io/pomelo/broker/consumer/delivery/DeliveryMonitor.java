@@ -1,0 +1,106 @@
+package io.pomelo.broker.consumer.delivery;
+
+import io.pomelo.broker.admission.ReplicaBacklog;
+import io.pomelo.broker.consumer.group.GroupState;
+import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Reports the longest {@link StreamDelay} to the {@link ReplicaBacklog}, and moves streams off a
+ * follower that is slower than the rest of its group.
+ */
+final class DeliveryMonitor {
+  private static final long SAMPLE_INTERVAL_MS = 10;
+
+  /** Long enough for the effect of one closed stream to show. */
+  private static final long SHED_INTERVAL_MS = 100;
+
+  /** A connection that has accepted no record for this long belongs to a stopped client. */
+  private static final long STALL_MS = 200;
+
+  private static final String OUTPACED_MESSAGE = "the replica is slower than the rest of its group";
+
+  private final Clock clock;
+  private final StreamTable streams;
+  private final GroupState groups;
+  private final ReplicaBacklog backlog;
+  private long sampleMs;
+  private long nextShedMs;
+
+  DeliveryMonitor(Clock clock, StreamTable streams, GroupState groups, ReplicaBacklog backlog) {
+    this.clock = clock;
+    this.streams = streams;
+    this.groups = groups;
+    this.backlog = backlog;
+    sampleMs = TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos());
+    nextShedMs = sampleMs;
+  }
+
+  void poll() {
+    long nowMs = TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos());
+    long elapsedMs = nowMs - sampleMs;
+    if (elapsedMs < SAMPLE_INTERVAL_MS) {
+      return;
+    }
+    sampleMs = nowMs;
+    boolean isNetworkSaturated = isNetworkSaturated(elapsedMs);
+    DeliveryStream slowest = null;
+    for (DeliveryStream stream : streams.getStreams()) {
+      measureDelay(stream, elapsedMs, isNetworkSaturated);
+      if (slowest == null || stream.getDelay().getDelayMs() > slowest.getDelay().getDelayMs()) {
+        slowest = stream;
+      }
+    }
+    backlog.setDeliveryDelayMs(slowest == null ? 0 : slowest.getDelay().getDelayMs());
+    if (slowest != null && nowMs >= nextShedMs && backlog.isOutpaced()) {
+      nextShedMs = nowMs + SHED_INTERVAL_MS;
+      slowest.fail(ErrorCode.REPLICA_UNAVAILABLE, OUTPACED_MESSAGE);
+    }
+  }
+
+  void checkCapacityForNewStream() {
+    if (backlog.isOutpaced()) {
+      throw new PomeloException(ErrorCode.REPLICA_UNAVAILABLE, OUTPACED_MESSAGE);
+    }
+  }
+
+  private void measureDelay(DeliveryStream stream, long elapsedMs, boolean isNetworkSaturated) {
+    BacklogHead head = stream.findHead();
+    long lagMs = head == null ? 0 : backlog.computeAppliedAgeMs(head.visiblePosition());
+    StreamOutput output = stream.getOutput();
+    boolean isBlockedByConsumer =
+        output.getBlockedAgeMs() < STALL_MS
+            && !(isNetworkSaturated && output.getIdleMs() < STALL_MS);
+    if (output.takeCreditShortage() || isBlockedByConsumer) {
+      stream.getDelay().recordConsumerLimit(elapsedMs, lagMs);
+    } else {
+      stream.getDelay().recordBrokerLimit(elapsedMs, lagMs, head != null && head.isDeferred());
+    }
+  }
+
+  /**
+   * A full connection may be due to either end's network. It is attributed to this node's if most
+   * active streams have one, and they belong to several consumer groups.
+   */
+  private boolean isNetworkSaturated(long elapsedMs) {
+    int activeCount = 0;
+    int blockedCount = 0;
+    Set<String> blockedGroups = new HashSet<>();
+    for (DeliveryStream stream : streams.getStreams()) {
+      StreamOutput output = stream.getOutput();
+      output.sampleActivity(elapsedMs);
+      if (output.getIdleMs() < STALL_MS) {
+        activeCount++;
+        if (output.getBlockedAgeMs() < STALL_MS) {
+          blockedCount++;
+          groups.findGroupName(stream.getMembershipId()).ifPresent(blockedGroups::add);
+        }
+      }
+    }
+    return blockedGroups.size() > 1 && 2 * blockedCount > activeCount;
+  }
+}

@@ -1,0 +1,151 @@
+package io.pomelo.broker.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.broker.BrokerFixture;
+import io.pomelo.broker.TestMessage;
+import io.pomelo.broker.TestProducer;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.RecordingConnection;
+import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class SendSchedulerTest {
+  private static final int LARGE_BYTES = 200_000;
+
+  @AutoClose private final BrokerFixture fixture = new BrokerFixture();
+  private final TopicMetadata orders = fixture.createTopic("orders", 1);
+  private final Client heavy = new Client();
+  private final Client light = new Client();
+
+  /** Pipelines batches of one message. */
+  private final class Client {
+    final TestProducer producer = fixture.newProducer("");
+    final List<Request> requests = new ArrayList<>();
+
+    void startSends(int count, String prefix, int bodyBytes) {
+      for (int i = 0; i < count; i++) {
+        TestMessage message = TestMessage.of(orders, "k", prefix.repeat(bodyBytes));
+        requests.add(
+            fixture.sendRequest(
+                producer.connection,
+                FrameType.PRODUCE,
+                producer.encodeBatch(0, requests.size() + 1, 0, message)));
+      }
+    }
+
+    List<ErrorCode> takeResults() {
+      return requests.stream()
+          .map(producer.connection::takeResponse)
+          .flatMap(Optional::stream)
+          .map(RecordingConnection.Frame::errorCode)
+          .toList();
+    }
+  }
+
+  @Test
+  void lightClientOvertakesTheWaitingBatchesOfAHeavyOne() {
+    heavy.startSends(12, "h", LARGE_BYTES);
+    light.startSends(1, "l", 1);
+
+    fixture.advanceMs(100);
+
+    assertThat(heavy.takeResults()).hasSize(12).containsOnly(ErrorCode.NONE);
+    assertThat(fixture.readBodies("orders").indexOf("l")).isEqualTo(3);
+  }
+
+  @Test
+  void clientsShareAdmissionByCostAndNotByBatchCount() {
+    heavy.startSends(8, "h", LARGE_BYTES);
+    light.startSends(32, "l", LARGE_BYTES / 8);
+
+    fixture.advanceMs(100);
+
+    // Three large batches were admitted on arrival. The small ones catch up, then alternate 8 to 1.
+    List<String> bodies = fixture.readBodies("orders");
+    assertThat(bodies).hasSize(40);
+    assertThat(bodies.subList(37, 40)).allMatch(body -> body.startsWith("h"));
+    assertThat(bodies.subList(3, 35)).anyMatch(body -> body.startsWith("h"));
+  }
+
+  @Test
+  void backlogOfTheFollowersStopsHeavyClientsOnly() {
+    blockHeavyClient();
+    light.startSends(1, "l", 1);
+    fixture.advanceMs(10);
+
+    assertThat(light.takeResults()).containsExactly(ErrorCode.NONE);
+    assertThat(heavy.takeResults()).isEmpty();
+
+    fixture.log.setFollowerBacklogDelayMs(0);
+    fixture.advanceMs(50);
+    assertThat(heavy.takeResults()).hasSize(5).containsOnly(ErrorCode.NONE);
+  }
+
+  @Test
+  void otherRequestsOfAConnectionOvertakeItsWaitingBatches() {
+    blockHeavyClient();
+
+    assertThat(heavy.producer.commit(1)).isEqualTo(ErrorCode.TRANSACTION_NOT_FOUND);
+    assertThat(heavy.takeResults()).isEmpty();
+  }
+
+  @Test
+  void batchesThatWaitTooLongAreRefusedAndNotStored() {
+    blockHeavyClient();
+
+    fixture.advanceMs(1100);
+    fixture.log.setFollowerBacklogDelayMs(0);
+    fixture.advanceMs(50);
+
+    assertThat(heavy.takeResults()).hasSize(5).containsOnly(ErrorCode.OVERLOADED);
+    assertThat(fixture.readBodies("orders")).hasSize(3);
+  }
+
+  @Test
+  void heavyClientCannotUseUpTheMemoryForWaiting() {
+    blockHeavyClient();
+
+    heavy.startSends(40, "h", LARGE_BYTES);
+    light.startSends(1, "l", 1000);
+    fixture.advanceMs(10);
+
+    assertThat(heavy.takeResults()).hasSize(34).containsOnly(ErrorCode.OVERLOADED);
+    assertThat(light.takeResults()).containsExactly(ErrorCode.NONE);
+  }
+
+  @Test
+  void lossOfLeadershipRedirectsTheWaitingBatches() {
+    blockHeavyClient();
+
+    fixture.setLeader(false);
+
+    assertThat(heavy.takeResults()).hasSize(5).containsOnly(ErrorCode.NOT_LEADER);
+  }
+
+  @Test
+  void closedConnectionLeavesNoWaitingBatch() {
+    blockHeavyClient();
+
+    fixture.closeConnection(heavy.producer.connection);
+    fixture.log.setFollowerBacklogDelayMs(0);
+    fixture.advanceMs(50);
+
+    assertThat(fixture.readBodies("orders")).hasSize(3);
+  }
+
+  /** Leaves five batches waiting behind three that the followers do not deliver. */
+  private void blockHeavyClient() {
+    fixture.log.setFollowerBacklogDelayMs(5000);
+    fixture.advanceMs(10);
+    heavy.startSends(8, "h", LARGE_BYTES);
+    fixture.advanceMs(10);
+    assertThat(heavy.takeResults()).hasSize(3).containsOnly(ErrorCode.NONE);
+  }
+}

@@ -1,0 +1,116 @@
+package io.pomelo.broker.consumer.delivery;
+
+import static io.pomelo.broker.consumer.TestStream.UNLIMITED_CREDIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.broker.BrokerFixture;
+import io.pomelo.broker.TestMessage;
+import io.pomelo.broker.TestProducer;
+import io.pomelo.broker.consumer.TestMember;
+import io.pomelo.broker.consumer.TestStream;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Checks which causes of a stream's lag count as the replica's backlog. */
+class DeliveryBacklogTest {
+  @AutoClose private final BrokerFixture fixture = new BrokerFixture();
+  private final TopicMetadata orders = fixture.createTopic("orders", 1);
+  private final TestProducer producer = fixture.newProducer("");
+
+  @Test
+  void stalledDiskOfTheBrokerCountsUntilTheMessagesAreSent() {
+    sendMessages(1);
+    stallColdReads();
+    TestStream stream = openStream("stock", UNLIMITED_CREDIT);
+
+    sendMessages(50);
+    assertThat(getDelayMs()).isBetween(450L, 510L);
+
+    fixture.executors.coldRead.setPaused(false);
+    fixture.advanceMs(20);
+    assertThat(stream.takeBodies()).hasSize(51);
+    assertThat(getDelayMs()).isZero();
+  }
+
+  @Test
+  void replayOfOldMessagesDoesNotCount() {
+    sendMessages(1);
+    fixture.advanceMs(6000);
+    stallColdReads();
+    openStream("stock", UNLIMITED_CREDIT);
+
+    sendMessages(50);
+
+    assertThat(getDelayMs()).isZero();
+  }
+
+  @Test
+  void consumerWithoutCreditDoesNotCount() {
+    TestStream stream = openStream("stock", 1);
+
+    for (int i = 0; i < 100; i++) {
+      sendMessages(3);
+      stream.addCredit(1000);
+      assertThat(getDelayMs()).isLessThanOrEqualTo(10);
+    }
+  }
+
+  @Test
+  void stoppedClientsDoNotCount() {
+    openStream("stock", UNLIMITED_CREDIT).connection.setWritable(false);
+    openStream("audit", UNLIMITED_CREDIT).connection.setWritable(false);
+
+    sendMessages(50);
+
+    assertThat(getDelayMs()).isZero();
+  }
+
+  @Test
+  void slowConnectionOfOneGroupDoesNotCount() {
+    drainSlowly(List.of(openStream("stock", UNLIMITED_CREDIT)));
+
+    assertThat(getDelayMs()).isZero();
+  }
+
+  @Test
+  void slowConnectionsOfAllGroupsCount() {
+    drainSlowly(
+        List.of(openStream("stock", UNLIMITED_CREDIT), openStream("audit", UNLIMITED_CREDIT)));
+
+    assertThat(getDelayMs()).isGreaterThan(150);
+  }
+
+  /** Lets each connection accept one turn of its stream every 50 ms. */
+  private void drainSlowly(List<TestStream> streams) {
+    streams.forEach(stream -> stream.connection.setWritable(false));
+    for (int i = 0; i < 30; i++) {
+      producer.send(TestMessage.of(orders, "k", "x".repeat(100_000)));
+    }
+    for (int round = 0; round < 6; round++) {
+      streams.forEach(stream -> stream.connection.acceptFrames(1));
+      fixture.advanceMs(50);
+    }
+  }
+
+  private void stallColdReads() {
+    fixture.storage.evictCache();
+    fixture.executors.coldRead.setPaused(true);
+  }
+
+  private TestStream openStream(String group, int creditBytes) {
+    return TestMember.joinGroup(fixture, group, 1, orders).openStream(creditBytes);
+  }
+
+  private void sendMessages(int count) {
+    for (int i = 0; i < count; i++) {
+      producer.send(TestMessage.of(orders, "k", "x".repeat(1000)));
+      fixture.advanceMs(10);
+    }
+  }
+
+  private long getDelayMs() {
+    return fixture.getBroker().getBacklogDelayMs();
+  }
+}
