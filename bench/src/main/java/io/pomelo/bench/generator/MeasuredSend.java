@@ -14,11 +14,17 @@ import io.pomelo.bench.workload.Workload.BodySize;
 import io.pomelo.protocol.Limits;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Reports one message to both the checker and the measurements. It does not retain the body. */
 final class MeasuredSend implements DeliveryListener {
+
+  /** Keeps the cost of {@link LatencyMetric#ACK_TO_DELIVERY} small. */
+  private static final int SENDS_PER_SAMPLE = 16;
+
+  private static final long NOT_ACKNOWLEDGED = Long.MAX_VALUE;
 
   private final RunContext context;
   private final KeyHistory key;
@@ -28,7 +34,9 @@ final class MeasuredSend implements DeliveryListener {
   private final LatencyMetric deliveryMetric;
   private final boolean countsForLag;
   private final TrackedMessage message;
+  private final boolean isSampled = ThreadLocalRandom.current().nextInt(SENDS_PER_SAMPLE) == 0;
   private volatile long deliverableNanos;
+  private volatile long acknowledgedNanos = NOT_ACKNOWLEDGED;
 
   /**
    * Registers a send that is about to start.
@@ -88,6 +96,9 @@ final class MeasuredSend implements DeliveryListener {
         .callListener
         .onSendCompleted(callStartNanos, receipt.outcome() == SendOutcome.ACKNOWLEDGED);
     if (receipt.outcome() == SendOutcome.ACKNOWLEDGED) {
+      if (isSampled) {
+        acknowledgedNanos = context.timeline().getNowNanos();
+      }
       context.measurements().recordAcknowledgement(scheduledNanos, countsForLag);
       return true;
     }
@@ -109,6 +120,13 @@ final class MeasuredSend implements DeliveryListener {
         .recordDelivery(groupIndex, deliveryMetric, deliverableNanos, countsForLag);
     if (countsForLag) {
       context.options().callListener.onEventDelivered(callStartNanos);
+      if (isSampled) {
+        // A delivery can precede its acknowledgement.
+        context
+            .measurements()
+            .recordDeliveryAfterAck(
+                groupIndex, Math.min(acknowledgedNanos, context.timeline().getNowNanos()));
+      }
     }
   }
 

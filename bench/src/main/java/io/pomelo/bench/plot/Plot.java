@@ -9,6 +9,8 @@ public enum Plot {
   THROUGHPUT,
   THROUGHPUT_BY_GROUPS,
   LATENCY_BY_THROUGHPUT,
+  GOODPUT_BY_LOAD,
+  TIMER_LATENESS_BY_LOAD,
   LATENCY_OVER_TIME,
   THROUGHPUT_OVER_TIME,
   TIMER_LATENESS;
@@ -21,6 +23,8 @@ public enum Plot {
       case THROUGHPUT -> ComparisonPlots.plotThroughput(runs);
       case THROUGHPUT_BY_GROUPS -> ComparisonPlots.plotThroughputByGroups(runs);
       case LATENCY_BY_THROUGHPUT -> ComparisonPlots.plotLatencyByThroughput(runs);
+      case GOODPUT_BY_LOAD -> LoadPlots.plotGoodput(runs);
+      case TIMER_LATENESS_BY_LOAD -> LoadPlots.plotTimerLateness(runs);
       case LATENCY_OVER_TIME -> TimePlots.plotLatency(runs);
       case THROUGHPUT_OVER_TIME -> TimePlots.plotThroughput(runs);
       case TIMER_LATENESS -> TimePlots.plotTimerLateness(runs);

@@ -29,6 +29,7 @@ public record BenchReport(
     Percentiles deliveryMs,
     Percentiles eventAckMs,
     Percentiles eventDeliveryMs,
+    Percentiles ackToDeliveryMs,
     Percentiles timerLatenessMs,
     Percentiles unreportedDeliveryMs,
     Percentiles replayDeliveryMs,

@@ -10,6 +10,8 @@ public enum LatencyMetric {
   EVENT_ACK,
   /** The part of {@link #DELIVERY} for plain sends. */
   EVENT_DELIVERY,
+  /** From the acknowledgement of a plain send to a handler, for a random part of the sends. */
+  ACK_TO_DELIVERY,
   /** Any delivery to a consumer group that has offline periods. */
   REPLAY_DELIVERY,
   /** {@link #DELIVERY} for unreported transactions and the messages that P2 holds behind them. */

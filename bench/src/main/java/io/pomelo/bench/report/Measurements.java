@@ -129,6 +129,13 @@ public final class Measurements {
     }
   }
 
+  /** Records {@link LatencyMetric#ACK_TO_DELIVERY}, unless the group has offline periods. */
+  public void recordDeliveryAfterAck(int groupIndex, long acknowledgedNanos) {
+    if (!replayingGroups.get(groupIndex)) {
+      recordLatency(LatencyMetric.ACK_TO_DELIVERY, acknowledgedNanos);
+    }
+  }
+
   /** Records the first delivery of a preloaded timer that was due at {@code dueNanos}. */
   public void recordBurstDelivery(long dueNanos) {
     long nowNanos = timeline.getNowNanos();

@@ -51,6 +51,7 @@ public final class ReportBuilder {
         measured.getPercentiles(LatencyMetric.DELIVERY),
         measured.getPercentiles(LatencyMetric.EVENT_ACK),
         measured.getPercentiles(LatencyMetric.EVENT_DELIVERY),
+        measured.getPercentiles(LatencyMetric.ACK_TO_DELIVERY),
         measured.getPercentiles(LatencyMetric.TIMER_LATENESS),
         measured.getPercentiles(LatencyMetric.UNREPORTED_DELIVERY),
         measured.getPercentiles(LatencyMetric.REPLAY_DELIVERY),

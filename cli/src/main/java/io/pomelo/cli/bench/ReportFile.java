@@ -3,6 +3,7 @@ package io.pomelo.cli.bench;
 import io.pomelo.bench.generator.MaxRateSearch.Trial;
 import io.pomelo.bench.plot.PlottedRun;
 import io.pomelo.bench.report.BenchReport;
+import io.pomelo.bench.report.Percentiles;
 import io.pomelo.bench.report.RunRecord;
 import io.pomelo.protocol.Units;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A file that {@code --report} wrote. */
 record ReportFile(Path path, JsonNode root) {
@@ -44,6 +46,10 @@ record ReportFile(Path path, JsonNode root) {
   }
 
   PlottedRun toPlottedRun(String label) throws IOException {
+    if (root instanceof ObjectNode fields) {
+      // Reports of version 0.1 lack this field.
+      fields.putIfAbsent("ack_to_delivery_ms", MAPPER.valueToTree(new Percentiles(0, 0, 0, 0, 0)));
+    }
     BenchReport report = convertNode(root, BenchReport.class);
     return root.hasNonNull("trials")
         ? new PlottedRun(label, report, List.of(convertNode(root.get("trials"), Trial[].class)))

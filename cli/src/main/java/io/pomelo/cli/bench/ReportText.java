@@ -102,6 +102,7 @@ final class ReportText {
         + formatEventRow(report.eventDeliveryMs(), report.deliveryMs())
         + formatLatencyRow("  in groups that replay", report.replayDeliveryMs())
         + formatLatencyRow("  after a check-back", report.unreportedDeliveryMs())
+        + formatLatencyRow("acknowledged to handler", report.ackToDeliveryMs())
         + formatLatencyRow("timer due to handler", report.timerLatenessMs())
         + formatLatencyRow("ledger sync", report.ledgerSyncMs())
         + formatLatencyRow("schedule to client call", report.scheduleDelayMs());
