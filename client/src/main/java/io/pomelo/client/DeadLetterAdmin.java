@@ -16,7 +16,8 @@ public interface DeadLetterAdmin {
   enum Resolution {
     /**
      * The message is delivered again to this group only: through its retry topic if it reads that,
-     * and otherwise as the original, which must be retained and match the group's filter.
+     * and otherwise as the original. If the original has expired or the group's filter may skip it,
+     * the group's consumers must be running.
      */
     REDELIVER,
     /**

@@ -28,14 +28,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** An operator's changes to subscriptions. The final check compares the state of all replicas. */
 class SubscriptionScenarioTest {
   /** The name of the topic and of its consumer group. */
   private static final String NAME = "scripted";
+
+  /** Why the original of a dead letter would not reach the handler. */
+  enum Obstacle {
+    OTHER_TAGS,
+    OTHER_CONDITION,
+    EXPIRY
+  }
 
   private final Scenario scenario = new Scenario(2);
   private final ScriptedTopic topic = new ScriptedTopic(scenario, NAME, 2);
@@ -230,38 +239,60 @@ class SubscriptionScenarioTest {
         .containsExactlyInAnyOrder("late-commit", "successor", "overdue", "overdue");
   }
 
-  @Test
-  void redeliveryThatTheNewTagsWouldSkipKeepsTheDeadLetter() {
-    List<String> ids = changeTagsAfterDeadLetter(builder -> builder);
+  @ParameterizedTest
+  @EnumSource
+  void deadLetterThatItsGroupWouldSkipIsDeliveredOrKept(Obstacle obstacle) {
+    List<String> ids = createDeadLetter(ConsumerBuilder::ordered, obstacle);
 
     assertThatThrownBy(() -> resolveDeadLetters(ids, Resolution.REDELIVER))
-        .hasMessageContaining("now reads only tags [new]");
+        .hasMessageContaining("still listed");
     assertThat(listDeadLetters()).hasSize(1);
+
+    startNewConsumer(ConsumerBuilder::ordered, obstacle);
+    resolveDeadLetters(ids, Resolution.REDELIVER);
+    assertThat(handledBodies).containsExactly("invalid");
+    assertThat(listDeadLetters()).isEmpty();
   }
 
-  @Test
-  void unorderedGroupGetsItsDeadLetterWhateverItsTagsAndTheOriginalsAge() {
-    List<String> ids = changeTagsAfterDeadLetter(ConsumerBuilder::unordered);
-    expireOriginals();
-
-    resolveDeadLetters(ids, Resolution.REDELIVER);
+  @ParameterizedTest
+  @EnumSource
+  void stoppedUnorderedGroupGetsItsDeadLetterThroughItsRetryTopic(Obstacle obstacle) {
+    resolveDeadLetters(
+        createDeadLetter(ConsumerBuilder::unordered, obstacle), Resolution.REDELIVER);
+    startNewConsumer(ConsumerBuilder::unordered, obstacle);
+    scenario.runForMs(2000);
 
     assertThat(handledBodies).containsExactly("invalid");
     assertThat(listDeadLetters()).isEmpty();
   }
 
-  /** Returns the id of the dead letter. */
-  private List<String> changeTagsAfterDeadLetter(
-      Function<ConsumerBuilder, ConsumerBuilder> ordering) {
+  /**
+   * Returns the id of a dead letter whose original cannot be delivered, and leaves the group
+   * stopped.
+   */
+  private List<String> createDeadLetter(
+      UnaryOperator<ConsumerBuilder> ordering, Obstacle obstacle) {
     Consumer consumer = startConsumer(builder -> ordering.apply(builder).deadLetterAfter(1));
     topic.sendMessages(List.of(topic.buildMessage("invalid").tag("old").build()));
     scenario.runForMs(2000);
     scenario.awaitResult(consumer.closeAsync());
-    scenario.awaitResult(
-        ordering
-            .apply(topic.sender.client.newConsumer(NAME).topic(NAME, "new"))
-            .startAsync(message -> handledBodies.add(message.getBodyAsString())));
+    scenario.awaitResult(startNewConsumer(ordering, obstacle).closeAsync());
+    if (obstacle == Obstacle.EXPIRY) {
+      expireOriginals();
+    }
     return listDeadLetters().stream().map(letter -> letter.copy().messageId()).toList();
+  }
+
+  private Consumer startNewConsumer(UnaryOperator<ConsumerBuilder> ordering, Obstacle obstacle) {
+    ConsumerBuilder builder = ordering.apply(new ScriptedClient(scenario).client.newConsumer(NAME));
+    ConsumerBuilder subscribed =
+        switch (obstacle) {
+          case OTHER_TAGS -> builder.topic(NAME, "new");
+          case OTHER_CONDITION -> builder.filteredTopic(NAME, "TAGS = 'new'");
+          case EXPIRY -> builder.topics(NAME);
+        };
+    return scenario.awaitResult(
+        subscribed.startAsync(message -> handledBodies.add(message.getBodyAsString())));
   }
 
   private void expireOriginals() {

@@ -1,0 +1,328 @@
+package io.pomelo.client.inspection;
+
+import static io.pomelo.client.DeadLetterAdmin.RESOLVING_GROUP;
+
+import io.pomelo.client.DeadLetter;
+import io.pomelo.client.DeadLetterAdmin.Resolution;
+import io.pomelo.client.Message;
+import io.pomelo.client.MessageDetails;
+import io.pomelo.client.Producer;
+import io.pomelo.client.SubscriptionTotals;
+import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.client.consumer.FailureTopics;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.inspection.ChangeProgressRequest;
+import io.pomelo.protocol.inspection.ChangeProgressRequest.Action;
+import io.pomelo.protocol.inspection.SubscriptionId;
+import io.pomelo.protocol.metadata.QueueMetadata;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.metadata.TopicNames;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Moves messages between one consumer group's subscriptions and its dead-letter topic. Each
+ * operation stores its effect before it acknowledges its input, so an interruption can duplicate a
+ * message but not lose one.
+ */
+final class DeadLetterMover {
+  /** Bounds the bodies in memory while messages are copied. */
+  private static final int COPY_BATCH_SIZE = 4;
+
+  private static final Duration SUBSCRIPTION_POLL_INTERVAL = Duration.ofMillis(250);
+
+  /** Consumers refresh their metadata every 10 s, and then find a new retry topic. */
+  private static final int MAX_SUBSCRIPTION_POLLS = 60;
+
+  private final ClusterClient cluster;
+  private final ClusterView view;
+  private final Producer producer;
+  private final String consumerGroup;
+  private final LeaderRequests requests;
+  private final ClusterMessageAdmin messages;
+
+  DeadLetterMover(
+      ClusterClient cluster, ClusterView view, Producer producer, String consumerGroup) {
+    this.cluster = cluster;
+    this.view = view;
+    this.producer = producer;
+    this.consumerGroup = consumerGroup;
+    requests = new LeaderRequests(cluster);
+    messages = new ClusterMessageAdmin(cluster);
+  }
+
+  /** Returns the id of the new dead letter. */
+  CompletableFuture<String> addDeadLetter(String messageId) {
+    return messages
+        .readMessage(view, messageId, Limits.MAX_BODY_BYTES)
+        .thenCompose(
+            original -> {
+              Message copy = DeadLetters.createDeadLetter(consumerGroup, original);
+              return checkProgressAccess(consumerGroup, original)
+                  .thenCompose(
+                      checked -> FailureTopics.createMissingTopic(cluster, copy.getTopic()))
+                  .thenCompose(created -> producer.sendAsync(copy))
+                  .thenCompose(
+                      result ->
+                          acknowledgeMessages(consumerGroup, List.of(original))
+                              .thenApply(changed -> result.getMessageId()));
+            });
+  }
+
+  CompletableFuture<Void> resolveDeadLetters(List<String> ids, Resolution resolution) {
+    if (resolution == Resolution.DISCARD) {
+      return resolveBatches(ids, /* copiesBodies= */ false, letters -> CompletableFuture.allOf());
+    }
+    if (resolution == Resolution.REDELIVER) {
+      return listSubscriptions()
+          .thenCompose(
+              subscriptions ->
+                  readsRetryTopic(subscriptions) ? redeliverCopies(ids) : redeliverOriginals(ids));
+    }
+    if (resolution == Resolution.REPUBLISH && cluster.getRuntime().isSecured()) {
+      return listSubscriptions()
+          .thenCompose(
+              subscriptions ->
+                  resolveBatches(
+                      ids,
+                      /* copiesBodies= */ true,
+                      letters -> republishOriginals(letters, subscriptions)));
+    }
+    return resolveBatches(
+        ids,
+        /* copiesBodies= */ true,
+        letters -> sendCopies(letters, DeadLetters::createRepublishedCopy));
+  }
+
+  private CompletableFuture<Void> resolveBatches(
+      List<String> ids,
+      boolean copiesBodies,
+      Function<List<DeadLetter>, CompletableFuture<?>> delivery) {
+    Iterator<List<String>> batches =
+        LeaderRequests.partitionList(
+                ids, copiesBodies ? COPY_BATCH_SIZE : ChangeProgressRequest.MAX_OFFSETS)
+            .iterator();
+    int maxBodyBytes = copiesBodies ? Limits.MAX_BODY_BYTES : 0;
+    return AsyncLoop.repeatStep(
+        () ->
+            batches.hasNext()
+                ? LeaderRequests.mapEach(
+                        batches.next(), id -> messages.readMessage(view, id, maxBodyBytes))
+                    .thenCompose(copies -> resolveBatch(copies, delivery))
+                    .thenApply(resolved -> true)
+                : CompletableFuture.completedFuture(false));
+  }
+
+  private CompletableFuture<Void> resolveBatch(
+      List<MessageDetails> copies, Function<List<DeadLetter>, CompletableFuture<?>> delivery) {
+    copies.forEach(copy -> DeadLetters.checkDeadLetter(consumerGroup, copy));
+    return checkProgressAccess(RESOLVING_GROUP, copies.get(0))
+        .thenCompose(
+            checked -> delivery.apply(copies.stream().map(DeadLetters::toDeadLetter).toList()))
+        .thenCompose(delivered -> acknowledgeMessages(RESOLVING_GROUP, copies));
+  }
+
+  /** No filter applies to the retry topic, and a copy there needs no original. */
+  private CompletableFuture<Void> redeliverCopies(List<String> ids) {
+    return resolveBatches(
+        ids,
+        /* copiesBodies= */ true,
+        letters ->
+            sendCopies(letters, letter -> DeadLetters.createRetryCopy(consumerGroup, letter)));
+  }
+
+  private CompletableFuture<Void> redeliverOriginals(List<String> ids) {
+    return resolveBatches(
+        ids,
+        /* copiesBodies= */ false,
+        letters ->
+            unacknowledgeOriginals(letters)
+                .exceptionallyCompose(
+                    failure -> {
+                      boolean needsCopies =
+                          LeaderRequests.unwrapFailure(failure) instanceof PomeloException e
+                              && (e.getErrorCode() == ErrorCode.MESSAGE_NOT_FOUND
+                                  || e.getErrorCode() == ErrorCode.SUBSCRIPTION_CONFLICT);
+                      return needsCopies
+                          ? replaceOriginals(letters, failure)
+                          : CompletableFuture.failedFuture(failure);
+                    }));
+  }
+
+  /** An original can expire until it is unacknowledged, so it is looked up again afterward. */
+  private CompletableFuture<Void> unacknowledgeOriginals(List<DeadLetter> letters) {
+    long acceptedAtMs =
+        letters.stream().mapToLong(letter -> letter.copy().createdAtMs()).min().orElseThrow();
+    return LeaderRequests.mapEach(letters, letter -> readOriginal(letter, 0))
+        .thenCompose(
+            originals -> changeProgress(consumerGroup, Action.REDELIVER, originals, acceptedAtMs))
+        .thenCompose(
+            changed -> LeaderRequests.runForEach(letters, letter -> readOriginal(letter, 0)));
+  }
+
+  /**
+   * Redelivers copies instead of originals that failed with {@code failure}, if the group's members
+   * will read them.
+   */
+  private CompletableFuture<Void> replaceOriginals(List<DeadLetter> letters, Throwable failure) {
+    return listSubscriptions()
+        .thenCompose(
+            subscriptions ->
+                hasMembers(subscriptions)
+                    ? openRetryTopic()
+                    : CompletableFuture.completedFuture(false))
+        .thenCompose(
+            isRead ->
+                isRead
+                    ? redeliverCopies(
+                        letters.stream().map(letter -> letter.copy().messageId()).toList())
+                    : LeaderRequests.addAdvice(
+                        CompletableFuture.failedFuture(failure),
+                        "the dead letter is still listed: redeliver it while consumers of version 0.2 or later run, or republish it"));
+  }
+
+  /**
+   * Creates the retry topic, and returns whether members subscribe to it. Ordered members of
+   * version 0.1 do not.
+   */
+  private CompletableFuture<Boolean> openRetryTopic() {
+    return FailureTopics.createMissingTopic(cluster, TopicNames.getRetryTopic(consumerGroup))
+        .thenCompose(created -> awaitRetryMembers(MAX_SUBSCRIPTION_POLLS));
+  }
+
+  private CompletableFuture<Boolean> awaitRetryMembers(int remainingPollCount) {
+    return listSubscriptions()
+        .thenCompose(
+            subscriptions -> {
+              if (readsRetryTopic(subscriptions) || remainingPollCount == 0) {
+                return CompletableFuture.completedFuture(readsRetryTopic(subscriptions));
+              }
+              return cluster
+                  .<Boolean>submitOperation(
+                      callback ->
+                          cluster
+                              .getRuntime()
+                              .schedule(
+                                  SUBSCRIPTION_POLL_INTERVAL, () -> callback.onResponse(true)))
+                  .thenCompose(elapsed -> awaitRetryMembers(remainingPollCount - 1));
+            });
+  }
+
+  /** A subscription without members is left over if the group's other subscriptions have some. */
+  private boolean readsRetryTopic(List<SubscriptionTotals> subscriptions) {
+    return subscriptions.stream()
+        .anyMatch(
+            subscription ->
+                subscription.topic().equals(TopicNames.getRetryTopic(consumerGroup))
+                    && (subscription.memberCount() > 0 || !hasMembers(subscriptions)));
+  }
+
+  private static boolean hasMembers(List<SubscriptionTotals> subscriptions) {
+    return subscriptions.stream().anyMatch(subscription -> subscription.memberCount() > 0);
+  }
+
+  /**
+   * Sends the originals, because a consumer could use a forged dead letter to write with the
+   * operator's permissions.
+   */
+  private CompletableFuture<?> republishOriginals(
+      List<DeadLetter> letters, List<SubscriptionTotals> subscriptions) {
+    CompletableFuture<List<MessageDetails>> verified =
+        LeaderRequests.mapEach(
+            letters,
+            letter ->
+                readOriginal(letter, Limits.MAX_BODY_BYTES)
+                    .thenApply(original -> verifyOriginal(letter, original, subscriptions)));
+    return LeaderRequests.addAdvice(
+            verified,
+            "consumers can forge dead letters, so check this one before republishing it with --unverified")
+        .thenCompose(
+            originals ->
+                sendCopies(
+                    originals,
+                    original ->
+                        DeadLetters.copyMessage(
+                            original, original.topic(), original.properties())));
+  }
+
+  private static MessageDetails verifyOriginal(
+      DeadLetter letter, MessageDetails original, List<SubscriptionTotals> subscriptions) {
+    DeadLetters.checkVisible(original);
+    if (!original.topic().equals(letter.topic())
+        || subscriptions.stream()
+            .noneMatch(subscription -> subscription.topic().equals(original.topic()))) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT,
+          "dead letter %s names topic '%s', but its consumer group does not receive message %s from there"
+              .formatted(letter.copy().messageId(), letter.topic(), original.messageId()));
+    }
+    return original;
+  }
+
+  private CompletableFuture<MessageDetails> readOriginal(DeadLetter letter, int maxBodyBytes) {
+    return messages.readMessage(
+        view, DeadLetters.checkOrigin(letter).originalMessageId(), maxBodyBytes);
+  }
+
+  private CompletableFuture<List<SubscriptionTotals>> listSubscriptions() {
+    return requests
+        .loadView()
+        .thenCompose(
+            current ->
+                new ClusterConsumerGroupAdmin(cluster)
+                    .readTotals(current, current.listAllGroupIds(), consumerGroup));
+  }
+
+  /** Sends none if one cannot be built. */
+  private <T> CompletableFuture<?> sendCopies(List<T> sources, Function<T, Message> copier) {
+    List<Message> copies = sources.stream().map(copier).toList();
+    return CompletableFuture.allOf(
+        copies.stream().map(producer::sendAsync).toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Keeps an operation that would be refused at its last step from taking its first. */
+  private CompletableFuture<?> checkProgressAccess(String subscriber, MessageDetails target) {
+    TopicMetadata topic = view.getMetadata().getTopic(target.topic());
+    return requests.checkProgressAccess(
+        ClusterView.getQueueByIndex(topic.listQueues(), target.queue()).groupId(),
+        new SubscriptionId(subscriber, topic.topicId()));
+  }
+
+  private CompletableFuture<Void> acknowledgeMessages(
+      String subscriber, List<MessageDetails> targets) {
+    return changeProgress(
+        subscriber, Action.ACKNOWLEDGE, targets, ChangeProgressRequest.ALWAYS_ACCEPTED);
+  }
+
+  private CompletableFuture<Void> changeProgress(
+      String subscriber, Action action, List<MessageDetails> targets, long acceptedAtMs) {
+    targets.forEach(DeadLetters::checkVisible);
+    return LeaderRequests.runForEach(
+        List.copyOf(
+            targets.stream().collect(Collectors.groupingBy(MessageDetails::topic)).entrySet()),
+        entry -> {
+          TopicMetadata topic = view.getMetadata().getTopic(entry.getKey());
+          List<QueueMetadata> queues = topic.listQueues();
+          return requests.changeProgress(
+              new SubscriptionId(subscriber, topic.topicId()),
+              /* createsSubscription= */ subscriber.equals(RESOLVING_GROUP),
+              action,
+              entry.getValue().stream()
+                  .map(
+                      message ->
+                          Map.entry(
+                              ClusterView.getQueueByIndex(queues, message.queue()),
+                              Objects.requireNonNull(message.offset())))
+                  .toList(),
+              acceptedAtMs);
+        });
+  }
+}

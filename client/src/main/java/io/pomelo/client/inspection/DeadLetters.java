@@ -1,0 +1,129 @@
+package io.pomelo.client.inspection;
+
+import io.pomelo.client.DeadLetter;
+import io.pomelo.client.Message;
+import io.pomelo.client.MessageDetails;
+import io.pomelo.client.consumer.MessageOrigin;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.inspection.GroupDelivery;
+import io.pomelo.protocol.inspection.HandlerFailure;
+import io.pomelo.protocol.inspection.MessageState;
+import io.pomelo.protocol.metadata.TopicNames;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+
+/** Converts between dead letters, their originals and the copies that deliver them again. */
+final class DeadLetters {
+  private DeadLetters() {}
+
+  static Message createDeadLetter(String consumerGroup, MessageDetails original) {
+    checkVisible(original);
+    GroupDelivery delivery =
+        findDelivery(original, consumerGroup)
+            .orElseThrow(
+                () ->
+                    ClusterConsumerGroupAdmin.newNoSubscriptionException(
+                        consumerGroup, original.topic()));
+    if (delivery.acknowledged()) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT,
+          "consumer group '%s' has already acknowledged message %s"
+              .formatted(consumerGroup, original.messageId()));
+    }
+    HandlerFailure failure =
+        Objects.requireNonNullElse(
+            delivery.failure(), new HandlerFailure(0, 0, "dead-lettered by an operator"));
+    MessageOrigin origin =
+        new MessageOrigin(
+            original.topic(),
+            original.messageId(),
+            original.createdAtMs(),
+            original.deliverAtMs(),
+            failure.attemptCount(),
+            failure.error());
+    return copyMessage(
+        original,
+        TopicNames.getDeadLetterTopic(consumerGroup),
+        origin.addToProperties(original.properties()));
+  }
+
+  static Message copyMessage(MessageDetails message, String topic, Map<String, String> properties) {
+    return Message.builder(topic)
+        .key(message.key())
+        .tag(message.tag())
+        .properties(properties)
+        .body(message.body())
+        .build();
+  }
+
+  /** A message that an application sent to the topic itself has empty origin fields. */
+  static DeadLetter toDeadLetter(MessageDetails copy) {
+    MessageOrigin origin = MessageOrigin.fromProperties(copy.properties());
+    return origin == null
+        ? new DeadLetter(copy, "", "", 0, "")
+        : new DeadLetter(
+            copy, origin.topic(), origin.messageId(), origin.failureCount(), origin.failure());
+  }
+
+  static Optional<GroupDelivery> findDelivery(MessageDetails message, String consumerGroup) {
+    return message.deliveries().stream()
+        .filter(delivery -> delivery.consumerGroup().equals(consumerGroup))
+        .findFirst();
+  }
+
+  static void checkVisible(MessageDetails message) {
+    if (message.state() != MessageState.VISIBLE) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT,
+          "message %s is %s, not visible"
+              .formatted(message.messageId(), message.state().name().toLowerCase(Locale.ROOT)));
+    }
+  }
+
+  static void checkDeadLetter(String consumerGroup, MessageDetails message) {
+    if (!message.topic().equals(TopicNames.getDeadLetterTopic(consumerGroup))) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT,
+          "message %s is in topic '%s', so it is not a dead letter of consumer group '%s'"
+              .formatted(message.messageId(), message.topic(), consumerGroup));
+    }
+  }
+
+  static Message createRepublishedCopy(DeadLetter letter) {
+    return copyMessage(
+        letter.copy(),
+        checkOrigin(letter).topic(),
+        MessageOrigin.removeOriginProperties(letter.copy().properties()));
+  }
+
+  /** The handler sees the original's topic and id, and has all its attempts again. */
+  static Message createRetryCopy(String consumerGroup, DeadLetter letter) {
+    Map<String, String> properties = letter.copy().properties();
+    MessageOrigin origin = MessageOrigin.fromProperties(properties);
+    return copyMessage(
+        letter.copy(),
+        TopicNames.getRetryTopic(consumerGroup),
+        origin == null
+            ? properties
+            : new MessageOrigin(
+                    origin.topic(),
+                    origin.messageId(),
+                    origin.createdAtMs(),
+                    origin.deliverAtMs(),
+                    0,
+                    "")
+                .addToProperties(properties));
+  }
+
+  static DeadLetter checkOrigin(DeadLetter letter) {
+    if (letter.topic().isEmpty()) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT,
+          "dead letter " + letter.copy().messageId() + " does not name its original");
+    }
+    return letter;
+  }
+}
