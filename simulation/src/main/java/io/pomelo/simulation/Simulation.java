@@ -1,6 +1,7 @@
 package io.pomelo.simulation;
 
 import io.pomelo.protocol.FormatVersion;
+import io.pomelo.simulation.administration.AdministeredWorkload;
 import io.pomelo.simulation.check.DiskChecker;
 import io.pomelo.simulation.check.InvariantChecker;
 import io.pomelo.simulation.check.PendingWork;
@@ -30,6 +31,7 @@ public final class Simulation {
   private static final long FAULT_PHASE_NANOS = 25 * Kernel.SECOND;
   private static final long PROGRESS_TIMEOUT_NANOS = 90 * Kernel.SECOND;
   private static final double UPGRADE_SHARE = 0.2;
+  private static final double ADMINISTRATION_SHARE = 0.4;
 
   private final Kernel kernel;
   private final SimulatedCluster cluster;
@@ -38,6 +40,7 @@ public final class Simulation {
   private final InvariantChecker invariants;
   private final DiskChecker disks;
   private @Nullable GrowthOperator operator;
+  private @Nullable AdministeredWorkload administration;
 
   /** Creates a run that starts with {@link #startCluster} and ends with {@link #finishRun}. */
   public Simulation(
@@ -90,6 +93,9 @@ public final class Simulation {
         simulation.scheduleUpgrade();
       }
       simulation.startCluster();
+      if (!isUpgrade && kernel.getRandom().nextBoolean(ADMINISTRATION_SHARE)) {
+        simulation.startAdministration();
+      }
       simulation.disks.scheduleChecks(FAULT_PHASE_NANOS);
       if (hasGrowth) {
         simulation.startGrowth();
@@ -163,6 +169,11 @@ public final class Simulation {
         });
   }
 
+  private void startAdministration() {
+    administration =
+        new AdministeredWorkload(kernel, workload, 2 * cluster.getSettings().groupCount());
+  }
+
   private void startGrowth() {
     workload.getChecker().expectSealedQueues();
     operator = new GrowthOperator(kernel, cluster, workload);
@@ -189,6 +200,9 @@ public final class Simulation {
 
   private void awaitDeliveries() {
     workload.stopSending();
+    if (administration != null) {
+      runUntil("all dead letters are resolved", administration::isFinished);
+    }
     faults.skipToLastTimer();
     runUntil(
         "no transaction is open",
@@ -210,6 +224,9 @@ public final class Simulation {
     // The checker does not miss a timer that could still be on time.
     faults.skipToLastTimer();
     workload.checkCompleteHistory();
+    if (administration != null) {
+      administration.checkCompleteHistory();
+    }
   }
 
   private void stopProcesses() {

@@ -1,0 +1,68 @@
+package io.pomelo.simulation.administration;
+
+import io.pomelo.client.TopicSettings;
+import io.pomelo.simulation.kernel.Kernel;
+import io.pomelo.simulation.workload.ClientProcess;
+import io.pomelo.simulation.workload.SimulatedWorkload;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs a producer, two consumers and an {@link Operator} on two further topics. */
+public final class AdministeredWorkload {
+  private static final long START_TIMEOUT_NANOS = 20 * Kernel.SECOND;
+
+  private final Kernel kernel;
+  private final MessageHistory history;
+  private final Operator operator;
+
+  /** Returns once the topics and subscriptions exist. No fault may have begun. */
+  public AdministeredWorkload(Kernel kernel, SimulatedWorkload workload, int queueCount) {
+    this.kernel = kernel;
+    history = new MessageHistory(kernel);
+    ClientProcess process = startProcess(workload, "operator");
+    AdministeredConsumer consumer =
+        startConsumer(workload, process, MessageHistory.DURABLE_TOPIC, queueCount);
+    startConsumer(workload, process, MessageHistory.DISPOSABLE_TOPIC, queueCount);
+    workload.addClient(
+        "billing",
+        billing ->
+            new AdministeredProducer(kernel, history, billing, workload::isSending)
+                .scheduleOperation());
+    operator = new Operator(kernel, history, process, consumer, workload::isSending, queueCount);
+    operator.scheduleOperation();
+  }
+
+  /** Returns whether the operator has finished, which it does after the sending has stopped. */
+  public boolean isFinished() {
+    return operator.isFinished();
+  }
+
+  /** Fails the run if a message is missing. All queues must have been consumed. */
+  public void checkCompleteHistory() {
+    history
+        .findMissingEntry()
+        .ifPresent(entry -> kernel.failRun("P1: " + entry + " never arrived"));
+  }
+
+  private AdministeredConsumer startConsumer(
+      SimulatedWorkload workload, ClientProcess adminProcess, String topic, int queueCount) {
+    ClientProcess process = startProcess(workload, topic);
+    AdministeredConsumer consumer = new AdministeredConsumer(history, process, topic);
+    adminProcess.handleResult(
+        adminProcess
+            .getClient()
+            .newAdminClient()
+            .createTopicAsync(topic, queueCount, TopicSettings.NONE),
+        _ -> process.scheduleStep(0, consumer::startConsumer),
+        adminProcess::reportUnexpected);
+    kernel.runUntil(
+        "the consumer of " + topic + " has started", START_TIMEOUT_NANOS, consumer::hasStarted);
+    return consumer;
+  }
+
+  private ClientProcess startProcess(SimulatedWorkload workload, String name) {
+    CompletableFuture<ClientProcess> process = new CompletableFuture<>();
+    workload.addClient(name, process::complete);
+    kernel.runUntil(name + " has started", START_TIMEOUT_NANOS, process::isDone);
+    return process.join();
+  }
+}
