@@ -26,7 +26,7 @@ Only the chosen options were built.
 |---|---|---|---|
 | R1 | Three failure codes return from `send` without an exception | They are never sent | `MajorityLossTest` |
 | R2 | A retry keeps its `UNIQ_KEY`, but so does a reused `Message` | No deduplication: the same message sent twice on purpose cannot be told from a retry. An unknown outcome instead gets a code that clients do not retry, which leaves only the copy after a node's death | `ProducerScenarioTest.reusedMessageObjectIsStoredEachTime` |
-| R3 | A timed-out send can be stored after its successor | Arrival order through one session, and an answer before the client's timeout. A send that a paused node still holds is not fenced against sends through other nodes | `RequestSequenceTest.everyNodeStoresPipelinedSendsInArrivalOrder` |
+| R3 | A timed-out send can be stored after its successor | Arrival order through one session, and an answer before the client's timeout. [An old send is refused](rocketmq-adapter-faults.md) | `RequestSequenceTest.everyNodeStoresPipelinedSendsInArrivalOrder` |
 | R4 | A thread pool reorders asynchronous sends | Order is defined from arrival | The same |
 | R5 | A broker without a master leaves the queue list | Routes always name one | `MajorityLossTest` |
 | R6 | Routes are up to 30 s old | Every node forwards | `RequestSequenceTest`, `LeaderFailureTest` |

@@ -7,7 +7,7 @@ import java.time.Instant;
  * it is delayed, and otherwise its send time.
  *
  * @param topic empty for all topics
- * @param key empty for all keys
+ * @param key an order key or an entry of RocketMQ's property {@code KEYS}; empty for all keys
  * @param fromMs the earliest time, in epoch milliseconds
  * @param toMs the exclusive end of the time range
  * @param maxBodyBytes longer bodies are truncated in the results

@@ -13,6 +13,7 @@ import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.frame.RequestHandler;
 import io.pomelo.protocol.producer.ProduceBatch;
 import io.pomelo.rocketmq.RocketMqAdapter;
+import io.pomelo.rocketmq.producer.PauseDetector;
 import io.pomelo.rocketmq.remoting.HeaderFormat;
 import io.pomelo.rocketmq.remoting.RemotingHeader;
 import io.pomelo.rocketmq.remoting.ResponseCode;
@@ -44,7 +45,8 @@ final class FuzzedAdapter implements RequestHandler, AutoCloseable {
                 BrokerFixture.GROUP_ID,
                 ServerAddress.parse(CLIENT_ADDRESS),
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 7402),
-                1 << 20));
+                1 << 20),
+            new PauseDetector(runtime.getClock()));
   }
 
   EmbeddedChannel openChannel() {

@@ -16,6 +16,10 @@ public final class ByteBudget {
     usedBytes.addAndGet(byteCount);
   }
 
+  public boolean isEmpty() {
+    return usedBytes.get() == 0;
+  }
+
   public boolean isExceeded() {
     return usedBytes.get() > limitBytes;
   }

@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -107,7 +108,8 @@ class AclTest {
             createCredential(
                 new Permission(Privilege.PRODUCE, topic),
                 new Permission(Privilege.PRODUCER_GROUP, group)));
-    producer.setTransactionListener(new CommittingListener());
+    producer.setTransactionListener(
+        new RecordingListener(LocalTransactionState.COMMIT_MESSAGE, new ArrayList<>()));
     producer.setSendMsgTimeout(20_000);
     configureClient(producer);
     producer.start();
@@ -241,6 +243,70 @@ class AclTest {
   }
 
   @Test
+  void memberThatMayNotReadItsTopicIsNotListed() throws Exception {
+    Permission membership = new Permission(Privilege.CONSUMER_GROUP, group);
+    NettyRemotingClient reader =
+        openConnection(
+            createCredential(membership, new Permission(Privilege.CONSUME, topic)), true);
+    NettyRemotingClient other = openConnection(createCredential(membership), true);
+    String heartbeat =
+        "{\"clientID\":\"%s\",\"consumerDataSet\":[{\"groupName\":\"%s\",\"messageModel\":\"CLUSTERING\",\"subscriptionDataSet\":[{\"topic\":\"%s\"}]}]}";
+    invokeRequest(
+        reader, RequestCode.HEART_BEAT, Map.of(), heartbeat.formatted("reader", group, topic));
+    invokeRequest(
+        other, RequestCode.HEART_BEAT, Map.of(), heartbeat.formatted("other", group, topic));
+    Map<String, String> fields = Map.of("consumerGroup", group);
+
+    assertThat(
+            invokeRequest(reader, RequestCode.GET_CONSUMER_LIST_BY_GROUP, fields, "{}").getBody())
+        .asString(UTF_8)
+        .isEqualTo("{\"consumerIdList\":[\"reader\"]}");
+    assertThat(
+            invokeRequest(other, RequestCode.GET_CONSUMER_LIST_BY_GROUP, fields, "{}").getRemark())
+        .contains("lacks the permission", topic);
+  }
+
+  @Test
+  void checkGoesOnlyToAMemberThatMaySendToItsTopic() throws Exception {
+    String ownTopic = createTopic();
+    List<String> checkedTopics = new CopyOnWriteArrayList<>();
+    TransactionMQProducer sender = startCheckedProducer(topic, new ArrayList<>());
+    sender.sendMessageInTransaction(new Message(topic, new byte[1]), null);
+    sender.shutdown();
+
+    // This later transaction is also checked later.
+    TransactionMQProducer member = startCheckedProducer(ownTopic, checkedTopics);
+    Message own = new Message(ownTopic, new byte[1]);
+    own.putUserProperty("CHECK_IMMUNITY_TIME_IN_SECONDS", "8");
+    member.sendMessageInTransaction(own, null);
+
+    awaitAssertion(() -> assertThat(checkedTopics).contains(ownTopic));
+    assertThat(checkedTopics).containsOnly(ownTopic);
+  }
+
+  /**
+   * Starts a member of {@link #group} that decides nothing, and may send only to {@code
+   * permittedTopic}.
+   */
+  private TransactionMQProducer startCheckedProducer(
+      String permittedTopic, List<String> checkedTopics) throws Exception {
+    TransactionMQProducer producer =
+        new TransactionMQProducer(
+            group,
+            createCredential(
+                new Permission(Privilege.PRODUCE, permittedTopic),
+                new Permission(Privilege.PRODUCER_GROUP, group)));
+    producer.setTransactionListener(
+        new RecordingListener(LocalTransactionState.UNKNOW, checkedTopics));
+    producer.setSendMsgTimeout(20_000);
+    configureClient(producer);
+    producer.start();
+    cleanups.push(producer::shutdown);
+    awaitAssertion(() -> producer.fetchPublishMessageQueues(permittedTopic));
+    return producer;
+  }
+
+  @Test
   void deletionAffectsAnOpenConnection() throws Exception {
     AclClientRPCHook hook = createCredential();
     NettyRemotingClient connection = openConnection(hook, true);
@@ -289,21 +355,29 @@ class AclTest {
   private static int invokeRequest(
       NettyRemotingClient connection, RequestCode code, Map<String, String> fields)
       throws Exception {
+    return invokeRequest(connection, code, fields, "{}").getCode();
+  }
+
+  private static RemotingCommand invokeRequest(
+      NettyRemotingClient connection, RequestCode code, Map<String, String> fields, String body)
+      throws Exception {
     RemotingCommand request = RemotingCommand.createRequestCommand(code.getCode(), null);
     request.setVersion(RemotingHeader.VERSION_5_5_1);
     fields.forEach(request::addExtField);
-    request.setBody("{}".getBytes(UTF_8));
-    return connection.invokeSync(address, request, 20_000).getCode();
+    request.setBody(body.getBytes(UTF_8));
+    return connection.invokeSync(address, request, 20_000);
   }
 
-  private static final class CommittingListener implements TransactionListener {
+  private record RecordingListener(LocalTransactionState outcome, List<String> checkedTopics)
+      implements TransactionListener {
     @Override
     public LocalTransactionState executeLocalTransaction(Message message, Object argument) {
-      return LocalTransactionState.COMMIT_MESSAGE;
+      return outcome;
     }
 
     @Override
     public LocalTransactionState checkLocalTransaction(MessageExt message) {
+      checkedTopics.add(message.getTopic());
       return LocalTransactionState.UNKNOW;
     }
   }

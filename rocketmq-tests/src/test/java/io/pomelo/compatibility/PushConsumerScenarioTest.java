@@ -80,10 +80,7 @@ class PushConsumerScenarioTest extends Scenario {
       producer.send(createMessage(body));
     }
     for (int i = 0; i < 2; i++) {
-      DefaultMQPushConsumer consumer = createPushConsumer(group);
-      // MessageModel is in another package in each client version.
-      consumer.setMessageModel(
-          Enum.valueOf(consumer.getMessageModel().getDeclaringClass(), "BROADCASTING"));
+      DefaultMQPushConsumer consumer = createBroadcastConsumer();
       consumer.setConsumeFromWhere(ConsumeFromWhere.CONSUME_FROM_FIRST_OFFSET);
       List<MessageExt> received = consumeConcurrently(consumer);
       awaitBodies(received, bodies);

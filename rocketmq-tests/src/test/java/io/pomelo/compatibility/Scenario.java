@@ -105,6 +105,14 @@ public abstract class Scenario {
     return consumer;
   }
 
+  protected DefaultMQPushConsumer createBroadcastConsumer() throws Exception {
+    DefaultMQPushConsumer consumer = createPushConsumer(group);
+    // MessageModel is in another package in each client version.
+    consumer.setMessageModel(
+        Enum.valueOf(consumer.getMessageModel().getDeclaringClass(), "BROADCASTING"));
+    return consumer;
+  }
+
   /** Starts a concurrent consumer, and returns the growing list of what it has received. */
   protected static List<MessageExt> consumeConcurrently(DefaultMQPushConsumer consumer)
       throws Exception {

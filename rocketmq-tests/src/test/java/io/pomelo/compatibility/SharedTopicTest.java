@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.ConsumerGroupAdmin;
+import io.pomelo.client.MessageDetails;
+import io.pomelo.client.MessageQuery;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
 import io.pomelo.client.ReceivedMessage;
@@ -69,6 +71,31 @@ class SharedTopicTest extends Scenario {
             message ->
                 message.getTag().equals("paid")
                     && message.getProperties().get("KEYS").equals("order-1"));
+  }
+
+  @Test
+  void searchByKeyFindsEntriesOfKeys() throws Exception {
+    DefaultMQProducer producer = createTopic(2);
+    producer.send(createMessage("only", "KEYS", "order-1"));
+    producer.send(createMessage("other", "KEYS", "order-10"));
+    Message sharded = createMessage("sharded", "KEYS", "user-7 order-1");
+    sharded.putUserProperty(SHARDING_KEY, "user-7");
+    producer.send(sharded);
+    Message delayed = createMessage("delayed", "KEYS", "order-1");
+    delayed.setDelayTimeLevel(18);
+    producer.send(delayed);
+    producer.send(createMessage("ordered", SHARDING_KEY, "order-1"));
+
+    List<MessageDetails> found =
+        client
+            .newAdminClient()
+            .getMessages()
+            .findMessages(MessageQuery.ALL.withTopic(topic).withKey("order-1"))
+            .readPage(10);
+
+    assertThat(found)
+        .extracting(message -> new String(message.body(), UTF_8))
+        .containsExactlyInAnyOrder("only", "sharded", "delayed", "ordered");
   }
 
   @Test

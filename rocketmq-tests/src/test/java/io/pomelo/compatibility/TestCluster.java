@@ -1,6 +1,8 @@
 package io.pomelo.compatibility;
 
 import io.pomelo.server.cluster.LocalCluster;
+import io.pomelo.server.config.Setting;
+import io.pomelo.server.config.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,6 +79,7 @@ public final class TestCluster implements BeforeAllCallback {
               .groupCount(GROUP_COUNT)
               .memoryBudget(256L << 20)
               .diskBudget(512L << 20)
+              .budgets(new Settings().set(Setting.ROCKETMQ_DRAIN_TIME, "6s"))
               .start();
     }
 

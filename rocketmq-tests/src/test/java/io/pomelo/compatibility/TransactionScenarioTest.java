@@ -64,6 +64,34 @@ class TransactionScenarioTest extends Scenario {
   }
 
   @Test
+  void sendResultAndCheckNameTheSameTransaction() throws Exception {
+    createTopic(1);
+    SendResult result =
+        startTransactionProducer()
+            .sendMessageInTransaction(
+                createMessage("COMMIT_MESSAGE"), LocalTransactionState.UNKNOW);
+
+    readTopic(topic, 1);
+
+    assertThat(checkedMessages)
+        .extracting(MessageExt::getTransactionId)
+        .containsOnly(result.getTransactionId());
+  }
+
+  @Test
+  void decisionReachesTheBrokerGroupOfTheKeyWithoutACheck() throws Exception {
+    createTopic(1);
+    TransactionMQProducer producer = startTransactionProducer();
+    for (int i = 0; i < 16; i++) {
+      // A check would answer UNKNOW, and leave the transaction open.
+      producer.sendMessageInTransaction(
+          createMessage("UNKNOW", SHARDING_KEY, i / 2), LocalTransactionState.COMMIT_MESSAGE);
+    }
+
+    readTopic(topic, 16);
+  }
+
+  @Test
   void shardingKeyOrdersTransactionsAndTheSendsBehindThem() throws Exception {
     Assumptions.assumeTrue(TestCluster.isPomelo(), "RocketMQ spreads them over all queues");
     DefaultMQProducer plainProducer = createTopic(4);

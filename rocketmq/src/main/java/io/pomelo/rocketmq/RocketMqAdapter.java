@@ -16,6 +16,7 @@ import io.pomelo.rocketmq.cluster.MessageReader;
 import io.pomelo.rocketmq.cluster.RouteService;
 import io.pomelo.rocketmq.consumer.ConsumerServices;
 import io.pomelo.rocketmq.message.HostAddress;
+import io.pomelo.rocketmq.producer.PauseDetector;
 import io.pomelo.rocketmq.producer.SendService;
 import io.pomelo.rocketmq.remoting.ConnectionBudgets;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
@@ -24,6 +25,7 @@ import io.pomelo.rocketmq.session.SessionRegistry;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One node's RocketMQ name server and broker. All of it runs on the event loop of its runtime. */
@@ -43,8 +45,8 @@ public final class RocketMqAdapter {
    *
    * @param clientAddress the node's native port
    * @param rocketMqAddress the resolved address at which clients reach the adapter
-   * @param bufferBytes the size of each of four buffers: partial frames, requests, responses and
-   *     recent messages
+   * @param bufferBytes the size of each of five buffers: partial frames, requests, decoded sends,
+   *     responses and recent messages
    */
   public record Options(
       int nodeId,
@@ -56,9 +58,13 @@ public final class RocketMqAdapter {
   private final RequestDispatcher dispatcher = new RequestDispatcher();
   private final ConnectionBudgets budgets;
   private final Gateway gateway;
+  private final SessionRegistry sessions;
+  private final ConsumerServices consumers;
+  private final SendService sends;
+  private final Drainer drainer;
   private int connectionCount;
 
-  public RocketMqAdapter(ClientRuntime runtime, Options options) {
+  public RocketMqAdapter(ClientRuntime runtime, Options options, PauseDetector pauses) {
     budgets = new ConnectionBudgets(options.bufferBytes());
     gateway =
         new Gateway(
@@ -69,9 +75,9 @@ public final class RocketMqAdapter {
             () -> connectionCount > 0);
     BrokerDirectory brokers = new BrokerDirectory(gateway);
     MessageReader reader = new MessageReader(gateway);
-    SessionRegistry sessions = new SessionRegistry(gateway);
-    ConsumerServices consumers =
-        new ConsumerServices(gateway, brokers, sessions, reader, options.bufferBytes());
+    drainer = new Drainer(gateway, brokers);
+    sessions = new SessionRegistry(gateway);
+    consumers = new ConsumerServices(gateway, brokers, sessions, reader, options.bufferBytes());
     ProducerOptions producerOptions =
         ProducerOptions.DEFAULT
             .withSendTimeout(REQUEST_TIMEOUT)
@@ -81,8 +87,10 @@ public final class RocketMqAdapter {
     sessions.registerHandlers(dispatcher);
     consumers.registerHandlers(dispatcher);
     new RouteService(gateway, brokers).registerHandlers(dispatcher);
-    new SendService(gateway, brokers, sessions, reader, producerOptions)
-        .registerHandlers(dispatcher);
+    sends =
+        new SendService(
+            gateway, brokers, sessions, reader, producerOptions, pauses, options.bufferBytes());
+    sends.registerHandlers(dispatcher);
     new TopicAdminService(gateway, reader).registerHandlers(dispatcher);
     new GroupAdminService(gateway, sessions, reader, consumers).registerHandlers(dispatcher);
     new ConnectionAdminService(sessions).registerHandlers(dispatcher);
@@ -99,5 +107,21 @@ public final class RocketMqAdapter {
     channel.closeFuture().addListener(_ -> connectionCount--);
     gateway.startMetadataRefresh();
     RemotingConnection.serveChannel(channel, login, budgets, dispatcher);
+  }
+
+  /**
+   * Serves producers and consumers for up to {@code drainTime}, and then finishes what they have
+   * started. The node must have withdrawn its address from its status, and thus from all routes.
+   */
+  public CompletableFuture<Void> drainClients(Duration drainTime) {
+    return drainer
+        .awaitRouteQueries(drainTime, () -> sessions.hasSessions() || sends.hasSenders())
+        .thenCompose(
+            _ -> {
+              sends.refuseFurtherSends();
+              CompletableFuture<?> commits = consumers.flushAllCommits();
+              return drainer.waitUntil(
+                  REQUEST_TIMEOUT, () -> commits.isDone() && budgets.requests().isEmpty());
+            });
   }
 }

@@ -162,13 +162,20 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  /** Transfers leadership to other nodes, and then releases everything. */
+  /** Moves leadership and RocketMQ clients to other nodes, and then releases everything. */
   @Override
   public void close() {
     if (closed.getAndSet(true)) {
       return;
     }
+    directory.withdrawRocketMqAddress();
     awaitCompletion(transferLeadership(), TRANSFER_TIMEOUT);
+    if (rocketMqListener.isStarted()) {
+      awaitCompletion(
+          rocketMqListener.drainClients(), config.rocketMqDrainTime().plus(CLOSE_TIMEOUT));
+      // An election may have returned the leadership meanwhile.
+      awaitCompletion(transferLeadership(), TRANSFER_TIMEOUT);
+    }
     awaitCompletion(CompletableFuture.runAsync(this::closeReplicas, replicaThread), CLOSE_TIMEOUT);
     clientListener.close();
     rocketMqListener.close();

@@ -46,7 +46,7 @@ public final class NodeDirectory implements AutoCloseable {
   private final DataDirectory dataDirectory;
   private final ChecksummedFile planFile;
   private final NodeDescriptor descriptor;
-  private final String rocketMqAddress;
+  private volatile String rocketMqAddress;
   private final String httpAddress;
 
   private NodeDirectory(NodeConfig config, FileSystem fileSystem, DataDirectory dataDirectory) {
@@ -142,9 +142,14 @@ public final class NodeDirectory implements AutoCloseable {
     return descriptor;
   }
 
-  /** Returns an empty string if the node has no RocketMQ port. */
+  /** Returns an empty string if the node has no RocketMQ port, or is stopping. */
   String getRocketMqAddress() {
     return rocketMqAddress;
+  }
+
+  /** Removes this node from the routes of RocketMQ clients. Any thread may call this. */
+  void withdrawRocketMqAddress() {
+    rocketMqAddress = "";
   }
 
   /** Returns an empty string if the node has no HTTP port. */

@@ -25,7 +25,7 @@ public record MessageOrigin(
   /** The key of a copy that is stored without one, so that it reaches another queue. */
   static final String KEY = PREFIX + "key";
 
-  private static final String TOPIC = PREFIX + "topic";
+  public static final String TOPIC = PREFIX + "topic";
   private static final String MESSAGE_ID = PREFIX + "message_id";
   private static final String CREATED_AT = PREFIX + "created_at_ms";
   private static final String DELIVER_AT = PREFIX + "deliver_at_ms";

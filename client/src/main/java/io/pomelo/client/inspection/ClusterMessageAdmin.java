@@ -27,7 +27,6 @@ import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.EnumSet;
@@ -35,7 +34,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Translates searches by name, key and id into searches of the broker groups' sources. */
 public final class ClusterMessageAdmin implements MessageAdmin {
@@ -180,7 +181,8 @@ public final class ClusterMessageAdmin implements MessageAdmin {
         () ->
             (query.topic().isEmpty() ? requests.loadView() : requests.loadView(query.topic()))
                 .thenCompose(view -> createReaders(view, query, sources)),
-        condition.and(message -> query.key().isEmpty() || query.key().equals(message.key())));
+        condition.and(
+            message -> query.key().isEmpty() || KeysProperty.hasKey(message, query.key())));
   }
 
   private CompletableFuture<Optional<MessageDetails>> searchLocation(
@@ -229,42 +231,69 @@ public final class ClusterMessageAdmin implements MessageAdmin {
         query.topic().isEmpty()
             ? view.getMetadata().listTopics()
             : List.of(view.getMetadata().getTopic(query.topic()));
-    MessageFilter filter =
+    MessageFilter indexedFilter =
         new MessageFilter(
             query.topic().isEmpty() ? MessageFilter.ANY : topics.get(0).topicId(),
             KeyHash.hashKey(query.key().getBytes(UTF_8)),
             MessageFilter.ANY,
             query.fromMs(),
             query.toMs());
+    MessageFilter scanFilter =
+        new MessageFilter(
+            indexedFilter.topicId(),
+            KeyHash.NO_KEY,
+            MessageFilter.ANY,
+            query.fromMs(),
+            query.toMs());
+    KeysProperty keysProperty = new KeysProperty(requests, scanFilter);
+    Function<Supplier<CompletableFuture<Boolean>>, CompletableFuture<MessageFilter>>
+        filterSelector =
+            sample ->
+                query.key().isEmpty()
+                    ? CompletableFuture.completedFuture(scanFilter)
+                    : sample.get().thenApply(isUsed -> isUsed ? scanFilter : indexedFilter);
     return LeaderRequests.flatMapEach(
-            sources.contains(Source.QUEUE) ? topics : List.<TopicMetadata>of(),
-            topic -> selectQueues(view, topic, filter.keyHash()))
+        List.copyOf(sources),
+        source ->
+            source == Source.QUEUE
+                ? LeaderRequests.flatMapEach(
+                    topics,
+                    topic ->
+                        filterSelector
+                            .apply(
+                                () ->
+                                    keysProperty.isUsedInTopic(
+                                        topic, KeysProperty.SAMPLED_QUEUE_COUNT / topics.size()))
+                            .thenCompose(
+                                filter ->
+                                    createQueueReaders(view, topic, filter, query.maxBodyBytes())))
+                : LeaderRequests.mapEach(
+                    view.listAllGroupIds(),
+                    groupId ->
+                        filterSelector
+                            .apply(() -> keysProperty.isUsedInSource(groupId, source))
+                            .thenApply(
+                                filter ->
+                                    createReader(
+                                        view, groupId, source, 0, filter, query.maxBodyBytes()))));
+  }
+
+  private CompletableFuture<List<SourceReader>> createQueueReaders(
+      ClusterView view, TopicMetadata topic, MessageFilter filter, int maxBodyBytes) {
+    return selectQueues(view, topic, filter.keyHash())
         .thenApply(
-            queues -> {
-              List<SourceReader> readers = new ArrayList<>();
-              for (Source source : sources) {
-                if (source == Source.QUEUE) {
-                  queues.forEach(
-                      queue ->
-                          readers.add(
-                              createReader(
-                                  view,
-                                  queue.groupId(),
-                                  source,
-                                  queue.queueId(),
-                                  filter,
-                                  query.maxBodyBytes())));
-                } else {
-                  view.listAllGroupIds()
-                      .forEach(
-                          groupId ->
-                              readers.add(
-                                  createReader(
-                                      view, groupId, source, 0, filter, query.maxBodyBytes())));
-                }
-              }
-              return readers;
-            });
+            queues ->
+                queues.stream()
+                    .map(
+                        queue ->
+                            createReader(
+                                view,
+                                queue.groupId(),
+                                Source.QUEUE,
+                                queue.queueId(),
+                                filter,
+                                maxBodyBytes))
+                    .toList());
   }
 
   /**

@@ -15,6 +15,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.rocketmq.client.producer.DefaultMQProducer;
 import org.apache.rocketmq.common.compression.CompressionType;
 import org.apache.rocketmq.common.compression.CompressorFactory;
@@ -83,6 +85,60 @@ class RequestSequenceTest extends Scenario {
     assertSuccess(
         reconnected.invokeRequest(RequestCode.UNLOCK_BATCH_MQ, Map.of(), createLockBody("holder")));
     assertThat(tryLock(second, "other")).isTrue();
+  }
+
+  @Test
+  void successorStartsAtTheOffsetThatFollowedTheUnlock() throws Exception {
+    for (String body : createBodies(5)) {
+      assertSuccess(first.invokeRequest(createSend(body, "")));
+    }
+    assertThat(tryLock(first, "holder")).isTrue();
+    assertThat(queryOffset(first).getExtFields()).containsEntry("offset", "0");
+
+    assertSuccess(
+        first.invokeRequest(RequestCode.UNLOCK_BATCH_MQ, Map.of(), createLockBody("holder")));
+    writeOneWayCommit(first, 5);
+
+    awaitAssertion(() -> assertThat(tryLock(second, "successor")).isTrue());
+    assertThat(queryOffset(second).getExtFields()).containsEntry("offset", "5");
+  }
+
+  @Test
+  void consumerCommitsBackwardBeforeItsFirstHeartbeat() throws Exception {
+    for (String body : createBodies(5)) {
+      assertSuccess(first.invokeRequest(createSend(body, "")));
+    }
+    commitOffset(first, 5);
+
+    writeOneWayCommit(second, 3);
+
+    assertThat(queryOffset(second).getExtFields()).containsEntry("offset", "3");
+  }
+
+  @Test
+  void costlyFilterContinuesUntilItFindsItsMessage() throws Exception {
+    String properties = "text\1" + "ab".repeat(15_000);
+    for (String body : createBodies(8)) {
+      assertSuccess(first.invokeRequest(createSend(body, properties)));
+    }
+    assertSuccess(first.invokeRequest(createSend("match", "text\1ab7!")));
+    String condition =
+        IntStream.range(0, 300)
+            .mapToObj(i -> "text CONTAINS 'ab" + i + "!'")
+            .collect(Collectors.joining(" OR "));
+
+    RemotingCommand response;
+    long offset = 0;
+    do {
+      RemotingCommand pull = createPull(offset, 0);
+      Map.of("sysFlag", "4", "expressionType", "SQL92", "subscription", condition)
+          .forEach(pull::addExtField);
+      response = first.invokeRequest(pull);
+      offset = Long.parseLong(response.getExtFields().get("nextBeginOffset"));
+    } while (response.getCode() == ResponseCode.PULL_RETRY_IMMEDIATELY);
+
+    assertThat(getBodies(MessageDecoder.decodes(ByteBuffer.wrap(response.getBody()))))
+        .containsExactly("match");
   }
 
   @Test
@@ -264,10 +320,20 @@ class RequestSequenceTest extends Scenario {
   }
 
   private void commitOffset(RawClient client, long offset) throws Exception {
+    assertSuccess(client.invokeRequest(createCommit(offset)));
+  }
+
+  private void writeOneWayCommit(RawClient client, long offset) throws Exception {
+    RemotingCommand request = createCommit(offset);
+    request.markOnewayRPC();
+    client.writeRequest(request);
+  }
+
+  private RemotingCommand createCommit(long offset) {
     RemotingCommand request =
         RawClient.createRequest(RequestCode.UPDATE_CONSUMER_OFFSET, queueFields, "");
     request.addExtField("commitOffset", Long.toString(offset));
-    assertSuccess(client.invokeRequest(request));
+    return request;
   }
 
   private RemotingCommand queryOffset(RawClient client) throws Exception {

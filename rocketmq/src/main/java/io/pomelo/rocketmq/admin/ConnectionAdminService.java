@@ -12,7 +12,6 @@ import io.pomelo.rocketmq.session.ConsumerData;
 import io.pomelo.rocketmq.session.SessionRegistry;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** Describes the clients that are connected to this node. */
@@ -45,7 +44,7 @@ public final class ConnectionAdminService {
           ResponseCode.CONSUMER_NOT_ONLINE,
           "consumer group '" + group + "' has no member on this node");
     }
-    ConsumerData consumer = Objects.requireNonNull(members.getLast().findConsumer(group));
+    ConsumerData consumer = members.getLast().getConsumer(group);
     return RemotingResponse.ofJson(
         Map.of(
             "connectionSet",

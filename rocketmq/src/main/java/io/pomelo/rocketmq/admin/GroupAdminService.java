@@ -295,7 +295,7 @@ public final class GroupAdminService {
     CompletableFuture<Long> target =
         timeMs == UNSPECIFIED
             ? CompletableFuture.completedFuture(endOffset)
-            : reader.searchOffset(row.queue(), timeMs);
+            : reader.searchReplayOffset(row.queue(), timeMs);
     // Without force, a reset replays messages but skips none.
     return request.getBoolean("isForce", true)
         ? target

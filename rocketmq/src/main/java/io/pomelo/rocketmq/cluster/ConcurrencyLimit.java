@@ -1,16 +1,20 @@
 package io.pomelo.rocketmq.cluster;
 
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Runs asynchronous operations in order of submission, a limited number at a time. Used on the
- * event loop.
+ * Runs asynchronous operations, a limited number at a time. Owners take turns, and each one's
+ * operations start in order of submission. Used on the event loop.
  */
 public final class ConcurrencyLimit {
   private final int maxRunningCount;
-  private final ArrayDeque<Runnable> waitingOperations = new ArrayDeque<>();
+  private final SequencedMap<Object, ArrayDeque<Runnable>> waitingOperations =
+      new LinkedHashMap<>();
   private int runningCount;
 
   /** Keeps operations that complete at once from recursing. */
@@ -21,6 +25,11 @@ public final class ConcurrencyLimit {
   }
 
   public <T> CompletableFuture<T> submitOperation(Supplier<CompletableFuture<T>> operation) {
+    return submitOperation(this, operation);
+  }
+
+  public <T> CompletableFuture<T> submitOperation(
+      Object owner, Supplier<CompletableFuture<T>> operation) {
     CompletableFuture<Boolean> start = new CompletableFuture<>();
     CompletableFuture<T> result =
         start
@@ -30,7 +39,9 @@ public final class ConcurrencyLimit {
                   runningCount--;
                   startOperations();
                 });
-    waitingOperations.add(() -> start.complete(true));
+    waitingOperations
+        .computeIfAbsent(owner, _ -> new ArrayDeque<>())
+        .add(() -> start.complete(true));
     startOperations();
     return result;
   }
@@ -46,7 +57,12 @@ public final class ConcurrencyLimit {
     isStarting = true;
     while (runningCount < maxRunningCount && !waitingOperations.isEmpty()) {
       runningCount++;
-      waitingOperations.remove().run();
+      Map.Entry<Object, ArrayDeque<Runnable>> turn = waitingOperations.pollFirstEntry();
+      Runnable operation = turn.getValue().remove();
+      if (!turn.getValue().isEmpty()) {
+        waitingOperations.put(turn.getKey(), turn.getValue());
+      }
+      operation.run();
     }
     isStarting = false;
   }

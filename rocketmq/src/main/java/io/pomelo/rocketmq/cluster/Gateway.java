@@ -99,7 +99,11 @@ public final class Gateway {
 
   /** Returns the id of the record at {@code position} in this group's log. */
   public MessageId getMessageId(long position) {
-    return new MessageId(metadataCache.getMetadata().getClusterId(), groupId, position);
+    return getMessageId(groupId, position);
+  }
+
+  public MessageId getMessageId(int recordGroupId, long position) {
+    return new MessageId(metadataCache.getMetadata().getClusterId(), recordGroupId, position);
   }
 
   public CompletableFuture<ClusterMetadata> loadMetadata() {

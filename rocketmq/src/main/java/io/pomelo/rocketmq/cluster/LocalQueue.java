@@ -3,9 +3,11 @@ package io.pomelo.rocketmq.cluster;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.inspection.MessageFilter;
 import io.pomelo.protocol.metadata.QueueMetadata;
+import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.rocketmq.message.HostAddress;
 import io.pomelo.rocketmq.message.StoreLocation;
+import java.util.stream.Stream;
 
 /** A queue in this node's broker group. */
 public record LocalQueue(TopicMetadata topic, QueueMetadata metadata) {
@@ -18,6 +20,30 @@ public record LocalQueue(TopicMetadata topic, QueueMetadata metadata) {
 
   public int getQueueId() {
     return metadata.queueId();
+  }
+
+  /**
+   * Returns whether a split or a move may have opened this queue, and not the topic's creation. The
+   * topic's first range proves the opposite, but is removed once it is sealed and empty.
+   */
+  public boolean isSuccessor() {
+    return countOlderNumbers() > 0
+        || (!metadata.isSealed()
+            && streamRangesOpenedTogether().noneMatch(range -> range.firstIndex() == 0));
+  }
+
+  /** Returns how many of the topic's queue numbers in this broker group predate this queue. */
+  public int countOlderNumbers() {
+    return streamRangesOpenedTogether()
+        .filter(range -> range.groupId() == metadata.groupId())
+        .mapToInt(QueueRange::firstOrdinal)
+        .min()
+        .orElseThrow();
+  }
+
+  private Stream<QueueRange> streamRangesOpenedTogether() {
+    return topic.listAllRanges().stream()
+        .filter(range -> range.openedVersion() == metadata.openedVersion());
   }
 
   public MessageQueue toMessageQueue() {

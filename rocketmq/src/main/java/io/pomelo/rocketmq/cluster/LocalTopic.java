@@ -31,6 +31,11 @@ public final class LocalTopic {
     return queues;
   }
 
+  /** Returns whether any of the queues {@linkplain LocalQueue#isSuccessor is a successor}. */
+  public boolean hasSuccessors() {
+    return !queues.isEmpty() && queues.getLast().isSuccessor();
+  }
+
   public int getOpenQueueCount() {
     return openQueues.size();
   }

@@ -12,6 +12,7 @@ import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.DeliveryEntries;
 import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.inspection.Cursor;
 import io.pomelo.protocol.inspection.FindMessagesRequest;
 import io.pomelo.protocol.inspection.FindMessagesRequest.Source;
 import io.pomelo.protocol.inspection.FoundMessage;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Reads stored messages of this node's broker group. */
 public final class MessageReader {
@@ -113,25 +115,53 @@ public final class MessageReader {
         .thenApply(found -> found.stream().findFirst());
   }
 
-  /**
-   * Returns the queue's first message that was stored, or became due, at or after {@code timeMs}.
-   */
+  /** Returns the queue's first message that became visible at or after {@code timeMs}. */
   public CompletableFuture<Optional<StoreLocation>> findFirstSince(LocalQueue queue, long timeMs) {
-    return findInQueue(queue, KeyHash.NO_KEY, timeMs, Long.MAX_VALUE, 1)
-        .thenApply(found -> found.stream().findFirst().map(LocatedMessage::location));
+    return searchRecords(
+            FindMessagesRequest.ofFirstMessageSince(queue.getQueueId(), Math.max(0, timeMs)))
+        .thenApply(
+            found ->
+                found.stream()
+                    .findFirst()
+                    .map(
+                        first ->
+                            queue.locateRecord(
+                                Unpooled.wrappedBuffer(first.recordPrefix()),
+                                0,
+                                first.offset(),
+                                first.position(),
+                                gateway.getStoreHost())));
   }
 
   /**
    * Returns the offset of {@link #findFirstSince}, or the queue's end if there is no such message.
    */
   public CompletableFuture<Long> searchOffset(LocalQueue queue, long timeMs) {
+    return findOffsetOrEnd(
+        queue,
+        () -> findFirstSince(queue, timeMs).thenApply(first -> first.map(StoreLocation::offset)));
+  }
+
+  /**
+   * Like {@link #searchOffset}, but it also precedes the older messages that became visible since.
+   */
+  public CompletableFuture<Long> searchReplayOffset(LocalQueue queue, long timeMs) {
+    return findOffsetOrEnd(
+        queue,
+        () ->
+            searchRecords(
+                    FindMessagesRequest.ofFirstMessageSince(
+                        queue.getQueueId(), Math.max(0, timeMs)))
+                .thenApply(found -> found.stream().findFirst().map(FoundMessage::offset)));
+  }
+
+  /** The end is read before the search, so no later message is below it. */
+  private CompletableFuture<Long> findOffsetOrEnd(
+      LocalQueue queue, Supplier<CompletableFuture<Optional<Long>>> search) {
     return gateway
         .readOffsets(queue)
         .thenCompose(
-            offsets ->
-                findFirstSince(queue, timeMs)
-                    .thenApply(
-                        first -> first.map(StoreLocation::offset).orElse(offsets.endOffset())));
+            offsets -> search.get().thenApply(offset -> offset.orElse(offsets.endOffset())));
   }
 
   /** Returns the queue's oldest messages with an order key and from a time range. */
@@ -178,21 +208,24 @@ public final class MessageReader {
 
   private CompletableFuture<List<LocatedMessage>> findMessages(
       Source source, int queueId, MessageFilter filter, int maxCount) {
+    return searchRecords(
+            new FindMessagesRequest(
+                source, queueId, filter, Cursor.START, maxCount, Limits.MAX_BODY_BYTES))
+        .thenCompose(
+            found ->
+                loadMetadataFor(found)
+                    .thenApply(_ -> found.stream().map(this::convertMessage).toList()));
+  }
+
+  private CompletableFuture<List<FoundMessage>> searchRecords(FindMessagesRequest first) {
     PageReader<FoundMessage> pages =
         new PageReader<>(
             requests,
             gateway.getGroupId(),
             FrameType.FIND_MESSAGES,
-            cursor ->
-                new FindMessagesRequest(
-                    source, queueId, filter, cursor, maxCount, Limits.MAX_BODY_BYTES),
+            cursor -> first.withPage(cursor, first.maxCount()),
             FoundMessage::decode);
-    return searches
-        .submitOperation(() -> pages.readItems(1))
-        .thenCompose(
-            found ->
-                loadMetadataFor(found)
-                    .thenApply(_ -> found.stream().map(this::convertMessage).toList()));
+    return searches.submitOperation(() -> pages.readItems(1));
   }
 
   /** A lookup by position names no topic, so it may find one that is newer than the cache. */

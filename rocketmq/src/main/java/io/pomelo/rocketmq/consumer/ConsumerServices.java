@@ -23,11 +23,18 @@ public final class ConsumerServices {
       SessionRegistry sessions,
       MessageReader reader,
       long cacheBytes) {
-    offsets = new OffsetService(gateway, sessions, reader);
+    BroadcastStarts broadcastStarts = new BroadcastStarts(gateway, reader);
+    offsets = new OffsetService(gateway, sessions, reader, broadcastStarts);
     locks = new LockService(gateway, sessions, offsets);
     pulls =
         new PullService(
-            gateway, sessions, reader, offsets, new PullBalancer(gateway, brokers), cacheBytes);
+            gateway,
+            sessions,
+            reader,
+            offsets,
+            broadcastStarts,
+            new PullBalancer(gateway, brokers),
+            cacheBytes);
     offsets.setResetListener(pulls::wakePulls);
   }
 
@@ -42,6 +49,11 @@ public final class ConsumerServices {
    */
   public CompletableFuture<?> flushCommits(String group) {
     return offsets.flushCommits(group);
+  }
+
+  /** Returns a future of the end of all groups' collected commits and delayed lock releases. */
+  public CompletableFuture<?> flushAllCommits() {
+    return CompletableFuture.allOf(offsets.flushAllCommits(), locks.awaitDelayedReleases());
   }
 
   /** Sets a group's offsets in queues of {@code topic}, and moves its connected members there. */

@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
@@ -35,6 +36,13 @@ import tools.jackson.databind.JsonNode;
  */
 final class LockService {
   private static final Duration HANDOVER_RETRY_DELAY = Duration.ofSeconds(1);
+
+  /**
+   * A consumer that shuts down unlocks its queues, waits for the response, and only then commits
+   * their offsets. Its locks are kept for this long, so that the successor starts at those offsets.
+   */
+  private static final Duration RELEASE_DELAY = Duration.ofMillis(400);
+
   private static final int MAX_REMEMBERED_HANDOVERS = 1 << 18;
 
   private record LockChange(String group, long holderId, int sequence, boolean release) {}
@@ -47,6 +55,9 @@ final class LockService {
   private final Set<GroupQueue> completeHandovers = new HashSet<>();
 
   private final Set<String> groupsAwaitingHandover = new HashSet<>();
+
+  /** Lock requests wait for these instead of being refused. The futures never fail. */
+  private final Map<GroupQueue, CompletableFuture<?>> delayedReleases = new HashMap<>();
 
   LockService(Gateway gateway, SessionRegistry sessions, OffsetService offsets) {
     this.gateway = gateway;
@@ -64,6 +75,8 @@ final class LockService {
     JsonNode body = request.parseBody();
     String group = ConsumerData.checkGroupName(body.path("consumerGroup").asString(""));
     ClientSession session = sessions.getSession(request);
+    boolean mayCommitAfterRelease =
+        !request.getHeader().isOneWay() && !session.getClientId().isEmpty();
     session.identifyClient(body.path("clientId").asString(""), request.getHeader().version());
     LockChange change =
         new LockChange(group, session.getHolderId(), request.getHeader().opaque(), release);
@@ -72,18 +85,13 @@ final class LockService {
     CompletableFuture<List<LocalQueue>> resolution =
         resolveQueues(body.path("mqSet"), lockedQueues);
     if (release) {
-      // The next holder must find the offsets that this one has reported.
-      return offsets
-          .flushCommits(group)
-          .thenCompose(_ -> resolution)
-          .thenCompose(queues -> sendRequests(change, queues))
-          .thenApply(
-              released -> {
-                if (!released.isEmpty()) {
-                  sessions.requestRebalance(group);
-                }
-                return RemotingResponse.EMPTY;
-              });
+      return resolution
+          .thenCompose(
+              queues ->
+                  mayCommitAfterRelease
+                      ? scheduleRelease(change, queues)
+                      : releaseLocks(change, queues))
+          .thenApply(_ -> RemotingResponse.EMPTY);
     }
     return resolution
         .thenCompose(
@@ -91,7 +99,8 @@ final class LockService {
                 LeaderRequests.flatMapEach(
                     queues,
                     queue ->
-                        checkHandover(group, queue)
+                        awaitDelayedRelease(group, queue)
+                            .thenCompose(_ -> checkHandover(group, queue))
                             .thenApply(
                                 isComplete -> isComplete ? List.of(queue) : List.<LocalQueue>of())))
         .thenCompose(queues -> sendRequests(change, queues))
@@ -99,6 +108,52 @@ final class LockService {
             granted -> {
               lockedQueues.addAll(granted);
               return RemotingResponse.ofJson(Map.of("lockOKMQSet", lockedQueues));
+            });
+  }
+
+  /** Returns a future of the end of the releases that are delayed now. */
+  CompletableFuture<Void> awaitDelayedReleases() {
+    return CompletableFuture.allOf(
+        delayedReleases.values().stream().distinct().toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<?> awaitDelayedRelease(String group, LocalQueue queue) {
+    return Objects.requireNonNullElseGet(
+        delayedReleases.get(new GroupQueue(group, queue)), CompletableFuture::allOf);
+  }
+
+  /** Returns a completed future. */
+  private CompletableFuture<Void> scheduleRelease(LockChange change, List<LocalQueue> queues) {
+    List<GroupQueue> keys =
+        queues.stream().map(queue -> new GroupQueue(change.group(), queue)).toList();
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    keys.forEach(key -> delayedReleases.put(key, release));
+    gateway
+        .getRuntime()
+        .schedule(
+            RELEASE_DELAY,
+            () -> {
+              var _ =
+                  releaseLocks(change, queues)
+                      .whenComplete(
+                          (_, _) -> {
+                            keys.forEach(key -> delayedReleases.remove(key, release));
+                            release.complete(null);
+                          });
+            });
+    return CompletableFuture.allOf();
+  }
+
+  /** The next holder must find the offsets that this one has reported. */
+  private CompletableFuture<Void> releaseLocks(LockChange change, List<LocalQueue> queues) {
+    return offsets
+        .flushCommits(change.group())
+        .thenCompose(_ -> sendRequests(change, queues))
+        .thenAccept(
+            released -> {
+              if (!released.isEmpty()) {
+                sessions.requestRebalance(change.group());
+              }
             });
   }
 

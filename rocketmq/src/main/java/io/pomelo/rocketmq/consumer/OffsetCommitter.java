@@ -2,6 +2,7 @@ package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.inspection.LeaderRequests;
+import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.client.runtime.PeriodicTask;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest.OffsetCommit;
@@ -12,11 +13,12 @@ import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.cluster.LocalQueue;
 import io.pomelo.rocketmq.session.ConsumerData;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -33,7 +35,7 @@ final class OffsetCommitter {
 
   private static final class PendingCommits {
     final Map<CommitKey, OffsetCommit> commits = new LinkedHashMap<>();
-    final BitSet queueIds = new BitSet();
+    final Set<Integer> queueIds = new HashSet<>();
     final ConcurrencyLimit operations = new ConcurrencyLimit(1);
     long requiredMetadataVersion;
   }
@@ -57,7 +59,7 @@ final class OffsetCommitter {
     OffsetCommit commit =
         new OffsetCommit(queue.getQueueId(), holderId, offset, allowsRewind, false);
     PendingCommits pending = getPending(group);
-    pending.queueIds.set(commit.queueId());
+    pending.queueIds.add(commit.queueId());
     pending.requiredMetadataVersion =
         Math.max(pending.requiredMetadataVersion, queue.metadata().openedVersion());
     pending.commits.merge(
@@ -111,6 +113,12 @@ final class OffsetCommitter {
         });
   }
 
+  CompletableFuture<?> flushAllCommits() {
+    return ClientFuture.afterAll(
+        gateway.getRuntime(),
+        List.copyOf(pendingByGroup.keySet()).stream().map(this::flushCommits).toList());
+  }
+
   /**
    * Runs {@code operation} after the group's earlier commits have ended, and before any later one
    * starts.
@@ -129,7 +137,7 @@ final class OffsetCommitter {
       String group, LocalQueue queue, Supplier<CompletableFuture<T>> read) {
     PendingCommits pending = getPending(group);
     CompletableFuture<?> commits =
-        pending.queueIds.get(queue.getQueueId())
+        pending.queueIds.contains(queue.getQueueId())
             ? flushCommits(group)
             : pending.operations.submitOperation(CompletableFuture::allOf);
     return commits.thenCompose(_ -> read.get());

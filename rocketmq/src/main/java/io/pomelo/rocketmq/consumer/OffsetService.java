@@ -41,14 +41,23 @@ final class OffsetService {
    */
   private static final long MAX_NEW_QUEUE_LENGTH = 100_000;
 
+  /** The holder id of a consumer that commits before its connection's first heartbeat. */
+  private static final long UNIDENTIFIED_CONSUMER = -1;
+
   private final Gateway gateway;
   private final SessionRegistry sessions;
   private final MessageReader reader;
   private final OffsetCommitter committer;
+  private final BroadcastStarts broadcastStarts;
   private final ClientOffsets clientOffsets = new ClientOffsets();
   private IntConsumer resetListener = _ -> {};
 
-  OffsetService(Gateway gateway, SessionRegistry sessions, MessageReader reader) {
+  OffsetService(
+      Gateway gateway,
+      SessionRegistry sessions,
+      MessageReader reader,
+      BroadcastStarts broadcastStarts) {
+    this.broadcastStarts = broadcastStarts;
     this.gateway = gateway;
     this.sessions = sessions;
     this.reader = reader;
@@ -69,12 +78,7 @@ final class OffsetService {
             readOffset(
                 request,
                 queue -> gateway.readOffsets(queue).thenApply(QueueDescription::startOffset)));
-    dispatcher.registerHandler(
-        RequestCode.GET_MAX_OFFSET,
-        request ->
-            readOffset(
-                request,
-                queue -> gateway.readOffsets(queue).thenApply(QueueDescription::endOffset)));
+    dispatcher.registerHandler(RequestCode.GET_MAX_OFFSET, this::handleEndQuery);
     dispatcher.registerHandler(RequestCode.SEARCH_OFFSET_BY_TIMESTAMP, this::handleSearch);
     dispatcher.registerHandler(
         RequestCode.GET_EARLIEST_MSG_STORETIME,
@@ -120,6 +124,10 @@ final class OffsetService {
 
   CompletableFuture<?> flushCommits(String group) {
     return committer.flushCommits(group);
+  }
+
+  CompletableFuture<?> flushAllCommits() {
+    return committer.flushAllCommits();
   }
 
   /** Commits what a pull implies. {@code commitOffset} is negative if the pull carries none. */
@@ -238,19 +246,35 @@ final class OffsetService {
     }
     // Pull consumers and tools seek. A push consumer's lower offset is only outdated.
     ConsumerData consumer = session.findConsumer(group);
-    boolean allowsRewind =
-        consumer == null ? !request.getHeader().isOneWay() : !consumer.isPushConsumer();
+    boolean allowsRewind = consumer == null || !consumer.isPushConsumer();
+    // Tools wait for the response. Only their commits may override a reset.
+    long holderId =
+        session.getHolderId() == CommitOffsetsRequest.NO_HOLDER && request.getHeader().isOneWay()
+            ? UNIDENTIFIED_CONSUMER
+            : session.getHolderId();
     return gateway.applyToQueue(
         request,
         queue -> {
           if (!(clientOffsets.findState(session, group, queue.getQueueId()) instanceof Reset)) {
-            committer.addCommit(group, queue, session.getHolderId(), offset, allowsRewind);
+            committer.addCommit(group, queue, holderId, offset, allowsRewind);
           }
           return request.getHeader().isOneWay()
               ? CompletableFuture.completedFuture(RemotingResponse.EMPTY)
               : committer.flushCommits(group).thenApply(_ -> RemotingResponse.EMPTY);
         },
         RemotingResponse.EMPTY);
+  }
+
+  private CompletableFuture<RemotingResponse> handleEndQuery(RemotingRequest request) {
+    ClientSession session = sessions.getSession(request);
+    return gateway
+        .applyToQueue(
+            request, queue -> gateway.readOffsets(queue).thenApply(QueueDescription::endOffset), 0L)
+        .thenApply(
+            offset -> {
+              broadcastStarts.recordEndQuery(session, request, offset);
+              return createResponse(offset);
+            });
   }
 
   /** The upper boundary is the last message up to the time, and the lower one the first from it. */

@@ -8,12 +8,12 @@ import io.pomelo.rocketmq.remoting.RemotingResponse;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import io.pomelo.rocketmq.session.ClientSession;
 import io.pomelo.rocketmq.session.ConsumerData;
-import io.pomelo.rocketmq.session.TopicFilter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +46,7 @@ final class Pull extends CompletableFuture<RemotingResponse> {
   private final long deadlineNanos;
   private long offset;
   private boolean hasAdvanced;
+  private boolean isAtReservedMessage;
 
   /** The next pull that waits in the same {@link QueueTail}. */
   @Nullable Pull nextWaiting;
@@ -116,7 +117,7 @@ final class Pull extends CompletableFuture<RemotingResponse> {
   }
 
   /** Returns the current filter. A subscription can change while its pull waits. */
-  TopicFilter getFilter() {
+  PullFilter getFilter() {
     return filterSource.getFilter(this);
   }
 
@@ -130,6 +131,19 @@ final class Pull extends CompletableFuture<RemotingResponse> {
 
   long getOffset() {
     return offset;
+  }
+
+  /** Starts at the queue's oldest message instead of the requested offset. */
+  void rewindToStart() {
+    offset = 0;
+  }
+
+  /**
+   * Returns whether the pull has stopped before a {@linkplain PullFilter#reserved reserved}
+   * message.
+   */
+  boolean isAtReservedMessage() {
+    return isAtReservedMessage;
   }
 
   int getMaxCount() {
@@ -154,23 +168,30 @@ final class Pull extends CompletableFuture<RemotingResponse> {
 
   /**
    * Returns what matches and fits of {@code candidates}: all messages from the offset up to {@code
-   * endOffset}.
+   * endOffset}. It examines at least one, and then stops once {@code mustYield} is true. Any thread
+   * may call this while nothing else uses the pull.
    */
-  List<byte[]> takeMessages(List<EncodedMessage> candidates, long endOffset) {
-    TopicFilter filter = candidates.isEmpty() ? TopicFilter.ALL : getFilter();
+  List<byte[]> takeMessages(
+      PullFilter filter,
+      List<EncodedMessage> candidates,
+      long endOffset,
+      BooleanSupplier mustYield) {
     List<byte[]> messages = new ArrayList<>();
     int byteCount = 0;
     hasAdvanced |= endOffset > offset;
     for (int i = 0; i < candidates.size(); i++) {
       EncodedMessage message = candidates.get(i);
       int size = message.getBytes().length;
-      if (i == MAX_EXAMINED_COUNT
+      isAtReservedMessage = filter.reserved().matches(message);
+      if (isAtReservedMessage
+          || i == MAX_EXAMINED_COUNT
           || messages.size() == maxCount
-          || (byteCount > 0 && byteCount + size > maxBytes)) {
+          || (byteCount > 0 && byteCount + size > maxBytes)
+          || (i > 0 && mustYield.getAsBoolean())) {
         offset = message.getOffset();
         return messages;
       }
-      if (filter.matches(message)) {
+      if (filter.delivered().matches(message)) {
         messages.add(message.getBytes());
         byteCount += size;
       }

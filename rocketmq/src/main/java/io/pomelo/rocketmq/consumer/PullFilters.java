@@ -4,10 +4,14 @@ import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import io.pomelo.rocketmq.session.ConsumerData;
+import io.pomelo.rocketmq.session.FilterExpression;
+import io.pomelo.rocketmq.session.SessionRegistry;
 import io.pomelo.rocketmq.session.SubscriptionData;
 import io.pomelo.rocketmq.session.TopicFilter;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the filter of a pull, and keeps recently compiled ones. */
 final class PullFilters {
@@ -18,57 +22,108 @@ final class PullFilters {
   /** Supplies the filter of a pull. */
   @FunctionalInterface
   interface Source {
-    TopicFilter getFilter(Pull pull);
+    PullFilter getFilter(Pull pull);
   }
 
-  private record Expression(String type, String text) {}
-
-  private final Map<Expression, TopicFilter> filters = new HashMap<>();
+  private final SessionRegistry sessions;
+  private final Map<FilterExpression, TopicFilter> filters = new HashMap<>();
   private final Source declaredTags = pull -> findDeclaredFilter(pull, true);
   private final Source declaredCondition = pull -> findDeclaredFilter(pull, false);
   private long cachedCharacterCount;
 
+  PullFilters(SessionRegistry sessions) {
+    this.sessions = sessions;
+  }
+
   /**
    * A pull consumer sends its expression with each pull, and a push consumer only in heartbeats.
    */
-  Source selectSource(RemotingRequest request) {
-    String type = request.getString("expressionType", "");
-    if ((request.getInt("sysFlag", 0) & SUBSCRIPTION_FLAG) != 0) {
-      TopicFilter filter = compileFilter(type, request.getString("subscription", ""));
-      return _ -> filter;
-    }
-    return TopicFilter.isTagType(type) ? declaredTags : declaredCondition;
+  static boolean hasExpression(RemotingRequest request) {
+    return (request.getInt("sysFlag", 0) & SUBSCRIPTION_FLAG) != 0;
   }
 
-  private TopicFilter findDeclaredFilter(Pull pull, boolean isTagType) {
+  Source selectSource(RemotingRequest request) {
+    FilterExpression expression =
+        new FilterExpression(
+            request.getString("expressionType", ""), request.getString("subscription", ""));
+    if (hasExpression(request)) {
+      TopicFilter filter = compileFilter(expression);
+      long conditionLength = getConditionLength(expression);
+      return pull -> addReservations(pull, filter, conditionLength);
+    }
+    return expression.isTagType() ? declaredTags : declaredCondition;
+  }
+
+  private PullFilter findDeclaredFilter(Pull pull, boolean isTagType) {
     long version = pull.getSubscriptionVersion();
-    String topic = pull.getQueue().topic().name();
-    ConsumerData consumer = pull.getSession().findConsumer(pull.getGroup());
-    SubscriptionData subscription =
-        consumer == null ? null : consumer.subscriptionTable().get(topic);
+    SubscriptionData subscription = findSubscription(pull);
     if (subscription != null && subscription.subVersion() >= version) {
-      return compileFilter(subscription.expressionType(), subscription.subString());
+      FilterExpression expression = subscription.toExpression();
+      return addReservations(pull, compileFilter(expression), getConditionLength(expression));
     }
     // The client compares tags itself, so it need not wait up to 30 s for its next heartbeat.
     if (isTagType) {
-      return TopicFilter.ALL;
+      return addReservations(pull, TopicFilter.ALL, 0);
     }
     throw new RemotingException(
         ResponseCode.SUBSCRIPTION_NOT_LATEST,
         "no heartbeat has declared version %d of the filter of topic '%s'"
-            .formatted(version, topic));
+            .formatted(version, pull.getQueue().topic().name()));
   }
 
-  private TopicFilter compileFilter(String type, String text) {
+  private static @Nullable SubscriptionData findSubscription(Pull pull) {
+    ConsumerData consumer = pull.getSession().findConsumer(pull.getGroup());
+    return consumer == null
+        ? null
+        : consumer.subscriptionTable().get(pull.getQueue().topic().name());
+  }
+
+  private PullFilter addReservations(Pull pull, TopicFilter delivered, long conditionLength) {
+    SubscriptionData own = findSubscription(pull);
+    List<FilterExpression> others =
+        own != null && pull.getSession().getConsumer(pull.getGroup()).isClustering()
+            ? sessions
+                .getSubscriptions(pull.getGroup())
+                .listOtherExpressions(own.topic(), own.toExpression())
+            : List.of();
+    if (own == null || others.isEmpty()) {
+      return new PullFilter(delivered, PullFilter.NO_MESSAGES, conditionLength);
+    }
+    TopicFilter ownFilter = compileFilter(own.toExpression());
+    List<TopicFilter> otherFilters = others.stream().map(this::compileOtherFilter).toList();
+    return new PullFilter(
+        delivered,
+        message ->
+            !ownFilter.matches(message)
+                && otherFilters.stream().anyMatch(other -> other.matches(message)),
+        conditionLength
+            + getConditionLength(own.toExpression())
+            + others.stream().mapToLong(PullFilters::getConditionLength).sum());
+  }
+
+  /** An invalid filter fails only the pulls of its own member. */
+  private TopicFilter compileOtherFilter(FilterExpression expression) {
+    try {
+      return compileFilter(expression);
+    } catch (RemotingException invalid) {
+      return PullFilter.NO_MESSAGES;
+    }
+  }
+
+  private static long getConditionLength(FilterExpression expression) {
+    return expression.isTagType() ? 0 : expression.text().length();
+  }
+
+  private TopicFilter compileFilter(FilterExpression expression) {
     if (cachedCharacterCount > MAX_CACHED_CHARACTERS) {
       filters.clear();
       cachedCharacterCount = 0;
     }
     return filters.computeIfAbsent(
-        new Expression(type, text),
+        expression,
         _ -> {
-          cachedCharacterCount += text.length() + CHARACTERS_PER_ENTRY;
-          return TopicFilter.parse(type, text);
+          cachedCharacterCount += expression.text().length() + CHARACTERS_PER_ENTRY;
+          return TopicFilter.parse(expression);
         });
   }
 }

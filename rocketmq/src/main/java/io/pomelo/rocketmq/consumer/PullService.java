@@ -10,6 +10,7 @@ import io.pomelo.rocketmq.cluster.LocalQueue;
 import io.pomelo.rocketmq.cluster.LocatedMessage;
 import io.pomelo.rocketmq.cluster.MessageReader;
 import io.pomelo.rocketmq.cluster.MessageReader.FetchedRange;
+import io.pomelo.rocketmq.message.EncodedMessage;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
 import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves pulls from the {@link PullCache}, or else from the local replica after the leader has
@@ -33,6 +35,15 @@ import java.util.concurrent.CompletableFuture;
 final class PullService {
   private static final int COMMIT_OFFSET_FLAG = 1;
   private static final int MAX_CONCURRENT_READS = 64;
+
+  /** Each of these reads holds its messages until the {@link FilterEvaluator} has examined them. */
+  private static final int MAX_CONCURRENT_CONDITION_READS = 8;
+
+  /**
+   * The interval at which a client asks again for a message that is reserved for another member.
+   */
+  private static final Duration RESERVATION_DELAY = Duration.ofSeconds(1);
+
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
   /** The share of the cache's size that allows for one more unanswered pull. */
@@ -45,8 +56,12 @@ final class PullService {
   private final PullBalancer balancer;
   private final long maxPullCount;
   private final PullCache cache;
-  private final PullFilters filters = new PullFilters();
+  private final PullFilters filters;
+  private final FilterEvaluator evaluator;
+  private final BroadcastStarts broadcastStarts;
   private final ConcurrencyLimit uncachedReads = new ConcurrencyLimit(MAX_CONCURRENT_READS);
+  private final ConcurrencyLimit conditionReads =
+      new ConcurrencyLimit(MAX_CONCURRENT_CONDITION_READS);
   private int pullCount;
 
   PullService(
@@ -54,13 +69,17 @@ final class PullService {
       SessionRegistry sessions,
       MessageReader reader,
       OffsetService offsets,
+      BroadcastStarts broadcastStarts,
       PullBalancer balancer,
       long cacheBytes) {
+    this.broadcastStarts = broadcastStarts;
     this.gateway = gateway;
     this.sessions = sessions;
     this.reader = reader;
     this.offsets = offsets;
     this.balancer = balancer;
+    filters = new PullFilters(sessions);
+    evaluator = new FilterEvaluator(gateway.getRuntime());
     maxPullCount = cacheBytes / CACHE_BYTES_PER_PULL;
     cache = new PullCache(gateway, cacheBytes, this::servePull, this::retryPull);
   }
@@ -114,7 +133,12 @@ final class PullService {
             || (pull.isFromPushConsumer() && commitOffset > 0);
     offsets.recordPull(pull, hasCommit ? commitOffset : -1);
     pullCount++;
-    servePull(pull);
+    CompletableFuture<Void> correction = broadcastStarts.correctFirstPull(request, pull);
+    if (correction == null) {
+      servePull(pull);
+    } else {
+      var _ = correction.thenRun(() -> servePull(pull));
+    }
     return pull;
   }
 
@@ -124,16 +148,13 @@ final class PullService {
       if (tryServeWithoutReading(pull)) {
         return;
       }
-      QueueTail tail = cache.findTail(pull.getQueue().getQueueId());
-      // A pull that does not wait asks the leader before it reports that there is nothing new.
-      if (tail != null
-          && tail.coversOffset(pull.getOffset())
-          && (pull.isLongPoll() || pull.getOffset() < tail.getEndOffset())) {
-        readTail(pull, tail);
-      } else {
+      QueueTail tail = findCoveringTail(pull);
+      if (tail == null || !tryReadTail(pull, tail)) {
+        ConcurrencyLimit reads =
+            pull.getFilter().conditionLength() > 0 ? conditionReads : uncachedReads;
         var _ =
-            uncachedReads
-                .submitOperation(() -> readUncached(pull))
+            reads
+                .submitOperation(pull.getSession(), () -> readInTurn(pull))
                 .whenComplete(
                     (_, failure) -> {
                       if (failure != null) {
@@ -144,6 +165,16 @@ final class PullService {
     } catch (RuntimeException e) {
       handleFailure(pull, e);
     }
+  }
+
+  private @Nullable QueueTail findCoveringTail(Pull pull) {
+    QueueTail tail = cache.findTail(pull.getQueue().getQueueId());
+    // A pull that does not wait asks the leader before it reports that there is nothing new.
+    return tail != null
+            && tail.coversOffset(pull.getOffset())
+            && (pull.isLongPoll() || pull.getOffset() < tail.getEndOffset())
+        ? tail
+        : null;
   }
 
   /** Handles a closed or congested connection and a reset, and returns false if there is none. */
@@ -163,19 +194,35 @@ final class PullService {
     return resetOffset.isPresent();
   }
 
-  private void readTail(Pull pull, QueueTail tail) {
-    List<byte[]> messages =
-        pull.takeMessages(tail.getMessagesFrom(pull.getOffset()), tail.getEndOffset());
+  /** Returns false, and does nothing, if the filter is too costly for the event loop. */
+  private boolean tryReadTail(Pull pull, QueueTail tail) {
+    List<EncodedMessage> candidates = tail.getMessagesFrom(pull.getOffset());
+    PullFilter filter = candidates.isEmpty() ? PullFilter.ALL : pull.getFilter();
+    if (!filter.isCheapFor(candidates)) {
+      return false;
+    }
+    List<byte[]> messages = pull.takeMessages(filter, candidates, tail.getEndOffset(), () -> false);
     if (!messages.isEmpty() || pull.getOffset() < tail.getEndOffset() || hasExpired(pull)) {
       sendMessages(pull, messages, tail.getMinOffset(), tail.getEndOffset());
     } else {
       tail.addWaitingPull(pull);
     }
+    return true;
   }
 
-  private CompletableFuture<Void> readUncached(Pull pull) {
+  private CompletableFuture<Void> readInTurn(Pull pull) {
     if (tryServeWithoutReading(pull)) {
       return CompletableFuture.allOf();
+    }
+    QueueTail tail = findCoveringTail(pull);
+    if (tail != null) {
+      return tryReadTail(pull, tail)
+          ? CompletableFuture.allOf()
+          : evaluator
+              .takeMessages(pull, tail.getMessagesFrom(pull.getOffset()), tail.getEndOffset())
+              .thenAccept(
+                  messages ->
+                      sendMessages(pull, messages, tail.getMinOffset(), tail.getEndOffset()));
     }
     return gateway
         .readOffsets(pull.getQueue(), pull.getGroup())
@@ -186,11 +233,13 @@ final class PullService {
     long offset = pull.getOffset();
     if (offset < queue.endOffset()) {
       int count =
-          pull.getFilter().equals(TopicFilter.ALL) ? pull.getMaxCount() : Pull.MAX_EXAMINED_COUNT;
+          pull.getFilter().delivered().equals(TopicFilter.ALL)
+              ? pull.getMaxCount()
+              : Pull.MAX_EXAMINED_COUNT;
       long endOffset = Math.min(queue.endOffset(), Math.max(offset, queue.startOffset()) + count);
       return reader
           .fetchRange(pull.getQueue(), offset, endOffset, pull.getMaxBytes())
-          .thenAccept(range -> finishFetch(pull, range, queue));
+          .thenCompose(range -> finishFetch(pull, range, queue));
     }
     if (offset > queue.endOffset()) {
       // The offset may belong to an earlier queue with this number. The group's own skips nothing.
@@ -209,10 +258,11 @@ final class PullService {
     return CompletableFuture.allOf();
   }
 
-  private void finishFetch(Pull pull, FetchedRange range, QueueDescription queue) {
+  private CompletableFuture<Void> finishFetch(
+      Pull pull, FetchedRange range, QueueDescription queue) {
     if (pull.getSession().getConnection().isSaturated()) {
       servePull(pull);
-      return;
+      return CompletableFuture.allOf();
     }
     if (range.endOffset() == pull.getOffset()) {
       throw new RequestException(
@@ -220,10 +270,15 @@ final class PullService {
           "the node has not yet applied offset " + pull.getOffset(),
           false);
     }
-    List<byte[]> messages =
-        pull.takeMessages(
+    return evaluator
+        .takeMessages(
+            pull,
             range.messages().stream().map(LocatedMessage::encodeMessage).toList(),
-            range.endOffset());
+            range.endOffset())
+        .thenAccept(messages -> sendFetchedMessages(pull, messages, queue));
+  }
+
+  private void sendFetchedMessages(Pull pull, List<byte[]> messages, QueueDescription queue) {
     // A busy queue has grown again by the time of the next pull, which would thus never find its
     // end.
     if (pull.isLongPoll() && pull.getOffset() == queue.endOffset()) {
@@ -237,7 +292,13 @@ final class PullService {
         pull.isFromPushConsumer()
             ? balancer.selectBrokerId(pull.getQueue(), messages.size())
             : PullBalancer.MASTER_ID;
-    answerPull(pull, pull.createMessageResponse(messages, minOffset, maxOffset, brokerId));
+    RemotingResponse response =
+        pull.createMessageResponse(messages, minOffset, maxOffset, brokerId);
+    if (messages.isEmpty() && pull.isAtReservedMessage()) {
+      gateway.getRuntime().schedule(RESERVATION_DELAY, () -> answerPull(pull, response));
+    } else {
+      answerPull(pull, response);
+    }
   }
 
   private void answerPull(Pull pull, RemotingResponse response) {

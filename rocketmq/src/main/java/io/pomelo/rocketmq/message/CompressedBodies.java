@@ -22,9 +22,13 @@ public final class CompressedBodies {
 
   private CompressedBodies() {}
 
+  public static boolean isCompressed(int systemFlags) {
+    return (systemFlags & COMPRESSED_FLAG) != 0;
+  }
+
   /** Returns the original body of a message with {@code systemFlags}, or throws MESSAGE_ILLEGAL. */
   public static byte[] restoreBody(byte[] body, int systemFlags) {
-    if ((systemFlags & COMPRESSED_FLAG) == 0) {
+    if (!isCompressed(systemFlags)) {
       return body;
     }
     byte[] restored;

@@ -79,6 +79,10 @@ public final class EncodedMessage {
     return bytes;
   }
 
+  public int getPropertiesLength() {
+    return propertiesLength;
+  }
+
   public Map<String, String> decodeProperties() {
     return MessageProperties.parseProperties(
         new String(bytes, bytes.length - propertiesLength, propertiesLength, UTF_8));

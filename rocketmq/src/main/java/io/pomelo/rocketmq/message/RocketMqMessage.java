@@ -7,15 +7,17 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.pomelo.client.Message;
 import io.pomelo.client.cluster.MessageId;
+import io.pomelo.client.consumer.MessageOrigin;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import java.time.Instant;
-import java.util.ArrayList;
+import java.util.AbstractList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** A message as RocketMQ models it, in which the tag and the order key are properties. */
 public final class RocketMqMessage {
@@ -51,6 +53,11 @@ public final class RocketMqMessage {
         properties.putIfAbsent(MessageProperties.KEYS, key);
       }
     }
+    // A redelivered dead letter of a native tool shows its original topic too.
+    String originTopic = properties.get(MessageOrigin.TOPIC);
+    if (originTopic != null) {
+      properties.putIfAbsent(MessageProperties.RETRY_TOPIC, originTopic);
+    }
     properties.computeIfAbsent(MessageProperties.UNIQUE_KEY, _ -> messageId.toString());
     if (envelope == null) {
       envelope =
@@ -60,7 +67,8 @@ public final class RocketMqMessage {
   }
 
   /**
-   * Returns the messages in the body of a batch.
+   * Returns a view of the messages in the body of a batch. It decodes an element at each access,
+   * because all of them together can take 30 times the memory of the body.
    *
    * <pre>
    * item: i32 size | i32 0 | i32 0 | i32 flag | i32 + body | i16 + properties
@@ -68,25 +76,41 @@ public final class RocketMqMessage {
    */
   public List<RocketMqMessage> splitBatch() {
     ByteBuf source = Unpooled.wrappedBuffer(body);
-    List<RocketMqMessage> messages = new ArrayList<>();
+    IntStream.Builder itemIndexes = IntStream.builder();
+    int itemCount = 0;
     try {
       do {
-        Limits.checkLimit("batch size", messages.size() + 1L, MAX_BATCH_MESSAGES, "messages");
-        int flag = source.skipBytes(BATCH_ITEM_PREFIX_SIZE).readInt();
-        byte[] itemBody = ByteBufUtil.getBytes(source.readSlice(source.readInt()));
-        String itemProperties = source.readSlice(source.readShort()).toString(UTF_8);
-        messages.add(
-            new RocketMqMessage(
-                new Envelope(envelope.bornAtMs(), envelope.bornHost(), flag, 0),
-                MessageProperties.parseProperties(itemProperties),
-                itemBody));
+        Limits.checkLimit("batch size", itemCount + 1L, MAX_BATCH_MESSAGES, "messages");
+        itemIndexes.add(source.skipBytes(BATCH_ITEM_PREFIX_SIZE).readerIndex());
+        source.skipBytes(Integer.BYTES).skipBytes(source.readInt()).skipBytes(source.readShort());
+        itemCount++;
       } while (source.isReadable());
     } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
       throw new RemotingException(
           ResponseCode.MESSAGE_ILLEGAL,
-          "message " + messages.size() + " of the batch is truncated or has a negative length");
+          "message " + itemCount + " of the batch is truncated or has a negative length");
     }
-    return messages;
+    int[] flagIndexes = itemIndexes.build().toArray();
+    return new AbstractList<>() {
+      @Override
+      public RocketMqMessage get(int index) {
+        return decodeBatchItem(source.readerIndex(flagIndexes[index]));
+      }
+
+      @Override
+      public int size() {
+        return flagIndexes.length;
+      }
+    };
+  }
+
+  private RocketMqMessage decodeBatchItem(ByteBuf source) {
+    int flag = source.readInt();
+    byte[] itemBody = ByteBufUtil.getBytes(source.readSlice(source.readInt()));
+    return new RocketMqMessage(
+        new Envelope(envelope.bornAtMs(), envelope.bornHost(), flag, 0),
+        MessageProperties.parseProperties(source.readSlice(source.readShort()).toString(UTF_8)),
+        itemBody);
   }
 
   public Envelope getEnvelope() {

@@ -31,8 +31,10 @@ final class RetryService {
   private final Gateway gateway;
   private final MessageReader reader;
   private final Producer producer;
+  private final SendScheduler scheduler;
 
-  RetryService(Gateway gateway, MessageReader reader, Producer producer) {
+  RetryService(Gateway gateway, MessageReader reader, Producer producer, SendScheduler scheduler) {
+    this.scheduler = scheduler;
     this.gateway = gateway;
     this.reader = reader;
     this.producer = producer;
@@ -46,11 +48,14 @@ final class RetryService {
         .thenApply(original -> original.checkReadableBy(request.getPrincipal()))
         .thenCompose(
             original ->
-                storeCopy(
-                    request.getGroup(),
-                    original.message().createRetryCopy(original.location().topic()),
-                    delayLevel,
-                    maxReconsumeCount))
+                scheduler.storeWithinBudget(
+                    SendRequest.estimateHeapBytes(original.message().getBody().length, 1),
+                    () ->
+                        storeCopy(
+                            request.getGroup(),
+                            original.message().createRetryCopy(original.location().topic()),
+                            delayLevel,
+                            maxReconsumeCount)))
         .thenApply(_ -> RemotingResponse.EMPTY);
   }
 

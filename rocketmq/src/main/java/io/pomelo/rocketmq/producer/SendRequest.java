@@ -14,20 +14,33 @@ import java.util.List;
  * A decoded send.
  *
  * @param queueNumber the queue that the client selected; negative for any queue
- * @param messages more than one only in a batch
+ * @param bodyBytes the size of the body after decompression, or of the whole batch
+ * @param messages more than one only in a batch, whose elements are decoded at each access
  */
 record SendRequest(
     String topic,
     String producerGroup,
     int queueNumber,
     int maxReconsumeCount,
+    int bodyBytes,
     List<RocketMqMessage> messages) {
+  /** The heap objects of one message, from its conversion to its part of the response. */
+  private static final int MESSAGE_OVERHEAD_BYTES = 512;
+
+  static long readBornTimeMs(RemotingRequest request) {
+    return request.getLong(isVerbose(request) ? "bornTimestamp" : "g", SendAge.NO_BORN_TIME);
+  }
+
+  /** Returns whether the decoded send can be much larger than its frame. */
+  static boolean expandsWhenDecoded(RemotingRequest request) {
+    return isBatch(request) || CompressedBodies.isCompressed(readSystemFlags(request));
+  }
+
   static SendRequest decode(RemotingRequest request) {
-    // Only the oldest of the three send requests spells out its field names.
-    boolean isVerbose = request.getCode() == RequestCode.SEND_MESSAGE;
+    boolean isVerbose = isVerbose(request);
     Envelope envelope =
         new Envelope(
-            request.getLong(isVerbose ? "bornTimestamp" : "g", 0),
+            readBornTimeMs(request),
             HostAddress.of(request.getConnection().getRemoteAddress()),
             request.getInt(isVerbose ? "flag" : "h", 0),
             request.getInt(isVerbose ? "reconsumeTimes" : "j", 0));
@@ -36,8 +49,7 @@ record SendRequest(
             envelope,
             MessageProperties.parseProperties(
                 request.getString(isVerbose ? "properties" : "i", "")),
-            CompressedBodies.restoreBody(
-                request.getBody(), request.getInt(isVerbose ? "sysFlag" : "f", 0)));
+            CompressedBodies.restoreBody(request.getBody(), readSystemFlags(request)));
     int maxReconsumeCount =
         Math.max(
             0,
@@ -52,17 +64,29 @@ record SendRequest(
         request.getGroup(),
         request.getInt(isVerbose ? "queueId" : "e", -1),
         maxReconsumeCount,
-        request.getBoolean(isVerbose ? "batch" : "m", false)
-            ? message.splitBatch()
-            : List.of(message));
+        message.getBody().length,
+        isBatch(request) ? message.splitBatch() : List.of(message));
   }
 
-  /** Returns the size of the bodies after decompression. */
-  int countStoredBytes() {
-    int byteCount = 0;
-    for (int i = 0; i < messages.size(); i++) {
-      byteCount += messages.get(i).getBody().length;
-    }
-    return byteCount;
+  long estimateHeapBytes() {
+    return estimateHeapBytes(bodyBytes, messages.size());
+  }
+
+  /** A body exists twice until it is acknowledged: in its message, and in the producer's batch. */
+  static long estimateHeapBytes(int bodyBytes, int messageCount) {
+    return 2L * bodyBytes + (long) MESSAGE_OVERHEAD_BYTES * messageCount;
+  }
+
+  /** Only the oldest of the three send requests spells out its field names. */
+  private static boolean isVerbose(RemotingRequest request) {
+    return request.getCode() == RequestCode.SEND_MESSAGE;
+  }
+
+  private static boolean isBatch(RemotingRequest request) {
+    return request.getBoolean(isVerbose(request) ? "batch" : "m", false);
+  }
+
+  private static int readSystemFlags(RemotingRequest request) {
+    return request.getInt(isVerbose(request) ? "sysFlag" : "f", 0);
   }
 }

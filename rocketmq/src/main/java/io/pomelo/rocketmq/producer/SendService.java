@@ -48,19 +48,23 @@ public final class SendService {
   private final Producer producer;
   private final TransactionRelay transactions;
   private final RetryService retries;
+  private final SendScheduler scheduler;
 
   public SendService(
       Gateway gateway,
       BrokerDirectory brokers,
       SessionRegistry sessions,
       MessageReader reader,
-      ProducerOptions options) {
+      ProducerOptions options,
+      PauseDetector pauses,
+      long decodedBytes) {
     this.gateway = gateway;
     this.brokers = brokers;
     this.sessions = sessions;
     producer = new BatchingProducer(gateway.getCluster(), options);
     transactions = new TransactionRelay(gateway, sessions, reader, options);
-    retries = new RetryService(gateway, reader, producer);
+    scheduler = new SendScheduler(gateway.getRuntime(), pauses, decodedBytes, this::storeSend);
+    retries = new RetryService(gateway, reader, producer, scheduler);
   }
 
   public void registerHandlers(RequestDispatcher dispatcher) {
@@ -69,26 +73,34 @@ public final class SendService {
             RequestCode.SEND_MESSAGE,
             RequestCode.SEND_MESSAGE_V2,
             RequestCode.SEND_BATCH_MESSAGE)) {
-      dispatcher.registerHandler(code, this::handleSend);
+      dispatcher.registerHandler(code, scheduler::submitSend);
     }
     dispatcher.registerHandler(RequestCode.RECALL_MESSAGE, this::handleRecall);
     dispatcher.registerHandler(RequestCode.END_TRANSACTION, transactions::handleDecision);
     dispatcher.registerHandler(RequestCode.CONSUMER_SEND_MSG_BACK, retries::handleSendBack);
   }
 
-  private CompletableFuture<RemotingResponse> handleSend(RemotingRequest request) {
-    SendRequest send = SendRequest.decode(request);
-    request.getConnection().chargeSend(send.messages().size(), send.countStoredBytes());
+  /** Returns whether a client that has sent a message is connected. */
+  public boolean hasSenders() {
+    return scheduler.hasSenders();
+  }
+
+  /** Gives later sends a certain outcome, which a closed connection would not. */
+  public void refuseFurtherSends() {
+    scheduler.refuseFurtherSends();
+  }
+
+  private CompletableFuture<RemotingResponse> storeSend(RemotingRequest request, SendRequest send) {
+    request.getConnection().chargeSend(send.messages().size(), send.bodyBytes());
     CompletableFuture<List<SendResult>> results;
     if (TopicNames.isRetryTopic(send.topic())) {
       results = retries.storeResentMessage(send).thenApply(List::of);
     } else {
-      for (RocketMqMessage message : send.messages()) {
-        if (message.isTransactional()) {
-          checkTransaction(send, message);
-          request.getPrincipal().checkPermission(Privilege.PRODUCER_GROUP, send.producerGroup());
-          sessions.addProducer(sessions.getSession(request), send.producerGroup());
-        }
+      RocketMqMessage first = send.messages().getFirst();
+      if (first.isTransactional()) {
+        checkTransaction(send, first);
+        request.getPrincipal().checkPermission(Privilege.PRODUCER_GROUP, send.producerGroup());
+        sessions.addProducer(request, send.producerGroup());
       }
       results = gateway.loadMetadataWithTopic(send.topic()).thenCompose(_ -> storeMessages(send));
     }
@@ -96,10 +108,7 @@ public final class SendService {
   }
 
   private static void checkTransaction(SendRequest send, RocketMqMessage message) {
-    if (send.messages().size() > 1) {
-      throw new RemotingException(
-          ResponseCode.MESSAGE_ILLEGAL, "a batch cannot contain a transactional message");
-    }
+
     String checkedGroup = message.getProperty(MessageProperties.PRODUCER_GROUP);
     if (!checkedGroup.equals(send.producerGroup())) {
       throw new RemotingException(
@@ -128,6 +137,10 @@ public final class SendService {
 
   /** A message with an order key is routed by that key, whatever queue the client selected. */
   private Message convertMessage(SendRequest send, RocketMqMessage message) {
+    if (send.messages().size() > 1 && message.isTransactional()) {
+      throw new RemotingException(
+          ResponseCode.MESSAGE_ILLEGAL, "a batch cannot contain a transactional message");
+    }
     Message.Builder builder =
         message.toBuilder(
             send.topic(),
@@ -173,7 +186,8 @@ public final class SendService {
               fields.put("queueId", Integer.toString(send.queueNumber()));
               fields.put("queueOffset", Long.toString(StoreLocation.NO_OFFSET));
               if (message.isTransactional()) {
-                fields.put("transactionId", result.getMessageId());
+                TransactionIds.addToSendResponse(
+                    fields, message, ((StoredMessage) result).id(), gateway.getGroupId());
               }
               result
                   .getTimerHandle()

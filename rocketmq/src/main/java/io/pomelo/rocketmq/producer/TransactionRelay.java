@@ -31,7 +31,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -84,14 +83,17 @@ final class TransactionRelay {
     return producer.prepareAsync(message).thenApply(Transaction::getSendResults);
   }
 
-  /**
-   * The transaction id names the broker group, which is not this node's if the key routed
-   * elsewhere.
-   */
   CompletableFuture<RemotingResponse> handleDecision(RemotingRequest request) {
-    String transactionId = request.getString("transactionId");
+    return gateway
+        .loadMetadata()
+        .thenCompose(
+            _ -> relayDecision(request, TransactionIds.readFromDecision(request, gateway)));
+  }
+
+  private CompletableFuture<RemotingResponse> relayDecision(
+      RemotingRequest request, MessageId transactionId) {
     long decision = request.getLong("commitOrRollback");
-    CompletableFuture<Boolean> answer = answersByTransactionId.get(transactionId);
+    CompletableFuture<Boolean> answer = answersByTransactionId.get(transactionId.toString());
     if (answer != null) {
       answer.complete(true);
     }
@@ -153,19 +155,35 @@ final class TransactionRelay {
   /** Runs on a virtual thread. The client's answer is a request of its own, which decides. */
   private TransactionState checkTransaction(OpenTransaction check)
       throws InterruptedException, ExecutionException {
-    long position = Objects.requireNonNull(MessageId.tryParse(check.transactionId())).position();
-    Optional<LocatedMessage> half = callOnEventLoop(() -> reader.findHalfMessage(position));
-    if (half.isPresent()) {
-      long remainingMs =
-          getImmunityMs(half.get().message())
-              - Math.max(0, gateway.getWallTimeMs() - check.preparedAtMs());
-      // A longer immunity is left to a later check.
-      if (remainingMs <= DEFAULT_IMMUNITY_MS) {
-        Thread.sleep(Math.max(0, remainingMs));
-        callOnEventLoop(() -> sendCheck(check, half.get()));
-      }
+    long remainingMs = callOnEventLoop(() -> checkUnlessImmune(check, false));
+    // A longer immunity is left to a later check.
+    if (remainingMs > 0 && remainingMs <= DEFAULT_IMMUNITY_MS) {
+      Thread.sleep(remainingMs);
+      callOnEventLoop(() -> checkUnlessImmune(check, true));
     }
     return TransactionState.UNKNOWN;
+  }
+
+  /**
+   * Returns the remaining immunity in milliseconds, or 0 once the check has ended. No wait retains
+   * the half message, since each group can have many checks of the largest body outstanding.
+   */
+  private CompletableFuture<Long> checkUnlessImmune(OpenTransaction check, boolean hasWaited) {
+    return reader
+        .findHalfMessage(
+            Objects.requireNonNull(MessageId.tryParse(check.transactionId())).position())
+        .thenCompose(
+            half -> {
+              if (half.isEmpty()) {
+                return CompletableFuture.completedFuture(0L);
+              }
+              long remainingMs =
+                  getImmunityMs(half.get().message())
+                      - Math.max(0, gateway.getWallTimeMs() - check.preparedAtMs());
+              return remainingMs > 0 && !hasWaited
+                  ? CompletableFuture.completedFuture(remainingMs)
+                  : sendCheck(check, half.get()).thenApply(_ -> 0L);
+            });
   }
 
   private <T> T callOnEventLoop(Supplier<CompletableFuture<T>> operation)
@@ -182,10 +200,13 @@ final class TransactionRelay {
         : DEFAULT_IMMUNITY_MS;
   }
 
-  /** Returns a future of whether a member has answered in time. */
+  /** Returns a future of whether a member that may send to the topic has answered in time. */
   private CompletableFuture<Boolean> sendCheck(OpenTransaction check, LocatedMessage half) {
     List<RemotingConnection> members =
         sessions.listProducers(check.producerGroup()).stream()
+            .filter(
+                member ->
+                    member.getPrincipal().isPermitted(Privilege.PRODUCE, half.location().topic()))
             .map(ClientSession::getConnection)
             .filter(RemotingConnection::isWritable)
             .toList();

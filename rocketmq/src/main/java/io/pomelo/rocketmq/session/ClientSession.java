@@ -3,13 +3,17 @@ package io.pomelo.rocketmq.session;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest;
+import io.pomelo.protocol.security.Principal;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
 import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.ResponseCode;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -17,17 +21,29 @@ import org.jspecify.annotations.Nullable;
 public final class ClientSession {
   private final RemotingConnection connection;
   private final Map<String, ConsumerData> consumersByGroup = new HashMap<>();
+  private final Map<String, PomeloException> denialsByGroup = new HashMap<>();
   private final Set<String> producerGroups = new HashSet<>();
   private String clientId = "";
   private long holderId = CommitOffsetsRequest.NO_HOLDER;
   private int version;
+  private Principal principal;
 
-  ClientSession(RemotingConnection connection) {
+  ClientSession(RemotingConnection connection, Principal principal) {
+    this.principal = principal;
     this.connection = connection;
   }
 
   public RemotingConnection getConnection() {
     return connection;
+  }
+
+  /** Returns the signer of the latest request that used this session. */
+  public Principal getPrincipal() {
+    return principal;
+  }
+
+  void setPrincipal(Principal principal) {
+    this.principal = principal;
   }
 
   public String getClientId() {
@@ -57,8 +73,22 @@ public final class ClientSession {
     return consumersByGroup.get(group);
   }
 
+  /** Returns the client's consumer in a group of which it is a member. */
+  public ConsumerData getConsumer(String group) {
+    return Objects.requireNonNull(findConsumer(group));
+  }
+
+  public Collection<ConsumerData> getConsumers() {
+    return consumersByGroup.values();
+  }
+
   Map<String, ConsumerData> getConsumersByGroup() {
     return consumersByGroup;
+  }
+
+  /** Returns why the last heartbeat's other consumers were not registered. */
+  Map<String, PomeloException> getDenialsByGroup() {
+    return denialsByGroup;
   }
 
   Set<String> getProducerGroups() {

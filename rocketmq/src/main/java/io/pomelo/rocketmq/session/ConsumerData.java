@@ -3,6 +3,7 @@ package io.pomelo.rocketmq.session;
 import io.pomelo.protocol.Limits;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /** One consumer in a heartbeat, with the field names of RocketMQ's JSON bodies. */
@@ -42,7 +43,13 @@ public record ConsumerData(
     return consumeType.equals("CONSUME_PASSIVELY");
   }
 
-  boolean isClustering() {
+  /** Returns the filter of each subscribed topic. */
+  Map<String, FilterExpression> collectExpressions() {
+    return subscriptionTable.values().stream()
+        .collect(Collectors.toMap(SubscriptionData::topic, SubscriptionData::toExpression));
+  }
+
+  public boolean isClustering() {
     return messageModel.equalsIgnoreCase("CLUSTERING");
   }
 }

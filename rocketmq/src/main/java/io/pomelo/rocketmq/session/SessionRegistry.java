@@ -2,7 +2,9 @@ package io.pomelo.rocketmq.session;
 
 import io.pomelo.client.inspection.LeaderRequests;
 import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.metadata.TopicNames;
+import io.pomelo.protocol.security.Principal;
 import io.pomelo.protocol.security.Privilege;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
@@ -22,6 +24,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -29,6 +33,7 @@ import tools.jackson.databind.JsonNode;
  * consumer sends its heartbeats to every node in its routes, so all of them learn the same members.
  */
 public final class SessionRegistry {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SessionRegistry.class);
   private static final int NOTIFY_CONSUMER_IDS_CHANGED = 40;
 
   /**
@@ -45,6 +50,7 @@ public final class SessionRegistry {
   private final Map<RemotingConnection, ClientSession> sessions = new HashMap<>();
   private final Map<String, Set<ClientSession>> consumersByGroup = new HashMap<>();
   private final Map<String, Set<ClientSession>> producersByGroup = new HashMap<>();
+  private final Map<String, GroupSubscriptions> cachedSubscriptionsByGroup = new HashMap<>();
   private final Set<String> groupsToNotify = new HashSet<>();
   private Consumer<String> producerListener = _ -> {};
 
@@ -71,11 +77,36 @@ public final class SessionRegistry {
   public ClientSession getSession(RemotingRequest request) {
     RemotingConnection connection = request.getConnection();
     ClientSession session = sessions.get(connection);
-    return session != null ? session : addSession(connection);
+    if (session == null) {
+      return addSession(connection, request.getPrincipal());
+    }
+    session.setPrincipal(request.getPrincipal());
+    return session;
+  }
+
+  public boolean hasSessions() {
+    return !sessions.isEmpty();
   }
 
   public List<ClientSession> listConsumers(String group) {
     return List.copyOf(consumersByGroup.getOrDefault(group, Set.of()));
+  }
+
+  /** Returns the subscriptions of a group that has a member. */
+  public GroupSubscriptions getSubscriptions(String group) {
+    return cachedSubscriptionsByGroup.computeIfAbsent(group, this::collectSubscriptions);
+  }
+
+  private GroupSubscriptions collectSubscriptions(String group) {
+    GroupSubscriptions subscriptions =
+        new GroupSubscriptions(
+            listConsumers(group).stream().map(member -> member.getConsumer(group)));
+    if (subscriptions.hasVariants()) {
+      LOGGER.warn(
+          "The members of RocketMQ consumer group '{}' differ in their topics or filters; some queues may wait until they agree",
+          group);
+    }
+    return subscriptions;
   }
 
   public List<ClientSession> listProducers(String group) {
@@ -83,7 +114,13 @@ public final class SessionRegistry {
   }
 
   /** Adds a member of a producer group, which may send long before its first heartbeat. */
-  public void addProducer(ClientSession session, String group) {
+  public void addProducer(RemotingRequest request, String group) {
+    if (request.getConnection().isOpen()) {
+      addProducer(getSession(request), group);
+    }
+  }
+
+  private void addProducer(ClientSession session, String group) {
     if (session.getProducerGroups().contains(group)) {
       return;
     }
@@ -120,8 +157,8 @@ public final class SessionRegistry {
     }
   }
 
-  private ClientSession addSession(RemotingConnection connection) {
-    ClientSession session = new ClientSession(connection);
+  private ClientSession addSession(RemotingConnection connection, Principal principal) {
+    ClientSession session = new ClientSession(connection, principal);
     sessions.put(connection, session);
     connection.addCloseListener(
         () -> {
@@ -138,9 +175,6 @@ public final class SessionRegistry {
     body.path("consumerDataSet")
         .valueStream()
         .map(ConsumerData::fromJson)
-        .filter(
-            consumer ->
-                request.getPrincipal().isPermitted(Privilege.CONSUMER_GROUP, consumer.groupName()))
         .forEach(consumer -> consumers.put(consumer.groupName(), consumer));
     Limits.checkLimit(
         "the connection's consumer group count",
@@ -157,6 +191,8 @@ public final class SessionRegistry {
 
     ClientSession session = getSession(request);
     session.identifyClient(body.path("clientID").asString(""), request.getHeader().version());
+    session.getDenialsByGroup().clear();
+    consumers.values().removeIf(consumer -> !authorizeConsumer(session, consumer));
     retainGroups(session, producerGroups, consumers.keySet());
     consumers.values().forEach(consumer -> addConsumer(session, consumer));
     producerGroups.forEach(group -> addProducer(session, group));
@@ -165,6 +201,22 @@ public final class SessionRegistry {
             List.copyOf(consumers.keySet()),
             group -> gateway.createMissingTopic(TopicNames.getRetryTopic(group), 1))
         .handle((_, _) -> RemotingResponse.EMPTY);
+  }
+
+  /**
+   * A member is assigned its share of every topic's queues, so it must be permitted to read all.
+   */
+  private static boolean authorizeConsumer(ClientSession session, ConsumerData consumer) {
+    try {
+      session.getPrincipal().checkPermission(Privilege.CONSUMER_GROUP, consumer.groupName());
+      for (String topic : consumer.subscriptionTable().keySet()) {
+        session.getPrincipal().checkPermission(Privilege.CONSUME, topic);
+      }
+      return true;
+    } catch (PomeloException denial) {
+      session.getDenialsByGroup().put(consumer.groupName(), denial);
+      return false;
+    }
   }
 
   private RemotingResponse handleUnregistration(RemotingRequest request) {
@@ -179,21 +231,31 @@ public final class SessionRegistry {
    */
   private RemotingResponse listMemberIds(RemotingRequest request) {
     String group = request.getGroup();
-    if (getSession(request).findConsumer(group) == null) {
+    ClientSession session = getSession(request);
+    PomeloException denial = session.getDenialsByGroup().get(group);
+    if (denial != null) {
+      throw denial;
+    }
+    if (session.findConsumer(group) == null) {
       throw new RemotingException(
           ResponseCode.CONSUMER_NOT_ONLINE,
           "this connection has sent no heartbeat for consumer group '" + group + "'");
     }
+    GroupSubscriptions subscriptions = getSubscriptions(group);
     return RemotingResponse.ofJson(
         Map.of(
             "consumerIdList",
-            listConsumers(group).stream().map(ClientSession::getClientId).distinct().toList()));
+            listConsumers(group).stream()
+                .filter(member -> !subscriptions.isSuperseded(member.getConsumer(group)))
+                .map(ClientSession::getClientId)
+                .distinct()
+                .toList()));
   }
 
   private static RemotingResponse checkFilter(RemotingRequest request) {
     SubscriptionData subscription =
         SubscriptionData.fromJson(request.parseBody().path("subscriptionData"));
-    TopicFilter.parse(subscription.expressionType(), subscription.subString());
+    TopicFilter.parse(subscription.toExpression());
     return RemotingResponse.EMPTY;
   }
 
@@ -212,11 +274,10 @@ public final class SessionRegistry {
   }
 
   private void addConsumer(ClientSession session, ConsumerData consumer) {
-    if (session.getConsumersByGroup().put(consumer.groupName(), consumer) == null) {
+    ConsumerData previous = session.getConsumersByGroup().put(consumer.groupName(), consumer);
+    if (previous == null || !previous.collectExpressions().equals(consumer.collectExpressions())) {
       addMember(consumersByGroup, consumer.groupName(), session);
-      if (consumer.isClustering()) {
-        requestRebalance(consumer.groupName());
-      }
+      handleGroupChange(consumer);
     }
   }
 
@@ -224,9 +285,14 @@ public final class SessionRegistry {
     ConsumerData consumer = session.getConsumersByGroup().remove(group);
     if (consumer != null) {
       removeMember(consumersByGroup, group, session);
-      if (consumer.isClustering()) {
-        requestRebalance(group);
-      }
+      handleGroupChange(consumer);
+    }
+  }
+
+  private void handleGroupChange(ConsumerData changedMember) {
+    cachedSubscriptionsByGroup.remove(changedMember.groupName());
+    if (changedMember.isClustering()) {
+      requestRebalance(changedMember.groupName());
     }
   }
 

@@ -16,4 +16,9 @@ public record SubscriptionData(
         json.path("subString").asString(""),
         json.path("subVersion").asLong(0));
   }
+
+  /** Has no getter's name, so that JSON bodies omit it. */
+  public FilterExpression toExpression() {
+    return new FilterExpression(expressionType, subString);
+  }
 }

@@ -5,9 +5,7 @@ import io.pomelo.protocol.PomeloException;
 import io.pomelo.rocketmq.message.EncodedMessage;
 import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.ResponseCode;
-import java.util.Arrays;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /** Selects the messages of one subscription, by tag or by a SQL92 condition. */
 @FunctionalInterface
@@ -16,30 +14,19 @@ public interface TopicFilter {
 
   boolean matches(EncodedMessage message);
 
-  /** Returns whether clients evaluate expressions of {@code type} themselves too. */
-  static boolean isTagType(String type) {
-    return type.isEmpty() || type.equals("TAG");
-  }
-
   /** Compiles {@code expression}, or throws SUBSCRIPTION_PARSE_FAILED. */
-  static TopicFilter parse(String type, String expression) {
-    if (isTagType(type)) {
-      Set<String> tags =
-          Arrays.stream(expression.split("\\|\\|", -1))
-              .map(String::trim)
-              .filter(tag -> !tag.isEmpty())
-              .collect(Collectors.toSet());
-      return tags.isEmpty() || expression.equals("*")
-          ? ALL
-          : message -> tags.contains(message.getTag());
+  static TopicFilter parse(FilterExpression expression) {
+    if (expression.isTagType()) {
+      Set<String> tags = expression.parseTags();
+      return tags.isEmpty() ? ALL : message -> tags.contains(message.getTag());
     }
-    if (!type.equals("SQL92")) {
+    if (!expression.type().equals("SQL92")) {
       throw new RemotingException(
           ResponseCode.SUBSCRIPTION_PARSE_FAILED,
-          "expressionType is '" + type + "', not TAG or SQL92");
+          "expressionType is '" + expression.type() + "', not TAG or SQL92");
     }
     try {
-      SqlFilter filter = SqlFilter.parse(expression);
+      SqlFilter filter = SqlFilter.parse(expression.text());
       return message -> filter.matches(message.getTag(), message.decodeProperties());
     } catch (PomeloException e) {
       throw new RemotingException(ResponseCode.SUBSCRIPTION_PARSE_FAILED, e.getMessage());

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.pomelo.server.NodeProcess;
 import io.pomelo.server.config.Budgets;
+import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.config.Setting;
 import java.io.File;
 import java.io.IOException;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class LocalNode {
   private static final String MAIN_CLASS = NodeProcess.class.getName();
   private static final Path SETSID = Path.of("/usr/bin/setsid");
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration STOP_TIMEOUT = NodeConfig.MAX_DRAIN_TIME.plusSeconds(15);
   private static final Duration REAP_TIMEOUT = Duration.ofSeconds(1);
 
   private final Path configFile;

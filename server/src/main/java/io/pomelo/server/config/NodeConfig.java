@@ -24,6 +24,7 @@ public record NodeConfig(
     HostPort clientAddress,
     HostPort peerAddress,
     @Nullable HostPort rocketMqAddress,
+    Duration rocketMqDrainTime,
     @Nullable HostPort httpAddress,
     Budgets budgets,
     ScrubOptions scrub,
@@ -32,6 +33,11 @@ public record NodeConfig(
   public static final String DEFAULT_HOST = "127.0.0.1";
   public static final int DEFAULT_CLIENT_PORT = 7400;
   public static final int NODES_PER_GROUP = 3;
+
+  public static final Duration MAX_DRAIN_TIME = Duration.ofSeconds(45);
+
+  /** RocketMQ clients query their routes every 30 s by default. */
+  private static final Duration DEFAULT_DRAIN_TIME = Duration.ofSeconds(35);
 
   private static final int NO_PORT = 0;
   private static final int MAX_ID = 999_999;
@@ -91,6 +97,9 @@ public record NodeConfig(
         new HostPort(advertisedHost, clientPort),
         new HostPort(advertisedHost, peerPort),
         rocketMqPort == NO_PORT ? null : new HostPort(advertisedHost, rocketMqPort),
+        settings
+            .parseValue(Setting.ROCKETMQ_DRAIN_TIME, NodeConfig::parseDrainTime)
+            .orElse(DEFAULT_DRAIN_TIME),
         httpPort == NO_PORT ? null : new HostPort(advertisedHost, httpPort),
         parseBudgets(settings, dataDirectory),
         parseScrub(settings),
@@ -118,6 +127,7 @@ public record NodeConfig(
     values.put("client_address", clientAddress.toString());
     values.put("peer_address", peerAddress.toString());
     values.put("rocketmq_address", Objects.toString(rocketMqAddress, "none"));
+    values.put("rocketmq_drain_time", Units.formatDuration(rocketMqDrainTime));
     values.put("http_address", Objects.toString(httpAddress, "none"));
     values.put("memory_budget", Units.formatSize(budgets.memoryBytes()));
     values.put("disk_budget", Units.formatSize(budgets.diskBytes()));
@@ -202,6 +212,15 @@ public record NodeConfig(
         settings
             .parseValue(Setting.SCRUB_INTERVAL, NodeConfig::parseIntervalMs)
             .orElse(ScrubOptions.DEFAULT.intervalMs()));
+  }
+
+  private static Duration parseDrainTime(String text) {
+    Duration drainTime = Units.parseDuration(text);
+    if (drainTime.compareTo(MAX_DRAIN_TIME) > 0) {
+      throw new IllegalArgumentException(
+          "'" + text + "' must be at most " + Units.formatDuration(MAX_DRAIN_TIME));
+    }
+    return drainTime;
   }
 
   static long parseIntervalMs(String text) {

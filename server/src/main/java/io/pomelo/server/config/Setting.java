@@ -18,6 +18,8 @@ public enum Setting {
   CLIENT_PORT("PORT", "The port for clients (default: 7400)."),
   PEER_PORT("PORT", "The port for other nodes (default: client-port + 1)."),
   ROCKETMQ_PORT("PORT", "The port for RocketMQ clients, or none (default: client-port + 2)."),
+  ROCKETMQ_DRAIN_TIME(
+      "DURATION", "How long a stopping node serves its RocketMQ clients (default: 35s)."),
   HTTP_PORT("PORT", "The port for metrics and the console, or none (default: client-port + 3)."),
   SECURITY_DIRECTORY(
       "DIRECTORY",

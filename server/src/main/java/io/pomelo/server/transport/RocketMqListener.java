@@ -1,12 +1,15 @@
 package io.pomelo.server.transport;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.pomelo.client.runtime.NettyRuntime;
 import io.pomelo.client.runtime.ServerAddress;
+import io.pomelo.protocol.Clock;
 import io.pomelo.rocketmq.RocketMqAdapter;
+import io.pomelo.rocketmq.producer.PauseDetector;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.IoOptions.ThreadRole;
 import io.pomelo.server.config.NodeConfig;
@@ -15,6 +18,9 @@ import io.pomelo.server.security.ConnectionLimits;
 import io.pomelo.server.security.NodeSecurity;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +35,8 @@ public final class RocketMqListener implements AutoCloseable {
 
   /** Owned by the adapter's thread. */
   private @Nullable RocketMqAdapter adapter;
+
+  private volatile boolean isStarted;
 
   public RocketMqListener(
       NodeConfig config, ConnectionLimits limits, @Nullable NodeSecurity security) {
@@ -46,23 +54,28 @@ public final class RocketMqListener implements AutoCloseable {
   public void bindAddress(ClientListener clientListener) throws IOException {
     HostPort address = config.rocketMqAddress();
     if (address != null) {
+      PauseDetector pauses = new PauseDetector(Clock.SYSTEM);
+      long intervalMs = PauseDetector.INTERVAL.toMillis();
+      var _ =
+          clientListener
+              .getNetworkThreads()
+              .scheduleWithFixedDelay(pauses::recordProgress, 0, intervalMs, TimeUnit.MILLISECONDS);
       Sockets.bindListener(
           clientListener.getNetworkThreads(),
           adapterThread,
           new HostPort(config.listenHost(), address.port()),
           Setting.ROCKETMQ_PORT,
-          channel -> serveChannel(channel, address));
+          channel -> serveChannel(channel, address, pauses));
     }
   }
 
-  private void serveChannel(Channel channel, HostPort address) {
+  private void serveChannel(Channel channel, HostPort address, PauseDetector pauses) {
     if (!limits.admitChannel(channel)) {
       return;
     }
     if (adapter == null) {
       NettyRuntime runtime =
-          new NettyRuntime(
-              channel.eventLoop(), () -> Sockets.createChannel(adapterThread), () -> {});
+          new NettyRuntime(channel.eventLoop(), this::createForwardingChannel, () -> {});
       if (security != null) {
         runtime.enableSecurity(security.getNodeIdentity());
       }
@@ -74,10 +87,34 @@ public final class RocketMqListener implements AutoCloseable {
                   config.groupId(),
                   ServerAddress.parse(config.clientAddress().toString()),
                   new InetSocketAddress(address.host(), address.port()),
-                  config.budgets().getNetworkBufferBytes()));
+                  config.budgets().getNetworkBufferBytes()),
+              pauses);
+      isStarted = true;
     }
     Sockets.setUnacknowledgedTimeout(channel, ClientListener.UNACKNOWLEDGED_TIMEOUT);
     adapter.serveChannel(channel, security == null ? null : security.secureSigningChannel(channel));
+  }
+
+  /**
+   * Closing it discards unsent bytes, so that no send arrives after a partition, long past its
+   * timeout.
+   */
+  private Channel createForwardingChannel() {
+    Channel channel = Sockets.createChannel(adapterThread);
+    channel.config().setOption(ChannelOption.SO_LINGER, 0);
+    return channel;
+  }
+
+  /** Returns whether a client has ever connected. */
+  public boolean isStarted() {
+    return isStarted;
+  }
+
+  /** Calls {@link RocketMqAdapter#drainClients} of a started adapter. */
+  public CompletableFuture<Void> drainClients() {
+    return CompletableFuture.completedFuture(config.rocketMqDrainTime())
+        .thenComposeAsync(
+            drainTime -> Objects.requireNonNull(adapter).drainClients(drainTime), adapterThread);
   }
 
   @Override

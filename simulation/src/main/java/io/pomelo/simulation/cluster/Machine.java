@@ -19,6 +19,7 @@ import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.file.DiskFullException;
 import io.pomelo.storage.file.MemoryFileSystem.Operation;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,7 @@ public final class Machine implements SimulatedProcess.Observer {
             new HostPort(name, CLIENT_PORT),
             new HostPort(name, PEER_PORT),
             null,
+            Duration.ZERO,
             null,
             new Budgets(options.memoryBudgetBytes(), options.diskBudgetBytes(), 1),
             settings.limits().brokerReplica().scrub(),

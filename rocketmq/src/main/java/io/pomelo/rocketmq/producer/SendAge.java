@@ -1,0 +1,60 @@
+package io.pomelo.rocketmq.producer;
+
+import io.pomelo.protocol.Clock;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Estimates how long the sends of one connection have been in transit. A client that has given up
+ * on a send repeats it through another node and continues, so storing it late would reorder its
+ * key.
+ *
+ * <p>A send carries the client's time. The lowest difference to the node's monotonic clock stands
+ * for an age of 0, so the two clocks need not agree.
+ */
+final class SendAge {
+  /** Half of the clients' default timeout. An older send is refused. */
+  static final long MAX_AGE_MS = 1500;
+
+  /** The born time of a request that has none. */
+  static final long NO_BORN_TIME = 0;
+
+  /** Refusals empty a backlog sooner. If sends stay old, the client's clock was set back. */
+  private static final long CLOCK_STEP_CONFIRMATION_MS = 500;
+
+  private static final long UNKNOWN = Long.MAX_VALUE;
+
+  private final Clock clock;
+  private final PauseDetector pauses;
+  private long minDifferenceMs = UNKNOWN;
+
+  /** The arrival of the first of the consecutive sends that were too old. */
+  private long firstRefusalMs = UNKNOWN;
+
+  SendAge(Clock clock, PauseDetector pauses) {
+    this.clock = clock;
+    this.pauses = pauses;
+  }
+
+  /** Returns the age of a send that arrives now, and left its client at {@code bornAtMs}. */
+  long measureAgeMs(long bornAtMs) {
+    if (bornAtMs <= NO_BORN_TIME) {
+      return 0;
+    }
+    long nowMs = TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos());
+    long differenceMs = nowMs - bornAtMs;
+    if (minDifferenceMs == UNKNOWN && pauses.isRecovering()) {
+      // A connection that was opened during the pause has no earlier send to compare with.
+      return Math.abs(clock.getWallTimeMs() - bornAtMs);
+    }
+    minDifferenceMs = Math.min(minDifferenceMs, differenceMs);
+    if (differenceMs - minDifferenceMs > MAX_AGE_MS) {
+      firstRefusalMs = Math.min(firstRefusalMs, nowMs);
+      if (nowMs - firstRefusalMs < CLOCK_STEP_CONFIRMATION_MS || pauses.isRecovering()) {
+        return differenceMs - minDifferenceMs;
+      }
+      minDifferenceMs = differenceMs;
+    }
+    firstRefusalMs = UNKNOWN;
+    return differenceMs - minDifferenceMs;
+  }
+}

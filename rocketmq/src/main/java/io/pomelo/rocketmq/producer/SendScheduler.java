@@ -1,0 +1,228 @@
+package io.pomelo.rocketmq.producer;
+
+import io.pomelo.client.runtime.ClientRuntime;
+import io.pomelo.client.runtime.PeriodicTask;
+import io.pomelo.protocol.ByteBudget;
+import io.pomelo.protocol.Limits;
+import io.pomelo.rocketmq.remoting.RemotingConnection;
+import io.pomelo.rocketmq.remoting.RemotingException;
+import io.pomelo.rocketmq.remoting.RemotingRequest;
+import io.pomelo.rocketmq.remoting.RemotingResponse;
+import io.pomelo.rocketmq.remoting.ResponseCode;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * Decides when a send is decoded. A compressed body or a batch can take a thousand times the memory
+ * of its frame, so those wait in their wire form until the decoded sends fit a budget. The
+ * connection that has used the fewest bytes goes first, and each connection's sends keep their
+ * order. A send whose client may give up before it is stored is refused.
+ */
+final class SendScheduler {
+  /** Other connections are read between two slices. */
+  private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private static final Duration EXPIRY_INTERVAL = Duration.ofMillis(100);
+
+  /** Stores a decoded send. */
+  @FunctionalInterface
+  interface Handler {
+    CompletableFuture<RemotingResponse> storeSend(RemotingRequest request, SendRequest send);
+  }
+
+  private record WaitingSend(
+      RemotingRequest request, long deadlineNanos, CompletableFuture<RemotingResponse> response) {}
+
+  private static final class Sender {
+    final SendAge age;
+    final ArrayDeque<WaitingSend> waitingSends = new ArrayDeque<>();
+
+    /** The virtual time of start-time fair queuing. It is constant while the sender is queued. */
+    long servedBytes;
+
+    Sender(SendAge age) {
+      this.age = age;
+    }
+  }
+
+  private final ClientRuntime runtime;
+  private final PauseDetector pauses;
+  private final ByteBudget decodedBytes;
+  private final Handler handler;
+  private final PeriodicTask expiryTask;
+  private final Map<RemotingConnection, Sender> senders = new HashMap<>();
+
+  /** Exactly the senders that have waiting sends. */
+  private final PriorityQueue<Sender> waitingSenders =
+      new PriorityQueue<>(Comparator.comparingLong(sender -> sender.servedBytes));
+
+  private long minServedBytes;
+  private boolean isSliceScheduled;
+  private boolean isStopping;
+
+  SendScheduler(ClientRuntime runtime, PauseDetector pauses, long budgetBytes, Handler handler) {
+    this.runtime = runtime;
+    this.pauses = pauses;
+    this.handler = handler;
+    decodedBytes = new ByteBudget(budgetBytes);
+    expiryTask = new PeriodicTask(runtime, EXPIRY_INTERVAL, this::refuseExpiredSends);
+  }
+
+  boolean hasSenders() {
+    return !senders.isEmpty();
+  }
+
+  void refuseFurtherSends() {
+    isStopping = true;
+  }
+
+  CompletableFuture<RemotingResponse> submitSend(RemotingRequest request) {
+    if (isStopping) {
+      throw new RemotingException(ResponseCode.SERVICE_NOT_AVAILABLE, "the node is stopping");
+    }
+    Sender sender = getSender(request.getConnection());
+    long ageMs = sender.age.measureAgeMs(SendRequest.readBornTimeMs(request));
+    if (ageMs > SendAge.MAX_AGE_MS && !request.getHeader().isOneWay()) {
+      throw newRefusal("it arrived " + ageMs + " ms after its born time");
+    }
+    boolean wasIdle = sender.waitingSends.isEmpty();
+    if (wasIdle && !SendRequest.expandsWhenDecoded(request)) {
+      return handler.storeSend(request, SendRequest.decode(request));
+    }
+    WaitingSend send =
+        new WaitingSend(
+            request,
+            getNowNanos() + TimeUnit.MILLISECONDS.toNanos(SendAge.MAX_AGE_MS - ageMs),
+            new CompletableFuture<>());
+    sender.waitingSends.add(send);
+    if (wasIdle) {
+      sender.servedBytes = Math.max(sender.servedBytes, minServedBytes);
+      waitingSenders.add(sender);
+    }
+    scheduleSlice();
+    expiryTask.ensureScheduled();
+    return send.response();
+  }
+
+  /**
+   * Runs {@code store} for a message of {@code byteCount} bytes that the node has read, or refuses
+   * it.
+   */
+  <T> CompletableFuture<T> storeWithinBudget(long byteCount, Supplier<CompletableFuture<T>> store) {
+    if (decodedBytes.isExceeded()) {
+      throw new RemotingException(
+          ResponseCode.SERVICE_NOT_AVAILABLE,
+          "the node has no buffer space for a message of " + byteCount + " bytes");
+    }
+    return chargeUntilComplete(byteCount, store.get());
+  }
+
+  private <T> CompletableFuture<T> chargeUntilComplete(
+      long byteCount, CompletableFuture<T> result) {
+    decodedBytes.addBytes(byteCount);
+    return result.whenComplete(
+        (_, _) -> {
+          decodedBytes.addBytes(-byteCount);
+          scheduleSlice();
+        });
+  }
+
+  private Sender getSender(RemotingConnection connection) {
+    Sender sender = senders.get(connection);
+    if (sender == null) {
+      sender = new Sender(new SendAge(runtime.getClock(), pauses));
+      senders.put(connection, sender);
+      connection.addCloseListener(() -> senders.remove(connection));
+    }
+    return sender;
+  }
+
+  private boolean canStartSend() {
+    return !waitingSenders.isEmpty() && !decodedBytes.isExceeded();
+  }
+
+  private void scheduleSlice() {
+    if (!isSliceScheduled && canStartSend()) {
+      isSliceScheduled = true;
+      runtime.schedule(Duration.ZERO, this::runSlice);
+    }
+  }
+
+  private void runSlice() {
+    long startNanos = getNowNanos();
+    while (canStartSend() && getNowNanos() - startNanos < SLICE_NANOS) {
+      Sender sender = waitingSenders.remove();
+      minServedBytes = sender.servedBytes;
+      WaitingSend send = sender.waitingSends.remove();
+      if (!refuseIfExpired(send)) {
+        sender.servedBytes += startSend(send);
+      }
+      if (!sender.waitingSends.isEmpty()) {
+        waitingSenders.add(sender);
+      }
+    }
+    isSliceScheduled = false;
+    scheduleSlice();
+  }
+
+  /** Returns the bytes that count against the sender's share. */
+  private long startSend(WaitingSend waiting) {
+    CompletableFuture<RemotingResponse> response = waiting.response();
+    try {
+      SendRequest send = SendRequest.decode(waiting.request());
+      var _ =
+          chargeUntilComplete(send.estimateHeapBytes(), handler.storeSend(waiting.request(), send))
+              .whenComplete(
+                  (result, failure) -> {
+                    if (failure == null) {
+                      response.complete(result);
+                    } else {
+                      response.completeExceptionally(failure);
+                    }
+                  });
+      return send.estimateHeapBytes();
+    } catch (RuntimeException e) {
+      response.completeExceptionally(e);
+      // A body may have been decompressed up to the limit.
+      return Limits.MAX_BODY_BYTES;
+    }
+  }
+
+  private boolean refuseExpiredSends() {
+    waitingSenders.removeIf(
+        sender -> {
+          while (!sender.waitingSends.isEmpty()
+              && refuseIfExpired(sender.waitingSends.getFirst())) {
+            sender.waitingSends.remove();
+          }
+          return sender.waitingSends.isEmpty();
+        });
+    return !waitingSenders.isEmpty();
+  }
+
+  /** A one-way send never expires, because its client would not learn of that. */
+  private boolean refuseIfExpired(WaitingSend send) {
+    RemotingRequest request = send.request();
+    return !request.getHeader().isOneWay()
+        && (getNowNanos() - send.deadlineNanos() > 0 || !request.getConnection().isOpen())
+        && send.response()
+            .completeExceptionally(newRefusal("the node had no buffer space to decode it"));
+  }
+
+  private static RemotingException newRefusal(String reason) {
+    return new RemotingException(
+        ResponseCode.SERVICE_NOT_AVAILABLE,
+        "the send could not start within " + SendAge.MAX_AGE_MS + " ms: " + reason);
+  }
+
+  private long getNowNanos() {
+    return runtime.getClock().getMonotonicNanos();
+  }
+}

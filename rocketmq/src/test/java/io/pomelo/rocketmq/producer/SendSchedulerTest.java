@@ -1,0 +1,126 @@
+package io.pomelo.rocketmq.producer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.pomelo.client.runtime.ManualRuntime;
+import io.pomelo.rocketmq.remoting.ConnectionBudgets;
+import io.pomelo.rocketmq.remoting.HeaderFormat;
+import io.pomelo.rocketmq.remoting.RemotingConnection;
+import io.pomelo.rocketmq.remoting.RemotingHeader;
+import io.pomelo.rocketmq.remoting.RemotingResponse;
+import io.pomelo.rocketmq.remoting.RequestCode;
+import io.pomelo.rocketmq.remoting.RequestDispatcher;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.DeflaterInputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SendSchedulerTest {
+  private static final int BODY_BYTES = 1 << 20;
+
+  private record StartedSend(String topic, CompletableFuture<RemotingResponse> response) {}
+
+  private final ManualRuntime runtime = new ManualRuntime(1);
+  private final List<StartedSend> startedSends = new ArrayList<>();
+  private final RequestDispatcher dispatcher = new RequestDispatcher();
+  private final List<EmbeddedChannel> channels = new ArrayList<>();
+  private final EmbeddedChannel heavy = openChannel();
+
+  @BeforeEach
+  void registerScheduler() {
+    SendScheduler scheduler =
+        new SendScheduler(
+            runtime,
+            new PauseDetector(runtime.getClock()),
+            BODY_BYTES,
+            (_, send) -> {
+              startedSends.add(new StartedSend(send.topic(), new CompletableFuture<>()));
+              return startedSends.getLast().response();
+            });
+    dispatcher.registerHandler(RequestCode.SEND_MESSAGE_V2, scheduler::submitSend);
+  }
+
+  @AfterEach
+  void closeChannels() {
+    channels.forEach(EmbeddedChannel::finishAndReleaseAll);
+  }
+
+  @Test
+  void decodedSendsStayWithinTheBudgetAndALightClientGoesFirst() throws IOException {
+    writeCompressed(heavy, "first", BODY_BYTES, 0);
+    writeCompressed(heavy, "second", BODY_BYTES, 0);
+    writeSend(heavy, Map.of("b", "plain behind second"), new byte[1], 0);
+    runtime.advanceMs(1);
+    writeCompressed(openChannel(), "light", 5000, 0);
+    writeSend(openChannel(), Map.of("b", "plain"), new byte[1], 0);
+    runtime.advanceMs(1);
+    assertThat(listStartedTopics()).containsExactly("first", "plain");
+
+    completeSends();
+    assertThat(listStartedTopics()).containsExactly("first", "plain", "light", "second");
+    completeSends();
+    assertThat(listStartedTopics()).endsWith("plain behind second");
+  }
+
+  @Test
+  void onlyOneWaySendsOutlastTheirClientsTimeout() throws IOException {
+    writeCompressed(heavy, "first", BODY_BYTES, 0);
+    writeCompressed(heavy, "expired", BODY_BYTES, 0);
+    writeCompressed(heavy, "one-way", BODY_BYTES, RemotingHeader.ONE_WAY_FLAG);
+    runtime.advanceMs(1);
+    runtime.advanceMs(SendAge.MAX_AGE_MS + 200);
+
+    heavy.runPendingTasks();
+    ByteBuf frame = heavy.readOutbound();
+    assertThat(frame.toString(UTF_8)).contains("\"code\":14");
+    frame.release();
+    heavy.close().syncUninterruptibly();
+    completeSends();
+    assertThat(listStartedTopics()).containsExactly("first", "one-way");
+  }
+
+  private void completeSends() {
+    startedSends.forEach(send -> send.response().complete(RemotingResponse.EMPTY));
+    runtime.advanceMs(1);
+  }
+
+  private List<String> listStartedTopics() {
+    return startedSends.stream().map(StartedSend::topic).toList();
+  }
+
+  private EmbeddedChannel openChannel() {
+    EmbeddedChannel channel = new EmbeddedChannel();
+    RemotingConnection.serveChannel(channel, null, new ConnectionBudgets(BODY_BYTES), dispatcher);
+    channels.add(channel);
+    return channel;
+  }
+
+  private static void writeCompressed(
+      EmbeddedChannel channel, String topic, int bodyBytes, int flags) throws IOException {
+    try (InputStream compressed =
+        new DeflaterInputStream(new ByteArrayInputStream(new byte[bodyBytes]))) {
+      writeSend(channel, Map.of("b", topic, "f", "1"), compressed.readAllBytes(), flags);
+    }
+  }
+
+  private static void writeSend(
+      EmbeddedChannel channel, Map<String, String> fields, byte[] body, int flags) {
+    ByteBuf frame = Unpooled.buffer();
+    HeaderFormat.JSON.writeFrame(
+        frame,
+        new RemotingHeader(RequestCode.SEND_MESSAGE_V2.getCode(), 0, 1, flags, "", fields),
+        List.of(body));
+    channel.writeInbound(frame);
+  }
+}
