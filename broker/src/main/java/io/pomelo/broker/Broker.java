@@ -9,6 +9,8 @@ import io.pomelo.broker.core.BrokerEnvironment;
 import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.broker.growth.GrowthService;
 import io.pomelo.broker.inspection.InspectionService;
+import io.pomelo.broker.memory.MemoryBudgets;
+import io.pomelo.broker.memory.MemoryLedger;
 import io.pomelo.broker.producer.ProducerService;
 import io.pomelo.broker.producer.SessionTable;
 import io.pomelo.broker.queue.QueueTable;
@@ -49,6 +51,8 @@ public final class Broker implements StateMachine, RequestHandler {
   private final ReplicatedLog log;
   private final Proposer proposer;
   private final Dispatcher dispatcher;
+  private final MemoryLedger memory;
+  private final MemoryBudgets budgets;
   private final QueueTable queues;
   private final TimerService timers;
   private final TransactionService transactions;
@@ -74,6 +78,7 @@ public final class Broker implements StateMachine, RequestHandler {
       LogRetention logRetention)
       throws IOException {
     this.log = log;
+    memory = new MemoryLedger(environment.groupId());
     proposer = new Proposer(log);
     dispatcher = new Dispatcher(log, proposer);
     compacted =
@@ -103,8 +108,10 @@ public final class Broker implements StateMachine, RequestHandler {
             log,
             timerBodies.getRecordReader(),
             logRetention,
+            memory,
             proposer,
             dispatcher);
+    budgets = new MemoryBudgets(context, checkpoint);
     queues = new QueueTable(context, checkpoint, environment.initialMetadata());
     timers = new TimerService(context, checkpoint, queues, timerBodies);
     transactions = new TransactionService(context, checkpoint, queues, timers);
@@ -123,6 +130,7 @@ public final class Broker implements StateMachine, RequestHandler {
             compacted.getRepairableStore());
     components =
         List.of(
+            budgets,
             queues,
             timers,
             transactions,
@@ -167,6 +175,14 @@ public final class Broker implements StateMachine, RequestHandler {
   public void collectMetrics(List<MetricSample> samples) {
     diskUsage.collectMetrics(samples);
     components.forEach(component -> component.collectMetrics(samples));
+  }
+
+  public MemoryLedger getMemory() {
+    return memory;
+  }
+
+  public MemoryBudgets getBudgets() {
+    return budgets;
   }
 
   public QueueTable getQueues() {

@@ -14,6 +14,7 @@ import io.pomelo.protocol.ManualClock;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.memory.ReportBudgetRequest;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.protocol.metadata.NodeMetadata;
@@ -111,6 +112,20 @@ public final class BrokerFixture implements BrokerEndpoint, AutoCloseable {
     nextQueueId += queueCount;
     updateMetadata(broker.getMetadata().createTopic(nextTopicId++, name, config, List.of(range)));
     return broker.getMetadata().getTopic(name);
+  }
+
+  /** Makes the next topic's queues start at {@code queueId}. */
+  public void setNextQueueId(int queueId) {
+    nextQueueId = queueId;
+  }
+
+  /** Replicates {@code budgetBytes} as the memory budget of a follower. */
+  public void reportBudget(long budgetBytes) {
+    executeRequest(
+            new RecordingConnection(),
+            FrameType.REPORT_BUDGET,
+            new ReportBudgetRequest(2, budgetBytes))
+        .decodeBody(body -> body);
   }
 
   public void deleteTopic(String name) {
@@ -226,6 +241,7 @@ public final class BrokerFixture implements BrokerEndpoint, AutoCloseable {
 
   @Override
   public void close() {
+    assertThat(broker.getMemory().listDiscrepancies()).isEmpty();
     broker.close();
     executors.runAll();
   }

@@ -4,10 +4,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.frame.RequestHandler;
 import io.pomelo.protocol.growth.GroupReport;
@@ -68,6 +70,7 @@ public final class Controller implements StateMachine, RequestHandler {
     this.clock = clock;
     this.catalog =
         section == null ? new MetadataCatalog(initialMetadata) : MetadataCatalog.decode(section);
+    catalog.getBudgets().restoreCheckpoint(checkpoint);
     this.watches = new MetadataWatches(clock, catalog::getMetadataForGroup);
   }
 
@@ -82,6 +85,13 @@ public final class Controller implements StateMachine, RequestHandler {
   public void proposeControllerNodes(List<Integer> nodeIds) {
     if (driver != null && catalog.getUnpublishedMove() == null) {
       driver.proposeStep(GrowthStep.Action.SET_CONTROLLER_NODES, nodeIds);
+    }
+  }
+
+  /** On the leader, asks broker groups for the memory that waiting splits and moves need. */
+  public void requestReservations(NodeRequestSender sender) {
+    if (driver != null) {
+      driver.getGate().poll(sender);
     }
   }
 
@@ -109,7 +119,7 @@ public final class Controller implements StateMachine, RequestHandler {
         }
         if (proposer.checkLeadership(request)) {
           catalog.checkNoUnpublishedMove();
-          proposer.proposeRequest(request, request.type().getCode(), change);
+          submitChange(request, change);
         }
       }
     }
@@ -124,6 +134,8 @@ public final class Controller implements StateMachine, RequestHandler {
   public boolean apply(int commandType, ByteBuf body, long position, long timestampMs) {
     if (commandType == GrowthStep.COMMAND_TYPE) {
       applyStep(GrowthStep.decode(body));
+    } else if (commandType == GroupBudgets.COMMAND_TYPE) {
+      catalog.getBudgets().readBudget(body);
     } else {
       applyChange(
           decodeChange(FrameType.fromCode(commandType), body), proposer.takeRequest(position));
@@ -147,6 +159,9 @@ public final class Controller implements StateMachine, RequestHandler {
 
   @Override
   public void onLeadershipLost() {
+    if (driver != null) {
+      driver.getGate().failChanges();
+    }
     driver = null;
     proposer.failPendingRequests();
     watches.failAllWatches();
@@ -157,6 +172,7 @@ public final class Controller implements StateMachine, RequestHandler {
     ByteBuf section = Unpooled.buffer();
     catalog.encode(section);
     builder.addSection(CHECKPOINT_SECTION, section);
+    catalog.getBudgets().captureCheckpoint(builder);
   }
 
   @Override
@@ -167,6 +183,20 @@ public final class Controller implements StateMachine, RequestHandler {
   @Override
   public void close() {
     // All state is on the heap.
+  }
+
+  private void submitChange(Request request, MetadataChangeRequest change) {
+    Runnable proposal = () -> proposer.proposeRequest(request, request.type().getCode(), change);
+    if (change instanceof RaiseQueueCountRequest raise) {
+      Objects.requireNonNull(driver)
+          .getGate()
+          .submitSplit(
+              raise,
+              proposal,
+              failure -> request.sendError(failure.getErrorCode(), failure.getMessage()));
+    } else {
+      proposal.run();
+    }
   }
 
   private void listCredentials(Request request) {
@@ -227,6 +257,9 @@ public final class Controller implements StateMachine, RequestHandler {
     }
     if (report != null) {
       Objects.requireNonNull(driver).addReport(report, watch.knownVersion());
+      if (log.getFormatVersion() >= FormatVersion.V2) {
+        catalog.getBudgets().proposeBudget(report, proposer);
+      }
       watches.addWatch(request, watch, report.groupId());
     } else {
       // A client concludes from the response that a topic does not exist, so a deposed leader must

@@ -3,6 +3,7 @@ package io.pomelo.controller;
 import io.pomelo.controller.GrowthStep.Action;
 import io.pomelo.controller.MetadataCatalog.UnpublishedMove;
 import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.growth.GroupReport;
 import io.pomelo.protocol.growth.GrowthStatus;
 import io.pomelo.protocol.growth.GrowthWait;
@@ -42,6 +43,9 @@ final class GrowthDriver {
   /** A removal resends whole topics, so finished ranges are collected for this long. */
   private static final long REMOVAL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Deleting a consumer group or raising a budget frees memory without a metadata change. */
+  private static final long REFUSAL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   /** What follows from one metadata version; computing it visits every range. */
   private record Survey(
       long version,
@@ -64,16 +68,19 @@ final class GrowthDriver {
   private final Proposer proposer;
   private final Clock clock;
   private final GroupReports reports;
-  private Survey survey = new Survey(0, Map.of(), Map.of(), Map.of());
+  private final LayoutGate gate;
+  private Survey survey = new Survey(0, Map.of(), Map.of(), new HashMap<>());
   private boolean isStepInFlight;
   private long nextCheckNanos;
   private long nextRemovalNanos;
+  private long refusalEndNanos;
 
   GrowthDriver(MetadataCatalog catalog, Proposer proposer, Clock clock) {
     this.catalog = catalog;
     this.proposer = proposer;
     this.clock = clock;
     reports = new GroupReports(clock);
+    gate = new LayoutGate(catalog, clock);
     nextCheckNanos = clock.getMonotonicNanos();
     nextRemovalNanos = nextCheckNanos;
   }
@@ -82,6 +89,10 @@ final class GrowthDriver {
     if (catalog.getMetadata().getTopology().findGroup(report.groupId()) != null) {
       reports.addReport(report, appliedVersion);
     }
+  }
+
+  LayoutGate getGate() {
+    return gate;
   }
 
   void poll() {
@@ -114,12 +125,13 @@ final class GrowthDriver {
     }
   }
 
-  /** A move that a limit has refused is tried again after the next change to the metadata. */
+  /** A move that a limit has refused is tried again after a delay, or a change to the metadata. */
   void onStepApplied(GrowthStep step, @Nullable String refusal) {
     isStepInFlight = false;
     if (refusal != null) {
       LOGGER.warn("Cannot move the queues of group {}: {}", step.ids().getFirst(), refusal);
       getSurvey().refusalsByGroup().put(step.ids().getFirst(), refusal);
+      refusalEndNanos = clock.getMonotonicNanos() + REFUSAL_DELAY_NANOS;
     }
   }
 
@@ -169,16 +181,35 @@ final class GrowthDriver {
   /** A seal refuses sends until the successors accept them, so all groups concerned must be up. */
   private void proposeMove() {
     Survey current = getSurvey();
+    if (clock.getMonotonicNanos() - refusalEndNanos >= 0) {
+      current.refusalsByGroup().clear();
+    }
     Predicate<Integer> isAvailable = groupId -> reports.isAvailable(groupId, current.version());
     for (Map.Entry<Integer, Set<Integer>> move : current.pendingMoves().entrySet()) {
       if (isAvailable.test(move.getKey())
           && move.getValue().stream().allMatch(isAvailable)
           && !current.refusalsByGroup().containsKey(move.getKey())) {
-        LOGGER.info("Moving queues of group {} to groups {}", move.getKey(), move.getValue());
-        proposeStep(Action.MOVE_QUEUES, List.of(move.getKey()));
+        submitMove(move.getKey(), move.getValue());
         return;
       }
     }
+  }
+
+  private void submitMove(int groupId, Set<Integer> targetGroupIds) {
+    // An outdated step has no effect, so the reservation is always that of the applied move.
+    GrowthStep step =
+        new GrowthStep(catalog.getMetadata().getVersion(), Action.MOVE_QUEUES, List.of(groupId));
+    isStepInFlight = true;
+    gate.submitMove(
+        groupId,
+        () -> {
+          LOGGER.info("Moving queues of group {} to groups {}", groupId, targetGroupIds);
+          proposer.proposeCommand(GrowthStep.COMMAND_TYPE, step);
+        },
+        failure ->
+            onStepApplied(
+                step,
+                failure.getErrorCode() == ErrorCode.LIMIT_EXCEEDED ? failure.getMessage() : null));
   }
 
   /**

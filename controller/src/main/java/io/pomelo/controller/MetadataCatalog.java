@@ -12,6 +12,7 @@ import io.pomelo.protocol.metadata.ChangeCredentialRequest;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.DeleteTopicRequest;
+import io.pomelo.protocol.metadata.LayoutChange;
 import io.pomelo.protocol.metadata.MetadataChangeRequest;
 import io.pomelo.protocol.metadata.MetadataUpdate;
 import io.pomelo.protocol.metadata.QueueRange;
@@ -27,6 +28,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -118,6 +120,24 @@ final class MetadataCatalog implements Encodable {
         : metadata;
   }
 
+  GroupBudgets getBudgets() {
+    return placer.getBudgets();
+  }
+
+  /** Returns what {@code raise} would change now; nothing if applying it would refuse it. */
+  List<LayoutChange> planSplit(RaiseQueueCountRequest raise) {
+    TopicMetadata topic = metadata.findTopic(raise.name());
+    return topic == null || raise.queueCount() <= topic.getQueueCount()
+        ? List.of()
+        : planChanges(copy -> List.of(copy.splitQueues(topic, raise.queueCount(), metadata)));
+  }
+
+  /** The same as {@link #planSplit}, for the move of one group's queues. */
+  List<LayoutChange> planMove(int groupId) {
+    return planChanges(
+        copy -> copy.moveQueues(groupId, topologyEditor.getRebalanceVersion(), metadata));
+  }
+
   @Nullable UnpublishedMove getUnpublishedMove() {
     return unpublishedMove;
   }
@@ -200,6 +220,15 @@ final class MetadataCatalog implements Encodable {
       case SET_CONTROLLER_NODES ->
           metadata = metadata.changeTopology(metadata.getNodes(), metadata.getGroups(), step.ids());
       case REMOVE_GROUP -> metadata = topologyEditor.removeGroup(metadata, step.ids().getFirst());
+    }
+  }
+
+  private List<LayoutChange> planChanges(Function<QueuePlacer, List<LayoutChange>> change) {
+    try {
+      return change.apply(placer.createCopy());
+    } catch (PomeloException _) {
+      // Only apply may refuse a change, because a deposed leader's state can be outdated.
+      return List.of();
     }
   }
 

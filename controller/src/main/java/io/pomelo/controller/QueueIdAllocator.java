@@ -4,12 +4,17 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.memory.MemoryUse;
 import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Allocates queue ids, and enforces the limits on queues. */
@@ -21,7 +26,8 @@ final class QueueIdAllocator implements Encodable {
   static final int MAX_TOPIC_QUEUES_PER_GROUP = 100_000;
 
   /**
-   * Queue ids are never reused, and each one, live or deleted, costs every replica about 100 bytes.
+   * Applies to a group without a replicated memory budget. It cannot reuse rows, so each id, live
+   * or deleted, costs every replica about 100 bytes.
    */
   static final int MAX_QUEUE_IDS_PER_GROUP = 2_000_000;
 
@@ -29,12 +35,17 @@ final class QueueIdAllocator implements Encodable {
   private static final int MAX_QUEUE_RANGES = 200_000;
 
   private final Map<Integer, Integer> nextQueueIdsByGroup = new TreeMap<>();
+  private final GroupBudgets budgets;
 
   /** Its counts spare the next change a visit to every range, as when many topics are created. */
   private @Nullable Allocation lastCommitted;
 
-  static QueueIdAllocator decode(ByteBuf source) {
-    QueueIdAllocator allocator = new QueueIdAllocator();
+  QueueIdAllocator(GroupBudgets budgets) {
+    this.budgets = budgets;
+  }
+
+  static QueueIdAllocator decode(ByteBuf source, GroupBudgets budgets) {
+    QueueIdAllocator allocator = new QueueIdAllocator(budgets);
     for (int remaining = Wire.readCount(source); remaining > 0; remaining--) {
       allocator.nextQueueIdsByGroup.put(Wire.readVarInt(source), Wire.readVarInt(source));
     }
@@ -51,6 +62,10 @@ final class QueueIdAllocator implements Encodable {
         });
   }
 
+  GroupBudgets getBudgets() {
+    return budgets;
+  }
+
   /** Starts the allocations of the change that makes the version after {@code metadata}. */
   Allocation beginAllocation(ClusterMetadata metadata) {
     return new Allocation(metadata);
@@ -60,10 +75,17 @@ final class QueueIdAllocator implements Encodable {
   final class Allocation {
     private final Map<Integer, Integer> nextQueueIds = new TreeMap<>(nextQueueIdsByGroup);
     private final Map<Integer, Integer> openCountsByGroup = new HashMap<>();
+    private final List<QueueRange> allocatedRanges = new ArrayList<>();
+
+    /** Empty until an allocation has to skip occupied rows, since filling it visits every range. */
+    private final Map<Integer, GroupRows> rowsByGroup = new HashMap<>();
+
+    private final ClusterMetadata metadata;
     private final long resultVersion;
     private int rangeCount;
 
     private Allocation(ClusterMetadata metadata) {
+      this.metadata = metadata;
       resultVersion = metadata.getVersion() + 1;
       if (lastCommitted != null && lastCommitted.resultVersion == metadata.getVersion()) {
         openCountsByGroup.putAll(lastCommitted.openCountsByGroup);
@@ -80,10 +102,14 @@ final class QueueIdAllocator implements Encodable {
       QueueRange range =
           new QueueRange(
               share.groupId(),
-              nextQueueIds.getOrDefault(share.groupId(), 0),
+              findFirstQueueId(share.groupId(), queueCount),
               queueCount,
               share.hashRange());
       nextQueueIds.put(share.groupId(), range.getEndQueueId());
+      allocatedRanges.add(range);
+      if (!rowsByGroup.isEmpty()) {
+        getRows(range.groupId()).addRange(range);
+      }
       countOpenRange(range);
       return range;
     }
@@ -108,12 +134,42 @@ final class QueueIdAllocator implements Encodable {
                 "queues");
             Limits.checkLimit(
                 "count of queues ever created in group " + groupId,
-                nextQueueId,
+                budgets.hasBudget(groupId) ? 0 : nextQueueId,
                 MAX_QUEUE_IDS_PER_GROUP,
                 "queues");
           });
+      // Every group holds the metadata of all topics.
+      long metadataBytes =
+          MemoryUse.computeMetadataBytes(metadata.getTopicCount() + 1L, rangeCount);
+      for (GroupMetadata group : metadata.getGroups()) {
+        MemoryUse.METADATA.checkLimit(
+            group.groupId(), metadataBytes, budgets.getBudgetBytes(group.groupId()));
+      }
+      rowsByGroup.clear();
       nextQueueIdsByGroup.putAll(nextQueueIds);
       lastCommitted = this;
+    }
+
+    private int findFirstQueueId(int groupId, int queueCount) {
+      int nextQueueId = nextQueueIds.getOrDefault(groupId, 0);
+      long budgetBytes = budgets.getBudgetBytes(groupId);
+      if (!budgets.hasBudget(groupId)
+          || nextQueueId
+              <= Math.min(GroupRows.MIN_GENERATION_ROWS, GroupRows.computeRowLimit(budgetBytes))
+                  - queueCount) {
+        return nextQueueId;
+      }
+      if (rowsByGroup.isEmpty()) {
+        Stream.concat(
+                metadata.streamTopics().flatMap(topic -> topic.listAllRanges().stream()),
+                allocatedRanges.stream())
+            .forEach(range -> getRows(range.groupId()).addRange(range));
+      }
+      return getRows(groupId).findFirstQueueId(nextQueueId, queueCount, budgetBytes);
+    }
+
+    private GroupRows getRows(int groupId) {
+      return rowsByGroup.computeIfAbsent(groupId, GroupRows::new);
     }
 
     private void countOpenRange(QueueRange range) {

@@ -1,6 +1,7 @@
 package io.pomelo.controller;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.pomelo.controller.QueueIdAllocator.Allocation;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Limits;
@@ -42,7 +43,7 @@ final class QueuePlacer implements Encodable {
   private List<HashShare> owners;
 
   QueuePlacer(List<GroupMetadata> groups) {
-    this(new QueueIdAllocator(), List.of(), HashShare.listTargets(groups));
+    this(new QueueIdAllocator(new GroupBudgets()), List.of(), HashShare.listTargets(groups));
   }
 
   private QueuePlacer(
@@ -53,8 +54,12 @@ final class QueuePlacer implements Encodable {
   }
 
   static QueuePlacer decode(ByteBuf source) {
+    return decode(source, new GroupBudgets());
+  }
+
+  private static QueuePlacer decode(ByteBuf source, GroupBudgets budgets) {
     return new QueuePlacer(
-        QueueIdAllocator.decode(source),
+        QueueIdAllocator.decode(source, budgets),
         Wire.readList(source, Wire::readVarInt),
         Wire.readList(source, HashShare::decode));
   }
@@ -64,6 +69,17 @@ final class QueuePlacer implements Encodable {
     allocator.encode(target);
     Wire.writeList(target, colocatedTopicIds, Wire::writeVarInt);
     Wire.writeList(target, owners);
+  }
+
+  GroupBudgets getBudgets() {
+    return allocator.getBudgets();
+  }
+
+  /** Returns a copy, on which a change can be tried without taking effect. */
+  QueuePlacer createCopy() {
+    ByteBuf state = Unpooled.buffer();
+    encode(state);
+    return decode(state, getBudgets());
   }
 
   /** Returns the ranges of a new topic. */

@@ -12,6 +12,7 @@ import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.growth.GroupReport;
 import io.pomelo.protocol.growth.SynchronizeGroupRequest;
+import io.pomelo.protocol.memory.MemoryUse;
 import io.pomelo.protocol.metadata.AddGroupRequest;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
@@ -212,7 +213,8 @@ class GrowthTest {
         FrameType.SYNCHRONIZE_GROUP,
         new SynchronizeGroupRequest(
             new WatchMetadataRequest(CLUSTER_ID, appliedVersion, 0),
-            new GroupReport(groupId, appliedVersion, List.of(), List.of())),
+            new GroupReport(
+                groupId, appliedVersion, List.of(), List.of(), MemoryUse.UNKNOWN_BUDGET)),
         MetadataUpdate::decode);
   }
 

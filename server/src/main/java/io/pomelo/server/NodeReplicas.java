@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class NodeReplicas {
   private static final int ANY_NODE = -1;
 
+  private final int nodeId;
   private final Replica<Broker> broker;
   private final ControllerHost controllerHost;
   private final NodeRequestSender requestSender;
@@ -44,6 +45,7 @@ public final class NodeReplicas {
   private final NodeWitnesses witnesses;
 
   NodeReplicas(
+      int nodeId,
       int groupId,
       Replica<Broker> broker,
       ControllerHost controllerHost,
@@ -53,6 +55,7 @@ public final class NodeReplicas {
       NodeWitnesses witnesses) {
     this.witnesses = witnesses;
     this.broker = broker;
+    this.nodeId = nodeId;
     this.controllerHost = controllerHost;
     this.requestSender = requestSender;
     addReplica(groupId, broker);
@@ -117,6 +120,8 @@ public final class NodeReplicas {
     synchronizer.poll();
     getBroker().getConsumers().getHandover().requestSubscribers(requestSender);
     getBroker().getConsumers().getSynchronizer().poll(requestSender);
+    getBroker().getBudgets().sendReport(nodeId, requestSender);
+    findController().ifPresent(controller -> controller.requestReservations(requestSender));
     balancer.poll();
     replicas.forEach(Replica::poll);
     witnesses.poll();

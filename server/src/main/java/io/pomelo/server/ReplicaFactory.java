@@ -61,6 +61,7 @@ public final class ReplicaFactory {
     directory.recordAssignment(plan);
     broker.addScrubTask(() -> directory.repairFiles(plan));
     return new NodeReplicas(
+        localNode.nodeId(),
         localNode.groupId(),
         broker,
         controller,

@@ -8,6 +8,7 @@ import io.pomelo.broker.consumer.delivery.StreamService;
 import io.pomelo.broker.consumer.group.DeadLetterBacklog;
 import io.pomelo.broker.consumer.group.GroupCoordinator;
 import io.pomelo.broker.consumer.group.GroupState;
+import io.pomelo.broker.consumer.group.QueueReservations;
 import io.pomelo.broker.consumer.group.SelfAssignmentService;
 import io.pomelo.broker.consumer.group.SubscriptionHandover;
 import io.pomelo.broker.consumer.group.SubscriptionSummary;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class ConsumerService implements BrokerComponent, QueueListener {
   private final GroupState groups;
   private final DeadLetterBacklog deadLetters;
+  private final BrokerComponent reservations;
   private final GroupCoordinator coordinator;
   private final SubscriptionHandover handover;
   private final SubscriptionSynchronizer synchronizer;
@@ -52,6 +54,9 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
     deadLetters = new DeadLetterBacklog(queueTable, context.groupId(), groups);
     synchronizer = new SubscriptionSynchronizer(context, groups);
     coordinator = new GroupCoordinator(context, groups, synchronizer);
+
+    reservations = QueueReservations.createComponent(context, checkpoint, groups);
+
     handover = new SubscriptionHandover(context, queueTable, groups);
     readScheduler = new ReadScheduler(context, queueTable);
     selfAssignments = new SelfAssignmentService(context, queueTable, groups);
@@ -191,6 +196,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   @Override
   public void captureCheckpoint(CheckpointBuilder builder) {
     groups.captureCheckpoint(builder);
+    reservations.captureCheckpoint(builder);
   }
 
   @Override

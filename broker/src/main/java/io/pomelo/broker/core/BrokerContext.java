@@ -2,6 +2,7 @@ package io.pomelo.broker.core;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.pomelo.broker.memory.MemoryLedger;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.raft.machine.Proposer;
@@ -31,6 +32,7 @@ public record BrokerContext(
     ReplicatedLog log,
     RecordReader recordReader,
     LogRetention logRetention,
+    MemoryLedger memory,
     Proposer proposer,
     Dispatcher dispatcher) {
   /** Asks for another poll at once, when bounded work is left unfinished. */

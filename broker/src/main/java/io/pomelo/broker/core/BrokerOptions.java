@@ -1,9 +1,10 @@
 package io.pomelo.broker.core;
 
+import io.pomelo.protocol.memory.MemoryUse;
 import io.pomelo.storage.staging.StagingLimits;
 
 /**
- * Local budgets. They bound caches and admission, and never affect replicated state.
+ * Local budgets. They bound caches and admission, and affect replicated state only through the log.
  *
  * @param memoryBudgetBytes the whole node's budget, of which the broker uses the shares below
  * @param diskBudgetBytes for the log, the indexes and the schedule queues together
@@ -36,9 +37,17 @@ public record BrokerOptions(
     return memoryBudgetBytes / 16;
   }
 
-  /** Returns the heap budget of open transactions and the messages that wait behind them. */
+  /**
+   * Returns the budget that the node reports for replicated state. A node has at least 256MiB;
+   * smaller budgets only shrink the caches of tests.
+   */
+  public long getStateBudgetBytes() {
+    return Math.max(memoryBudgetBytes, 256L << 20);
+  }
+
+  /** Returns the heap of open transactions above which this node, as leader, admits no more. */
   public long getTransactionMemoryBytes() {
-    return memoryBudgetBytes / 16;
+    return MemoryUse.TRANSACTIONS.getLimitBytes(memoryBudgetBytes);
   }
 
   /** Returns the heap budget of the references that one compaction pass collects. */

@@ -50,6 +50,12 @@ public final class CommandType {
 
   public static final int MERGE_SUBSCRIPTION = 177;
 
+  /** The body is a ReportBudgetRequest. */
+  public static final int SET_MEMORY_BUDGET = 160;
+
+  /** The body is a ReserveQueuesRequest. */
+  public static final int RESERVE_QUEUES = 161;
+
   private static final int FIRST_V2_TYPE = 96;
 
   private CommandType() {}

@@ -63,7 +63,11 @@ public final class GrowthService implements BrokerComponent {
 
   public GroupReport createReport() {
     return new GroupReport(
-        context.groupId(), consumers.getHandover().getInheritedVersion(), finishedQueueIds, waits);
+        context.groupId(),
+        consumers.getHandover().getInheritedVersion(),
+        finishedQueueIds,
+        waits,
+        context.memory().getBudgetBytes());
   }
 
   @Override

@@ -137,7 +137,7 @@ public final class ProducerService implements BrokerComponent {
   private void proposeBatch(Sender sender, Request request, ByteBuf body, long arrivalNanos) {
     ProduceBatch batch = ProduceBatch.decode(body.duplicate());
     ProducerSession session = sessions.findSession(batch.sessionId());
-    checkAdmission(batch, isTransactional(session));
+    checkAdmission(batch, session == null ? "" : session.getProducerGroup());
     if (session != null && session.getEpoch() == batch.epoch()) {
       reserveSequence(sender, session, batch);
     }
@@ -145,24 +145,11 @@ public final class ProducerService implements BrokerComponent {
     metrics.recordAdmission(arrivalNanos);
   }
 
-  private void checkAdmission(ProduceBatch batch, boolean transactional) {
+  private void checkAdmission(ProduceBatch batch, String producerGroup) {
     batch.checkMetadataVersion(queues.getMetadata().getVersion());
 
-    // New transactions stop first, which leaves room for plain sends that may have to wait.
-    long transactionLimit = context.options().getTransactionMemoryBytes();
-    checkMemory(
-        "open transaction state",
-        transactions.getUsedBytes(),
-        transactional ? transactionLimit / 8 * 7 : transactionLimit);
+    transactions.checkAdmission(producerGroup);
     diskUsage.checkSendSpace();
-  }
-
-  private static void checkMemory(String use, long usedBytes, long limitBytes) {
-    if (usedBytes > limitBytes) {
-      throw new PomeloException(
-          ErrorCode.OVERLOADED,
-          "the leader's " + use + " is " + usedBytes + " bytes, above its limit of " + limitBytes);
-    }
   }
 
   /**

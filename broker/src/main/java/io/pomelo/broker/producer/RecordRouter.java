@@ -55,6 +55,12 @@ final class RecordRouter {
           "the key has reached the limit of "
               + TransactionService.MAX_KEY_BACKLOG
               + " messages behind an open transaction");
+  private static final Refusal WAITING_MEMORY_FULL =
+      new Refusal(
+          ErrorCode.KEY_BACKLOG_FULL,
+          "the key is behind an open transaction, and the topic's waiting messages fill their share of memory-budget");
+  private static final Refusal TRANSACTION_MEMORY_FULL =
+      new Refusal(ErrorCode.OVERLOADED, "the open transactions fill their share of memory-budget");
   private static final Refusal SECOND_FULL =
       new Refusal(
           ErrorCode.LIMIT_EXCEEDED,
@@ -150,7 +156,8 @@ final class RecordRouter {
     }
     TopicMetadata topic = queues.findTopic(queueId);
     if (topic == null) {
-      return TOPIC_DELETED;
+      // After QUEUE_SEALED, the client finds the successor or the deletion in newer metadata.
+      return queues.isSuperseded(queueId) ? QUEUE_SEALED : TOPIC_DELETED;
     }
     if (markedQueueId != queueId) {
       return PERMISSION_DENIED;
@@ -163,11 +170,13 @@ final class RecordRouter {
     if (session.isKeyRejected(OrderKey.ofRecord(records, index))) {
       return PREDECESSOR_REJECTED;
     }
+    if (MessageRecord.hasFlag(records, index, MessageRecord.FLAG_TRANSACTIONAL)
+        && !transactions.canOpenTransaction()) {
+      return TRANSACTION_MEMORY_FULL;
+    }
     long deliverAtMs = MessageRecord.getDeliverAtMs(records, index);
     if (deliverAtMs == MessageRecord.NOT_DELAYED) {
-      return transactions.getKeyBacklog(records, index) >= TransactionService.MAX_KEY_BACKLOG
-          ? KEY_BACKLOG_FULL
-          : null;
+      return checkKeyBacklog(topic, transactions.getKeyBacklog(records, index));
     }
     if (deliverAtMs > timestampMs + Limits.MAX_DELAY_MS + CLOCK_TOLERANCE_MS) {
       return DELAY_TOO_LONG;
@@ -177,6 +186,15 @@ final class RecordRouter {
       return TOO_MANY_OVERDUE_SECONDS;
     }
     return timers.isSecondFull(deliverAtMs) ? SECOND_FULL : null;
+  }
+
+  private @Nullable Refusal checkKeyBacklog(TopicMetadata topic, int keyBacklog) {
+    if (keyBacklog >= TransactionService.MAX_KEY_BACKLOG) {
+      return KEY_BACKLOG_FULL;
+    }
+    return keyBacklog == 0 || transactions.canHoldMessage(topic.topicId(), keyBacklog)
+        ? null
+        : WAITING_MEMORY_FULL;
   }
 
   /** Accepts the record at {@code index}, and the rest of its transaction. */

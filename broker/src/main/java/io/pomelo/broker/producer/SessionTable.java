@@ -12,6 +12,7 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.memory.MemoryUse;
 import io.pomelo.protocol.producer.CloseSessionRequest;
 import io.pomelo.protocol.producer.OpenSessionRequest;
 import io.pomelo.protocol.producer.OpenSessionResponse;
@@ -33,11 +34,16 @@ public final class SessionTable implements BrokerComponent {
   /** A session expires after this long without a request. */
   static final long IDLE_TIMEOUT_MS = TimeUnit.HOURS.toMillis(1);
 
-  /** Above this count, the least recently active sessions expire early. */
+  /**
+   * Above this count, or their share of memory, the least recently active sessions expire early.
+   */
   private static final int MAX_SESSIONS = 200_000;
 
   /** Above this many remembered rejections in all sessions, the session with the most expires. */
   static final int MAX_REJECTIONS = 1 << 18;
+
+  /** A session with its names and a few remembered responses. */
+  private static final int SESSION_BYTES = 640;
 
   private static final String SECTION = "producer-sessions";
 
@@ -60,6 +66,8 @@ public final class SessionTable implements BrokerComponent {
       rejectionCount =
           sessions.values().stream().mapToLong(ProducerSession::getRejectionCount).sum();
     }
+    context.memory().addBytes(MemoryUse.SESSIONS, computeBytes());
+    context.memory().registerRecount(MemoryUse.SESSIONS, this::computeBytes);
     Dispatcher dispatcher = context.dispatcher();
     dispatcher.registerRequestHandler(
         FrameType.OPEN_SESSION, OpenSessionRequest::decode, this::handleOpen);
@@ -153,6 +161,7 @@ public final class SessionTable implements BrokerComponent {
     if (sessionId == OpenSessionRequest.NEW_SESSION) {
       expireSessions(command.timestampMs());
       sessionId = command.position();
+      context.memory().addBytes(MemoryUse.SESSIONS, SESSION_BYTES);
       String credentialName = Wire.readString(command.body());
       sessions.put(
           sessionId,
@@ -187,15 +196,21 @@ public final class SessionTable implements BrokerComponent {
   private void expireSessions(long nowMs) {
     while (!sessions.isEmpty()
         && (nowMs - sessions.firstEntry().getValue().getLastActiveMs() > IDLE_TIMEOUT_MS
-            || sessions.size() >= MAX_SESSIONS)) {
+            || sessions.size() >= MAX_SESSIONS
+            || context.memory().getFreeBytes(MemoryUse.SESSIONS) < SESSION_BYTES)) {
       removeSession(sessions.firstEntry().getKey());
     }
+  }
+
+  private long computeBytes() {
+    return (long) sessions.size() * SESSION_BYTES;
   }
 
   private @Nullable ProducerSession removeSession(long sessionId) {
     ProducerSession session = sessions.remove(sessionId);
     if (session != null) {
       rejectionCount -= session.getRejectionCount();
+      context.memory().addBytes(MemoryUse.SESSIONS, -SESSION_BYTES);
     }
     return session;
   }

@@ -2,7 +2,7 @@ package io.pomelo.broker.queue;
 
 import io.pomelo.storage.compaction.ReferenceScan;
 import io.pomelo.storage.compaction.ScanStatus;
-import io.pomelo.storage.queue.EntryCursor;
+import io.pomelo.storage.index.IndexCursor;
 import java.io.IOException;
 
 /** Reports the unexpired index entries that may reference a record below some position. */
@@ -13,9 +13,10 @@ final class IndexScan implements ReferenceScan {
   private static final int SEEK_COST = 32;
 
   private final QueueTable queues;
-  private final EntryCursor cursor;
+  private final IndexCursor cursor;
   private final long visibleEndPosition;
-  private int queueId = -1;
+  private int row = -1;
+  private int queueId;
 
   IndexScan(QueueTable queues, long endPosition) {
     this.queues = queues;
@@ -35,7 +36,8 @@ final class IndexScan implements ReferenceScan {
           visitor.visitReference(cursor.getPosition(), cursor.getSize());
         }
         cursor.nextEntry();
-      } else if (++queueId < queues.getQueueIdLimit()) {
+      } else if (++row < queues.getRowLimit()) {
+        queueId = queues.getQueueId(row);
         boolean isRelevant =
             queues.hasRetainedMessages(queueId)
                 && queues.getExpiredPosition(queueId) < visibleEndPosition;

@@ -4,8 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.growth.GetSubscribersRequest;
+import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.storage.index.QueueIndexStore;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
@@ -19,13 +21,18 @@ public final class QueueSeals implements Encodable {
   public record Inheritance(int sourceGroupId, GetSubscribersRequest request) {}
 
   /**
-   * Includes removed queues, so that a producer with old metadata is still sent to their
+   * By row. Includes removed queues, so that a producer with old metadata is still sent to their
    * successors.
    */
-  private final BitSet sealedQueueIds = new BitSet();
+  private final BitSet sealedRows = new BitSet();
 
   private final Long2LongHashMap handoverOffsetsByQueueId = new Long2LongHashMap(-1);
   private final Map<Integer, Inheritance> inheritancesByTopicId = new TreeMap<>();
+  private final QueueIndexStore indexStore;
+
+  QueueSeals(QueueIndexStore indexStore) {
+    this.indexStore = indexStore;
+  }
 
   /** Returns whether any sealed queue has yet to be removed. */
   public boolean hasSealedQueues() {
@@ -33,7 +40,7 @@ public final class QueueSeals implements Encodable {
   }
 
   public boolean isSealed(int queueId) {
-    return queueId >= 0 && sealedQueueIds.get(queueId);
+    return sealedRows.get(QueueIds.getRow(queueId)) && indexStore.ownsRow(queueId);
   }
 
   /** Returns the offset from which a sealed queue holds only timers that fired after its seal. */
@@ -90,12 +97,18 @@ public final class QueueSeals implements Encodable {
    * offset}.
    */
   void setHandoverOffset(int queueId, long offset) {
-    sealedQueueIds.set(queueId);
+    sealedRows.set(QueueIds.getRow(queueId));
     handoverOffsetsByQueueId.put(queueId, offset);
   }
 
   void removeQueue(int queueId) {
     handoverOffsetsByQueueId.remove(queueId);
+  }
+
+  /** Forgets the queue that {@code row} has belonged to so far. */
+  void releaseRow(int row) {
+    sealedRows.clear(row);
+    removeQueue(indexStore.getQueueId(row));
   }
 
   void removeTopic(int topicId) {
@@ -104,8 +117,9 @@ public final class QueueSeals implements Encodable {
 
   @Override
   public void encode(ByteBuf target) {
-    Wire.writeBytes(target, sealedQueueIds.toByteArray());
-    sealedQueueIds.stream()
+    Wire.writeBytes(target, sealedRows.toByteArray());
+    sealedRows.stream()
+        .map(indexStore::getQueueId)
         .forEach(queueId -> Wire.writeVarLong(target, getHandoverOffset(queueId) + 1));
     Wire.writeList(
         target,
@@ -116,8 +130,9 @@ public final class QueueSeals implements Encodable {
 
   /** Replaces the state that installing the checkpoint's metadata has produced. */
   void restore(ByteBuf source) {
-    sealedQueueIds.or(BitSet.valueOf(Wire.readBytes(source)));
-    sealedQueueIds.stream()
+    sealedRows.or(BitSet.valueOf(Wire.readBytes(source)));
+    sealedRows.stream()
+        .map(indexStore::getQueueId)
         .forEach(
             queueId -> {
               long offset = Wire.readVarLong(source) - 1;

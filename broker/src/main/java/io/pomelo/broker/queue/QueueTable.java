@@ -6,17 +6,20 @@ import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.core.Dispatcher;
+import io.pomelo.broker.memory.MemoryLedger;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.memory.MemoryUse;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GetMetadataRequest;
 import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.metadata.MetadataUpdate;
 import io.pomelo.protocol.metadata.MetadataUpdateCache;
+import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -30,6 +33,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -47,18 +51,19 @@ public final class QueueTable implements BrokerComponent {
   private final Dispatcher dispatcher;
   private final QueueIndexStore indexStore;
   private final VisibilityTimeline timeline = new VisibilityTimeline();
-  private final QueueSeals seals = new QueueSeals();
+  private final QueueSeals seals;
   private final List<QueueListener> listeners = new ArrayList<>();
+  private final List<Consumer<TopicMetadata>> deletionListeners = new ArrayList<>();
   private final Int2ObjectHashMap<TopicMetadata> topicsById = new Int2ObjectHashMap<>();
   private ClusterMetadata metadata = ClusterMetadata.EMPTY;
 
-  // Indexed by queue id.
+  // Indexed by row; see QueueIds.
   private @Nullable TopicMetadata[] topics = new TopicMetadata[0];
   private long[] expiredPositions = new long[0];
   private long[] visibleEndPositions = new long[0];
 
   private long[] publishedBytes = new long[0];
-  private int queueIdLimit;
+  private int rowLimit;
   private long capturedMetadataVersion;
   private long lowestRecordPosition = Long.MAX_VALUE;
 
@@ -71,6 +76,15 @@ public final class QueueTable implements BrokerComponent {
             new QueueStoreContext(context.fileSystem(), context.executors(), context.directory()),
             context.options().getIndexMemoryBytes(),
             checkpoint);
+    seals = new QueueSeals(indexStore);
+    context
+        .memory()
+        .registerRecount(MemoryUse.QUEUES, () -> streamQueueIds().count() * MemoryUse.QUEUE_BYTES);
+    context
+        .memory()
+        .registerRecount(
+            MemoryUse.METADATA,
+            () -> metadata.streamTopics().mapToLong(QueueTable::computeMetadataBytes).sum());
     ByteBuf section = checkpoint.getSection(SECTION);
     if (section == null) {
       installMetadata(initialMetadata);
@@ -108,6 +122,11 @@ public final class QueueTable implements BrokerComponent {
     listeners.add(listener);
   }
 
+  /** Adds a listener for topic deletions only, which costs nothing per message. */
+  public void addDeletionListener(Consumer<TopicMetadata> listener) {
+    deletionListeners.add(listener);
+  }
+
   public ClusterMetadata getMetadata() {
     return metadata;
   }
@@ -125,6 +144,13 @@ public final class QueueTable implements BrokerComponent {
     if (context.log().isLeader()) {
       context.proposer().proposeCommand(CommandType.UPDATE_METADATA, update);
     }
+  }
+
+  /**
+   * Returns the ledger of the broker, in which the state that follows the queues is accounted too.
+   */
+  public MemoryLedger getMemory() {
+    return context.memory();
   }
 
   public QueueSeals getSeals() {
@@ -149,14 +175,32 @@ public final class QueueTable implements BrokerComponent {
     return indexStore;
   }
 
-  /** Returns a number above the id of every existing queue. */
-  public int getQueueIdLimit() {
-    return queueIdLimit;
+  /** Returns a number above the {@linkplain QueueIds row} of every existing queue. */
+  public int getRowLimit() {
+    return rowLimit;
+  }
+
+  /** Returns the id of the queue that {@code row} belongs to, which may be deleted. */
+  public int getQueueId(int row) {
+    return indexStore.getQueueId(row);
+  }
+
+  /** Returns the ids of the existing queues, by row. */
+  public IntStream streamQueueIds() {
+    return IntStream.range(0, rowLimit).filter(row -> topics[row] != null).map(this::getQueueId);
+  }
+
+  /**
+   * Returns whether the queue is gone and its row reused, so that the reason is no longer known.
+   */
+  public boolean isSuperseded(int queueId) {
+    return queueId < getQueueId(QueueIds.getRow(queueId));
   }
 
   /** Returns the topic of {@code queueId}, or null if the queue was deleted or never existed. */
   public @Nullable TopicMetadata findTopic(int queueId) {
-    return queueId >= 0 && queueId < queueIdLimit ? topics[queueId] : null;
+    int row = QueueIds.getRow(queueId);
+    return row < rowLimit && indexStore.ownsRow(queueId) ? topics[row] : null;
   }
 
   public @Nullable TopicMetadata findTopicById(int topicId) {
@@ -187,8 +231,9 @@ public final class QueueTable implements BrokerComponent {
     }
     long visiblePosition = dispatcher.getCommandPosition();
     indexStore.append(queueId, position, size, tagHash, keyHash, visiblePosition);
-    visibleEndPositions[queueId] = visiblePosition + 1;
-    publishedBytes[queueId] += size;
+    int row = QueueIds.getRow(queueId);
+    visibleEndPositions[row] = visiblePosition + 1;
+    publishedBytes[row] += size;
     timeline.addMessage(visiblePosition, position, dispatcher.getCommandTimestampMs());
     lowestRecordPosition = Math.min(lowestRecordPosition, position);
     for (int i = 0; i < listeners.size(); i++) {
@@ -198,29 +243,30 @@ public final class QueueTable implements BrokerComponent {
 
   /** Returns the visible position below which the messages of {@code queueId} have expired. */
   public long getExpiredPosition(int queueId) {
-    return expiredPositions[queueId];
+    return expiredPositions[QueueIds.getRow(queueId)];
   }
 
   /** Returns the visible position of the newest message of a queue that has retained messages. */
   public long getLastVisiblePosition(int queueId) {
-    return visibleEndPositions[queueId] - 1;
+    return visibleEndPositions[QueueIds.getRow(queueId)] - 1;
   }
 
   /** Returns a local counter of the queue's record bytes. Only its differences have a meaning. */
   public long getPublishedBytes(int queueId) {
-    return publishedBytes[queueId];
+    return publishedBytes[QueueIds.getRow(queueId)];
   }
 
   public boolean hasRetainedMessages(int queueId) {
-    return visibleEndPositions[queueId] > expiredPositions[queueId];
+    int row = QueueIds.getRow(queueId);
+    return visibleEndPositions[row] > expiredPositions[row] && indexStore.ownsRow(queueId);
   }
 
-  /** Raises the expired position of each queue to {@code positions[queueId]}, during apply. */
+  /** Raises the expired position of each queue to {@code positions[row]}, during apply. */
   public void expireMessages(long[] positions) {
-    for (int queueId = 0; queueId < positions.length; queueId++) {
-      if (findTopic(queueId) != null && positions[queueId] > expiredPositions[queueId]) {
-        expiredPositions[queueId] = positions[queueId];
-        indexStore.discardBefore(queueId, positions[queueId]);
+    for (int row = 0; row < Math.min(positions.length, rowLimit); row++) {
+      if (topics[row] != null && positions[row] > expiredPositions[row]) {
+        expiredPositions[row] = positions[row];
+        indexStore.discardBefore(getQueueId(row), positions[row]);
       }
     }
     trimTimeline();
@@ -265,16 +311,16 @@ public final class QueueTable implements BrokerComponent {
     Encodable timelineCopy = timeline.takeSnapshot();
     ByteBuf encodedSeals = Unpooled.buffer();
     seals.encode(encodedSeals);
-    @Nullable TopicMetadata[] topicsCopy = Arrays.copyOf(topics, queueIdLimit);
-    long[] visibleEndsCopy = Arrays.copyOf(visibleEndPositions, queueIdLimit);
-    long[] expiredCopy = Arrays.copyOf(expiredPositions, queueIdLimit);
+    @Nullable TopicMetadata[] topicsCopy = Arrays.copyOf(topics, rowLimit);
+    long[] visibleEndsCopy = Arrays.copyOf(visibleEndPositions, rowLimit);
+    long[] expiredCopy = Arrays.copyOf(expiredPositions, rowLimit);
     return target -> {
       metadataCopy.encode(target);
       timelineCopy.encode(target);
       target.writeBytes(encodedSeals);
-      for (int queueId = 0; queueId < topicsCopy.length; queueId++) {
-        if (topicsCopy[queueId] != null) {
-          target.writeLong(visibleEndsCopy[queueId]).writeLong(expiredCopy[queueId]);
+      for (int row = 0; row < topicsCopy.length; row++) {
+        if (topicsCopy[row] != null) {
+          target.writeLong(visibleEndsCopy[row]).writeLong(expiredCopy[row]);
         }
       }
     };
@@ -284,11 +330,11 @@ public final class QueueTable implements BrokerComponent {
     installMetadata(ClusterMetadata.decode(source));
     timeline.restore(source);
     seals.restore(source);
-    long[] positions = new long[queueIdLimit];
-    for (int queueId = 0; queueId < queueIdLimit; queueId++) {
-      if (topics[queueId] != null) {
-        visibleEndPositions[queueId] = source.readLong();
-        positions[queueId] = source.readLong();
+    long[] positions = new long[rowLimit];
+    for (int row = 0; row < rowLimit; row++) {
+      if (topics[row] != null) {
+        visibleEndPositions[row] = source.readLong();
+        positions[row] = source.readLong();
       }
     }
     expireMessages(positions);
@@ -312,6 +358,9 @@ public final class QueueTable implements BrokerComponent {
 
   private void installTopic(TopicMetadata topic) {
     TopicMetadata previous = topicsById.put(topic.topicId(), topic);
+    context
+        .memory()
+        .addBytes(MemoryUse.METADATA, computeMetadataBytes(topic) - computeMetadataBytes(previous));
     List<QueueRange> ranges = topic.listRanges(context.groupId());
     boolean hasKeptRange = false;
     for (QueueRange old :
@@ -334,44 +383,65 @@ public final class QueueTable implements BrokerComponent {
   private void installQueues(TopicMetadata topic) {
     for (QueueMetadata queue : topic.listQueues(context.groupId())) {
       int queueId = queue.queueId();
-      if (queueId >= topics.length) {
-        int capacity = Math.max(queueId + 1, topics.length * 2);
+      int row = QueueIds.getRow(queueId);
+      if (row >= topics.length) {
+        int capacity = Math.max(row + 1, topics.length * 2);
         topics = Arrays.copyOf(topics, capacity);
         expiredPositions = Arrays.copyOf(expiredPositions, capacity);
         visibleEndPositions = Arrays.copyOf(visibleEndPositions, capacity);
         publishedBytes = Arrays.copyOf(publishedBytes, capacity);
       }
-      if (topics[queueId] == null) {
+      if (!indexStore.ownsRow(queueId)) {
+        // The same update may remove the previous queue later, as part of another topic.
+        deleteQueue(getQueueId(row));
+        seals.releaseRow(row);
+        indexStore.openQueue(queueId);
+      }
+      if (topics[row] == null) {
+        context.memory().addBytes(MemoryUse.QUEUES, MemoryUse.QUEUE_BYTES);
         // A new queue must not retain the log below its creation.
-        expiredPositions[queueId] = dispatcher.getCommandPosition();
+        expiredPositions[row] = dispatcher.getCommandPosition();
       }
       if (queue.isSealed() && !seals.isSealed(queueId)) {
         seals.setHandoverOffset(queueId, indexStore.getEndOffset(queueId));
       }
-      topics[queueId] = topic;
-      queueIdLimit = Math.max(queueIdLimit, queueId + 1);
+      topics[row] = topic;
+      rowLimit = Math.max(rowLimit, row + 1);
     }
   }
 
   private void deleteQueues(TopicMetadata topic) {
     topicsById.remove(topic.topicId());
+    context.memory().addBytes(MemoryUse.METADATA, -computeMetadataBytes(topic));
     topic.listQueues(context.groupId()).forEach(queue -> deleteQueue(queue.queueId()));
     seals.removeTopic(topic.topicId());
     listeners.forEach(listener -> listener.onTopicDeleted(topic));
+    deletionListeners.forEach(listener -> listener.accept(topic));
   }
 
   private void deleteQueue(int queueId) {
-    topics[queueId] = null;
-    visibleEndPositions[queueId] = 0;
-    indexStore.deleteQueue(queueId);
-    seals.removeQueue(queueId);
+    int row = QueueIds.getRow(queueId);
+    if (findTopic(queueId) != null) {
+      context.memory().addBytes(MemoryUse.QUEUES, -MemoryUse.QUEUE_BYTES);
+      topics[row] = null;
+      visibleEndPositions[row] = 0;
+      indexStore.deleteQueue(queueId);
+      seals.removeQueue(queueId);
+    }
+  }
+
+  private static long computeMetadataBytes(@Nullable TopicMetadata topic) {
+    return topic == null
+        ? 0
+        : MemoryUse.computeMetadataBytes(
+            1, (long) topic.queueRanges().size() + topic.sealedRanges().size());
   }
 
   private void trimTimeline() {
     long lowestVisiblePosition = Long.MAX_VALUE;
-    for (int queueId = 0; queueId < queueIdLimit; queueId++) {
-      if (hasRetainedMessages(queueId)) {
-        lowestVisiblePosition = Math.min(lowestVisiblePosition, expiredPositions[queueId]);
+    for (int row = 0; row < rowLimit; row++) {
+      if (visibleEndPositions[row] > expiredPositions[row]) {
+        lowestVisiblePosition = Math.min(lowestVisiblePosition, expiredPositions[row]);
       }
     }
     timeline.discardBefore(lowestVisiblePosition);

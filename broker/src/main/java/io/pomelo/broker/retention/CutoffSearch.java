@@ -1,8 +1,8 @@
 package io.pomelo.broker.retention;
 
 import io.pomelo.storage.compaction.ScanStatus;
+import io.pomelo.storage.index.IndexCursor;
 import io.pomelo.storage.index.QueueIndexStore;
-import io.pomelo.storage.queue.EntryCursor;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -19,9 +19,9 @@ final class CutoffSearch implements IndexWalk {
   /** Bounds the memory of all cursors together. */
   private static final int BUFFERED_ENTRIES = 65_536;
 
-  private final Deque<EntryCursor> unloadedCursors = new ArrayDeque<>();
-  private final PriorityQueue<EntryCursor> loadedCursors =
-      new PriorityQueue<>(Comparator.comparingLong(EntryCursor::getAttribute));
+  private final Deque<IndexCursor> unloadedCursors = new ArrayDeque<>();
+  private final PriorityQueue<IndexCursor> loadedCursors =
+      new PriorityQueue<>(Comparator.comparingLong(IndexCursor::getAttribute));
   private final LongConsumer onFound;
   private long excessBytes;
   private long cutoff;
@@ -36,7 +36,7 @@ final class CutoffSearch implements IndexWalk {
     excessBytes = measurement.getTotalBytes() - limitBytes;
     int batchEntries = Math.clamp(BUFFERED_ENTRIES / measurement.getParts().size(), 4, 1024);
     for (TopicMeasurement.QueuePart part : measurement.getParts()) {
-      EntryCursor cursor = indexes.newCursor(batchEntries);
+      IndexCursor cursor = indexes.newCursor(batchEntries);
       cursor.seekRange(part.queueId(), part.firstOffset(), indexes.getEndOffset(part.queueId()));
       unloadedCursors.add(cursor);
     }
@@ -48,13 +48,13 @@ final class CutoffSearch implements IndexWalk {
       if (!unloadedCursors.getFirst().tryLoad()) {
         return ScanStatus.READING;
       }
-      EntryCursor cursor = unloadedCursors.removeFirst();
+      IndexCursor cursor = unloadedCursors.removeFirst();
       if (cursor.hasEntry()) {
         loadedCursors.add(cursor);
       }
       return ScanStatus.YIELDED;
     }
-    EntryCursor oldest = loadedCursors.poll();
+    IndexCursor oldest = loadedCursors.poll();
     if (oldest != null) {
       cutoff = oldest.getAttribute();
     }

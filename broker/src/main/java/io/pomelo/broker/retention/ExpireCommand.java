@@ -3,6 +3,7 @@ package io.pomelo.broker.retention;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.metadata.QueueIds;
 import java.util.Arrays;
 
 /** Raises each queue's expired position. Most are equal, so they are run-length encoded. */
@@ -11,7 +12,7 @@ final class ExpireCommand implements Encodable {
   private final long policyVersion;
   private final long[] positions;
 
-  /** Takes ownership of {@code positions}, which is indexed by queue id. */
+  /** Takes ownership of {@code positions}, which is indexed by row. */
   ExpireCommand(long policyVersion, long[] positions) {
     this.policyVersion = policyVersion;
     this.positions = positions;
@@ -54,8 +55,9 @@ final class ExpireCommand implements Encodable {
   }
 
   void removeQueue(int queueId) {
-    if (queueId < positions.length) {
-      positions[queueId] = 0;
+    int row = QueueIds.getRow(queueId);
+    if (row < positions.length) {
+      positions[row] = 0;
     }
   }
 }

@@ -3,6 +3,7 @@ package io.pomelo.broker.retention;
 import io.pomelo.broker.consumer.ConsumerService;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.metadata.BacklogPolicy;
+import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.index.QueueIndexStore;
@@ -35,7 +36,7 @@ final class ExpiryScan {
   private final long[] positions;
   private final Long2LongHashMap ageCutoffsByRetention = new Long2LongHashMap(-1);
   private final IndexEntries entries = new IndexEntries(1);
-  private int nextQueueId;
+  private int nextRow;
   private int readsInFlight;
   private boolean releasesLog;
 
@@ -54,27 +55,26 @@ final class ExpiryScan {
     this.nowMs = nowMs;
     this.reclaimCutoff = reclaimCutoff;
     this.sizeCutoffsByTopicId = sizeCutoffsByTopicId;
-    positions = new long[queues.getQueueIdLimit()];
+    positions = new long[queues.getRowLimit()];
   }
 
   /** Scans a bounded number of queues, and returns whether the pass is complete. */
   boolean advance(Runnable pollRequest) {
-    int end = Math.min(positions.length, nextQueueId + QUEUES_PER_POLL);
-    for (; nextQueueId < end && readsInFlight < MAX_READS_IN_FLIGHT; nextQueueId++) {
-      TopicMetadata topic = queues.findTopic(nextQueueId);
+    int end = Math.min(positions.length, nextRow + QUEUES_PER_POLL);
+    for (; nextRow < end && readsInFlight < MAX_READS_IN_FLIGHT; nextRow++) {
+      int queueId = queues.getQueueId(nextRow);
+      TopicMetadata topic = queues.findTopic(queueId);
       if (topic != null && !queues.getSeals().isInheriting(topic.topicId())) {
-        scanQueue(nextQueueId, topic);
+        scanQueue(queueId, topic);
       }
     }
-    if (nextQueueId < positions.length && readsInFlight < MAX_READS_IN_FLIGHT) {
+    if (nextRow < positions.length && readsInFlight < MAX_READS_IN_FLIGHT) {
       pollRequest.run();
     }
-    return nextQueueId == positions.length && readsInFlight == 0;
+    return nextRow == positions.length && readsInFlight == 0;
   }
 
-  /**
-   * Returns the expired positions by queue id, unless no queue that holds messages would advance.
-   */
+  /** Returns the expired positions by row, unless no queue that holds messages would advance. */
   Optional<long[]> getResult() {
     return releasesLog ? Optional.of(positions) : Optional.empty();
   }
@@ -86,7 +86,7 @@ final class ExpiryScan {
     long cutoff = Math.max(topicCutoff, reclaimCutoff);
     if (!queues.hasRetainedMessages(queueId) || cutoff <= queues.getExpiredPosition(queueId)) {
       // An empty queue advances too, or its next message would retain the log from long ago.
-      positions[queueId] = cutoff;
+      positions[QueueIds.getRow(queueId)] = cutoff;
       return;
     }
     QueueIndexStore indexStore = queues.getIndexStore();
@@ -140,7 +140,8 @@ final class ExpiryScan {
   }
 
   private void raisePosition(int queueId, long position) {
-    positions[queueId] = Math.max(positions[queueId], position);
+    int row = QueueIds.getRow(queueId);
+    positions[row] = Math.max(positions[row], position);
     releasesLog |= position > queues.getExpiredPosition(queueId);
   }
 

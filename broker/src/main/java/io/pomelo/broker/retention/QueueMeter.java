@@ -2,7 +2,7 @@ package io.pomelo.broker.retention;
 
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.storage.compaction.ScanStatus;
-import io.pomelo.storage.queue.EntryCursor;
+import io.pomelo.storage.index.IndexCursor;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -35,7 +35,7 @@ final class QueueMeter implements IndexWalk {
 
   private final QueueTable queues;
   private final Int2ObjectHashMap<MeasuredQueue> measuredQueues = new Int2ObjectHashMap<>();
-  private final EntryCursor cursor;
+  private final IndexCursor cursor;
 
   // The current measurement. The sizes in newMarks count from its first entry.
   private final List<Mark> newMarks = new ArrayList<>();

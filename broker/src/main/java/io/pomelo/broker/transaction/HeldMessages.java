@@ -167,10 +167,6 @@ final class HeldMessages {
     rows.set(message, NEXT_IN_FIFO, next);
   }
 
-  long getUsedBytes() {
-    return rows.getUsedBytes();
-  }
-
   private int allocateMessage() {
     int message = rows.allocateRow();
     setState(message, State.UNDECIDED);

@@ -140,11 +140,6 @@ final class KeyFifos implements Encodable {
     return message;
   }
 
-  /** Returns an estimate that counts the hash table as one more row each. */
-  long getUsedBytes() {
-    return 2 * fifos.getUsedBytes();
-  }
-
   @Override
   public void encode(ByteBuf target) {
     // Hash table order depends on history; sorting makes equal states encode equally.

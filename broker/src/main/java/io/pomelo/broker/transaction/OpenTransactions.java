@@ -174,11 +174,6 @@ final class OpenTransactions implements Encodable {
     rows.set(transaction, CHECK_COUNT, checkCount);
   }
 
-  /** Returns an estimate that counts the hash table and the check queues as one more row each. */
-  long getUsedBytes() {
-    return 2 * rows.getUsedBytes();
-  }
-
   @Override
   public void encode(ByteBuf target) {
     Wire.writeVarInt(target, getCount());

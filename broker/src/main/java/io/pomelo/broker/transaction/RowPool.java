@@ -77,8 +77,4 @@ final class RowPool {
   int getCapacity() {
     return pages.size() << PAGE_SHIFT;
   }
-
-  long getUsedBytes() {
-    return (long) rowCount * columnCount * Long.BYTES;
-  }
 }

@@ -62,6 +62,7 @@ public final class TransactionService implements BrokerComponent {
   private final OpenTransactions transactions = new OpenTransactions(messages);
   private final KeyFifos fifos = new KeyFifos(messages);
   private final DecisionHistory history = new DecisionHistory();
+  private final TransactionMemory memory;
   private final TransactionDescriber describer;
   private final SealedQueueHolds sealedQueueHolds;
 
@@ -82,6 +83,9 @@ public final class TransactionService implements BrokerComponent {
       fifos.restore(openSection, transactions.restore(openSection));
       history.restore(Objects.requireNonNull(checkpoint.getSection(HISTORY_SECTION)));
     }
+    memory = new TransactionMemory(context.memory(), queues, messages, transactions);
+    queues.addDeletionListener(topic -> memory.removeTopic(topic.topicId()));
+
     Dispatcher dispatcher = context.dispatcher();
     dispatcher.registerRequestHandler(
         FrameType.DECIDE_TRANSACTIONS, DecideTransactionsRequest::decode, this::handleDecisions);
@@ -111,6 +115,7 @@ public final class TransactionService implements BrokerComponent {
     int transaction =
         transactions.addTransaction(
             firstMessage, sessionId, producerGroup, context.dispatcher().getCommandTimestampMs());
+    memory.countTransaction(transaction, 1);
     if (checker != null) {
       checker.onTransactionOpened(transaction);
     }
@@ -128,6 +133,24 @@ public final class TransactionService implements BrokerComponent {
     int message = messages.addMessage(buffer, index, position);
     messages.setState(message, State.DELIVERABLE);
     fifos.appendMessage(message);
+    memory.countWaitingMessage(message, 1);
+  }
+
+  /** Throws OVERLOADED if a batch of {@code producerGroup}, empty for plain sends, must wait. */
+  public void checkAdmission(String producerGroup) {
+    memory.checkAdmission(producerGroup, context.options().getTransactionMemoryBytes());
+  }
+
+  /** Returns, during apply, whether there is memory for another transaction. */
+  public boolean canOpenTransaction() {
+    return memory.canOpenTransaction();
+  }
+
+  /**
+   * Returns, during apply, whether the topic has memory for a message behind {@code keyBacklog}.
+   */
+  public boolean canHoldMessage(int topicId, int keyBacklog) {
+    return memory.canHoldMessage(topicId, keyBacklog);
   }
 
   /**
@@ -168,7 +191,7 @@ public final class TransactionService implements BrokerComponent {
 
   /** Returns the estimated heap bytes of open transactions and held messages. */
   public long getUsedBytes() {
-    return messages.getUsedBytes() + transactions.getUsedBytes() + fifos.getUsedBytes();
+    return memory.getUsedBytes();
   }
 
   /** Returns a lower bound of the held messages' positions, or Long.MAX_VALUE if there are none. */
@@ -369,6 +392,7 @@ public final class TransactionService implements BrokerComponent {
           : ErrorCode.TRANSACTION_NOT_FOUND;
     }
     int message = transactions.getFirstMessage(transaction);
+    memory.countTransaction(transaction, -1);
     transactions.removeTransaction(transaction);
     history.addDecision(position, commit);
     while (message != NO_ROW) {
@@ -382,6 +406,7 @@ public final class TransactionService implements BrokerComponent {
   private void decideMessage(int message, boolean commit) {
     if (messages.isInFifo(message)) {
       fifos.decideMessage(message, commit);
+      memory.countWaitingMessage(message, 1);
       return;
     }
     messages.setState(message, commit ? State.DELIVERABLE : State.ROLLED_BACK);
@@ -391,6 +416,7 @@ public final class TransactionService implements BrokerComponent {
         && fifos.getLength(OrderKey.of(messages.getQueueId(message), messages.getKeyHash(message)))
             > 0) {
       fifos.appendCommittedMessage(message);
+      memory.countWaitingMessage(message, 1);
     } else {
       releaseMessage(message);
     }
@@ -407,7 +433,9 @@ public final class TransactionService implements BrokerComponent {
 
   private void releaseMessages() {
     for (int count = 0; count < MAX_RELEASES_PER_COMMAND && fifos.hasReleasableMessage(); count++) {
-      releaseMessage(fifos.takeReleasableMessage());
+      int message = fifos.takeReleasableMessage();
+      memory.countWaitingMessage(message, -1);
+      releaseMessage(message);
     }
   }
 

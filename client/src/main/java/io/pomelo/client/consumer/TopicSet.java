@@ -2,9 +2,9 @@ package io.pomelo.client.consumer;
 
 import io.pomelo.client.cluster.Callback;
 import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.protocol.metadata.QueueIdSet;
 import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,10 +17,11 @@ final class TopicSet {
   private static final Logger LOGGER = LoggerFactory.getLogger(TopicSet.class);
 
   private final Map<Integer, SubscribedTopic> topicsById = new TreeMap<>();
-  private final BitSet sealedQueueIds = new BitSet();
+
   private final ClusterClient cluster;
   private final OwnedQueues queues;
   private final Dispatcher dispatcher;
+  private QueueIdSet sealedQueueIds = QueueIdSet.EMPTY;
 
   TopicSet(ClusterClient cluster, OwnedQueues queues, Dispatcher dispatcher) {
 
@@ -46,7 +47,7 @@ final class TopicSet {
   }
 
   boolean isSealed(int queueId) {
-    return sealedQueueIds.get(queueId);
+    return sealedQueueIds.containsQueue(queueId);
   }
 
   /**
@@ -61,10 +62,13 @@ final class TopicSet {
     List<QueueRange> previousRanges =
         previous == null ? List.of() : previous.metadata().listRanges(groupId);
 
-    previousRanges.forEach(
-        range -> sealedQueueIds.clear(range.firstQueueId(), range.getEndQueueId()));
-    ranges.forEach(
-        range -> sealedQueueIds.set(range.firstQueueId(), range.getEndQueueId(), range.isSealed()));
+    if (hasSealedQueues() || ranges.stream().anyMatch(QueueRange::isSealed)) {
+      sealedQueueIds =
+          new QueueIdSet(
+              topicsById.values().stream()
+                  .flatMap(subscribed -> subscribed.metadata().sealedRanges().stream())
+                  .filter(range -> range.groupId() == groupId));
+    }
     if (previousRanges.stream().anyMatch(range -> !topic.hasQueue(groupId, range.firstQueueId()))) {
       dispatcher.dropQueues(
           queues.listTopicQueues(topicId).stream()

@@ -16,6 +16,16 @@ public interface NodeRequestSender {
     void onFailure(ErrorCode errorCode, ErrorResponse error);
   }
 
+  /** For a request that its sender repeats until it sees the effect, or whose loss is harmless. */
+  Callback IGNORE_OUTCOME =
+      new Callback() {
+        @Override
+        public void onResponse(ByteBuf body) {}
+
+        @Override
+        public void onFailure(ErrorCode errorCode, ErrorResponse error) {}
+      };
+
   /** Sends a request. A silent node causes no callback, so the caller needs its own timeout. */
   void sendRequest(int nodeId, FrameType type, Encodable body, Callback callback);
 }

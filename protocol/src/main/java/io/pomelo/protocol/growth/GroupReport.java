@@ -3,18 +3,26 @@ package io.pomelo.protocol.growth;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.memory.MemoryUse;
 import java.util.List;
 
 /**
- * What a group's leader tells the controller. Except for {@code waits}, it states committed facts
- * that stay true, so a late report of a deposed leader is harmless.
+ * What a group's leader tells the controller. Except for {@code waits} and the budget, it states
+ * committed facts that stay true, so a late report of a deposed leader is harmless.
  *
  * @param inheritedVersion the group has the subscriptions of all topics that it received up to this
  *     version
  * @param finishedQueueIds the first queue id of sealed ranges that will never hold a message again
+ * @param memoryBudgetBytes the smallest in the group, or {@link MemoryUse#UNKNOWN_BUDGET}; a group
+ *     that knows it also supports every {@linkplain io.pomelo.protocol.metadata.QueueIds
+ *     generation}
  */
 public record GroupReport(
-    int groupId, long inheritedVersion, List<Integer> finishedQueueIds, List<GrowthWait> waits)
+    int groupId,
+    long inheritedVersion,
+    List<Integer> finishedQueueIds,
+    List<GrowthWait> waits,
+    long memoryBudgetBytes)
     implements Encodable {
   public static final int MAX_FINISHED_RANGES = 4096;
   public static final int MAX_WAITS = 32;
@@ -24,7 +32,8 @@ public record GroupReport(
         Wire.readVarInt(source),
         source.readLong(),
         Wire.readList(source, MAX_FINISHED_RANGES, Wire::readVarInt),
-        Wire.readList(source, MAX_WAITS, GrowthWait::decode));
+        Wire.readList(source, MAX_WAITS, GrowthWait::decode),
+        source.isReadable() ? source.readLong() : MemoryUse.UNKNOWN_BUDGET);
   }
 
   @Override
@@ -32,5 +41,6 @@ public record GroupReport(
     Wire.writeVarInt(target, groupId);
     Wire.writeList(target.writeLong(inheritedVersion), finishedQueueIds, Wire::writeVarInt);
     Wire.writeList(target, waits);
+    target.writeLong(memoryBudgetBytes);
   }
 }

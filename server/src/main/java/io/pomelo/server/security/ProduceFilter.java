@@ -2,21 +2,21 @@ package io.pomelo.server.security;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.QueueIdSet;
 import io.pomelo.protocol.producer.ProduceBatch;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.protocol.security.NamePatterns;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.protocol.security.Privilege;
-import java.util.BitSet;
 
 /**
  * Marks the records of topics that one principal may not produce to, on a network thread. Apply
  * then rejects exactly those, so the other messages of their batch are stored. Thread-safe.
  */
 final class ProduceFilter {
-  private record PermittedQueues(long metadataVersion, BitSet queueIds) {
+  private record PermittedQueues(long metadataVersion, QueueIdSet queueIds) {
     boolean containsQueue(int queueId) {
-      return queueId >= 0 && queueIds.get(queueId);
+      return queueIds.containsQueue(queueId);
     }
   }
 
@@ -24,7 +24,7 @@ final class ProduceFilter {
   private final int groupId;
 
   /** Queue ids are never reused, so this needs an update only when it lacks one. */
-  private volatile PermittedQueues permitted = new PermittedQueues(0, new BitSet());
+  private volatile PermittedQueues permitted = new PermittedQueues(0, QueueIdSet.EMPTY);
 
   ProduceFilter(Principal principal, int groupId) {
     this.topics = principal.getPatterns(Privilege.PRODUCE);
@@ -64,14 +64,13 @@ final class ProduceFilter {
   }
 
   private PermittedQueues findPermittedQueues(ClusterMetadata metadata) {
-    BitSet queueIds = new BitSet();
-    metadata
-        .streamTopics()
-        .filter(topic -> topics.matchesName(topic.name()))
-        .flatMap(topic -> topic.listAllRanges().stream())
-        .filter(range -> range.groupId() == groupId)
-        .forEach(
-            range -> queueIds.set(range.firstQueueId(), range.firstQueueId() + range.queueCount()));
+    QueueIdSet queueIds =
+        new QueueIdSet(
+            metadata
+                .streamTopics()
+                .filter(topic -> topics.matchesName(topic.name()))
+                .flatMap(topic -> topic.listAllRanges().stream())
+                .filter(range -> range.groupId() == groupId));
     return new PermittedQueues(metadata.getVersion(), queueIds);
   }
 }

@@ -97,6 +97,7 @@ public final class RequestAuthorizer {
           COMMIT_OFFSETS,
           LOCK_QUEUES ->
           this::denyRequest;
+      case REPORT_BUDGET, RESERVE_QUEUES -> this::denyRequest;
       case AUTHENTICATE, CHECK_TRANSACTIONS, ASSIGNMENT_CHANGED, DELIVER, STREAM_CLOSED ->
           this::denyRequest;
       case BOOTSTRAP,

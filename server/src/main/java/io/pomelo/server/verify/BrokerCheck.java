@@ -3,6 +3,7 @@ package io.pomelo.server.verify;
 import io.pomelo.broker.Broker;
 import io.pomelo.broker.queue.QueueListener;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.raft.OfflineReplica;
 import io.pomelo.raft.OfflineReplica.StoredCheckpoint;
@@ -57,16 +58,16 @@ final class BrokerCheck {
             ? StoredCheckpoint.EMPTY
             : replica.getCheckpoints().getFirst();
     replayStartPosition = replayStart.getAppliedPosition();
-    storedDigests = new IndexDigests(storedQueues.getQueueIdLimit());
-    replayedDigests = new IndexDigests(storedQueues.getQueueIdLimit());
-    firstComparedOffsets = new long[storedQueues.getQueueIdLimit()];
+    storedDigests = new IndexDigests(storedQueues.getRowLimit());
+    replayedDigests = new IndexDigests(storedQueues.getRowLimit());
+    firstComparedOffsets = new long[storedQueues.getRowLimit()];
   }
 
   /** Checks every reference against its record, and returns their count. */
   long checkReferences(Scratch scratch) throws IOException {
     ReferenceSorter sorter = new ReferenceSorter(scratch);
-    for (int i = 0; i < storedQueues.getQueueIdLimit(); i++) {
-      int queueId = i;
+    for (int row = 0; row < storedQueues.getRowLimit(); row++) {
+      int queueId = storedQueues.getQueueId(row);
       storedQueues
           .getIndexStore()
           .visitEntries(queueId, entries -> collectEntries(queueId, entries, sorter));
@@ -97,7 +98,7 @@ final class BrokerCheck {
       long offset = entries.getFirstOffset() + i;
       long visiblePosition = entries.getAttribute(i);
       if (visiblePosition == 0) {
-        firstComparedOffsets[queueId] = offset + 1;
+        firstComparedOffsets[QueueIds.getRow(queueId)] = offset + 1;
         storedDigests.clearQueue(queueId);
       } else if (visiblePosition >= storedQueues.getExpiredPosition(queueId)) {
         sorter.addReference(
@@ -164,7 +165,7 @@ final class BrokerCheck {
     index.readCached(queueId, offset, 1, replayedEntry);
     long visiblePosition = replayedEntry.getVisiblePosition(0);
     if (storedQueues.findTopic(queueId) != null
-        && offset >= firstComparedOffsets[queueId]
+        && offset >= firstComparedOffsets[QueueIds.getRow(queueId)]
         && visiblePosition >= storedQueues.getExpiredPosition(queueId)) {
       replayedDigests.addEntry(queueId, replayedEntry, 0);
     }
@@ -184,7 +185,8 @@ final class BrokerCheck {
 
   private void compareStates(Broker replayed) {
     QueueIndexStore index = storedQueues.getIndexStore();
-    for (int queueId = 0; queueId < storedQueues.getQueueIdLimit(); queueId++) {
+    for (int row = 0; row < storedQueues.getRowLimit(); row++) {
+      int queueId = storedQueues.getQueueId(row);
       long endOffset = index.getEndOffset(queueId);
       long expectedEndOffset = replayed.getQueues().getIndexStore().getEndOffset(queueId);
       if (endOffset != expectedEndOffset || !storedDigests.isQueueEqual(queueId, replayedDigests)) {

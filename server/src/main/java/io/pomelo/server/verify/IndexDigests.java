@@ -1,5 +1,6 @@
 package io.pomelo.server.verify;
 
+import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.storage.queue.EntryBatch;
 
 /**
@@ -12,32 +13,34 @@ final class IndexDigests {
   private final long[] counts;
   private final long[] hashes;
 
-  IndexDigests(int queueCount) {
-    counts = new long[queueCount];
-    hashes = new long[queueCount];
+  IndexDigests(int rowCount) {
+    counts = new long[rowCount];
+    hashes = new long[rowCount];
   }
 
   void addEntry(int queueId, EntryBatch entries, int index) {
-    counts[queueId]++;
+    counts[QueueIds.getRow(queueId)]++;
     addValue(queueId, entries.getFirstOffset() + index);
     addValue(queueId, entries.getPosition(index));
     addValue(queueId, entries.getAttribute(index));
   }
 
   void clearQueue(int queueId) {
-    counts[queueId] = 0;
-    hashes[queueId] = 0;
+    counts[QueueIds.getRow(queueId)] = 0;
+    hashes[QueueIds.getRow(queueId)] = 0;
   }
 
   long getCount(int queueId) {
-    return counts[queueId];
+    return counts[QueueIds.getRow(queueId)];
   }
 
   boolean isQueueEqual(int queueId, IndexDigests other) {
-    return counts[queueId] == other.counts[queueId] && hashes[queueId] == other.hashes[queueId];
+    return counts[QueueIds.getRow(queueId)] == other.counts[QueueIds.getRow(queueId)]
+        && hashes[QueueIds.getRow(queueId)] == other.hashes[QueueIds.getRow(queueId)];
   }
 
   private void addValue(int queueId, long value) {
-    hashes[queueId] = Long.rotateLeft((hashes[queueId] ^ value) * MULTIPLIER, Integer.SIZE);
+    hashes[QueueIds.getRow(queueId)] =
+        Long.rotateLeft((hashes[QueueIds.getRow(queueId)] ^ value) * MULTIPLIER, Integer.SIZE);
   }
 }

@@ -12,6 +12,7 @@ import io.pomelo.storage.index.QueueIndexStore;
 import io.pomelo.storage.repair.RepairableStore;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -63,19 +64,29 @@ final class BrokerAudit {
         && (sampledPosition < 0 || position % SAMPLE_INTERVAL_BYTES == 0)) {
       sampledPosition = position;
       history.checkDigest(machine, position, StateDigest.digestRunningBroker(broker));
+      checkMemory();
       readIndexes();
     }
   }
 
   /** Compares the complete state of an idle broker that is about to stop. */
   void checkFinalState() {
+    checkMemory();
     history.checkDigest(
         machine, replica.getStatus().appliedPosition(), StateDigest.digestStoppingBroker(broker));
   }
 
+  private void checkMemory() {
+    List<String> discrepancies = broker.getMemory().listDiscrepancies();
+    if (!discrepancies.isEmpty()) {
+      kernel.failRun("the memory ledger of " + machine + " is wrong: " + discrepancies);
+    }
+  }
+
   private void readIndexes() {
     QueueTable queues = broker.getQueues();
-    for (int queueId = 0; queueId < queues.getQueueIdLimit() && !isReading; queueId++) {
+    for (int row = 0; row < queues.getRowLimit() && !isReading; row++) {
+      int queueId = queues.getQueueId(row);
       if (queues.findTopic(queueId) != null) {
         readIndex(queues.getIndexStore(), queueId);
       }

@@ -1,6 +1,7 @@
 package io.pomelo.simulation.check;
 
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.raft.ReplicaStatus;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.simulation.cluster.Machine;
@@ -122,7 +123,8 @@ final class GroupHistory {
   }
 
   private static boolean isDiscarded(QueueTable queues, int queueId, IndexEntry entry) {
-    return queueId < queues.getQueueIdLimit()
+    return (queues.isSuperseded(queueId) || queues.getIndexStore().ownsRow(queueId))
+        && QueueIds.getRow(queueId) < queues.getRowLimit()
         && (queues.findTopic(queueId) == null
             || entry.visiblePosition() < queues.getExpiredPosition(queueId));
   }

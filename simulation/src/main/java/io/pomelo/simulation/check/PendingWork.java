@@ -25,7 +25,8 @@ public final class PendingWork {
     if (broker.getTimers().getPendingCount() != 0) {
       items.add(broker.getTimers().getPendingCount() + " pending timers");
     }
-    for (int queueId = 0; queueId < queues.getQueueIdLimit(); queueId++) {
+    for (int row = 0; row < queues.getRowLimit(); row++) {
+      int queueId = queues.getQueueId(row);
       long offset = broker.getConsumers().getLowestUnacknowledgedOffset(queueId);
       if (offset != QueueDescription.NO_SUBSCRIPTION
           && offset != queues.getIndexStore().getEndOffset(queueId)) {

@@ -3,6 +3,7 @@ package io.pomelo.simulation.check;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.Broker;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.memory.MemoryUse;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,7 +29,8 @@ final class StateDigest implements CheckpointBuilder {
     broker.getConsumers().captureCheckpoint(digest);
     QueueTable queues = broker.getQueues();
     long queueHash = 0;
-    for (int queueId = 0; queueId < queues.getQueueIdLimit(); queueId++) {
+    for (int row = 0; row < queues.getRowLimit(); row++) {
+      int queueId = queues.getQueueId(row);
       if (queues.findTopic(queueId) != null) {
         queueHash =
             31 * (31 * queueHash + queues.getIndexStore().getEndOffset(queueId))
@@ -36,6 +38,10 @@ final class StateDigest implements CheckpointBuilder {
       }
     }
     digest.parts.put("queue offsets", queueHash);
+    digest.parts.put("memory budget", broker.getMemory().getBudgetBytes());
+    for (MemoryUse use : MemoryUse.values()) {
+      digest.parts.put("memory of " + use.getLabel(), broker.getMemory().getUsedBytes(use));
+    }
     digest.parts.put("metadata version", broker.getMetadata().getVersion());
     digest.parts.put("pending timers", broker.getTimers().getPendingCount());
     digest.parts.put("lowest timer position", broker.getTimers().getLowestPendingPosition());

@@ -1,7 +1,6 @@
 package io.pomelo.simulation.cluster;
 
 import io.pomelo.protocol.Encodable;
-import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.node.BootstrapPlan;
@@ -152,8 +151,7 @@ public final class NodeInstance {
         type,
         body,
         callback::onResponse,
-        (errorCode, leaderId) ->
-            callback.onFailure(errorCode, new ErrorResponse(leaderId, errorCode.name())));
+        callback::onFailure);
   }
 
   private void schedulePoll() {

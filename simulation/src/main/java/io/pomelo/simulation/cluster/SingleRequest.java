@@ -9,17 +9,17 @@ import io.pomelo.protocol.frame.Frames;
 import io.pomelo.simulation.kernel.EventLoop;
 import io.pomelo.simulation.network.Host;
 import io.pomelo.simulation.network.Socket;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.ObjIntConsumer;
 
 /** One request to a node's client port, on a connection of its own. */
 public final class SingleRequest implements Socket.Listener {
   private final Socket socket;
   private final Consumer<ByteBuf> onResponse;
-  private final ObjIntConsumer<ErrorCode> onFailure;
+  private final BiConsumer<ErrorCode, ErrorResponse> onFailure;
 
   private SingleRequest(
-      Socket socket, Consumer<ByteBuf> onResponse, ObjIntConsumer<ErrorCode> onFailure) {
+      Socket socket, Consumer<ByteBuf> onResponse, BiConsumer<ErrorCode, ErrorResponse> onFailure) {
     this.socket = socket;
     this.onResponse = onResponse;
     this.onFailure = onFailure;
@@ -29,7 +29,6 @@ public final class SingleRequest implements Socket.Listener {
    * Sends the request, without a timeout.
    *
    * @param onResponse receives the borrowed body of a successful response
-   * @param onFailure receives the error code, and the leader's id or -1
    */
   public static void sendRequest(
       Host source,
@@ -38,7 +37,7 @@ public final class SingleRequest implements Socket.Listener {
       FrameType type,
       Encodable body,
       Consumer<ByteBuf> onResponse,
-      ObjIntConsumer<ErrorCode> onFailure) {
+      BiConsumer<ErrorCode, ErrorResponse> onFailure) {
     source
         .openSocket(
             target.getHost(),
@@ -56,13 +55,13 @@ public final class SingleRequest implements Socket.Listener {
     if (Frames.getErrorCode(frame) == ErrorCode.NONE) {
       onResponse.accept(Frames.getBody(frame));
     } else {
-      onFailure.accept(
-          Frames.getErrorCode(frame), ErrorResponse.decode(Frames.getBody(frame)).leaderId());
+      onFailure.accept(Frames.getErrorCode(frame), ErrorResponse.decode(Frames.getBody(frame)));
     }
   }
 
   @Override
   public void onClosed(String reason) {
-    onFailure.accept(ErrorCode.CONNECTION_FAILED, ErrorResponse.NO_LEADER);
+    onFailure.accept(
+        ErrorCode.CONNECTION_FAILED, new ErrorResponse(ErrorResponse.NO_LEADER, reason));
   }
 }

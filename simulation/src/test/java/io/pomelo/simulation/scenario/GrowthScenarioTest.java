@@ -3,6 +3,7 @@ package io.pomelo.simulation.scenario;
 import static io.pomelo.simulation.scenario.ScriptedTopic.listBodies;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.CancelResult;
 import io.pomelo.client.Consumer;
@@ -15,9 +16,9 @@ import io.pomelo.client.Transaction;
 import io.pomelo.client.TransactionState;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.growth.GrowthWait;
-import io.pomelo.protocol.growth.SynchronizeGroupRequest;
 import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.simulation.cluster.ClusterObserver;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.fault.UndoList;
 import java.io.IOException;
@@ -281,17 +282,17 @@ class GrowthScenarioTest {
     List<Machine> others =
         larger.cluster.getMachines().stream().filter(machine -> !source.contains(machine)).toList();
     List<Runnable> unblocks = new ArrayList<>();
-    // The source is cut off after the report that lets its move begin.
-    larger.observeRequests(
-        FrameType.SYNCHRONIZE_GROUP,
-        body -> {
-          SynchronizeGroupRequest request = SynchronizeGroupRequest.decode(body);
-          long drainVersion = larger.cluster.getTopology().version();
-          if (request.report().groupId() == groupId
-              && drainVersion > 1
-              && request.watch().knownVersion() >= drainVersion
-              && unblocks.isEmpty()) {
-            source.forEach(machine -> unblocks.add(Scenario.blockLinks(machine, others)));
+    // The source is cut off after the reservation that lets its move begin, which a target's
+    // follows.
+    larger.cluster.addObserver(
+        new ClusterObserver() {
+          @Override
+          public void onRequest(Machine receiver, FrameType type, ByteBuf body) {
+            if (type == FrameType.RESERVE_QUEUES
+                && others.contains(receiver)
+                && unblocks.isEmpty()) {
+              source.forEach(machine -> unblocks.add(Scenario.blockLinks(machine, others)));
+            }
           }
         });
     ScriptedClient informed = new ScriptedClient(larger);

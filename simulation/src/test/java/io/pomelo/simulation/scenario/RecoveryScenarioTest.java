@@ -85,7 +85,7 @@ class RecoveryScenarioTest {
     Map<Integer, Long> committedOffsets = new TreeMap<>();
     scenario.observeBrokers(
         (_, broker) -> {
-          for (int queueId = 0; queueId < broker.getQueues().getQueueIdLimit(); queueId++) {
+          for (int queueId = 0; queueId < broker.getQueues().getRowLimit(); queueId++) {
             committedOffsets.merge(
                 queueId, broker.getConsumers().getLowestUnacknowledgedOffset(queueId), Math::max);
           }

@@ -1,5 +1,6 @@
 package io.pomelo.storage.index;
 
+import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.queue.EntryBatch;
@@ -17,7 +18,8 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
- * The indexes of all queues of a replica. Queues exist implicitly, and start at offset 0.
+ * The indexes of all queues of a replica. Queues start at offset 0, and those of {@linkplain
+ * QueueIds generation} 0 exist implicitly. A queue whose row belongs to another one is empty.
  *
  * <p>End offsets and entries are replicated state. Start offsets, cache contents and sizes are
  * local, so apply must not depend on them. Everything runs on the replica thread.
@@ -35,12 +37,14 @@ public final class QueueIndexStore {
   private static final int MAX_DISCARDS_PER_POLL = 32;
 
   private final QueueStore queues;
+  private final QueueRows rows;
   private final Executor replicaThread;
-  private final BitSet queueIdsToDiscard = new BitSet();
+  private final BitSet rowsToDiscard = new BitSet();
   private long[] expiredPositions = {};
-  private int nextDiscardQueueId;
+  private int nextDiscardRow;
 
-  private QueueIndexStore(QueueStore queues, Executor replicaThread) {
+  private QueueIndexStore(QueueStore queues, QueueRows rows, Executor replicaThread) {
+    this.rows = rows;
     this.replicaThread = replicaThread;
     this.queues = queues;
   }
@@ -50,7 +54,26 @@ public final class QueueIndexStore {
       QueueStoreContext context, long memoryBudgetBytes, Checkpoint checkpoint) throws IOException {
     return new QueueIndexStore(
         QueueStore.open(context, QueueKind.INDEX, memoryBudgetBytes, checkpoint),
+        new QueueRows(checkpoint),
         context.executors().replica());
+  }
+
+  /** Gives {@code queueId} its row, unless it has it, and deletes the row's previous queue. */
+  public void openQueue(int queueId) {
+    if (!ownsRow(queueId)) {
+      int row = QueueIds.getRow(queueId);
+      queues.clearQueue(row);
+      rows.assignRow(queueId, queues.getEndOffset(row));
+    }
+  }
+
+  /** Returns the id of the queue that {@code row} belongs to, which may be deleted. */
+  public int getQueueId(int row) {
+    return rows.getQueueId(row);
+  }
+
+  public boolean ownsRow(int queueId) {
+    return rows.getQueueId(QueueIds.getRow(queueId)) == queueId;
   }
 
   public RepairableStore getRepairableStore() {
@@ -59,12 +82,21 @@ public final class QueueIndexStore {
 
   /** Passes all entries to {@code visitor}, as {@link QueueStore#visitEntries} specifies. */
   public void visitEntries(int queueId, Consumer<EntryBatch> visitor) throws IOException {
-    queues.visitEntries(queueId, getStartOffset(queueId), visitor);
+    long baseOffset = getBaseOffset(queueId);
+    int row = QueueIds.getRow(queueId);
+    queues.visitEntries(
+        row,
+        queues.getStartOffset(row),
+        entries -> {
+          entries.shiftOffsets(-baseOffset);
+          visitor.accept(entries);
+          entries.shiftOffsets(baseOffset);
+        });
   }
 
   /** See {@link QueueStore#locateEntry}. */
   public Path locateEntry(int queueId, long offset) {
-    return queues.locateEntry(queueId, offset);
+    return queues.locateEntry(QueueIds.getRow(queueId), getBaseOffset(queueId) + offset);
   }
 
   /**
@@ -81,57 +113,90 @@ public final class QueueIndexStore {
    */
   public long append(
       int queueId, long position, int size, int tagHash, int keyHash, long visiblePosition) {
-    return queues.appendEntry(queueId, position, size, tagHash, keyHash, visiblePosition);
+    return queues.appendEntry(
+            QueueIds.getRow(queueId), position, size, tagHash, keyHash, visiblePosition)
+        - getBaseOffset(queueId);
   }
 
   public void prefetchQueues(Prefetch prefetch) {
+    rows.prefetchRows(prefetch);
     queues.prefetchQueues(prefetch);
   }
 
   /** Returns the lowest offset that this replica holds. The first entries may be expired. */
   public long getStartOffset(int queueId) {
-    return queues.getStartOffset(queueId);
+    return ownsRow(queueId)
+        ? queues.getStartOffset(QueueIds.getRow(queueId)) - getBaseOffset(queueId)
+        : 0;
   }
 
   /** Returns the offset of the queue's next entry. */
   public long getEndOffset(int queueId) {
-    return queues.getEndOffset(queueId);
+    return ownsRow(queueId)
+        ? queues.getEndOffset(QueueIds.getRow(queueId)) - getBaseOffset(queueId)
+        : 0;
   }
 
   /** Reads from memory, as {@link QueueStore#readCached} specifies. */
   public boolean readCached(int queueId, long offset, int maxCount, IndexEntries target) {
-    return queues.readCached(queueId, offset, maxCount, target);
+    if (!ownsRow(queueId)) {
+      target.reset(offset);
+      return true;
+    }
+    boolean isCached =
+        queues.readCached(
+            QueueIds.getRow(queueId), toStoredOffset(queueId, offset), maxCount, target);
+    if (isCached) {
+      target.shiftOffsets(offset - target.getFirstOffset());
+    }
+    return isCached;
   }
 
   /** Reads from memory or disk, as {@link QueueStore#readEntries} specifies. */
   public void readEntries(int queueId, long offset, int maxCount, ReadCallback callback) {
     IndexEntries entries = new IndexEntries(maxCount);
+    boolean ownedRow = ownsRow(queueId);
+    long storedOffset = toStoredOffset(queueId, offset);
     queues.readEntries(
-        queueId, offset, maxCount, entries, () -> callback.onEntries(entries), callback::onFailure);
+        QueueIds.getRow(queueId),
+        storedOffset,
+        maxCount,
+        entries,
+        () -> {
+          if (ownedRow && ownsRow(queueId)) {
+            entries.shiftOffsets(offset - storedOffset);
+          } else {
+            entries.reset(offset);
+          }
+          callback.onEntries(entries);
+        },
+        callback::onFailure);
   }
 
-  /** Returns a cursor, whose attribute is the visible position. */
-  public EntryCursor newCursor(int batchEntries) {
-    return new EntryCursor(queues, batchEntries);
+  public IndexCursor newCursor(int batchEntries) {
+    return new IndexCursor(this, new EntryCursor(queues, batchEntries));
   }
 
   /**
    * Lets later polls reclaim the queue's entries that became visible below {@code visiblePosition}.
    */
   public void discardBefore(int queueId, long visiblePosition) {
-    if (queueId >= expiredPositions.length) {
+    int row = QueueIds.getRow(queueId);
+    if (row >= expiredPositions.length) {
       expiredPositions =
-          Arrays.copyOf(expiredPositions, Math.max(queueId + 1, 2 * expiredPositions.length));
+          Arrays.copyOf(expiredPositions, Math.max(row + 1, 2 * expiredPositions.length));
     }
-    if (visiblePosition > expiredPositions[queueId]) {
-      expiredPositions[queueId] = visiblePosition;
-      queueIdsToDiscard.set(queueId);
+    if (ownsRow(queueId) && visiblePosition > expiredPositions[row]) {
+      expiredPositions[row] = visiblePosition;
+      rowsToDiscard.set(row);
     }
   }
 
   /** Removes all entries of the queue. Its start offset becomes its end offset. */
   public void deleteQueue(int queueId) {
-    queues.clearQueue(queueId);
+    if (ownsRow(queueId)) {
+      queues.clearQueue(QueueIds.getRow(queueId));
+    }
   }
 
   public long getMemoryBytes() {
@@ -153,21 +218,32 @@ public final class QueueIndexStore {
 
   public void captureCheckpoint(CheckpointBuilder builder) {
     queues.captureCheckpoint(builder);
+    rows.captureCheckpoint(builder);
   }
 
   public void close() {
     queues.close();
   }
 
+  long getBaseOffset(int queueId) {
+    return rows.getBaseOffset(QueueIds.getRow(queueId));
+  }
+
+  /** Saturates, because a client may name any offset. */
+  private long toStoredOffset(int queueId, long offset) {
+    long baseOffset = getBaseOffset(queueId);
+    return baseOffset + Math.min(offset, Long.MAX_VALUE - baseOffset);
+  }
+
   private void discardExpiredEntries() {
     for (int i = 0; i < MAX_DISCARDS_PER_POLL; i++) {
-      int queueId = queueIdsToDiscard.nextSetBit(nextDiscardQueueId);
-      nextDiscardQueueId = queueId + 1;
-      if (queueId < 0) {
+      int row = rowsToDiscard.nextSetBit(nextDiscardRow);
+      nextDiscardRow = row + 1;
+      if (row < 0) {
         return;
       }
-      if (queues.tryDiscardEntries(queueId, expiredPositions[queueId])) {
-        queueIdsToDiscard.clear(queueId);
+      if (queues.tryDiscardEntries(row, expiredPositions[row])) {
+        rowsToDiscard.clear(row);
       }
     }
     // A poll follows each task.

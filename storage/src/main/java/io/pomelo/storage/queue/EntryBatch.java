@@ -66,6 +66,11 @@ public class EntryBatch {
     return words[index * ENTRY_WORDS + ATTRIBUTE_WORD];
   }
 
+  /** Adds {@code difference} to the offsets of all entries. */
+  public final void shiftOffsets(long difference) {
+    firstOffset += difference;
+  }
+
   /** Removes all entries. The next one added has the queue offset {@code firstOffset}. */
   public final void reset(long firstOffset) {
     this.firstOffset = firstOffset;

@@ -1,5 +1,6 @@
 package io.pomelo.storage.queue;
 
+import io.pomelo.protocol.metadata.QueueIds;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +30,9 @@ public final class Prefetch {
     return count == queueIds.length;
   }
 
-  /** Adds an id, which need not exist. */
+  /** Adds the row of an id, which need not exist. */
   public void addQueueId(int queueId) {
-    queueIds[count++] = Math.max(0, queueId);
+    queueIds[count++] = QueueIds.getRow(queueId);
   }
 
   public int getCount() {

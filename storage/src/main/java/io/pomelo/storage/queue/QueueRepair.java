@@ -41,7 +41,7 @@ final class QueueRepair implements RepairableStore {
   private final Set<String> inspectedFileNames = new HashSet<>();
   private List<Runnable> waitingReaders = new ArrayList<>();
   private boolean isRecovered = true;
-  private boolean hasListedFiles;
+
   private int requiredCheckpointCount;
   private boolean isCheckpointedSinceLastPass;
 
@@ -99,6 +99,14 @@ final class QueueRepair implements RepairableStore {
         throw e;
       }
     }
+  }
+
+  /** Must precede the first append, which would create a missing file again, with a hole. */
+  void inspectMissingFiles() {
+    List<QueueFile> files = catalog.listLiveFiles();
+    directory.submitTask(
+        () -> directory.findMissingFiles(files),
+        missingFiles -> missingFiles.forEach(this::inspectFile));
   }
 
   boolean isLive(QueueFile file) {
@@ -163,13 +171,7 @@ final class QueueRepair implements RepairableStore {
    */
   @Override
   public void scrubFrom(long cursor, Consumer<ScrubResult> callback) {
-    if (!hasListedFiles) {
-      hasListedFiles = true;
-      List<QueueFile> files = catalog.listLiveFiles();
-      directory.submitTask(
-          () -> directory.findMissingFiles(files),
-          missingFiles -> missingFiles.forEach(this::inspectFile));
-    }
+
     if (cursor == 0) {
       releaseRetiredFiles();
     }

@@ -55,6 +55,7 @@ public final class QueueStore {
     List<QueueFile> retainedFiles = catalog.listLiveFiles();
     retainedFiles.addAll(store.deleter.getProtectedFiles());
     store.directory.submitOrphanDeletion(retainedFiles);
+    store.repair.inspectMissingFiles();
     return store;
   }
 

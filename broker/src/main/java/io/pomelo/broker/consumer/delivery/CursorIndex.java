@@ -1,26 +1,28 @@
 package io.pomelo.broker.consumer.delivery;
 
+import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.storage.queue.Prefetch;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The open cursors of each queue: a linked list with at most one cursor per consumer group. */
 final class CursorIndex {
-  private @Nullable StreamCursor[] headsByQueueId = new StreamCursor[0];
+  private @Nullable StreamCursor[] headsByRow = new StreamCursor[0];
 
   void addCursor(StreamCursor cursor) {
-    int queueId = cursor.getQueueId();
-    if (queueId >= headsByQueueId.length) {
-      headsByQueueId = Arrays.copyOf(headsByQueueId, 2 * queueId + 1);
+    int row = QueueIds.getRow(cursor.getQueueId());
+    if (row >= headsByRow.length) {
+      headsByRow = Arrays.copyOf(headsByRow, 2 * row + 1);
     }
-    cursor.nextOfQueue = headsByQueueId[queueId];
-    headsByQueueId[queueId] = cursor;
+    cursor.nextOfQueue = headsByRow[row];
+    headsByRow[row] = cursor;
   }
 
   void removeCursor(StreamCursor cursor) {
-    StreamCursor head = headsByQueueId[cursor.getQueueId()];
+    int row = QueueIds.getRow(cursor.getQueueId());
+    StreamCursor head = headsByRow[row];
     if (cursor.equals(head)) {
-      headsByQueueId[cursor.getQueueId()] = cursor.nextOfQueue;
+      headsByRow[row] = cursor.nextOfQueue;
       return;
     }
     for (StreamCursor previous = head; previous != null; previous = previous.nextOfQueue) {
@@ -32,10 +34,10 @@ final class CursorIndex {
   }
 
   void prefetchCursors(Prefetch prefetch) {
-    prefetch.loadElements(headsByQueueId);
+    prefetch.loadElements(headsByRow);
     for (int i = 0; i < prefetch.getCount(); i++) {
-      int queueId = prefetch.getQueueId(i);
-      StreamCursor head = queueId < headsByQueueId.length ? headsByQueueId[queueId] : null;
+      int row = prefetch.getQueueId(i);
+      StreamCursor head = row < headsByRow.length ? headsByRow[row] : null;
       if (head != null && head.nextOfQueue != null) {
         prefetch.consume(head.nextOfQueue.getOffset());
       }
@@ -43,7 +45,8 @@ final class CursorIndex {
   }
 
   void scheduleCursors(int queueId) {
-    StreamCursor cursor = queueId < headsByQueueId.length ? headsByQueueId[queueId] : null;
+    int row = QueueIds.getRow(queueId);
+    StreamCursor cursor = row < headsByRow.length ? headsByRow[row] : null;
     while (cursor != null) {
       cursor.getStream().scheduleCursor(cursor);
       cursor = cursor.nextOfQueue;

@@ -1,5 +1,7 @@
 package io.pomelo.broker.consumer.group;
 
+import io.pomelo.broker.memory.MemoryLedger;
+import io.pomelo.protocol.memory.MemoryUse;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -10,16 +12,22 @@ final class ConsumerGroup {
   static final int MAX_RANGE_COUNT = 1 << 18;
 
   private final String name;
+  private final MemoryLedger ledger;
   private final Int2ObjectHashMap<Subscription> subscriptionsByTopicId = new Int2ObjectHashMap<>();
   private final Long2ObjectHashMap<Member> membersByMemberId = new Long2ObjectHashMap<>();
   private int rangeCount;
 
-  ConsumerGroup(String name) {
+  ConsumerGroup(String name, MemoryLedger ledger) {
+    this.ledger = ledger;
     this.name = name;
   }
 
   String getName() {
     return name;
+  }
+
+  MemoryLedger getLedger() {
+    return ledger;
   }
 
   boolean isEmpty() {
@@ -32,12 +40,14 @@ final class ConsumerGroup {
 
   void addSubscription(Subscription subscription) {
     subscriptionsByTopicId.put(subscription.getQueues().getTopicId(), subscription);
-    rangeCount += subscription.getProgress().getRangeCount();
+    addRangeCount(subscription.getProgress().getRangeCount());
+    subscription.setAccounted(true);
   }
 
   void removeSubscription(Subscription subscription) {
     subscriptionsByTopicId.remove(subscription.getQueues().getTopicId());
-    rangeCount -= subscription.getProgress().getRangeCount();
+    addRangeCount(-subscription.getProgress().getRangeCount());
+    subscription.setAccounted(false);
   }
 
   @Nullable Member findMember(long memberId) {
@@ -50,17 +60,31 @@ final class ConsumerGroup {
 
   void addMember(Member member) {
     membersByMemberId.put(member.getMemberId(), member);
+    ledger.addBytes(MemoryUse.MEMBERS, ConsumerMemory.MEMBER_BYTES);
   }
 
   void removeMember(Member member) {
     membersByMemberId.remove(member.getMemberId());
+    ledger.addBytes(MemoryUse.MEMBERS, -ConsumerMemory.MEMBER_BYTES);
   }
 
+  /** Returns how many ranges an operator may add. */
   int getFreeRangeCount() {
-    return MAX_RANGE_COUNT - rangeCount;
+    return (int)
+        Math.min(
+            MAX_RANGE_COUNT - rangeCount,
+            ledger.getFreeBytes(MemoryUse.ACKNOWLEDGED_RANGES) / ConsumerMemory.RANGE_BYTES);
+  }
+
+  /** Returns how many ranges a commit may add. */
+  int getAllowedRangeCount() {
+    return (int)
+        Math.min(
+            MAX_RANGE_COUNT - rangeCount, ConsumerMemory.countAllowedRanges(ledger, rangeCount));
   }
 
   void addRangeCount(int difference) {
     rangeCount += difference;
+    ledger.addBytes(MemoryUse.ACKNOWLEDGED_RANGES, (long) difference * ConsumerMemory.RANGE_BYTES);
   }
 }

@@ -2,6 +2,7 @@ package io.pomelo.broker.consumer.group;
 
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.inspection.SubscriptionId;
+import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.Arrays;
 import java.util.Collection;
@@ -18,12 +19,14 @@ import org.jspecify.annotations.Nullable;
 final class GroupDirectory {
   private final QueueTable queueTable;
   private final int brokerGroupId;
+  private final QueueReservations reservations;
   private final Map<String, ConsumerGroup> groupsByName = new HashMap<>();
   private final Map<Long, Member> membersByMembershipId = new LinkedHashMap<>();
   private final NavigableMap<Integer, TopicQueues> topicsById = new TreeMap<>();
-  private @Nullable TopicQueues[] topicsByQueueId = new TopicQueues[0];
-  private int[] slotsByQueueId = new int[0];
+
   private final Map<Integer, Long> versionsByTopicId = new TreeMap<>();
+  private @Nullable TopicQueues[] topicsByRow = new TopicQueues[0];
+  private int[] slotsByRow = new int[0];
   private int subscriptionCount;
   private int subscribedQueueCount;
   private long lastMembershipId;
@@ -34,6 +37,8 @@ final class GroupDirectory {
   GroupDirectory(
       QueueTable queueTable, int brokerGroupId, long lastMembershipId, long subscriptionVersion) {
     this.queueTable = queueTable;
+    reservations = new QueueReservations(queueTable, this);
+    ConsumerMemory.registerRecounts(queueTable.getMemory(), this);
     this.brokerGroupId = brokerGroupId;
     this.lastMembershipId = lastMembershipId;
     this.subscriptionVersion = subscriptionVersion;
@@ -44,7 +49,11 @@ final class GroupDirectory {
   }
 
   ConsumerGroup getOrAddGroup(String name) {
-    return groupsByName.computeIfAbsent(name, ConsumerGroup::new);
+    return groupsByName.computeIfAbsent(name, _ -> new ConsumerGroup(name, queueTable.getMemory()));
+  }
+
+  QueueReservations getReservations() {
+    return reservations;
   }
 
   long getLastMembershipId() {
@@ -123,7 +132,9 @@ final class GroupDirectory {
 
   /** Returns the topic of a queue, or null if the topic has no subscription. */
   @Nullable TopicQueues findTopicOfQueue(int queueId) {
-    return queueId < topicsByQueueId.length ? topicsByQueueId[queueId] : null;
+    int row = QueueIds.getRow(queueId);
+    TopicQueues topic = row < topicsByRow.length ? topicsByRow[row] : null;
+    return topic != null && topic.getQueueId(slotsByRow[row]) == queueId ? topic : null;
   }
 
   @Nullable Subscription findSubscription(ConsumerGroup group, int queueId) {
@@ -143,7 +154,7 @@ final class GroupDirectory {
 
   /** Returns the slot of a queue that has a subscription. */
   int getSlot(int queueId) {
-    return slotsByQueueId[queueId];
+    return slotsByRow[QueueIds.getRow(queueId)];
   }
 
   /** Returns the queues of a topic that exists in the queue table. */
@@ -213,19 +224,23 @@ final class GroupDirectory {
 
   private void indexSlots(TopicQueues topic) {
     for (int slot = 0; slot < topic.getSlotCount(); slot++) {
-      int queueId = topic.getQueueId(slot);
-      if (queueId >= topicsByQueueId.length) {
-        topicsByQueueId = Arrays.copyOf(topicsByQueueId, 2 * queueId + 1);
-        slotsByQueueId = Arrays.copyOf(slotsByQueueId, topicsByQueueId.length);
+      int row = QueueIds.getRow(topic.getQueueId(slot));
+      if (row >= topicsByRow.length) {
+        topicsByRow = Arrays.copyOf(topicsByRow, 2 * row + 1);
+        slotsByRow = Arrays.copyOf(slotsByRow, topicsByRow.length);
       }
-      topicsByQueueId[queueId] = topic;
-      slotsByQueueId[queueId] = slot;
+      topicsByRow[row] = topic;
+      slotsByRow[row] = slot;
     }
   }
 
   private void unindexSlots(TopicQueues topic) {
     for (int slot = 0; slot < topic.getSlotCount(); slot++) {
-      topicsByQueueId[topic.getQueueId(slot)] = null;
+      int row = QueueIds.getRow(topic.getQueueId(slot));
+      // The same metadata update may have given the row to another topic.
+      if (topic.equals(topicsByRow[row])) {
+        topicsByRow[row] = null;
+      }
     }
   }
 

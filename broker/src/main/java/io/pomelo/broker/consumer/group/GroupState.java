@@ -15,6 +15,7 @@ import io.pomelo.protocol.consumer.TopicSubscription;
 import io.pomelo.protocol.growth.CompleteHandoversRequest;
 import io.pomelo.protocol.inspection.SubscriptionHistory.Start;
 import io.pomelo.protocol.inspection.SubscriptionId;
+import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.protocol.security.Privilege;
@@ -414,7 +415,7 @@ public final class GroupState {
   CommitProgressResponse commitProgress(Member member, ByteBuf request) {
     List<Integer> rejectedQueueIds = new IntArrayList();
     // Merging takes time in proportion to the stored ranges, so a request may not repeat a queue.
-    BitSet mergedQueueIds = new BitSet();
+    BitSet mergedRows = new BitSet();
     Set<Subscription> subscriptionsWithReleases = new LinkedHashSet<>();
     CommitProgressRequest.readCommits(
         request,
@@ -423,13 +424,13 @@ public final class GroupState {
           long endOffset = ranges.isEmpty() ? watermark : ranges.getLast().endOffset();
           if (subscription == null
               || endOffset > indexStore.getEndOffset(queueId)
-              || mergedQueueIds.get(queueId)) {
+              || mergedRows.get(QueueIds.getRow(queueId))) {
             rejectedQueueIds.add(queueId);
             return;
           }
           int slot = directory.getSlot(queueId);
           subscription.mergeProgress(slot, watermark, ranges);
-          mergedQueueIds.set(queueId);
+          mergedRows.set(QueueIds.getRow(queueId));
           if (release && subscription.getOwnership().isRevoked(slot)) {
             endGrant(subscription, slot);
             subscriptionsWithReleases.add(subscription);

@@ -7,6 +7,7 @@ import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
 import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.consumer.TopicSubscription;
+import io.pomelo.protocol.memory.MemoryUse;
 import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.List;
@@ -36,7 +37,7 @@ final class JoinValidator {
     ConsumerGroup group =
         Objects.requireNonNullElseGet(
             directory.findGroup(request.consumerGroup()),
-            () -> new ConsumerGroup(request.consumerGroup()));
+            () -> new ConsumerGroup(request.consumerGroup(), queueTable.getMemory()));
     if (group.findMember(request.memberId()) == null) {
       Limits.checkLimit(
           "size of consumer group '" + group.getName() + "'",
@@ -80,6 +81,27 @@ final class JoinValidator {
       Limits.checkLimit(
           "total size of all tag filters", tagCount + addedTagCount, MAX_TAGS, "tags");
     }
+    checkMemory(group, request);
+  }
+
+  private void checkMemory(ConsumerGroup group, JoinGroupRequest request) {
+    Member member = group.findMember(request.memberId());
+    long memberBytes = member == null ? ConsumerMemory.MEMBER_BYTES : 0;
+    long subscriptionBytes = 0;
+    for (TopicSubscription requested : request.topics()) {
+      Subscription subscription = group.findSubscription(requested.topicId());
+      if (subscription == null || member == null || subscription.findRank(member) < 0) {
+        memberBytes += ConsumerMemory.MEMBER_TOPIC_BYTES;
+      }
+      subscriptionBytes +=
+          ConsumerMemory.computeTagBytes(requested.tags())
+              + (subscription == null
+                  ? ConsumerMemory.computeSubscriptionBytes(
+                      directory.getReservations().countQueues(requested.topicId(), brokerGroupId))
+                  : -ConsumerMemory.computeTagBytes(subscription.getTagFilter().getTags()));
+    }
+    queueTable.getMemory().checkGrowth(MemoryUse.MEMBERS, memberBytes);
+    directory.getReservations().checkGrowth(subscriptionBytes);
   }
 
   private void checkUnlocked(Subscription subscription, String topicName) {

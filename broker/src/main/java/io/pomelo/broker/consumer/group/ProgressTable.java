@@ -99,6 +99,11 @@ final class ProgressTable implements Encodable {
     return count;
   }
 
+  /** Computes {@link #getRangeCount} from the ranges themselves. */
+  long recountRanges() {
+    return rangesBySlot.values().stream().mapToLong(List::size).sum();
+  }
+
   int getRangeCount() {
     return rangeCount;
   }

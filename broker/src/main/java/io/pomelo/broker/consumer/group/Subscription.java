@@ -2,6 +2,7 @@ package io.pomelo.broker.consumer.group;
 
 import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.QueueProgress;
+import io.pomelo.protocol.memory.MemoryUse;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -20,6 +21,11 @@ final class Subscription {
   private List<Member> members = List.of();
   private TagFilter tagFilter = TagFilter.ALL;
   private long conditionHash;
+
+  // What the ledger has for this subscription, while it belongs to its group.
+  private boolean isAccounted;
+  private long accountedBytes;
+  private int accountedMemberCount;
 
   Subscription(
       ConsumerGroup group, TopicQueues queues, ProgressTable progress, OwnershipTable ownership) {
@@ -67,6 +73,7 @@ final class Subscription {
     updated.add(-rank - 1, member);
     members = Collections.unmodifiableList(updated);
     member.getSubscriptions().add(this);
+    updateAccounting();
     return true;
   }
 
@@ -76,6 +83,7 @@ final class Subscription {
     updated.remove(findRank(member));
     members = Collections.unmodifiableList(updated);
     ownership.releaseQueues(member);
+    updateAccounting();
   }
 
   TagFilter getTagFilter() {
@@ -90,6 +98,7 @@ final class Subscription {
   void setFilters(TagFilter tagFilter, long conditionHash) {
     this.tagFilter = tagFilter;
     this.conditionHash = conditionHash;
+    updateAccounting();
   }
 
   SelfAssignment getSelfAssignment() {
@@ -103,6 +112,7 @@ final class Subscription {
     group.addRangeCount(-progress.getRangeCount());
     progress = progress.remapSlots(previousSlots);
     ownership = ownership.remapSlots(previousSlots);
+    updateAccounting();
     group.addRangeCount(progress.getRangeCount());
   }
 
@@ -115,7 +125,26 @@ final class Subscription {
 
   void mergeProgress(int slot, long watermark, List<OffsetRange> ranges) {
     int previousRangeCount = progress.getRangeCount();
-    progress.mergeProgress(slot, watermark, ranges, group.getFreeRangeCount());
+    progress.mergeProgress(
+        slot, watermark, ranges, ranges.isEmpty() ? 0 : group.getAllowedRangeCount());
     group.addRangeCount(progress.getRangeCount() - previousRangeCount);
+  }
+
+  void setAccounted(boolean isAccounted) {
+    this.isAccounted = isAccounted;
+    updateAccounting();
+  }
+
+  private void updateAccounting() {
+    long bytes = isAccounted ? ConsumerMemory.computeSubscriptionBytes(this) : 0;
+    int memberCount = isAccounted ? members.size() : 0;
+    group.getLedger().addBytes(MemoryUse.SUBSCRIPTIONS, bytes - accountedBytes);
+    group
+        .getLedger()
+        .addBytes(
+            MemoryUse.MEMBERS,
+            (long) (memberCount - accountedMemberCount) * ConsumerMemory.MEMBER_TOPIC_BYTES);
+    accountedBytes = bytes;
+    accountedMemberCount = memberCount;
   }
 }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pomelo.broker.BrokerFixture;
 import io.pomelo.broker.consumer.TestMember;
+import io.pomelo.broker.memory.MemoryLedger;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.consumer.AssignmentUpdate;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
@@ -191,7 +192,7 @@ class AssignmentTest {
     int[] queueCounts = new int[memberCount];
 
     for (int groupId = 0; groupId < groupCount; groupId++) {
-      ConsumerGroup group = new ConsumerGroup("stock");
+      ConsumerGroup group = new ConsumerGroup("stock", new MemoryLedger(0));
       Subscription subscription =
           new Subscription(
               group,

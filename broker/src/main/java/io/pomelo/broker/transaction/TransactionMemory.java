@@ -1,0 +1,170 @@
+package io.pomelo.broker.transaction;
+
+import static io.pomelo.broker.transaction.RowPool.NO_ROW;
+
+import io.pomelo.broker.memory.MemoryLedger;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.memory.MemoryUse;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.stream.IntStream;
+import org.agrona.collections.Int2IntCounterMap;
+import org.agrona.collections.Object2LongHashMap;
+
+/**
+ * Accounts open transactions by producer group, and the decided messages that wait in a key's FIFO
+ * by topic. Each may take only a multiple of the memory that is still free, so that one which
+ * exhausts its part leaves some for the others.
+ */
+final class TransactionMemory {
+  /** A row, its hash table entry and its entry in the check schedule. */
+  private static final int TRANSACTION_BYTES = 112;
+
+  private static final int MESSAGE_BYTES = 80;
+  private static final int FIFO_BYTES = 48;
+  private static final int PRODUCER_GROUP_BYTES = 512;
+
+  /** A lone producer group reaches 7/8 of the limit. */
+  private static final int PRODUCER_GROUP_FACTOR = 7;
+
+  /** A running transaction causes no longer backlog, and an abandoned one soon does. */
+  private static final int SHORT_BACKLOG = 16;
+
+  /** A lone topic reaches 1/2 of the limit with long backlogs, and 4/5 with short ones. */
+  private static final int SHORT_BACKLOG_FACTOR = 4;
+
+  private final MemoryLedger ledger;
+  private final QueueTable queues;
+  private final HeldMessages messages;
+  private final OpenTransactions transactions;
+  private final Object2LongHashMap<String> bytesByProducerGroup = new Object2LongHashMap<>(0);
+
+  /** Omits deleted topics. */
+  private final Int2IntCounterMap waitingCountsByTopicId = new Int2IntCounterMap(0);
+
+  /** Accounts what {@code messages} and {@code transactions} already hold. */
+  TransactionMemory(
+      MemoryLedger ledger,
+      QueueTable queues,
+      HeldMessages messages,
+      OpenTransactions transactions) {
+    this.ledger = ledger;
+    this.queues = queues;
+    this.messages = messages;
+    this.transactions = transactions;
+    streamTransactions().forEach(transaction -> countTransaction(transaction, 1));
+    streamWaitingMessages().forEach(message -> countWaitingMessage(message, 1));
+    ledger.registerRecount(
+        MemoryUse.TRANSACTIONS,
+        () ->
+            streamTransactions().mapToLong(this::computeBytes).sum()
+                + PRODUCER_GROUP_BYTES
+                    * streamTransactions()
+                        .mapToObj(transactions::getProducerGroup)
+                        .distinct()
+                        .count());
+    ledger.registerRecount(
+        MemoryUse.WAITING_MESSAGES, () -> MESSAGE_BYTES * streamWaitingMessages().count());
+  }
+
+  long getUsedBytes() {
+    return ledger.getUsedBytes(MemoryUse.TRANSACTIONS)
+        + ledger.getUsedBytes(MemoryUse.WAITING_MESSAGES);
+  }
+
+  /**
+   * Throws the retryable OVERLOADED if the leader must not admit a batch. {@code producerGroup} is
+   * empty for plain sends, and {@code localLimitBytes} follows from the leader's own budget.
+   */
+  void checkAdmission(String producerGroup, long localLimitBytes) {
+    // Without a replicated budget, apply limits nothing, so even plain sends must stop here.
+    if (!ledger.hasBudget() && getUsedBytes() > localLimitBytes) {
+      throw newOverload(
+          "all open transactions and waiting messages", getUsedBytes(), localLimitBytes);
+    }
+    if (!producerGroup.isEmpty()) {
+      long ownBytes = bytesByProducerGroup.getValue(producerGroup);
+      long freeBytes =
+          Math.min(localLimitBytes, ledger.getLimitBytes(MemoryUse.TRANSACTIONS))
+              - ledger.getUsedBytes(MemoryUse.TRANSACTIONS);
+      long limitBytes =
+          Math.max(0, ownBytes + freeBytes) / (PRODUCER_GROUP_FACTOR + 1) * PRODUCER_GROUP_FACTOR;
+      if (ownBytes >= limitBytes) {
+        throw newOverload(
+            "the open transactions of producer group '" + producerGroup + "'",
+            ownBytes,
+            limitBytes);
+      }
+    }
+  }
+
+  /** Returns false if the batches that were admitted together have filled the limit. */
+  boolean canOpenTransaction() {
+    return ledger.getFreeBytes(MemoryUse.TRANSACTIONS) > 0;
+  }
+
+  /** Returns whether a message of the topic may wait behind {@code keyBacklog} others. */
+  boolean canHoldMessage(int topicId, int keyBacklog) {
+    return (long) waitingCountsByTopicId.get(topicId) * MESSAGE_BYTES
+        < ledger.getFreeBytes(MemoryUse.WAITING_MESSAGES)
+            * (keyBacklog < SHORT_BACKLOG ? SHORT_BACKLOG_FACTOR : 1);
+  }
+
+  /** Counts an open transaction; {@code sign} is 1 after its addition and -1 before its removal. */
+  void countTransaction(int transaction, int sign) {
+    String producerGroup = transactions.getProducerGroup(transaction);
+    long previousBytes = bytesByProducerGroup.getValue(producerGroup);
+    long bytes = Math.max(previousBytes, PRODUCER_GROUP_BYTES) + sign * computeBytes(transaction);
+    if (bytes == PRODUCER_GROUP_BYTES) {
+      bytes = 0;
+      bytesByProducerGroup.removeKey(producerGroup);
+    } else {
+      bytesByProducerGroup.put(producerGroup, bytes);
+    }
+    ledger.addBytes(MemoryUse.TRANSACTIONS, bytes - previousBytes);
+  }
+
+  /** Counts a decided message; {@code sign} is 1 when it starts to wait and -1 when it stops. */
+  void countWaitingMessage(int message, int sign) {
+    ledger.addBytes(MemoryUse.WAITING_MESSAGES, (long) sign * MESSAGE_BYTES);
+    TopicMetadata topic = queues.findTopic(messages.getQueueId(message));
+    if (topic != null) {
+      waitingCountsByTopicId.addAndGet(topic.topicId(), sign);
+    }
+  }
+
+  void removeTopic(int topicId) {
+    waitingCountsByTopicId.remove(topicId);
+  }
+
+  private long computeBytes(int transaction) {
+    long bytes = TRANSACTION_BYTES;
+    for (int message = transactions.getFirstMessage(transaction);
+        message != NO_ROW;
+        message = messages.getNextInTransaction(message)) {
+      bytes += MESSAGE_BYTES + (messages.isInFifo(message) ? FIFO_BYTES : 0);
+    }
+    return bytes;
+  }
+
+  private IntStream streamTransactions() {
+    return IntStream.iterate(
+        transactions.getOldest(), transaction -> transaction != NO_ROW, transactions::getNext);
+  }
+
+  private IntStream streamWaitingMessages() {
+    return IntStream.range(0, messages.getRowLimit())
+        .filter(
+            row ->
+                messages.getSize(row) > 0
+                    && messages.getState(row) != HeldMessages.State.UNDECIDED);
+  }
+
+  private static PomeloException newOverload(String subject, long usedBytes, long limitBytes) {
+    return new PomeloException(
+        ErrorCode.OVERLOADED,
+        "%s take %d bytes of memory, and have reached their limit of %d"
+            .formatted(subject, usedBytes, limitBytes));
+  }
+}

@@ -1,0 +1,129 @@
+package io.pomelo.broker.queue;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.broker.BrokerFixture;
+import io.pomelo.broker.TestMessage;
+import io.pomelo.broker.TestProducer;
+import io.pomelo.broker.consumer.TestMember;
+import io.pomelo.broker.core.BrokerOptions;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.HashRange;
+import io.pomelo.protocol.metadata.QueueIds;
+import io.pomelo.protocol.metadata.QueueRange;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.producer.ProduceResponse;
+import io.pomelo.storage.index.IndexReads;
+import io.pomelo.storage.index.QueueIndexStore;
+import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RowReuseTest {
+  private static final int REUSED_QUEUE_ID = QueueIds.of(700, 0);
+
+  /** The small budget moves index entries into files. */
+  @AutoClose
+  private final BrokerFixture fixture = new BrokerFixture(new BrokerOptions(4L << 20, 1L << 40));
+
+  private final TestProducer producer = fixture.newProducer("checkout");
+  private final TopicMetadata deleted = fixture.createTopic("deleted", 1);
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 40_000})
+  void queueInAReusedRowStartsEmptyAtOffsetZero(int messageCount) {
+    sendNumbers(deleted, "old", messageCount);
+    fixture.publishCheckpoint();
+    TopicMetadata created = replaceTopic();
+    List<String> expected = sendNumbers(created, "new", messageCount);
+
+    for (int round = 0; round < 2; round++) {
+      fixture.restart();
+      QueueIndexStore index = fixture.getBroker().getQueues().getIndexStore();
+      assertThat(fixture.readBodies("created")).isEqualTo(expected);
+      assertThat(index.getStartOffset(REUSED_QUEUE_ID)).isZero();
+      assertThat(index.getEndOffset(REUSED_QUEUE_ID)).isEqualTo(messageCount);
+      assertThat(IndexReads.startRead(index, 0, 0, 10))
+          .satisfies(
+              read -> {
+                fixture.runUntilIdle();
+                assertThat(read.resultNow().getCount()).isZero();
+              });
+      assertThat(fixture.getBroker().getQueues().getRowLimit()).isEqualTo(1);
+      fixture.publishCheckpoint();
+    }
+  }
+
+  @Test
+  void nothingOfADeletedQueueReachesTheQueueInItsRow() {
+    TestMember oldMember = TestMember.joinGroup(fixture, "stock", 1, deleted);
+    producer.send(
+        TestMessage.of(deleted, "a", "timer").withDeliverAtMs(fixture.getWallTimeMs() + 500));
+    long transaction = producer.prepare(TestMessage.of(deleted, "a", "half"));
+    producer.send(TestMessage.of(deleted, "a", "waiting"));
+    TopicMetadata created = replaceTopic();
+    TestMember member = TestMember.joinGroup(fixture, "stock", 1, created);
+    producer.send(TestMessage.of(created, "a", "new"));
+
+    assertThat(producer.sendBatch(TestMessage.of(deleted, "b", "stale")).rejections())
+        .extracting(ProduceResponse.Rejection::errorCode)
+        .containsExactly(ErrorCode.QUEUE_SEALED);
+    producer.commit(transaction);
+    fixture.advanceMs(1000);
+
+    assertThat(fixture.readBodies("created")).containsExactly("new");
+    assertThat(oldMember.commitProgress(0, 0)).containsExactly(0);
+    assertThat(member.commitProgress(REUSED_QUEUE_ID, 1)).isEmpty();
+  }
+
+  @Test
+  void oneUpdateMayRemoveASealedQueueAndGiveItsRowToAnotherTopic() {
+    TestMember.joinGroup(fixture, "stock", 1, deleted);
+    fixture.setNextQueueId(2);
+    TopicMetadata another = fixture.createTopic("another", 1);
+    TestMember.joinGroup(fixture, "stock", 1, another);
+    fixture.updateMetadata(replaceQueue(fixture.getBroker().getMetadata(), deleted, 1));
+
+    fixture.updateMetadata(
+        replaceQueue(
+            fixture.getBroker().getMetadata().removeSealedRanges(_ -> true),
+            another,
+            REUSED_QUEUE_ID));
+
+    producer.send(
+        TestMessage.of(fixture.getBroker().getMetadata().getTopic("another"), "a", "new"));
+    assertThat(fixture.readBodies("another")).containsExactly("new");
+    assertThat(fixture.getBroker().getConsumers().getLowestUnacknowledgedOffset(REUSED_QUEUE_ID))
+        .isZero();
+    assertThat(fixture.getBroker().getQueues().findTopic(0)).isNull();
+  }
+
+  private static ClusterMetadata replaceQueue(
+      ClusterMetadata metadata, TopicMetadata topic, int queueId) {
+    QueueRange successor = new QueueRange(BrokerFixture.GROUP_ID, queueId, 1, HashRange.ALL);
+    return metadata.changeLayouts(
+        List.of(
+            topic.createLayoutChange(
+                metadata.getVersion() + 1, topic.queueRanges(), List.of(successor))));
+  }
+
+  private TopicMetadata replaceTopic() {
+    fixture.deleteTopic("deleted");
+    fixture.setNextQueueId(REUSED_QUEUE_ID);
+    return fixture.createTopic("created", 1);
+  }
+
+  private List<String> sendNumbers(TopicMetadata topic, String prefix, int count) {
+    List<String> bodies = IntStream.range(0, count).mapToObj(number -> prefix + number).toList();
+    bodies.stream()
+        .map(body -> TestMessage.of(topic, "", body))
+        .gather(Gatherers.windowFixed(1000))
+        .forEach(batch -> producer.send(batch.toArray(TestMessage[]::new)));
+    return bodies;
+  }
+}
