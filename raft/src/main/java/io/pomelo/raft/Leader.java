@@ -7,6 +7,7 @@ import io.pomelo.raft.message.Notification;
 import io.pomelo.storage.log.CommitLog;
 import io.pomelo.storage.log.LogEntry;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -151,10 +152,10 @@ final class Leader implements RoleState {
       if (!transferLeadership(RaftNode.NO_NODE, reason)) {
         stepDown(reason);
       }
-    } else if (node.isDiskStalled() && hasFollowerSyncedMore()) {
+    } else if (isStallHandoverDue() && hasFollowerSyncedMore()) {
       // The second condition shows that another disk works. Commits may have stopped, since a
       // lagging follower needs reads from this disk.
-      transferLeadership(RaftNode.NO_NODE, "its disk is stalled");
+      handOverForDisk("its disk is stalled");
     } else if (quorum.getReplicators().stream().anyMatch(Replicator::hasReadFailure)) {
       String reason = "it cannot read entries that a follower needs";
       // If the damaged entry is uncommitted, the followers can elect a leader without it.
@@ -165,18 +166,35 @@ final class Leader implements RoleState {
       transferLeadership(RaftNode.NO_NODE, "it waits for a repair");
     } else if (node.isDiskFull()) {
       transferLeadership(RaftNode.NO_NODE, "its disk is full");
-    } else if (isSlowDiskHandoverDue()
-        && transferLeadership(RaftNode.NO_NODE, "its disk is much slower than its followers'")) {
-      node.setNextHandoverTimeMs(node.getTimeMs() + Timeouts.SLOW_DISK_HANDOVER_INTERVAL_MS);
+    } else if (isSlowDiskHandoverDue()) {
+      handOverForDisk("its disk is much slower than its followers'");
     }
+  }
+
+  private boolean isStallHandoverDue() {
+    long stallMs = TimeUnit.NANOSECONDS.toMillis(log.getWriteStallNanos());
+    return stallMs >= Timeouts.MAX_DISK_WAIT_MS
+        || (!hasHandedOverRecently()
+            && stallMs >= Math.max(Timeouts.DISK_STALL_MS, diskLag.getSlowLatencyMs()));
   }
 
   private boolean isSlowDiskHandoverDue() {
     boolean isApplyWaiting = node.getApplicablePosition() < node.getCommitPosition();
-    return isApplyWaiting
-        ? diskLag.getSlowTimeMs() >= Timeouts.URGENT_SLOW_DISK_MS
-        : diskLag.getSlowTimeMs() >= Timeouts.SLOW_DISK_MS
-            && node.getTimeMs() >= node.getNextHandoverTimeMs();
+    long slowTimeMs = diskLag.getSlowTimeMs();
+    if (hasHandedOverRecently()) {
+      return isApplyWaiting && slowTimeMs >= Timeouts.MAX_DISK_WAIT_MS;
+    }
+    return slowTimeMs >= (isApplyWaiting ? Timeouts.URGENT_SLOW_DISK_MS : Timeouts.SLOW_DISK_MS);
+  }
+
+  private boolean hasHandedOverRecently() {
+    return node.getTimeMs() < node.getNextHandoverTimeMs();
+  }
+
+  private void handOverForDisk(String reason) {
+    if (transferLeadership(RaftNode.NO_NODE, reason)) {
+      node.setNextHandoverTimeMs(node.getTimeMs() + Timeouts.DISK_HANDOVER_INTERVAL_MS);
+    }
   }
 
   /**

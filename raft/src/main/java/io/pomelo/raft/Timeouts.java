@@ -20,14 +20,17 @@ final class Timeouts {
   /** A leader whose disk has been much slower than its followers' for this long hands over. */
   static final long SLOW_DISK_MS = 1000;
 
-  /**
-   * A node does so at most this often. Leading may itself be what makes a disk slow, and leadership
-   * would then rotate without end.
-   */
-  static final long SLOW_DISK_HANDOVER_INTERVAL_MS = 60_000;
-
-  /** Replaces those two while acknowledgements wait for the slow disk. */
+  /** Replaces that while acknowledgements wait for the slow disk. */
   static final long URGENT_SLOW_DISK_MS = 400;
+
+  /**
+   * A node hands over because of its disk's speed at most this often. All disks may be slow, or
+   * leading may be what makes one slow, and leadership would then rotate without end.
+   */
+  static final long DISK_HANDOVER_INTERVAL_MS = 60_000;
+
+  /** A leader whose disk holds up acknowledgements for this long hands over in any case. */
+  static final long MAX_DISK_WAIT_MS = 3000;
 
   /**
    * A replica that waits for a repair campaigns only after this long without a leader. Its log may

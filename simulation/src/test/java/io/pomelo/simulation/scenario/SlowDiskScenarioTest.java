@@ -67,18 +67,20 @@ class SlowDiskScenarioTest {
     scenario.checkPromises();
   }
 
-  @Test
-  void leaderStaysWhenAllDisksAreSlow() {
+  /** With 40 operations a second, a single write can take over a second on any node. */
+  @ParameterizedTest
+  @CsvSource({"100,0", "40,3"})
+  void leadershipDoesNotRotateWhenAllDisksAreSlow(long operationsPerSecond, int maxTransferCount) {
     SteadySender sender = new SteadySender(scenario);
     long term = getTerm();
 
     List<Runnable> limits =
         scenario.cluster.getMachines().stream()
-            .map(machine -> machine.getDisk().limitThroughput(100, UNLIMITED))
+            .map(machine -> machine.getDisk().limitThroughput(operationsPerSecond, UNLIMITED))
             .toList();
     scenario.runForMs(40_000);
 
-    assertThat(getTerm()).isEqualTo(term);
+    assertThat(getTerm()).isLessThanOrEqualTo(term + maxTransferCount);
     limits.forEach(Runnable::run);
     sender.stopAndVerify();
     scenario.checkPromises();
