@@ -9,7 +9,10 @@ import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.protocol.record.RecordContent;
+import java.util.Arrays;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -18,6 +21,10 @@ import org.junit.jupiter.params.provider.FieldSource;
 
 class CodecPropertyTest {
   private static final int SEED_COUNT = 100;
+
+  /** These end with fields that an earlier release omits. */
+  private static final Set<String> EXTENDED_TYPES =
+      Set.of("AppendResponse", "ChangeProgressRequest", "NodeHealth", "NodeStatus");
 
   @ParameterizedTest
   @FieldSource("io.pomelo.fuzz.Codec#ALL")
@@ -44,9 +51,16 @@ class CodecPropertyTest {
           Codec.encodeValue((Encodable) new ValueGenerator(seed).generateValue(codec.type()));
       int length = new SplittableRandom(seed).nextInt(bytes.length);
 
-      assertThat(codec.tryDecode(Unpooled.wrappedBuffer(bytes, 0, length)))
-          .as("seed %d", seed)
-          .isEmpty();
+      Optional<Encodable> value = codec.tryDecode(Unpooled.wrappedBuffer(bytes, 0, length));
+
+      if (value.isPresent() && EXTENDED_TYPES.contains(codec.toString())) {
+        // The bytes are a whole message of an earlier release, so none may be lost or misread.
+        assertThat(Codec.encodeValue(value.get()))
+            .as("seed %d", seed)
+            .startsWith(Arrays.copyOf(bytes, length));
+      } else {
+        assertThat(value).as("seed %d: %s", seed, codec).isEmpty();
+      }
     }
   }
 

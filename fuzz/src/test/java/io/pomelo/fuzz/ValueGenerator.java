@@ -98,6 +98,9 @@ final class ValueGenerator {
   }
 
   private Object generateComponent(RecordComponent component) {
+    if (component.getName().endsWith("FormatVersion")) {
+      return random.nextInt(1, 256);
+    }
     boolean isNull =
         component.getAnnotatedType().isAnnotationPresent(Nullable.class) && random.nextBoolean();
     return isNull ? null : generateValue(component.getGenericType());
