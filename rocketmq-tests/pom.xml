@@ -38,6 +38,19 @@
     </dependency>
     <dependency>
       <groupId>org.apache.rocketmq</groupId>
+      <artifactId>rocketmq-filter</artifactId>
+      <version>5.5.1</version>
+      <scope>test</scope>
+      <exclusions>
+        <!-- rocketmq-tools supplies what it needs. -->
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.rocketmq</groupId>
       <artifactId>rocketmq-spring-boot-starter</artifactId>
       <version>2.3.6</version>
       <scope>test</scope>

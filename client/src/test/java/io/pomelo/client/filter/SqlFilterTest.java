@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
+import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SqlFilterTest {
@@ -93,11 +98,71 @@ class SqlFilterTest {
         .hasMessageStartingWith("SQL filter '" + expression + "' is invalid: ");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "a > 100, 2147483648, true",
+    "a > 100, 150.5, true",
+    "a > 100, 100.0, false",
+    "a > 100, 1e30, true",
+    "a = 100, ' 100.00 ', true",
+    "a < 0.3, 0.29999999999999999, true",
+    "a < 18446744073709551616, 18446744073709551615, true",
+    "a BETWEEN 1 AND 2, 1.5, true",
+    "a <> 5, 5.5, true",
+    "a <> 5, abc, false",
+    "NOT (a > 4), 5.5, false",
+    "NOT (a > 4), abc, false",
+    "NOT a > 4, 3, true",
+    "a > 4 OR a = 'abc', abc, true",
+    "a NOT BETWEEN 1 AND 2, abc, false"
+  })
+  void comparesNumbersByValueAndOtherTextAsUnknown(
+      String expression, String value, boolean expected) {
+    assertThat(SqlFilter.parse(expression).matches("", Map.of("a", value))).isEqualTo(expected);
+  }
+
+  @Test
+  void manySubstringTermsAgreeWithStringContains() {
+    Random random = new Random(1);
+    for (int i = 0; i < 5000; i++) {
+      String value = createText(random, 30);
+      String expression =
+          Stream.generate(() -> createText(random, 6))
+              .limit(1 + random.nextInt(12))
+              .map(
+                  pattern ->
+                      "a " + (value.contains(pattern) ? "" : "NOT ") + "CONTAINS '" + pattern + "'")
+              .collect(Collectors.joining(" AND "));
+      assertThat(SqlFilter.parse(expression).matches("", Map.of("a", value)))
+          .as("%s for '%s'", expression, value)
+          .isTrue();
+    }
+  }
+
+  @Test
+  void acceptsLongFiltersAndDeepNesting() {
+    for (String expression :
+        List.of(
+            "a=1 OR ".repeat(2300) + "amount=150",
+            "(".repeat(256) + "amount=150" + ")".repeat(256),
+            "amount <> '" + "''".repeat(8000) + "'",
+            "/**/".repeat(4000) + "amount=150")) {
+      assertThat(SqlFilter.parse(expression).matches("", PROPERTIES)).isTrue();
+    }
+  }
+
   @Test
   void refusesExcessiveLengthAndNesting() {
     assertThatThrownBy(() -> SqlFilter.parse("a".repeat(Limits.MAX_FILTER_LENGTH + 1)))
         .hasMessageContaining("above the limit");
     assertThatThrownBy(() -> SqlFilter.parse("(".repeat(Limits.MAX_FILTER_LENGTH)))
         .isInstanceOf(PomeloException.class);
+  }
+
+  private static String createText(Random random, int maxLength) {
+    return random
+        .ints(random.nextInt(maxLength), 'a', 'd')
+        .mapToObj(Character::toString)
+        .collect(Collectors.joining());
   }
 }
