@@ -3,21 +3,26 @@ package io.pomelo.examples;
 import io.pomelo.client.Consumer;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.ReceivedMessage;
-import io.pomelo.client.Transaction;
 import io.pomelo.client.TransactionProducer;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import javax.sql.DataSource;
 
 /** Takes orders, and marks each paid or cancelled, whichever event it receives first. */
 public final class OrderService implements AutoCloseable {
   private final Duration paymentTimeout;
+  private final DataSource database;
   private final SqlLedger ledger;
   private final TransactionProducer producer;
   private final Consumer consumer;
 
   public OrderService(PomeloClient client, DataSource database, Duration paymentTimeout) {
     this.paymentTimeout = paymentTimeout;
+    this.database = database;
     ledger = new SqlLedger(database);
     producer =
         client.newTransactionProducer(
@@ -32,12 +37,11 @@ public final class OrderService implements AutoCloseable {
 
   /** Stores an order, announces it and starts its payment timer; returns false if it did none. */
   public boolean placeOrder(String orderId, String sku) throws SQLException {
-    Transaction transaction =
-        producer.prepare(
-            OrderEvent.CREATED.newMessage(orderId).body(sku).build(),
-            OrderEvent.PAYMENT_TIMED_OUT.newMessage(orderId).delay(paymentTimeout).build());
     return ledger.commitUpdate(
-        transaction,
+        producer,
+        List.of(
+            OrderEvent.CREATED.newMessage(orderId).body(sku).build(),
+            OrderEvent.PAYMENT_TIMED_OUT.newMessage(orderId).delay(paymentTimeout).build()),
         "INSERT INTO orders (order_id, sku, status) VALUES (?, ?, ?)",
         orderId,
         sku,
@@ -46,6 +50,7 @@ public final class OrderService implements AutoCloseable {
 
   private void handleEvent(ReceivedMessage message) throws SQLException {
     String orderId = message.getKey();
+    checkOrderExists(orderId);
     if (OrderEvent.valueOf(message.getTag()) == OrderEvent.PAYMENT_TIMED_OUT) {
       changeStatus(orderId, OrderEvent.CREATED, OrderEvent.CANCELLED);
     } else if (!changeStatus(orderId, OrderEvent.CREATED, OrderEvent.PAID)) {
@@ -53,11 +58,30 @@ public final class OrderService implements AutoCloseable {
     }
   }
 
+  /**
+   * A payment can precede the commit of its order. Throwing has it retried, and blocks only its
+   * key. The check comes first, because an order that appears after an update has missed that
+   * update.
+   */
+  private void checkOrderExists(String orderId) throws SQLException {
+    try (Connection connection = SqlLedger.openAutoCommitConnection(database);
+        PreparedStatement query =
+            connection.prepareStatement("SELECT 1 FROM orders WHERE order_id = ?")) {
+      query.setString(1, orderId);
+      try (ResultSet rows = query.executeQuery()) {
+        if (!rows.next()) {
+          throw new IllegalStateException("order '" + orderId + "' does not exist yet");
+        }
+      }
+    }
+  }
+
   /** The condition on the old status makes a redelivered event change and send nothing. */
   private boolean changeStatus(String orderId, OrderEvent oldStatus, OrderEvent newStatus)
       throws SQLException {
     return ledger.commitUpdate(
-        producer.prepare(newStatus.newMessage(orderId).build()),
+        producer,
+        List.of(newStatus.newMessage(orderId).build()),
         "UPDATE orders SET status = ? WHERE order_id = ? AND status = ?",
         newStatus.name(),
         orderId,

@@ -3,6 +3,7 @@ package io.pomelo.examples;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.TransactionProducer;
 import java.sql.SQLException;
+import java.util.List;
 import javax.sql.DataSource;
 
 /** Records payments and reports each to the order service once. */
@@ -20,7 +21,8 @@ public final class PaymentService implements AutoCloseable {
   /** Returns false, and sends nothing, if the order already has a payment. */
   public boolean recordPayment(String orderId, long amountCents) throws SQLException {
     return ledger.commitUpdate(
-        producer.prepare(OrderEvent.PAYMENT_RECEIVED.newMessage(orderId).build()),
+        producer,
+        List.of(OrderEvent.PAYMENT_RECEIVED.newMessage(orderId).build()),
         "INSERT INTO payments (order_id, amount_cents) VALUES (?, ?)",
         orderId,
         amountCents);

@@ -29,7 +29,7 @@ public final class StockService implements AutoCloseable {
 
   private void handleEvent(ReceivedMessage message) throws SQLException {
     String orderId = message.getKey();
-    try (Connection connection = database.getConnection()) {
+    try (Connection connection = SqlLedger.openAutoCommitConnection(database)) {
       switch (OrderEvent.valueOf(message.getTag())) {
         case CREATED ->
             SqlLedger.executeUpdate(

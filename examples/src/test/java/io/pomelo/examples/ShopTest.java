@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.pomelo.client.Consumer;
+import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Transaction;
 import io.pomelo.client.TransactionProducer;
 import io.pomelo.client.TransactionState;
 import io.pomelo.server.cluster.LocalCluster;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -17,6 +21,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import javax.sql.DataSource;
 import org.h2.jdbcx.JdbcDataSource;
 import org.junit.jupiter.api.AfterAll;
@@ -25,6 +31,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ShopTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final String AUDIT_TOPIC = "audit";
+  private static final String BLOCKED_SESSIONS =
+      "SELECT session_id FROM information_schema.sessions WHERE blocker_id IS NOT NULL";
+
   private static LocalCluster cluster;
   private static PomeloClient client;
 
@@ -37,6 +48,7 @@ class ShopTest {
         .map(OrderEvent::getTopic)
         .distinct()
         .forEach(client.newAdminClient()::createTopic);
+    client.newAdminClient().createTopic(AUDIT_TOPIC);
   }
 
   @AfterAll
@@ -62,7 +74,7 @@ class ShopTest {
       assertThat(payments.recordPayment("paid", 499)).isFalse();
       awaitRows(
           stockDatabase,
-          "SELECT CONCAT_WS(' ', order_id, sku, state) FROM reservations",
+          "SELECT CONCAT_WS(' ', order_id, sku, state) FROM reservations WHERE order_id <> 'early'",
           "paid pomelo SHIPPED",
           "unpaid lime RELEASED");
 
@@ -76,27 +88,121 @@ class ShopTest {
   }
 
   @Test
-  void checkThatPrecedesTheDatabaseTransactionMakesItFail() throws SQLException {
-    DataSource database = createDatabase("race");
-    SqlLedger ledger = new SqlLedger(database);
-    try (TransactionProducer producer =
-        client.newTransactionProducer(
-            "race", check -> ledger.resolveState(check.transactionId()))) {
-      Transaction transaction =
-          producer.prepare(OrderEvent.PAYMENT_RECEIVED.newMessage("late").build());
+  void paymentThatPrecedesItsOrderIsApplied() throws SQLException {
+    DataSource orderDatabase = createDatabase("early-orders");
+    try (OrderService orders = new OrderService(client, orderDatabase, Duration.ofMinutes(30));
+        PaymentService payments = new PaymentService(client, createDatabase("early-payments"))) {
+      payments.recordPayment("early", 499);
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () ->
+                  !client
+                      .newAdminClient()
+                      .getConsumerGroups()
+                      .describeGroup("order-service")
+                      .blockedKeys()
+                      .isEmpty());
 
-      assertThat(ledger.resolveState(transaction.getId())).isEqualTo(TransactionState.ROLLED_BACK);
-      assertThatThrownBy(
-              () -> ledger.commitUpdate(transaction, "INSERT INTO payments VALUES ('late', 1)"))
-          .hasMessageContaining("rolled back by a check");
-      assertThat(queryRows(database, "SELECT order_id FROM payments")).isEmpty();
+      orders.placeOrder("early", "pomelo");
+
+      awaitRows(orderDatabase, "SELECT status FROM orders", "PAID");
     }
   }
 
+  @Test
+  void checkThatPrecedesTheDatabaseCommitMakesItFail() throws SQLException {
+    DataSource database = createDatabase("race");
+    SqlLedger ledger = new SqlLedger(database);
+    List<TransactionState> states = new ArrayList<>();
+    try (TransactionProducer producer =
+        newProducer("race", transaction -> states.add(ledger.resolveState(transaction.getId())))) {
+      assertThatThrownBy(
+              () ->
+                  ledger.commitUpdate(
+                      producer,
+                      listMessages("late", "PAID"),
+                      "INSERT INTO payments VALUES ('late', 1)"))
+          .hasMessageContaining("rolled back by a check");
+    }
+
+    assertThat(states).containsExactly(TransactionState.ROLLED_BACK);
+    assertThat(queryRows(database, "SELECT order_id FROM payments")).isEmpty();
+  }
+
+  @Test
+  void concurrentUpdatesAreDeliveredInTheOrderOfTheDatabase() throws Exception {
+    String appendStatus =
+        "UPDATE orders SET status = CONCAT(status, ?) WHERE order_id = 'contended'";
+    DataSource database = createDatabase("contended");
+    SqlLedger ledger = new SqlLedger(database);
+    try (Connection connection = SqlLedger.openAutoCommitConnection(database)) {
+      SqlLedger.executeUpdate(connection, "INSERT INTO orders VALUES ('contended', 'pomelo', '')");
+    }
+    List<String> deliveredBodies = new CopyOnWriteArrayList<>();
+    try (TransactionProducer refunder = newProducer("contended", _ -> {});
+        Consumer _ =
+            client
+                .newReader()
+                .topic(AUDIT_TOPIC, "contended")
+                .start(message -> deliveredBodies.add(message.getBodyAsString()))) {
+      FutureTask<Boolean> refund =
+          new FutureTask<>(
+              () ->
+                  ledger.commitUpdate(
+                      refunder, listMessages("contended", "REFUNDED"), appendStatus, "REFUNDED"));
+      // The refund runs as far as it can between the payment's prepare and its database commit.
+      PrepareListener startRefund =
+          _ -> {
+            Thread.ofPlatform().start(refund);
+            await()
+                .atMost(TIMEOUT)
+                .until(() -> refund.isDone() || !queryRows(database, BLOCKED_SESSIONS).isEmpty());
+          };
+      try (TransactionProducer payer = newProducer("contended", startRefund)) {
+        ledger.commitUpdate(payer, listMessages("contended", "PAID"), appendStatus, "PAID");
+      }
+      assertThat(refund.get()).isTrue();
+      await().atMost(TIMEOUT).until(() -> deliveredBodies.size() == 2);
+    }
+
+    assertThat(queryRows(database, "SELECT status FROM orders"))
+        .containsExactly(String.join("", deliveredBodies));
+  }
+
+  private interface PrepareListener {
+    void onPrepared(Transaction transaction) throws SQLException;
+  }
+
+  /**
+   * Returns a producer that runs {@code listener} before each prepare returns, and answers no
+   * check.
+   */
+  private static TransactionProducer newProducer(String group, PrepareListener listener) {
+    TransactionProducer producer =
+        client.newTransactionProducer(group, _ -> TransactionState.UNKNOWN);
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          Object result = method.invoke(producer, arguments);
+          if (result instanceof Transaction transaction) {
+            listener.onPrepared(transaction);
+          }
+          return result;
+        };
+    return (TransactionProducer)
+        Proxy.newProxyInstance(
+            ShopTest.class.getClassLoader(), new Class<?>[] {TransactionProducer.class}, handler);
+  }
+
+  private static List<Message> listMessages(String key, String body) {
+    return List.of(Message.builder(AUDIT_TOPIC).key(key).tag(key).body(body).build());
+  }
+
+  /** Its connections have auto-commit off, as those of many pools do. */
   private static DataSource createDatabase(String name) throws SQLException {
     JdbcDataSource database = new JdbcDataSource();
-    database.setUrl("jdbc:h2:mem:" + name + ";DB_CLOSE_DELAY=-1");
-    try (Connection connection = database.getConnection()) {
+    database.setUrl("jdbc:h2:mem:" + name + ";DB_CLOSE_DELAY=-1;AUTOCOMMIT=OFF;LOCK_TIMEOUT=60000");
+    try (Connection connection = SqlLedger.openAutoCommitConnection(database)) {
       SqlLedger.executeUpdate(connection, "RUNSCRIPT FROM 'classpath:schema.sql'");
     }
     return database;
@@ -104,7 +210,7 @@ class ShopTest {
 
   private static void awaitRows(DataSource database, String sql, String... expectedRows) {
     await()
-        .atMost(Duration.ofSeconds(60))
+        .atMost(TIMEOUT)
         .untilAsserted(
             () -> assertThat(queryRows(database, sql)).containsExactlyInAnyOrder(expectedRows));
   }
