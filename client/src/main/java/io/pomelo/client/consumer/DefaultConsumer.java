@@ -26,6 +26,12 @@ final class DefaultConsumer implements Consumer {
   /** After this long, one reachable broker group suffices to start; the others are joined later. */
   private static final Duration PARTIAL_START_DELAY = Duration.ofSeconds(3);
 
+  /**
+   * Groups that recover together are joined within this time. Were the start to return first, a
+   * message sent right after it could precede a join at the latest offset.
+   */
+  private static final Duration JOIN_SPREAD = Duration.ofMillis(1500);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(DefaultConsumer.class);
 
   private final ClusterClient cluster;
@@ -37,6 +43,7 @@ final class DefaultConsumer implements Consumer {
   private final Callback<Consumer> startCallback;
   private final CompletableFuture<Void> termination;
   private final Deadline partialStart;
+  private final Deadline joinSpreadEnd;
   private final Deadline startDeadline;
   private final Deadline closeDeadline;
   private final ResourceRegistry.Resource registration = this::closeQuietly;
@@ -62,6 +69,7 @@ final class DefaultConsumer implements Consumer {
     this.startCallback = startCallback;
     this.termination = new ClientFuture<>(runtime);
     this.partialStart = new Deadline(runtime.getClock());
+    this.joinSpreadEnd = new Deadline(runtime.getClock());
     this.startDeadline = new Deadline(runtime.getClock());
     this.closeDeadline = new Deadline(runtime.getClock());
 
@@ -181,8 +189,13 @@ final class DefaultConsumer implements Consumer {
   private void checkStart() {
     Collection<MessageSource> sources = sourceSet.listSources();
     long startedCount = sources.stream().filter(MessageSource::hasStarted).count();
+    if (startedCount == 0) {
+      joinSpreadEnd.setAfter(JOIN_SPREAD);
+    }
+    boolean isPartialStartDue =
+        (partialStart.hasPassed() || startDeadline.hasPassed()) && joinSpreadEnd.hasPassed();
     if ((startedCount == sources.size() && sourceSet.isCurrent())
-        || (startedCount > 0 && (partialStart.hasPassed() || startDeadline.hasPassed()))) {
+        || (startedCount > 0 && isPartialStartDue)) {
       if (startedCount < sources.size()) {
         LOGGER.warn(
             "Only {} of {} broker groups answered; the consumer keeps trying the others",
@@ -191,7 +204,7 @@ final class DefaultConsumer implements Consumer {
       }
       started = true;
       startCallback.onResponse(this);
-    } else if (startDeadline.hasPassed()) {
+    } else if (startedCount == 0 && startDeadline.hasPassed()) {
       requestStop(
           new PomeloException(
               ErrorCode.TIMEOUT,
