@@ -115,22 +115,12 @@ public final class MessageReader {
         .thenApply(found -> found.stream().findFirst());
   }
 
-  /** Returns the queue's first message that became visible at or after {@code timeMs}. */
+  /**
+   * Returns the queue's first message that was stored, or became due, at or after {@code timeMs}.
+   */
   public CompletableFuture<Optional<StoreLocation>> findFirstSince(LocalQueue queue, long timeMs) {
-    return searchRecords(
-            FindMessagesRequest.ofFirstMessageSince(queue.getQueueId(), Math.max(0, timeMs)))
-        .thenApply(
-            found ->
-                found.stream()
-                    .findFirst()
-                    .map(
-                        first ->
-                            queue.locateRecord(
-                                Unpooled.wrappedBuffer(first.recordPrefix()),
-                                0,
-                                first.offset(),
-                                first.position(),
-                                gateway.getStoreHost())));
+    return findInQueue(queue, KeyHash.NO_KEY, timeMs, Long.MAX_VALUE, 1)
+        .thenApply(found -> found.stream().findFirst().map(LocatedMessage::location));
   }
 
   /**
