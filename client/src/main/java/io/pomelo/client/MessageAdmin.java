@@ -18,8 +18,11 @@ public interface MessageAdmin {
    */
   MessageSearch findMessages(MessageQuery query);
 
-  /** Searches the scheduled and cancelled timers, by due time. */
+  /** Searches the scheduled timers, and the cancelled ones that are still stored, by due time. */
   MessageSearch findTimers(MessageQuery query);
+
+  /** Searches the timers that are still to be delivered, by due time. */
+  MessageSearch findScheduledTimers(MessageQuery query);
 
   /**
    * Counts the pending timers by due time, without reading them. Intervals start at multiples of

@@ -42,6 +42,9 @@ public final class InspectionService implements BrokerComponent {
 
   private static final int MAX_TIMER_COUNTS = 2048;
 
+  /** Whether a match is cancelled is known only at the end of its bucket, and most may be. */
+  private static final int MAX_FILTERED_MATCHES = 4096;
+
   private final BrokerContext context;
   private final QueueTable queues;
   private final TimerService timers;
@@ -126,11 +129,14 @@ public final class InspectionService implements BrokerComponent {
             (queueId, position, keyHash) ->
                 filter.matchesReference(position, keyHash)
                     && filter.matchesTopic(queues.findTopic(queueId)),
-            page.getMaxCount()),
+            find.omitsCancelledTimers() ? MAX_FILTERED_MATCHES : page.getMaxCount()),
         new TimerQuery.Listener() {
           @Override
           public void onMatches(List<TimerQuery.Match> matches, long nextMs, long nextPosition) {
             for (TimerQuery.Match match : matches) {
+              if (match.isCancelled() && find.omitsCancelledTimers()) {
+                continue;
+              }
               Cursor cursor = new Cursor(match.dueMs(), match.position());
               if (page.isFull()) {
                 page.sendPage(cursor);

@@ -109,7 +109,13 @@ final class ResultPage {
 
           @Override
           public void onFailure(IOException failure) {
-            sendFailure(failure);
+            // Compaction drops the record of a cancelled timer before a purge drops its reference.
+            if (failure instanceof LogRangeException
+                && candidates.removeIf(candidate -> candidate.state() == MessageState.CANCELLED)) {
+              sendPage(next);
+            } else {
+              sendFailure(failure);
+            }
           }
         });
   }

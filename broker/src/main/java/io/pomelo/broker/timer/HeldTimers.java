@@ -27,6 +27,10 @@ final class HeldTimers {
     statesByPosition.put(position, PENDING);
   }
 
+  boolean isEmpty() {
+    return statesByPosition.getSize() == 0;
+  }
+
   boolean isHeld(long position) {
     return statesByPosition.containsKey(position);
   }

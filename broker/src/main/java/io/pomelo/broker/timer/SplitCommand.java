@@ -3,9 +3,7 @@ package io.pomelo.broker.timer;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 
-/**
- * Moves the next events of the coarse bucket at {@code startMs}, if any are left, to fine buckets.
- */
+/** Moves the next events of the wide or coarse bucket at {@code startMs}, if any, to its parts. */
 record SplitCommand(long startMs) implements Encodable {
 
   static SplitCommand decode(ByteBuf source) {

@@ -2,6 +2,7 @@ package io.pomelo.broker.timer;
 
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.CommandType;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.storage.schedule.ScheduleStore;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -29,12 +30,15 @@ final class TimerProposer {
   private static final long MAX_WINDOW_TIMERS = 240_000;
   private static final int MIN_COMMANDS_PER_WINDOW = 8;
 
+  private static final long MAX_FIRE_TIME_AGE_MS = 30_000;
+
   private static final long SPLIT_LEAD_MS = Duration.ofMinutes(30).toMillis();
   private static final long URGENT_SPLIT_LEAD_MS = Duration.ofMinutes(2).toMillis();
   private static final long SPLIT_INTERVAL_MS = 10;
 
   private final BrokerContext context;
   private final ScheduleStore store;
+  private final HeldTimers heldTimers;
   private long lastFireMs;
   private long lastSplitMs;
   private long unappliedTimerCount;
@@ -51,7 +55,9 @@ final class TimerProposer {
   /** When the leader last knew of no due timer beyond its proposed commands. */
   private long caughtUpMs;
 
-  TimerProposer(BrokerContext context, ScheduleStore store, long monotonicMs) {
+  TimerProposer(
+      BrokerContext context, ScheduleStore store, HeldTimers heldTimers, long monotonicMs) {
+    this.heldTimers = heldTimers;
     this.context = context;
     this.store = store;
     lastFireMs = monotonicMs - FIRE_INTERVAL_MS;
@@ -91,9 +97,7 @@ final class TimerProposer {
     }
     OptionalLong earliestDueMs = store.findEarliestDueMs(majorityTimeMs);
     isBurst &= earliestDueMs.isPresent();
-    // Firing also deletes expired history, which must not keep its disk space until the next timer.
-    if (earliestDueMs.isEmpty()
-        && (unappliedTimerCount > 0 || !store.hasExpiredHistory(majorityTimeMs))) {
+    if (earliestDueMs.isEmpty() && (unappliedTimerCount > 0 || !needsEmptyFire(majorityTimeMs))) {
       return;
     }
     long latenessMs =
@@ -116,16 +120,32 @@ final class TimerProposer {
     }
   }
 
+  /**
+   * A fire command also deletes expired history, and replicates the majority's time. Open
+   * transactions need that time, or their commit could create a bucket for each overdue second.
+   */
+  private boolean needsEmptyFire(long majorityTimeMs) {
+    return store.hasExpiredHistory(majorityTimeMs)
+        || (!heldTimers.isEmpty()
+            && context.log().getFormatVersion() >= FormatVersion.V2
+            && majorityTimeMs - store.getLatestFireMs() > MAX_FIRE_TIME_AGE_MS);
+  }
+
   private static long interpolateValue(long minimum, long maximum, double fraction) {
     return minimum + (long) ((double) (maximum - minimum) * fraction);
   }
 
   private void proposeSplit(long monotonicMs, long majorityTimeMs) {
     long startMs = store.getFirstCoarseStartMs();
-    if (hasUnappliedSplit || startMs - SPLIT_LEAD_MS > majorityTimeMs) {
+    boolean isUrgent = startMs - URGENT_SPLIT_LEAD_MS <= majorityTimeMs;
+    if (startMs - SPLIT_LEAD_MS > majorityTimeMs) {
+      // Until that split is complete, the limit of timers per second is not enforced.
+      startMs = store.getFirstDenseStartMs();
+      isUrgent = true;
+    }
+    if (hasUnappliedSplit || startMs == Long.MAX_VALUE) {
       return;
     }
-    boolean isUrgent = startMs - URGENT_SPLIT_LEAD_MS <= majorityTimeMs;
     if (isUrgent || monotonicMs - lastSplitMs >= SPLIT_INTERVAL_MS) {
       context.proposer().proposeCommand(CommandType.SPLIT_BUCKET, new SplitCommand(startMs));
       hasUnappliedSplit = true;

@@ -14,6 +14,8 @@ import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.compaction.ReferenceScan;
 import io.pomelo.storage.queue.QueueStoreContext;
 import io.pomelo.storage.repair.RepairableStore;
+import io.pomelo.storage.schedule.PurgeStep;
+import io.pomelo.storage.schedule.ScheduleContext;
 import io.pomelo.storage.schedule.ScheduleStore;
 import io.pomelo.storage.schedule.TimerQuery;
 import io.pomelo.storage.schedule.TimerSink;
@@ -42,6 +44,8 @@ public final class TimerService implements BrokerComponent {
   /** Present while this replica leads. */
   private @Nullable TimerProposer timerProposer;
 
+  private @Nullable PurgeProposer purgeProposer;
+
   /** Restores the timers of {@code checkpoint}, and registers their handlers. This call blocks. */
   public TimerService(
       BrokerContext context, Checkpoint checkpoint, QueueTable queueTable, TimerBodyStore bodies)
@@ -52,6 +56,8 @@ public final class TimerService implements BrokerComponent {
     store =
         ScheduleStore.open(
             new QueueStoreContext(context.fileSystem(), context.executors(), context.directory()),
+            new ScheduleContext(
+                context.log()::getFormatVersion, queueId -> queueTable.findTopic(queueId) != null),
             context.options().getTimerMemoryBytes(),
             checkpoint,
             bodies);
@@ -60,6 +66,7 @@ public final class TimerService implements BrokerComponent {
         .registerHandlers(context.dispatcher());
     context.dispatcher().registerCommandHandler(CommandType.FIRE_TIMERS, this::applyFire);
     context.dispatcher().registerCommandHandler(CommandType.SPLIT_BUCKET, this::applySplit);
+    context.dispatcher().registerCommandHandler(CommandType.PURGE_TIMERS, this::applyPurge);
   }
 
   /** Returns false while a command that schedules timers must wait for schedule queue writes. */
@@ -74,7 +81,7 @@ public final class TimerService implements BrokerComponent {
     return store.countTimersInSecond(deliverAtMs) >= Limits.MAX_TIMERS_PER_SECOND;
   }
 
-  /** Returns the replicated count of fine buckets that have pending timers. */
+  /** Returns the replicated count of fine and overdue buckets that have pending timers. */
   public int getPendingSecondCount() {
     return store.getPendingSecondCount();
   }
@@ -126,14 +133,12 @@ public final class TimerService implements BrokerComponent {
     return store.getLowestPendingPosition();
   }
 
-  /** Returns the count of scheduled timers. A cancelled one counts until its due time. */
+  /** See {@link ScheduleStore#getPendingCount}. */
   public long getPendingCount() {
     return store.getPendingCount();
   }
 
-  /**
-   * Returns a scan that includes all pending timers whose records are below {@code endPosition}.
-   */
+  /** Returns a scan that includes all live timers whose records are below {@code endPosition}. */
   public ReferenceScan scanReferences(long endPosition) {
     return store.scanReferences(endPosition);
   }
@@ -183,13 +188,16 @@ public final class TimerService implements BrokerComponent {
     if (timerProposer != null) {
       timerProposer.proposeDueCommands(monotonicMs);
     }
+    if (purgeProposer != null) {
+      purgeProposer.proposeDueCommands(monotonicMs);
+    }
   }
 
   @Override
   public void collectMetrics(List<MetricSample> samples) {
     samples.add(MetricSample.ofCount(Metric.FIRED_TIMERS_TOTAL, firedAsLeaderCount));
     if (timerProposer != null) {
-      samples.add(MetricSample.ofCount(Metric.PENDING_TIMERS, getPendingCount()));
+      samples.add(MetricSample.ofCount(Metric.PENDING_TIMERS, store.countLiveTimers()));
       samples.add(MetricSample.ofDuration(Metric.TIMER_LATENESS_SECONDS, computeLatenessMs()));
     }
   }
@@ -205,12 +213,14 @@ public final class TimerService implements BrokerComponent {
 
   @Override
   public void onLeadershipGained() {
-    timerProposer = new TimerProposer(context, store, readMonotonicMs());
+    timerProposer = new TimerProposer(context, store, heldTimers, readMonotonicMs());
+    purgeProposer = new PurgeProposer(context, queueTable, store.startCensus());
   }
 
   @Override
   public void onLeadershipLost() {
     timerProposer = null;
+    purgeProposer = null;
   }
 
   @Override
@@ -246,6 +256,17 @@ public final class TimerService implements BrokerComponent {
     }
     if (timerProposer != null) {
       timerProposer.onSplitApplied();
+    }
+    return true;
+  }
+
+  private boolean applyPurge(Command command) {
+    if (!store.hasCapacity()
+        || !store.tryPurgeEvents(PurgeStep.decode(command.body().duplicate()))) {
+      return false;
+    }
+    if (purgeProposer != null) {
+      purgeProposer.onStepApplied();
     }
     return true;
   }

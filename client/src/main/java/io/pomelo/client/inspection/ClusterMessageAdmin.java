@@ -22,6 +22,7 @@ import io.pomelo.protocol.inspection.FindMessagesRequest.Source;
 import io.pomelo.protocol.inspection.LocateMessageRequest;
 import io.pomelo.protocol.inspection.MessageFilter;
 import io.pomelo.protocol.inspection.MessageLocation;
+import io.pomelo.protocol.inspection.MessageState;
 import io.pomelo.protocol.inspection.TimerCount;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -37,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** Translates searches by name, key and id into searches of the broker groups' sources. */
 public final class ClusterMessageAdmin implements MessageAdmin {
@@ -66,6 +68,15 @@ public final class ClusterMessageAdmin implements MessageAdmin {
   @Override
   public MessageSearch findTimers(MessageQuery query) {
     return createSearch(query, EnumSet.of(Source.TIMERS), message -> true);
+  }
+
+  @Override
+  public MessageSearch findScheduledTimers(MessageQuery query) {
+    return createSearch(
+        query,
+        EnumSet.of(Source.TIMERS),
+        FindMessagesRequest::withoutCancelledTimers,
+        message -> message.state() != MessageState.CANCELLED);
   }
 
   @Override
@@ -176,11 +187,19 @@ public final class ClusterMessageAdmin implements MessageAdmin {
 
   MessageSearch createSearch(
       MessageQuery query, Set<Source> sources, Predicate<MessageDetails> condition) {
+    return createSearch(query, sources, UnaryOperator.identity(), condition);
+  }
+
+  private MessageSearch createSearch(
+      MessageQuery query,
+      Set<Source> sources,
+      UnaryOperator<FindMessagesRequest> requestEditor,
+      Predicate<MessageDetails> condition) {
     return new MergingSearch(
         requests,
         () ->
             (query.topic().isEmpty() ? requests.loadView() : requests.loadView(query.topic()))
-                .thenCompose(view -> createReaders(view, query, sources)),
+                .thenCompose(view -> createReaders(view, query, sources, requestEditor)),
         condition.and(
             message -> query.key().isEmpty() || KeysProperty.hasKey(message, query.key())));
   }
@@ -226,7 +245,10 @@ public final class ClusterMessageAdmin implements MessageAdmin {
   }
 
   private CompletableFuture<List<SourceReader>> createReaders(
-      ClusterView view, MessageQuery query, Set<Source> sources) {
+      ClusterView view,
+      MessageQuery query,
+      Set<Source> sources,
+      UnaryOperator<FindMessagesRequest> requestEditor) {
     List<TopicMetadata> topics =
         query.topic().isEmpty()
             ? view.getMetadata().listTopics()
@@ -274,8 +296,18 @@ public final class ClusterMessageAdmin implements MessageAdmin {
                             .apply(() -> keysProperty.isUsedInSource(groupId, source))
                             .thenApply(
                                 filter ->
-                                    createReader(
-                                        view, groupId, source, 0, filter, query.maxBodyBytes()))));
+                                    new SourceReader(
+                                        requests,
+                                        view,
+                                        groupId,
+                                        requestEditor.apply(
+                                            new FindMessagesRequest(
+                                                source,
+                                                0,
+                                                filter,
+                                                Cursor.START,
+                                                0,
+                                                query.maxBodyBytes()))))));
   }
 
   private CompletableFuture<List<SourceReader>> createQueueReaders(

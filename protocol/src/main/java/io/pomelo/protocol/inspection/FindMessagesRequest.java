@@ -13,6 +13,7 @@ import io.pomelo.protocol.Wire;
  * @param maxBodyBytes longer bodies are truncated
  * @param includesLateMessages whether a QUEUE search also returns the messages whose time is before
  *     the filter's range, but which became visible since its start
+ * @param omitsCancelledTimers whether a TIMERS search skips them. An older broker ignores this
  */
 public record FindMessagesRequest(
     Source source,
@@ -21,7 +22,8 @@ public record FindMessagesRequest(
     Cursor cursor,
     int maxCount,
     int maxBodyBytes,
-    boolean includesLateMessages)
+    boolean includesLateMessages,
+    boolean omitsCancelledTimers)
     implements Encodable {
   /** Where a message is referenced. It moves through the sources in this order only. */
   public enum Source {
@@ -41,7 +43,14 @@ public record FindMessagesRequest(
       int maxCount,
       int maxBodyBytes) {
     this(
-        source, queueId, filter, cursor, maxCount, maxBodyBytes, /* includesLateMessages= */ false);
+        source,
+        queueId,
+        filter,
+        cursor,
+        maxCount,
+        maxBodyBytes,
+        /* includesLateMessages= */ false,
+        /* omitsCancelledTimers= */ false);
   }
 
   /** Asks for the first message that a consumer must read to miss none since {@code timeMs}. */
@@ -54,13 +63,33 @@ public record FindMessagesRequest(
         Cursor.START,
         1,
         0,
-        /* includesLateMessages= */ true);
+        /* includesLateMessages= */ true,
+        /* omitsCancelledTimers= */ false);
   }
 
   /** Returns this search for another page. */
   public FindMessagesRequest withPage(Cursor start, int pageSize) {
     return new FindMessagesRequest(
-        source, queueId, filter, start, pageSize, maxBodyBytes, includesLateMessages);
+        source,
+        queueId,
+        filter,
+        start,
+        pageSize,
+        maxBodyBytes,
+        includesLateMessages,
+        omitsCancelledTimers);
+  }
+
+  public FindMessagesRequest withoutCancelledTimers() {
+    return new FindMessagesRequest(
+        source,
+        queueId,
+        filter,
+        cursor,
+        maxCount,
+        maxBodyBytes,
+        includesLateMessages,
+        /* omitsCancelledTimers= */ true);
   }
 
   public static FindMessagesRequest decode(ByteBuf buffer) {
@@ -71,6 +100,7 @@ public record FindMessagesRequest(
         Cursor.decode(buffer),
         Wire.readVarInt(buffer),
         Wire.readVarInt(buffer),
+        buffer.isReadable() && buffer.readBoolean(),
         buffer.isReadable() && buffer.readBoolean());
   }
 
@@ -82,7 +112,10 @@ public record FindMessagesRequest(
     cursor.encode(target);
     Wire.writeVarInt(target, maxCount);
     Wire.writeVarInt(target, maxBodyBytes);
-    if (includesLateMessages) {
+    if (includesLateMessages || omitsCancelledTimers) {
+      target.writeBoolean(includesLateMessages);
+    }
+    if (omitsCancelledTimers) {
       target.writeBoolean(true);
     }
   }

@@ -77,7 +77,8 @@ final class ConsoleQuery {
       case "timer-counts" -> countTimers();
       case "timers" ->
           readRows(
-              admin.getMessages().findTimers(MessageQuery.ALL.withMaxBodyBytes(0)), SUMMARY_ROWS);
+              admin.getMessages().findScheduledTimers(MessageQuery.ALL.withMaxBodyBytes(0)),
+              SUMMARY_ROWS);
       case "timeline" -> findTimeline();
       default ->
           throw new HttpException(

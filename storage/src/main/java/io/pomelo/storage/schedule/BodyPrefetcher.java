@@ -3,7 +3,6 @@ package io.pomelo.storage.schedule;
 import io.pomelo.storage.queue.EntryBatch;
 import io.pomelo.storage.queue.QueueStore;
 import io.pomelo.storage.staging.TimerBodyStore;
-import java.util.function.LongPredicate;
 import org.agrona.collections.LongArrayQueue;
 
 /**
@@ -23,9 +22,14 @@ final class BodyPrefetcher {
   /** The share of the time until then over which reads are spread. */
   private static final double PACED_SHARE = 0.75;
 
+  /** Tells whether a timer will be delivered, as far as that is known. */
+  interface LiveTimerFilter {
+    boolean isLive(int targetQueueId, long position);
+  }
+
   private final Bucket bucket;
   private final TimerBodyStore bodies;
-  private final LongPredicate isCancelled;
+  private final LiveTimerFilter filter;
   private final EventReader eventReader;
 
   /** The position and size of each body that awaits its read. */
@@ -38,14 +42,10 @@ final class BodyPrefetcher {
   private double allowedBodyCount;
 
   BodyPrefetcher(
-      QueueStore queues,
-      Bucket bucket,
-      TimerBodyStore bodies,
-      LongPredicate isCancelled,
-      long nowMs) {
+      QueueStore queues, Bucket bucket, TimerBodyStore bodies, LiveTimerFilter filter, long nowMs) {
     this.bucket = bucket;
     this.bodies = bodies;
-    this.isCancelled = isCancelled;
+    this.filter = filter;
     eventReader =
         new EventReader(
             queues, bucket.getQueueId(), bucket.getReplayOffset(), this::collectMissingBodies);
@@ -96,7 +96,7 @@ final class BodyPrefetcher {
       long position = events.getPosition(i);
       if (ScheduleEvents.getKind(events.getAttribute(i)) == ScheduleEvents.SCHEDULE
           && !bodies.containsBody(position)
-          && !isCancelled.test(position)) {
+          && filter.isLive(ScheduleEvents.getTargetQueueId(events.getAttribute(i)), position)) {
         missingBodies.addLong(position);
         missingBodies.addLong(events.getSize(i));
       }

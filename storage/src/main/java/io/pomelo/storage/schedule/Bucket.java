@@ -4,17 +4,18 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
 import java.util.Arrays;
+import java.util.List;
 
-/** The replicated summary of one range of due times: one second if fine, 1,000 if coarse. */
+/** The summary of one range of due times. All but its live count is replicated. */
 final class Bucket implements Encodable {
-  static final int FINE_WIDTH_MS = 1000;
-  static final int COARSE_WIDTH_MS = 1000 * FINE_WIDTH_MS;
+  private static final List<BucketKind> KINDS_BY_CODE = List.of(BucketKind.values());
 
   /** Most coarse buckets are small, so only the timers beyond this many are counted by second. */
   private static final int SECOND_COUNT_THRESHOLD = 100_000;
 
   private final long startMs;
-  private final boolean isCoarse;
+  private final int widthMs;
+  private final BucketKind kind;
   private final int queueId;
   private long pendingCount;
   private long lowestPosition = Long.MAX_VALUE;
@@ -22,20 +23,24 @@ final class Bucket implements Encodable {
   private long drainedAtMs;
   private int[] countsBySecond = {};
 
-  Bucket(long startMs, boolean isCoarse, int queueId, long replayOffset) {
+  /** Assumes that each cancellation since the latest census names another live timer. */
+  private long liveCount;
+
+  private boolean needsCensus;
+
+  Bucket(BucketKind kind, long startMs, int widthMs, int queueId, long replayOffset) {
+    this.kind = kind;
     this.startMs = startMs;
-    this.isCoarse = isCoarse;
+    this.widthMs = widthMs;
     this.queueId = queueId;
     this.replayOffset = replayOffset;
   }
 
-  static long computeStartMs(long dueMs, int widthMs) {
-    return dueMs - dueMs % widthMs;
-  }
-
   static Bucket decode(ByteBuf source) {
-    Bucket bucket =
-        new Bucket(source.readLong(), source.readBoolean(), source.readInt(), source.readLong());
+    long startMs = source.readLong();
+    BucketKind kind = KINDS_BY_CODE.get(source.readUnsignedByte());
+    int widthMs = kind.hasVariableWidth() ? source.readInt() : kind.getMaxWidthMs();
+    Bucket bucket = new Bucket(kind, startMs, widthMs, source.readInt(), source.readLong());
     bucket.pendingCount = source.readLong();
     bucket.lowestPosition = source.readLong();
     bucket.drainedAtMs = source.readLong();
@@ -46,7 +51,11 @@ final class Bucket implements Encodable {
 
   @Override
   public void encode(ByteBuf target) {
-    target.writeLong(startMs).writeBoolean(isCoarse).writeInt(queueId).writeLong(replayOffset);
+    target.writeLong(startMs).writeByte(KINDS_BY_CODE.indexOf(kind));
+    if (kind.hasVariableWidth()) {
+      target.writeInt(widthMs);
+    }
+    target.writeInt(queueId).writeLong(replayOffset);
     target.writeLong(pendingCount).writeLong(lowestPosition).writeLong(drainedAtMs);
     Wire.writeVarInt(target, countsBySecond.length);
     for (int count : countsBySecond) {
@@ -59,11 +68,15 @@ final class Bucket implements Encodable {
   }
 
   long getEndMs() {
-    return startMs + (isCoarse ? COARSE_WIDTH_MS : FINE_WIDTH_MS);
+    return startMs + widthMs;
   }
 
-  boolean isCoarse() {
-    return isCoarse;
+  BucketKind getKind() {
+    return kind;
+  }
+
+  boolean needsSplit() {
+    return kind.needsSplit();
   }
 
   /** Returns the id of the bucket's schedule queue. */
@@ -74,6 +87,30 @@ final class Bucket implements Encodable {
   /** Returns the count of timers that firing has not reached, cancelled ones included. */
   long getPendingCount() {
     return pendingCount;
+  }
+
+  /** Returns the local count of pending timers that are not cancelled and whose queue exists. */
+  long getLiveCount() {
+    return Math.clamp(liveCount, 0, pendingCount);
+  }
+
+  void addLiveCount(long count) {
+    liveCount += count;
+  }
+
+  /** Returns whether the live count may be wrong. */
+  boolean needsCensus() {
+    return needsCensus;
+  }
+
+  void requireCensus() {
+    needsCensus = true;
+  }
+
+  /** Returns the unclamped live count, which the result of the census is to replace. */
+  long beginCensus() {
+    needsCensus = false;
+    return liveCount;
   }
 
   long getLowestPosition() {
@@ -98,20 +135,21 @@ final class Bucket implements Encodable {
   }
 
   long countTimersInSecond(long dueMs) {
-    if (!isCoarse) {
+    if (!needsSplit()) {
       return pendingCount;
     }
-    return countsBySecond.length == 0 ? 0 : countsBySecond[toRelativeMs(dueMs) / FINE_WIDTH_MS];
+    return countsBySecond.length == 0 ? 0 : countsBySecond[getSecondIndex(dueMs)];
   }
 
   void addTimer(long dueMs, long position) {
     pendingCount++;
+    liveCount++;
     lowestPosition = Math.min(lowestPosition, position);
-    if (isCoarse && pendingCount > SECOND_COUNT_THRESHOLD) {
+    if (kind == BucketKind.COARSE && pendingCount > SECOND_COUNT_THRESHOLD) {
       if (countsBySecond.length == 0) {
-        countsBySecond = new int[COARSE_WIDTH_MS / FINE_WIDTH_MS];
+        countsBySecond = new int[getSecondIndex(getEndMs())];
       }
-      countsBySecond[toRelativeMs(dueMs) / FINE_WIDTH_MS]++;
+      countsBySecond[getSecondIndex(dueMs)]++;
     }
   }
 
@@ -123,5 +161,10 @@ final class Bucket implements Encodable {
     lowestPosition = Long.MAX_VALUE;
     replayOffset = endOffset;
     drainedAtMs = nowMs;
+    liveCount = 0;
+  }
+
+  private int getSecondIndex(long dueMs) {
+    return toRelativeMs(dueMs) / BucketKind.FINE.getMaxWidthMs();
   }
 }

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -20,7 +21,7 @@ final class BucketCache {
   private static final long MAX_LEAD_MS = 180_000;
 
   /** The most buckets that can be within that lead. */
-  private static final int MAX_NEAR_BUCKETS = (int) (MAX_LEAD_MS / Bucket.FINE_WIDTH_MS);
+  private static final int MAX_NEAR_BUCKETS = (int) (MAX_LEAD_MS / BucketKind.FINE.getMaxWidthMs());
 
   /** The lead for each step of loading staged bodies: two polls of an idle replica, plus slack. */
   private static final long LEAD_MS_PER_LOAD_STEP = 25;
@@ -31,6 +32,7 @@ final class BucketCache {
   private final QueueStore queues;
   private final BucketTable table;
   private final TimerBodyStore bodies;
+  private final IntPredicate isQueuePresent;
   private final long maxTimerCount;
   private final Map<Bucket, LoadedBucket> loadedBuckets = new LinkedHashMap<>();
   private final Map<Bucket, BodyPrefetcher> prefetchers = new LinkedHashMap<>();
@@ -39,7 +41,13 @@ final class BucketCache {
   private long firingTimeMs;
 
   /** Loads no further bucket once the earlier ones hold {@code maxTimerCount} timers. */
-  BucketCache(QueueStore queues, BucketTable table, TimerBodyStore bodies, long maxTimerCount) {
+  BucketCache(
+      QueueStore queues,
+      BucketTable table,
+      TimerBodyStore bodies,
+      IntPredicate isQueuePresent,
+      long maxTimerCount) {
+    this.isQueuePresent = isQueuePresent;
     this.queues = queues;
     this.table = table;
     this.bodies = bodies;
@@ -70,7 +78,9 @@ final class BucketCache {
     retainBuckets(prefetchers, nearBuckets::contains, BodyPrefetcher::close);
     for (Bucket bucket : nearBuckets) {
       // Loading comes first, because it tells which bodies are cancelled.
-      if (!residentBuckets.contains(bucket) || loadBucket(bucket).tryCatchUp()) {
+      boolean isReady = !residentBuckets.contains(bucket) || loadBucket(bucket).tryCatchUp();
+      // An overdue bucket fires at once, and its records are mostly at the log's end.
+      if (isReady && bucket.getKind() == BucketKind.FINE) {
         prefetchers
             .computeIfAbsent(bucket, _ -> createPrefetcher(bucket, nowMs))
             .advancePrefetch(nowMs);
@@ -107,9 +117,9 @@ final class BucketCache {
         queues,
         bucket,
         bodies,
-        position -> {
+        (queueId, position) -> {
           LoadedBucket loaded = loadedBuckets.get(bucket);
-          return loaded != null && loaded.isCancelled(position);
+          return isQueuePresent.test(queueId) && (loaded == null || !loaded.isCancelled(position));
         },
         nowMs);
   }

@@ -1,61 +1,168 @@
 package io.pomelo.storage.schedule;
 
-import io.pomelo.storage.compaction.ReferenceScan;
 import io.pomelo.storage.compaction.ScanStatus;
-import io.pomelo.storage.queue.EntryCursor;
+import io.pomelo.storage.queue.EntryBatch;
 import io.pomelo.storage.queue.QueueStore;
 import java.io.IOException;
-import java.util.Iterator;
+import java.util.function.IntPredicate;
+import org.agrona.collections.Hashing;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reports the timers of some buckets. Cancelled and fired ones count until their bucket is drained.
+ * Reports the <i>live</i> timers among the events that one bucket has at the start: those that are
+ * not cancelled and whose queue exists. Fired ones count until their bucket is drained.
+ *
+ * <p>The result is exact in bounded memory. Positions are divided into partitions by hash, and each
+ * is read twice: for its cancellations, and then for its timers.
  */
-final class BucketScan implements ReferenceScan {
+final class BucketScan {
   private static final int BATCH_EVENTS = 8192;
 
+  /** Receives each timer once, in any order. */
+  @FunctionalInterface
+  interface Visitor {
+    void visitTimer(EntryBatch events, int index, long dueMs);
+  }
+
+  /**
+   * What all scans of a store share.
+   *
+   * @param maxCancellations about the most that one scan holds in memory
+   */
+  record Factory(
+      QueueStore queues, BucketTable table, IntPredicate isQueuePresent, long maxCancellations) {
+    BucketScan scanLiveTimers(Bucket bucket) {
+      return new BucketScan(this, bucket, table.countOtherEvents(bucket), isQueuePresent);
+    }
+
+    /** Returns a scan that reports dead timers too. */
+    BucketScan scanAllTimers(Bucket bucket) {
+      return new BucketScan(this, bucket, 0, _ -> true);
+    }
+  }
+
   private final QueueStore queues;
-  private final BucketTable table;
-  private final Iterator<Bucket> buckets;
-  private final EntryCursor cursor;
+  private final Bucket bucket;
+  private final IntPredicate isQueuePresent;
+  private final long startOffset;
+  private final long endOffset;
+  private final int partitionCount;
+  private final EntryBatch events;
+  private final CancellationSet cancellations = new CancellationSet();
+  private int partition;
+  private boolean isReadingCancellations;
+  private boolean isReading;
+  private boolean hasUnvisitedEvents;
+  private long offset;
+  private @Nullable IOException failure;
 
-  /** Scans the coarse or the fine buckets that reference a record below {@code endPosition}. */
-  BucketScan(QueueStore queues, BucketTable table, boolean isCoarse, long endPosition) {
-    this.queues = queues;
-    this.table = table;
-    buckets =
-        table.listPendingBuckets().stream()
-            .filter(
-                bucket -> bucket.isCoarse() == isCoarse && bucket.getLowestPosition() < endPosition)
-            .toList()
-            .iterator();
-    cursor = new EntryCursor(queues, BATCH_EVENTS);
+  private BucketScan(
+      Factory factory, Bucket bucket, long cancellationCount, IntPredicate isQueuePresent) {
+    this.bucket = bucket;
+    this.isQueuePresent = isQueuePresent;
+    queues = factory.queues();
+    startOffset = factory.table().getFirstPendingOffset(bucket);
+    endOffset = queues.getEndOffset(bucket.getQueueId());
+    partitionCount = (int) Math.max(1, Math.ceilDiv(cancellationCount, factory.maxCancellations()));
+    isReadingCancellations = cancellationCount > 0;
+    events = new EntryBatch((int) Math.min(endOffset - startOffset, BATCH_EVENTS));
+    offset = startOffset;
   }
 
-  @Override
-  public ScanStatus advanceScan(Visitor visitor) throws IOException {
-    for (int step = 0; step < STEP_REFERENCES; step++) {
-      if (!cursor.tryLoad()) {
-        return ScanStatus.READING;
-      }
-      if (cursor.hasEntry()) {
-        if (ScheduleEvents.getKind(cursor.getAttribute()) == ScheduleEvents.SCHEDULE) {
-          visitor.visitReference(cursor.getPosition(), cursor.getSize());
-        }
-        cursor.nextEntry();
-      } else if (buckets.hasNext()) {
-        seekBucket(buckets.next());
-      } else {
-        return ScanStatus.COMPLETE;
-      }
-    }
-    return ScanStatus.YIELDED;
+  Bucket getBucket() {
+    return bucket;
   }
 
-  private void seekBucket(Bucket bucket) {
-    // The queue id of a deleted bucket may belong to another one by now.
-    if (table.isPending(bucket)) {
-      int queueId = bucket.getQueueId();
-      cursor.seekRange(queueId, bucket.getReplayOffset(), queues.getEndOffset(queueId));
+  long getStartOffset() {
+    return startOffset;
+  }
+
+  long getEndOffset() {
+    return endOffset;
+  }
+
+  /** Returns about how much work one call of {@link #advanceScan} does, in events. */
+  int getStepCost() {
+    return Math.max(events.getCapacity(), BATCH_EVENTS / 128);
+  }
+
+  /** Returns whether the bucket was deleted, so that the result is incomplete. */
+  boolean hasLostEvents() {
+    return startOffset < queues.getStartOffset(bucket.getQueueId());
+  }
+
+  /**
+   * Handles one batch of events.
+   *
+   * @throws IOException if events are unreadable; the scan cannot continue
+   */
+  ScanStatus advanceScan(Visitor visitor) throws IOException {
+    if (hasLostEvents() || partition == partitionCount) {
+      return ScanStatus.COMPLETE;
     }
+    if (failure != null) {
+      throw failure;
+    }
+    if (!hasUnvisitedEvents) {
+      startRead();
+    }
+    if (isReading) {
+      return ScanStatus.READING;
+    }
+    hasUnvisitedEvents = false;
+    visitEvents(events, visitor);
+    offset = events.getEndOffset();
+    if (offset == endOffset) {
+      finishPass();
+    }
+    return partition == partitionCount ? ScanStatus.COMPLETE : ScanStatus.YIELDED;
+  }
+
+  /** Runs the whole scan. This call blocks, so it is for a stopped node only. */
+  void runBlocking(Visitor visitor) throws IOException {
+    while (partition < partitionCount) {
+      queues.visitEntries(bucket.getQueueId(), startOffset, batch -> visitEvents(batch, visitor));
+      finishPass();
+    }
+  }
+
+  private void startRead() {
+    int queueId = bucket.getQueueId();
+    int count = (int) Math.min(endOffset - offset, BATCH_EVENTS);
+    hasUnvisitedEvents = true;
+    isReading = !queues.readCached(queueId, offset, count, events);
+    if (isReading) {
+      queues.readEntries(
+          queueId, offset, count, events, () -> isReading = false, cause -> failure = cause);
+    }
+  }
+
+  private void visitEvents(EntryBatch batch, Visitor visitor) {
+    int expectedKind = isReadingCancellations ? ScheduleEvents.CANCEL : ScheduleEvents.SCHEDULE;
+    for (int i = 0; i < batch.getCount(); i++) {
+      long attribute = batch.getAttribute(i);
+      long position = batch.getPosition(i);
+      // Not the hash function of the set, whose slots would then be filled unevenly.
+      if (ScheduleEvents.getKind(attribute) != expectedKind
+          || Math.floorMod(Hashing.hash(Long.reverse(position)), partitionCount) != partition) {
+        continue;
+      }
+      long dueMs = bucket.getStartMs() + ScheduleEvents.getRelativeDueMs(attribute);
+      if (isReadingCancellations) {
+        cancellations.addCancellation(position, dueMs);
+      } else if (isQueuePresent.test(ScheduleEvents.getTargetQueueId(attribute))
+          && !cancellations.isCancelled(position, dueMs)) {
+        visitor.visitTimer(batch, i, dueMs);
+      }
+    }
+  }
+
+  private void finishPass() {
+    offset = startOffset;
+    if (!isReadingCancellations) {
+      partition++;
+      cancellations.clear();
+    }
+    isReadingCancellations = !isReadingCancellations;
   }
 }

@@ -1,90 +1,101 @@
 package io.pomelo.storage.schedule;
 
-import static io.pomelo.storage.schedule.Bucket.COARSE_WIDTH_MS;
-import static io.pomelo.storage.schedule.Bucket.FINE_WIDTH_MS;
-
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
 import io.pomelo.storage.queue.EntryBatch;
 import io.pomelo.storage.queue.QueueStore;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * All buckets, and the only writer of their schedule queues. This is replicated state.
  *
- * <p>A coarse bucket is created only for a range without fine buckets, and receives every event of
- * that range until its split is complete. The events of one timer therefore stay in log order.
- *
- * <p>A fine bucket without pending timers is <i>drained</i>. Its history is kept for a limited
- * time, to answer cancellations. A timer that arrives overdue makes the bucket pending again.
+ * <p>A fine or overdue bucket without pending timers is <i>drained</i>. A timer that arrives
+ * overdue makes it pending again. A <i>purge</i> copies the events of a distant bucket, except
+ * those of dead timers, to a replacement.
  */
 final class BucketTable implements Encodable {
-  private static final int FORMAT_VERSION = 1;
-
-  /** Timers within this horizon, such as 30-minute order timeouts, never need a split. */
-  private static final long FINE_HORIZON_MS = Duration.ofHours(1).toMillis();
-
-  private static final long MIN_HISTORY_MS = Duration.ofMinutes(1).toMillis();
-  private static final long MAX_HISTORY_MS = Duration.ofHours(1).toMillis();
-  private static final long MAX_HISTORY_EVENTS = 2_000_000;
-  private static final int MAX_DRAINED_BUCKETS = 8192;
+  /** A wide bucket does not count its timers by second, so beyond this many it is split at once. */
+  private static final int DENSE_TIMER_COUNT = 250_000;
 
   private final QueueStore queues;
-  private final NavigableMap<Long, Bucket> coarseBuckets = new TreeMap<>();
-  private final NavigableMap<Long, Bucket> fineBuckets = new TreeMap<>();
-  private final NavigableMap<Long, Bucket> pendingFineBuckets = new TreeMap<>();
-
-  /** In the order of draining. */
-  private final LinkedHashSet<Bucket> drainedBuckets = new LinkedHashSet<>();
-
+  private final ScheduleContext context;
+  private final BucketLayout layout = new BucketLayout();
+  private final BucketRanges pendingFirableBuckets = layout.getPendingFirableBuckets();
+  private final BucketRanges denseBuckets = new BucketRanges();
+  private final DrainedBuckets drainedBuckets;
   private final BitSet usedQueueIds = new BitSet();
-  private long drainedEventCount;
   private long pendingCount;
   private long highestFiredMs = -1;
   private long lowestPosition = Long.MAX_VALUE;
   private boolean isLowestPositionStale = true;
 
-  BucketTable(QueueStore queues) {
+  /** The time in the latest fire command of version 2. It only selects the kind of a new bucket. */
+  private long latestFireMs;
+
+  /** Receives the events of the running purge, and has the range of the purged bucket. */
+  private @Nullable Bucket replacement;
+
+  /** The offset of the next event of the purged bucket. */
+  private long purgeOffset;
+
+  BucketTable(QueueStore queues, ScheduleContext context) {
     this.queues = queues;
+    this.context = context;
+    drainedBuckets = new DrainedBuckets(queues);
   }
 
-  static BucketTable decode(ByteBuf source, QueueStore queues) throws IOException {
+  void restoreState(ByteBuf source) throws IOException {
     int version = source.readUnsignedByte();
-    if (version != FORMAT_VERSION) {
-      throw new IOException("bucket table version is " + version + ", expected " + FORMAT_VERSION);
+    if (version != 1 && version != 2) {
+      throw new IOException("bucket table version is " + version + ", expected 1 or 2");
     }
-    BucketTable table = new BucketTable(queues);
-    table.pendingCount = source.readLong();
-    table.highestFiredMs = source.readLong();
+    pendingCount = source.readLong();
+    highestFiredMs = source.readLong();
     for (Bucket bucket : Wire.readList(source, Bucket::decode)) {
-      table.addBucket(bucket);
+      addBucket(bucket);
+      bucket.addLiveCount(bucket.getPendingCount() - countOtherEvents(bucket));
+      bucket.requireCensus();
     }
-    return table;
+    if (version == 2) {
+      latestFireMs = source.readLong();
+      if (source.readBoolean()) {
+        replacement = Bucket.decode(source);
+        purgeOffset = source.readLong();
+        usedQueueIds.set(replacement.getQueueId());
+      }
+    }
   }
 
   @Override
   public void encode(ByteBuf target) {
-    target.writeByte(FORMAT_VERSION).writeLong(pendingCount).writeLong(highestFiredMs);
-    List<Bucket> buckets = listPendingBuckets();
-    buckets.addAll(drainedBuckets);
+    target
+        .writeByte(context.isVersion2() ? 2 : 1)
+        .writeLong(pendingCount)
+        .writeLong(highestFiredMs);
+    List<Bucket> buckets = layout.listPendingBuckets();
+    buckets.addAll(drainedBuckets.getBuckets());
     Wire.writeList(target, buckets);
+    if (context.isVersion2()) {
+      target.writeLong(latestFireMs).writeBoolean(replacement != null);
+      if (replacement != null) {
+        replacement.encode(target);
+        target.writeLong(purgeOffset);
+      }
+    }
+  }
+
+  /** Returns the buckets, for reading. */
+  BucketLayout getLayout() {
+    return layout;
   }
 
   long getPendingCount() {
     return pendingCount;
-  }
-
-  int getPendingFineBucketCount() {
-    return pendingFineBuckets.size();
   }
 
   /** Returns the highest due time ever fired. It never decides whether a timer may fire. */
@@ -92,10 +103,14 @@ final class BucketTable implements Encodable {
     return highestFiredMs;
   }
 
+  long getLatestFireMs() {
+    return latestFireMs;
+  }
+
   long getLowestPosition() {
     if (isLowestPositionStale) {
       lowestPosition =
-          listPendingBuckets().stream()
+          layout.listPendingBuckets().stream()
               .mapToLong(Bucket::getLowestPosition)
               .min()
               .orElse(Long.MAX_VALUE);
@@ -104,10 +119,14 @@ final class BucketTable implements Encodable {
     return lowestPosition;
   }
 
+  /** Returns the start of the earliest wide bucket that is to be split now, or Long.MAX_VALUE. */
+  long getFirstDenseStartMs() {
+    return denseBuckets.getFirstStartMs();
+  }
+
   /** Returns the bucket that receives the events for {@code dueMs}, if it exists. */
   @Nullable Bucket findBucket(long dueMs) {
-    Bucket coarse = findCoarseBucket(dueMs);
-    return coarse != null ? coarse : findFineBucket(dueMs);
+    return layout.findBucket(dueMs);
   }
 
   /** Returns whether the bucket of {@code dueMs} has timers that firing has not reached. */
@@ -116,34 +135,27 @@ final class BucketTable implements Encodable {
     return bucket != null && bucket.getPendingCount() > 0;
   }
 
-  @Nullable Bucket findCoarseBucket(long dueMs) {
-    return coarseBuckets.get(Bucket.computeStartMs(dueMs, COARSE_WIDTH_MS));
-  }
-
-  /**
-   * Returns the first pending bucket that ends after {@code dueMs}. A coarse one hides its parts.
-   */
-  @Nullable Bucket findPendingBucketFrom(long dueMs) {
-    Long coarseStartMs = coarseBuckets.ceilingKey(Bucket.computeStartMs(dueMs, COARSE_WIDTH_MS));
-    Long fineStartMs = pendingFineBuckets.ceilingKey(Bucket.computeStartMs(dueMs, FINE_WIDTH_MS));
-    if (coarseStartMs != null && (fineStartMs == null || coarseStartMs <= fineStartMs)) {
-      return coarseBuckets.get(coarseStartMs);
-    }
-    return fineStartMs == null ? null : pendingFineBuckets.get(fineStartMs);
-  }
-
-  /** Returns the start of the earliest coarse bucket, or Long.MAX_VALUE. */
-  long getFirstCoarseStartMs() {
-    return coarseBuckets.isEmpty() ? Long.MAX_VALUE : coarseBuckets.firstKey();
-  }
-
-  /** Returns the earliest pending fine buckets that no coarse bucket precedes or overlaps. */
+  /** Returns the earliest pending buckets that no unsplit bucket precedes or overlaps. */
   List<Bucket> listFirableBuckets(int maxCount) {
-    long limitMs = getFirstCoarseStartMs();
-    return pendingFineBuckets.values().stream()
+    long limitMs = layout.getFirstUnsplitStartMs();
+    return pendingFirableBuckets.getBuckets().stream()
         .limit(maxCount)
         .takeWhile(bucket -> bucket.getStartMs() < limitMs)
         .toList();
+  }
+
+  /** Returns the offset from which a bucket's queue has all events of its pending timers. */
+  long getFirstPendingOffset(Bucket bucket) {
+    // A bucket keeps all events of its range until its split is complete.
+    return bucket.needsSplit()
+        ? queues.getStartOffset(bucket.getQueueId())
+        : bucket.getReplayOffset();
+  }
+
+  /** Counts the events from that offset that are no pending timers: mostly cancellations. */
+  long countOtherEvents(Bucket bucket) {
+    long eventCount = queues.getEndOffset(bucket.getQueueId()) - getFirstPendingOffset(bucket);
+    return eventCount - bucket.getPendingCount();
   }
 
   /** Adds a timer, and returns its bucket. */
@@ -157,9 +169,15 @@ final class BucketTable implements Encodable {
       int keyHash) {
     Bucket bucket = findBucket(dueMs);
     if (bucket == null) {
-      bucket = createBucket(dueMs, needsCoarseBucket(dueMs, nowMs));
+      bucket =
+          addBucket(
+              createBucket(
+                  context.isVersion2()
+                      ? layout.chooseRange(dueMs, nowMs, latestFireMs)
+                      : layout.chooseFixedRange(dueMs, nowMs)));
     }
     addTimer(bucket, dueMs, targetQueueId, position, size, tagHash, keyHash);
+    checkDensity(bucket);
     pendingCount++;
     lowestPosition = Math.min(lowestPosition, position);
     return bucket;
@@ -177,39 +195,124 @@ final class BucketTable implements Encodable {
     highestFiredMs = Math.max(highestFiredMs, bucket.getStartMs() + range.lastRelativeDueMs());
     pendingCount -= range.timerCount();
     bucket.removeTimers(range.timerCount());
+    bucket.addLiveCount(-range.publishedCount());
     if (bucket.getPendingCount() == 0) {
       isLowestPositionStale |= bucket.getLowestPosition() == lowestPosition;
       bucket.markDrained(queues.getEndOffset(bucket.getQueueId()), nowMs);
-      pendingFineBuckets.remove(bucket.getStartMs());
-      addDrainedBucket(bucket);
+      pendingFirableBuckets.removeBucket(bucket);
+      if (drainedBuckets.isOversized(bucket)) {
+        deleteBucket(bucket);
+      } else {
+        drainedBuckets.addBucket(bucket);
+      }
     }
   }
 
-  /**
-   * Moves the next {@code events} of a coarse bucket to fine ones, and deletes it after the last.
-   */
-  void moveEvents(Bucket coarse, EntryBatch events) {
+  boolean hasExpiredHistory(long nowMs) {
+    return drainedBuckets.findExpiredBucket(nowMs) != null;
+  }
+
+  /** Records the time of a fire command, and deletes the history that has expired by then. */
+  void finishFire(long nowMs) {
+    if (context.isVersion2()) {
+      latestFireMs = nowMs;
+    }
+    for (Bucket expired = drainedBuckets.findExpiredBucket(nowMs);
+        expired != null;
+        expired = drainedBuckets.findExpiredBucket(nowMs)) {
+      drainedBuckets.removeBucket(expired);
+      deleteBucket(expired);
+    }
+  }
+
+  /** Moves the next {@code events} of a bucket to its parts, and deletes it after the last. */
+  void splitEvents(Bucket source, EntryBatch events) {
+    if (replacement != null && replacement.getStartMs() == source.getStartMs()) {
+      abandonPurge();
+    }
+    BucketKind partKind = source.getKind() == BucketKind.WIDE ? BucketKind.COARSE : BucketKind.FINE;
     for (int i = 0; i < events.getCount(); i++) {
-      long attribute = events.getAttribute(i);
-      long dueMs = coarse.getStartMs() + ScheduleEvents.getRelativeDueMs(attribute);
-      Bucket fine = findFineBucket(dueMs);
-      if (ScheduleEvents.getKind(attribute) == ScheduleEvents.CANCEL) {
-        addCancellation(fine, dueMs, events.getPosition(i));
-      } else {
-        addTimer(
-            fine != null ? fine : createBucket(dueMs, /* isCoarse= */ false),
-            dueMs,
-            ScheduleEvents.getTargetQueueId(attribute),
-            events.getPosition(i),
-            events.getSize(i),
-            events.getTagHash(i),
-            events.getKeyHash(i));
+      long dueMs = source.getStartMs() + ScheduleEvents.getRelativeDueMs(events.getAttribute(i));
+      Bucket part = layout.getRanges(partKind).findBucket(dueMs);
+      if (part == null && ScheduleEvents.getKind(events.getAttribute(i)) != ScheduleEvents.CANCEL) {
+        part = addBucket(createBucket(BucketLayout.Range.ofAlignedTime(partKind, dueMs)));
+      }
+      if (part != null) {
+        copyEvent(events, i, dueMs, part);
       }
     }
-    coarse.setReplayOffset(events.getEndOffset());
-    if (events.getEndOffset() == queues.getEndOffset(coarse.getQueueId())) {
-      coarseBuckets.remove(coarse.getStartMs());
-      releaseQueue(coarse);
+    source.setReplayOffset(events.getEndOffset());
+    if (events.getEndOffset() == queues.getEndOffset(source.getQueueId())) {
+      deleteBucket(source);
+    }
+  }
+
+  /** Returns whether {@code bucket} exists, needs a split, and has not begun it. */
+  boolean isPurgeable(Bucket bucket) {
+    return bucket.needsSplit()
+        && bucket.equals(findBucket(bucket.getStartMs()))
+        && bucket.getReplayOffset() == queues.getStartOffset(bucket.getQueueId());
+  }
+
+  /** Returns the offset at which the purge of {@code bucket} continues, or -1 if it has none. */
+  long getPurgeOffset(Bucket bucket) {
+    return replacement != null && replacement.getStartMs() == bucket.getStartMs()
+        ? purgeOffset
+        : -1;
+  }
+
+  /**
+   * Copies those {@code events} of a purgeable bucket whose indexes are not in {@code dropped}.
+   * They are either its first, which abandons any other purge, or follow those of the previous
+   * call.
+   *
+   * @return whether they were its last, so that the bucket has been replaced
+   */
+  boolean purgeEvents(Bucket source, EntryBatch events, BitSet dropped) {
+    if (events.getFirstOffset() == source.getReplayOffset()) {
+      abandonPurge();
+      replacement =
+          createBucket(
+              new BucketLayout.Range(source.getKind(), source.getStartMs(), source.getEndMs()));
+    }
+    Bucket target = Objects.requireNonNull(replacement);
+    for (int i = dropped.nextClearBit(0); i < events.getCount(); i = dropped.nextClearBit(i + 1)) {
+      long dueMs = source.getStartMs() + ScheduleEvents.getRelativeDueMs(events.getAttribute(i));
+      copyEvent(events, i, dueMs, target);
+    }
+    purgeOffset = events.getEndOffset();
+    if (purgeOffset < queues.getEndOffset(source.getQueueId())) {
+      return false;
+    }
+    deleteBucket(source);
+    // Even an empty bucket stays, so that a repeated cancellation gets the same outcome.
+    addBucket(target);
+    replacement = null;
+    pendingCount -= source.getPendingCount() - target.getPendingCount();
+    isLowestPositionStale = true;
+    return true;
+  }
+
+  private void abandonPurge() {
+    if (replacement != null) {
+      releaseQueue(replacement);
+      replacement = null;
+    }
+  }
+
+  private void copyEvent(EntryBatch events, int index, long dueMs, Bucket target) {
+    long attribute = events.getAttribute(index);
+    if (ScheduleEvents.getKind(attribute) == ScheduleEvents.CANCEL) {
+      addCancellation(target, dueMs, events.getPosition(index));
+    } else {
+      addTimer(
+          target,
+          dueMs,
+          ScheduleEvents.getTargetQueueId(attribute),
+          events.getPosition(index),
+          events.getSize(index),
+          events.getTagHash(index),
+          events.getKeyHash(index));
     }
   }
 
@@ -221,11 +324,14 @@ final class BucketTable implements Encodable {
       int size,
       int tagHash,
       int keyHash) {
-    if (bucket.getPendingCount() == 0 && !bucket.isCoarse()) {
-      removeDrainedBucket(bucket);
-      pendingFineBuckets.put(bucket.getStartMs(), bucket);
+    if (bucket.getPendingCount() == 0 && !bucket.needsSplit()) {
+      drainedBuckets.removeBucket(bucket);
+      pendingFirableBuckets.addBucket(bucket);
     }
     bucket.addTimer(dueMs, position);
+    if (!context.isQueuePresent().test(targetQueueId)) {
+      bucket.addLiveCount(-1);
+    }
     long attribute =
         ScheduleEvents.encodeAttribute(
             ScheduleEvents.SCHEDULE, bucket.toRelativeMs(dueMs), targetQueueId);
@@ -237,84 +343,42 @@ final class BucketTable implements Encodable {
       long attribute =
           ScheduleEvents.encodeAttribute(ScheduleEvents.CANCEL, bucket.toRelativeMs(dueMs), 0);
       queues.appendEntry(bucket.getQueueId(), position, 0, 0, 0, attribute);
+      bucket.addLiveCount(-1);
+      bucket.requireCensus();
     }
   }
 
-  private @Nullable Bucket findFineBucket(long dueMs) {
-    return fineBuckets.get(Bucket.computeStartMs(dueMs, FINE_WIDTH_MS));
-  }
-
-  boolean isPending(Bucket bucket) {
-    return bucket.equals(
-        (bucket.isCoarse() ? coarseBuckets : pendingFineBuckets).get(bucket.getStartMs()));
-  }
-
-  List<Bucket> listPendingBuckets() {
-    List<Bucket> buckets = new ArrayList<>(coarseBuckets.values());
-    buckets.addAll(pendingFineBuckets.values());
-    return buckets;
-  }
-
-  private boolean needsCoarseBucket(long dueMs, long nowMs) {
-    long startMs = Bucket.computeStartMs(dueMs, COARSE_WIDTH_MS);
-    Long nextFineStartMs = fineBuckets.ceilingKey(startMs);
-    boolean hasFineBucket = nextFineStartMs != null && nextFineStartMs - startMs < COARSE_WIDTH_MS;
-    return startMs - FINE_HORIZON_MS > nowMs && !hasFineBucket;
-  }
-
-  private Bucket createBucket(long dueMs, boolean isCoarse) {
+  private Bucket createBucket(BucketLayout.Range range) {
     int queueId = usedQueueIds.nextClearBit(0);
-    long startMs = Bucket.computeStartMs(dueMs, isCoarse ? COARSE_WIDTH_MS : FINE_WIDTH_MS);
-    Bucket bucket = new Bucket(startMs, isCoarse, queueId, queues.getEndOffset(queueId));
-    addBucket(bucket);
+    usedQueueIds.set(queueId);
+    int widthMs = Math.toIntExact(range.endMs() - range.startMs());
+    return new Bucket(
+        range.kind(), range.startMs(), widthMs, queueId, queues.getEndOffset(queueId));
+  }
+
+  private Bucket addBucket(Bucket bucket) {
+    usedQueueIds.set(bucket.getQueueId());
+    layout.addBucket(bucket);
+    if (bucket.needsSplit()) {
+      checkDensity(bucket);
+    } else if (bucket.getPendingCount() > 0) {
+      pendingFirableBuckets.addBucket(bucket);
+    } else {
+      drainedBuckets.addBucket(bucket);
+    }
     return bucket;
   }
 
-  private void addBucket(Bucket bucket) {
-    usedQueueIds.set(bucket.getQueueId());
-    if (bucket.isCoarse()) {
-      coarseBuckets.put(bucket.getStartMs(), bucket);
-      return;
-    }
-    fineBuckets.put(bucket.getStartMs(), bucket);
-    if (bucket.getPendingCount() > 0) {
-      pendingFineBuckets.put(bucket.getStartMs(), bucket);
-    } else {
-      addDrainedBucket(bucket);
+  private void checkDensity(Bucket bucket) {
+    if (bucket.getKind() == BucketKind.WIDE && bucket.getPendingCount() >= DENSE_TIMER_COUNT) {
+      denseBuckets.addBucket(bucket);
     }
   }
 
-  private void addDrainedBucket(Bucket bucket) {
-    drainedBuckets.add(bucket);
-    drainedEventCount += countDrainedEvents(bucket);
-  }
-
-  private void removeDrainedBucket(Bucket bucket) {
-    drainedBuckets.remove(bucket);
-    drainedEventCount -= countDrainedEvents(bucket);
-  }
-
-  private long countDrainedEvents(Bucket bucket) {
-    return bucket.getReplayOffset() - queues.getStartOffset(bucket.getQueueId());
-  }
-
-  boolean hasExpiredHistory(long nowMs) {
-    if (drainedBuckets.isEmpty()) {
-      return false;
-    }
-    // The difference is negative after a forward clock step has been corrected.
-    long ageMs = Math.abs(nowMs - drainedBuckets.getFirst().getDrainedAtMs());
-    long maxAgeMs = drainedEventCount > MAX_HISTORY_EVENTS ? MIN_HISTORY_MS : MAX_HISTORY_MS;
-    return ageMs > maxAgeMs || drainedBuckets.size() > MAX_DRAINED_BUCKETS;
-  }
-
-  void deleteExpiredHistory(long nowMs) {
-    while (hasExpiredHistory(nowMs)) {
-      Bucket oldest = drainedBuckets.getFirst();
-      removeDrainedBucket(oldest);
-      fineBuckets.remove(oldest.getStartMs());
-      releaseQueue(oldest);
-    }
+  private void deleteBucket(Bucket bucket) {
+    layout.removeBucket(bucket);
+    denseBuckets.removeBucket(bucket);
+    releaseQueue(bucket);
   }
 
   private void releaseQueue(Bucket bucket) {

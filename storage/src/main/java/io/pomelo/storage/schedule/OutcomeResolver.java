@@ -27,12 +27,15 @@ final class OutcomeResolver {
   }
 
   void submitQuery(OutcomeQuery query) {
-    if (table.findBucket(query.dueMs()) == null) {
+    Bucket bucket = table.findBucket(query.dueMs());
+    if (bucket == null) {
       query.callback().accept(CancelOutcome.NOT_FOUND);
     } else if (query.dueMs() > table.getHighestFiredMs()) {
       query.callback().accept(CancelOutcome.CANCELLED);
     } else {
-      long secondStartMs = Bucket.computeStartMs(query.dueMs(), Bucket.FINE_WIDTH_MS);
+      // A split can divide a bucket's queries before their scan starts.
+      long secondStartMs =
+          bucket.needsSplit() ? BucketKind.FINE.alignTime(query.dueMs()) : bucket.getStartMs();
       waitingQueriesBySecond.computeIfAbsent(secondStartMs, _ -> new ArrayList<>()).add(query);
     }
   }

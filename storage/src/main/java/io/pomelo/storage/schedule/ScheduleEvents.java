@@ -15,23 +15,30 @@ final class ScheduleEvents {
   static final int FIRE = 2;
 
   private static final int KIND_SHIFT = 56;
-  private static final int RELATIVE_DUE_MASK = 0xFF_FFFF;
+  private static final int KIND_MASK = 3;
+
+  // The relative due time has 24 bits below the kind, and 6 more above it.
+  private static final int LOW_DUE_BITS = 24;
+  private static final int LOW_DUE_MASK = (1 << LOW_DUE_BITS) - 1;
+  private static final int HIGH_DUE_SHIFT = 58;
 
   private ScheduleEvents() {}
 
   static long encodeAttribute(int kind, int relativeDueMs, int targetQueueId) {
-    return ((long) kind << KIND_SHIFT)
-        | ((long) relativeDueMs << Integer.SIZE)
+    return ((long) (relativeDueMs >>> LOW_DUE_BITS) << HIGH_DUE_SHIFT)
+        | ((long) kind << KIND_SHIFT)
+        | ((long) (relativeDueMs & LOW_DUE_MASK) << Integer.SIZE)
         | Integer.toUnsignedLong(targetQueueId);
   }
 
   static int getKind(long attribute) {
-    return (int) (attribute >>> KIND_SHIFT);
+    return (int) (attribute >>> KIND_SHIFT) & KIND_MASK;
   }
 
   /** Returns the due time in milliseconds since the start of the bucket. */
   static int getRelativeDueMs(long attribute) {
-    return (int) (attribute >>> Integer.SIZE) & RELATIVE_DUE_MASK;
+    return ((int) (attribute >>> HIGH_DUE_SHIFT) << LOW_DUE_BITS)
+        | ((int) (attribute >>> Integer.SIZE) & LOW_DUE_MASK);
   }
 
   /** Returns whether a FIRE event that ends at the last two values covers an earlier timer. */

@@ -17,11 +17,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
 /**
  * The pending timers of a replica. Memory grows with the timers of the next few seconds, and not
- * with the number that are pending or cancelled. Due times before 1970 count as 0.
+ * with the number that are pending or cancelled. Due times before 1970 count as 0. A pending timer
+ * is <i>dead</i> if it is cancelled or its queue is deleted, and otherwise <i>live</i>.
  *
  * <p>Scheduling, cancelling, firing and splitting are deterministic, for use in apply. The store
  * has no notion of the current time: a timer fires only when a command names a time at or after its
@@ -42,15 +43,20 @@ public final class ScheduleStore {
   private final BucketCache cache;
   private final TimerBodyStore bodies;
   private final OutcomeResolver outcomeResolver;
-  private @Nullable SplitStep nextSplitStep;
+  private final ScheduleContext context;
+  private final BucketRewriter rewriter;
+  private final BucketScan.Factory scans;
 
   private ScheduleStore(
-      QueueStore queues, BucketTable table, BucketCache cache, TimerBodyStore bodies) {
+      QueueStore queues, ScheduleContext context, TimerBodyStore bodies, long maxTimerCount) {
     this.queues = queues;
-    this.table = table;
-    this.cache = cache;
+    this.context = context;
     this.bodies = bodies;
+    table = new BucketTable(queues, context);
+    cache = new BucketCache(queues, table, bodies, context.isQueuePresent(), maxTimerCount);
     outcomeResolver = new OutcomeResolver(queues, table);
+    rewriter = new BucketRewriter(queues, table, bodies);
+    scans = new BucketScan.Factory(queues, table, context.isQueuePresent(), maxTimerCount);
   }
 
   /**
@@ -61,22 +67,24 @@ public final class ScheduleStore {
    * @param bodies belongs to the store, which closes it
    */
   public static ScheduleStore open(
-      QueueStoreContext context,
+      QueueStoreContext storage,
+      ScheduleContext context,
       long memoryBudgetBytes,
       Checkpoint checkpoint,
       TimerBodyStore bodies)
       throws IOException {
-    long tailBytes = Math.min(memoryBudgetBytes / 4, MAX_TAIL_BYTES);
-    QueueStore queues = QueueStore.open(context, QueueKind.SCHEDULE, tailBytes, checkpoint);
-    ByteBuf section = checkpoint.getSection(BUCKET_SECTION);
-    BucketTable table =
-        section == null ? new BucketTable(queues) : BucketTable.decode(section, queues);
-    bodies.restoreCopies(checkpoint, table::hasPendingTimers);
+    long tailBytes = Math.min(memoryBudgetBytes / 2, MAX_TAIL_BYTES);
+    QueueStore queues = QueueStore.open(storage, QueueKind.SCHEDULE, tailBytes, checkpoint);
     // The cache must hold all buckets of one command, or that command could wait forever.
     long maxTimerCount =
         Math.max(MAX_FIRE_COUNT, (memoryBudgetBytes - tailBytes) / LOADED_TIMER_BYTES);
-    return new ScheduleStore(
-        queues, table, new BucketCache(queues, table, bodies, maxTimerCount), bodies);
+    ScheduleStore store = new ScheduleStore(queues, context, bodies, maxTimerCount);
+    ByteBuf section = checkpoint.getSection(BUCKET_SECTION);
+    if (section != null) {
+      store.table.restoreState(section);
+    }
+    bodies.restoreCopies(checkpoint, store.table::hasPendingTimers);
+    return store;
   }
 
   /** Returns whether the next command may be applied. */
@@ -84,7 +92,14 @@ public final class ScheduleStore {
     return queues.hasCapacity();
   }
 
-  /** Returns the count of timers that firing has not reached, cancelled ones included. */
+  /** Returns the local count of live timers, in time linear in the number of buckets. */
+  public long countLiveTimers() {
+    return countTimers(0, Long.MAX_VALUE, Integer.MAX_VALUE).stream()
+        .mapToLong(TimerCount::count)
+        .sum();
+  }
+
+  /** Returns the replicated count of timers that neither firing nor a purge has removed. */
   public long getPendingCount() {
     return table.getPendingCount();
   }
@@ -94,15 +109,24 @@ public final class ScheduleStore {
     return table.getLowestPosition();
   }
 
-  /**
-   * Returns a scan that includes all pending timers whose records are below {@code endPosition}.
-   */
+  /** Returns a scan that includes all live timers whose records are below {@code endPosition}. */
   public ReferenceScan scanReferences(long endPosition) {
-    // A split moves timers from a coarse bucket to fine ones, so the coarse buckets come first.
-    return ReferenceScan.concatenateScans(
-        List.of(
-            () -> new BucketScan(queues, table, /* isCoarse= */ true, endPosition),
-            () -> new BucketScan(queues, table, /* isCoarse= */ false, endPosition)));
+    // A replica of version 1 needs the records of dead timers, also in a snapshot from this one.
+    Function<Bucket, BucketScan> scanFactory =
+        context.isVersion2() ? scans::scanLiveTimers : scans::scanAllTimers;
+    TimerTargetScan scan =
+        new TimerTargetScan(
+            table.getLayout(),
+            bucket -> bucket.getLowestPosition() < endPosition ? scanFactory.apply(bucket) : null);
+    return visitor ->
+        scan.visitEvents(
+            (events, index, _) ->
+                visitor.visitReference(events.getPosition(index), events.getSize(index)));
+  }
+
+  /** Starts a census, which the caller advances. At most one may be in use. */
+  public TimerCensus startCensus() {
+    return new TimerCensus(table, scans);
   }
 
   /** Starts a search that changes no state. {@code listener} may run before this call returns. */
@@ -110,13 +134,15 @@ public final class ScheduleStore {
     new TimerSearch(queues, table, query, listener).searchFrom(query.fromMs());
   }
 
-  /** Returns the sizes of the first {@code maxCount} pending buckets that overlap a time range. */
+  /** Returns the first {@code maxCount} buckets with live timers that overlap a time range. */
   public List<TimerCount> countTimers(long fromMs, long toMs, int maxCount) {
     List<TimerCount> counts = new ArrayList<>();
-    for (Bucket bucket = table.findPendingBucketFrom(toDueMs(fromMs));
+    for (Bucket bucket = table.getLayout().findPendingBucketFrom(toDueMs(fromMs));
         bucket != null && bucket.getStartMs() < toMs && counts.size() < maxCount;
-        bucket = table.findPendingBucketFrom(bucket.getEndMs())) {
-      counts.add(new TimerCount(bucket.getStartMs(), bucket.getEndMs(), bucket.getPendingCount()));
+        bucket = table.getLayout().findPendingBucketFrom(bucket.getEndMs())) {
+      if (bucket.getLiveCount() > 0) {
+        counts.add(new TimerCount(bucket.getStartMs(), bucket.getEndMs(), bucket.getLiveCount()));
+      }
     }
     return counts;
   }
@@ -125,27 +151,21 @@ public final class ScheduleStore {
     return queues.getRepairableStore();
   }
 
-  /**
-   * Passes the timers of all pending buckets to {@code visitor}. This call blocks, so it is for a
-   * stopped node only.
-   */
+  /** Passes all live timers to {@code visitor}. This call blocks, so it is for a stopped node. */
   public void visitTimers(TimerSink visitor) throws IOException {
-    for (Bucket bucket : table.listPendingBuckets()) {
-      queues.visitEntries(
-          bucket.getQueueId(),
-          bucket.getReplayOffset(),
-          events -> {
-            for (int i = 0; i < events.getCount(); i++) {
-              if (ScheduleEvents.getKind(events.getAttribute(i)) == ScheduleEvents.SCHEDULE) {
-                visitor.publishMessage(
-                    ScheduleEvents.getTargetQueueId(events.getAttribute(i)),
-                    events.getPosition(i),
-                    events.getSize(i),
-                    events.getTagHash(i),
-                    events.getKeyHash(i));
-              }
-            }
-          });
+    for (Bucket bucket = table.getLayout().findPendingBucketFrom(0);
+        bucket != null;
+        bucket = table.getLayout().findPendingBucketFrom(bucket.getEndMs())) {
+      scans
+          .scanLiveTimers(bucket)
+          .runBlocking(
+              (events, index, _) ->
+                  visitor.publishMessage(
+                      ScheduleEvents.getTargetQueueId(events.getAttribute(index)),
+                      events.getPosition(index),
+                      events.getSize(index),
+                      events.getTagHash(index),
+                      events.getKeyHash(index)));
     }
   }
 
@@ -157,22 +177,22 @@ public final class ScheduleStore {
     return queues.getRetiredDiskBytes();
   }
 
-  /** Returns a replicated count, which omits up to 100,000 timers if the bucket is coarse. */
+  /** Returns a replicated count, which omits the first timers of a bucket that needs a split. */
   public long countTimersInSecond(long deliverAtMs) {
     long dueMs = toDueMs(deliverAtMs);
     Bucket bucket = table.findBucket(dueMs);
     return bucket == null ? 0 : bucket.countTimersInSecond(dueMs);
   }
 
-  /** Returns the replicated count of fine buckets that have pending timers. */
+  /** Returns the replicated count of fine and overdue buckets that have pending timers. */
   public int getPendingSecondCount() {
-    return table.getPendingFineBucketCount();
+    return table.getLayout().getPendingFirableBuckets().getCount();
   }
 
   /**
    * Adds a timer for the record at {@code position}, which identifies it.
    *
-   * @param commandTimestampMs selects a fine or a coarse bucket; a wrong value affects only cost
+   * @param commandTimestampMs selects the kind of bucket; a wrong value affects only cost
    */
   public void scheduleTimer(
       long deliverAtMs,
@@ -185,12 +205,14 @@ public final class ScheduleStore {
     long dueMs = toDueMs(deliverAtMs);
     Bucket bucket =
         table.appendSchedule(dueMs, commandTimestampMs, queueId, position, size, tagHash, keyHash);
-    bodies.copyBody(
-        Bucket.computeStartMs(dueMs, Bucket.FINE_WIDTH_MS),
-        dueMs - commandTimestampMs,
-        bucket.countTimersInSecond(dueMs),
-        position,
-        size);
+    if (bucket.getKind() != BucketKind.OVERDUE) {
+      bodies.copyBody(
+          BucketKind.FINE.alignTime(dueMs),
+          dueMs - commandTimestampMs,
+          bucket.countTimersInSecond(dueMs),
+          position,
+          size);
+    }
   }
 
   /** Keeps a timer from firing if it is pending, and has no effect otherwise. It reads nothing. */
@@ -249,7 +271,7 @@ public final class ScheduleStore {
         cache.evictBucket(bucket);
       }
     }
-    table.deleteExpiredHistory(throughMs);
+    table.finishFire(throughMs);
     return true;
   }
 
@@ -258,35 +280,39 @@ public final class ScheduleStore {
     return table.hasExpiredHistory(nowMs);
   }
 
-  /** Returns the start of the earliest coarse bucket, or Long.MAX_VALUE. Firing stops there. */
-  public long getFirstCoarseStartMs() {
-    return table.getFirstCoarseStartMs();
+  /** Returns the time in the latest fire command, or 0 if the format version is 1. */
+  public long getLatestFireMs() {
+    return table.getLatestFireMs();
   }
 
   /**
-   * Moves the next events of the coarse bucket at {@code startMs}, if it exists, to fine buckets.
-   * Returns false, with nothing changed, while those events are loading.
+   * Returns the start of the earliest coarse or wide bucket, or Long.MAX_VALUE. Firing stops there.
    */
-  public boolean trySplitBucket(long startMs) {
-    Bucket bucket = table.findCoarseBucket(startMs);
-    if (bucket == null) {
-      return true;
-    }
-    if (nextSplitStep == null || !nextSplitStep.getBucket().equals(bucket)) {
-      nextSplitStep = new SplitStep(queues, bucket);
-    }
-    if (!nextSplitStep.tryLoad()) {
-      return false;
-    }
-    table.moveEvents(bucket, nextSplitStep.getEvents());
-    // Reading ahead keeps the next split command from stalling apply.
-    nextSplitStep = new SplitStep(queues, bucket);
-    nextSplitStep.tryLoad();
-    return true;
+  public long getFirstCoarseStartMs() {
+    return table.getLayout().getFirstUnsplitStartMs();
   }
 
+  /** Returns the start of a wide bucket whose size calls for a split now, or Long.MAX_VALUE. */
+  public long getFirstDenseStartMs() {
+    return table.getFirstDenseStartMs();
+  }
+
+  /**
+   * Moves the next events of the wide or else coarse bucket at {@code startMs}, if it exists, to
+   * its parts. Returns false, with nothing changed, while those events are loading.
+   */
+  public boolean trySplitBucket(long startMs) {
+    return rewriter.trySplitBucket(startMs);
+  }
+
+  /** Applies {@code step}. Returns false, with nothing changed, while its events are loading. */
+  public boolean tryPurgeEvents(PurgeStep step) {
+    return rewriter.tryPurgeEvents(step);
+  }
+
+  /** Returns a scan of all live timers. */
   public TimerTargetScan scanTargets() {
-    return new TimerTargetScan(queues, table);
+    return new TimerTargetScan(table.getLayout(), scans::scanLiveTimers);
   }
 
   /** Starts the writes and deletions that are due. */

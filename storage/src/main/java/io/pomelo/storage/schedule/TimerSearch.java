@@ -49,18 +49,15 @@ final class TimerSearch {
 
   /** Continues with the first pending bucket that ends after {@code dueMs}. */
   void searchFrom(long dueMs) {
-    Bucket bucket = table.findPendingBucketFrom(dueMs);
+    Bucket bucket = table.getLayout().findPendingBucketFrom(dueMs);
     if (bucket == null || !isBeforeEnd(bucket.getStartMs(), 0)) {
       listener.onMatches(List.copyOf(matches.keySet()), endMs, endPosition);
     } else if (scannedEventCount >= MAX_SCANNED_EVENTS || matches.size() == query.maxCount()) {
       listener.onMatches(List.copyOf(matches.keySet()), bucket.getStartMs(), 0);
     } else {
       scannedEventCount += SEEK_COST;
-      // A coarse bucket keeps all events of its range until its split is complete.
       readEvents(
-          bucket,
-          bucket.isCoarse() ? queues.getStartOffset(bucket.getQueueId()) : bucket.getReplayOffset(),
-          queues.getEndOffset(bucket.getQueueId()));
+          bucket, table.getFirstPendingOffset(bucket), queues.getEndOffset(bucket.getQueueId()));
     }
   }
 
@@ -80,7 +77,7 @@ final class TimerSearch {
         events,
         () -> {
           if (offset < queues.getStartOffset(bucket.getQueueId())) {
-            // The bucket was split or deleted during the read.
+            // The bucket was split, purged or deleted during the read.
             matches.keySet().removeIf(match -> match.dueMs() >= bucket.getStartMs());
             scannedEventCount = 0;
             searchFrom(Math.max(query.fromMs(), bucket.getStartMs()));

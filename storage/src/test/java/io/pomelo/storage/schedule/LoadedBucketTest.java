@@ -2,6 +2,7 @@ package io.pomelo.storage.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.storage.ManualExecutors;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.file.MemoryFileSystem;
@@ -24,7 +25,8 @@ class LoadedBucketTest {
         new QueueStoreContext(
             new MemoryFileSystem(), new ManualExecutors().getExecutors(), Path.of("/state"));
     QueueStore queues = QueueStore.open(context, QueueKind.SCHEDULE, 64 << 20, Checkpoint.EMPTY);
-    BucketTable table = new BucketTable(queues);
+    BucketTable table =
+        new BucketTable(queues, new ScheduleContext(() -> FormatVersion.CURRENT, _ -> true));
     for (long position = 0; position < 100; position++) {
       table.appendSchedule(DUE_MS + position % 3, 0, 0, position, 1, 0, 0);
       if (position % 2 == 0) {

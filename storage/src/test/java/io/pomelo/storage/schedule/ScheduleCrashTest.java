@@ -2,6 +2,7 @@ package io.pomelo.storage.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.queue.CrashSimulation;
@@ -63,6 +64,7 @@ final class ScheduleCrashTest {
 
     private final Map<Timer, Integer> firingIndexes = new HashMap<>();
 
+    private final int formatVersion = random.nextInt(4) == 0 ? FormatVersion.V1 : FormatVersion.V2;
     private ScheduleStore store;
     private int unansweredCount;
 
@@ -84,6 +86,7 @@ final class ScheduleCrashTest {
       store =
           ScheduleStore.open(
               environment.getContext(),
+              new ScheduleContext(() -> formatVersion, _ -> true),
               4 * memoryBudgetBytes,
               checkpoint,
               new PrefetchRecorder(environment.executors.replica)
@@ -143,14 +146,21 @@ final class ScheduleCrashTest {
       int choice = random.nextInt(10);
       if (choice < 3 || allTimers.isEmpty()) {
         long firstDueMs = nowMs + random.nextLong(-maxDelayMs / 4, maxDelayMs);
-        int spreadMs = 1 << random.nextInt(12);
+        long spreadMs = 1L << random.nextInt(12);
+        if (random.nextInt(8) == 0) {
+          // Sparse timers, in the past or in the future.
+          spreadMs = 1L << random.nextInt(20, 36);
+          firstDueMs -= random.nextBoolean() ? spreadMs : 0;
+        }
+        long minDueMs = firstDueMs;
+        long maxDueMs = firstDueMs + spreadMs;
         int timerCount = random.nextInt(150) == 0 ? 5000 : count;
         List<Timer> timers =
             IntStream.range(allTimers.size(), allTimers.size() + timerCount)
                 .mapToObj(
                     sequence ->
                         new Timer(
-                            firstDueMs + random.nextInt(spreadMs),
+                            random.nextLong(minDueMs, maxDueMs),
                             sequence,
                             random.nextLong(Long.MAX_VALUE)))
                 .toList();

@@ -3,6 +3,7 @@ package io.pomelo.storage.schedule;
 import static io.pomelo.storage.queue.MeasurementEnvironment.getMillisSince;
 import static io.pomelo.storage.queue.MeasurementEnvironment.measureHeapMib;
 
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.index.QueueIndexStore;
 import io.pomelo.storage.queue.MeasurementEnvironment;
@@ -41,6 +42,7 @@ final class ScheduleMeasurement {
     store =
         ScheduleStore.open(
             environment.getContext(),
+            new ScheduleContext(() -> FormatVersion.CURRENT, _ -> true),
             budgetBytes,
             Checkpoint.EMPTY,
             prefetches.createBodyStore(environment.getContext()));
@@ -91,6 +93,7 @@ final class ScheduleMeasurement {
     store =
         ScheduleStore.open(
             environment.getContext(),
+            new ScheduleContext(() -> FormatVersion.CURRENT, _ -> true),
             budgetBytes,
             checkpoint,
             prefetches.createBodyStore(environment.getContext()));

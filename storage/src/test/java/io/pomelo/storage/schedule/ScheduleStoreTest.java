@@ -3,6 +3,7 @@ package io.pomelo.storage.schedule;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.file.MemoryFileSystem.Operation;
 import io.pomelo.storage.queue.QueueStoreEnvironment;
@@ -21,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class ScheduleStoreTest {
   private static final long NOW_MS = 1_800_000_000_000L;
   private static final long MINUTE_MS = 60_000;
-  private static final long FAR_MS = NOW_MS + 100L * Bucket.COARSE_WIDTH_MS;
+  private static final long FAR_MS = NOW_MS + 100L * BucketKind.COARSE.getMaxWidthMs();
 
   /** More events than the tails keep in memory at the budget of this test. */
   private static final int UNCACHED_COUNT = 5000;
@@ -30,6 +31,8 @@ final class ScheduleStoreTest {
   private final PrefetchRecorder prefetches = new PrefetchRecorder(environment.executors.replica);
   private ScheduleStore store;
   private long nextPosition;
+  private int formatVersion = FormatVersion.CURRENT;
+  private int deletedQueueId = -1;
 
   @BeforeEach
   void openEmptyStore() throws IOException {
@@ -294,6 +297,7 @@ final class ScheduleStoreTest {
     store =
         ScheduleStore.open(
             environment.getContext(),
+            new ScheduleContext(() -> formatVersion, queueId -> queueId != deletedQueueId),
             1 << 20,
             checkpoint,
             prefetches.createBodyStore(environment.getContext()));

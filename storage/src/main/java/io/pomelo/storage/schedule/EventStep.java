@@ -3,24 +3,23 @@ package io.pomelo.storage.schedule;
 import io.pomelo.storage.queue.EntryBatch;
 import io.pomelo.storage.queue.QueueStore;
 
-/** Collects the events that the next split command moves out of a coarse bucket. */
-final class SplitStep {
-  /** Part of the meaning of the split command, so all replicas must agree on it. */
-  private static final int MAX_EVENTS = 4096;
+/** Collects the events of a bucket that one split or purge command handles. */
+final class EventStep {
+  /** Part of the meaning of those commands, so all replicas must agree on it. */
+  static final int MAX_EVENTS = 4096;
 
   private final Bucket bucket;
   private final EntryBatch events = new EntryBatch(MAX_EVENTS);
   private final EventReader reader;
 
-  SplitStep(QueueStore queues, Bucket bucket) {
+  EventStep(QueueStore queues, Bucket bucket, long offset) {
     this.bucket = bucket;
-    events.reset(bucket.getReplayOffset());
-    reader =
-        new EventReader(queues, bucket.getQueueId(), bucket.getReplayOffset(), this::addEvents);
+    events.reset(offset);
+    reader = new EventReader(queues, bucket.getQueueId(), offset, this::addEvents);
   }
 
-  Bucket getBucket() {
-    return bucket;
+  boolean startsAt(Bucket otherBucket, long offset) {
+    return bucket.equals(otherBucket) && events.getFirstOffset() == offset;
   }
 
   /** Continues loading, and returns whether {@link #getEvents} is complete. */

@@ -1,0 +1,70 @@
+package io.pomelo.storage.schedule;
+
+import io.pomelo.storage.queue.EntryBatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.LongConsumer;
+
+/** Orders the timers of an overdue bucket, whose range has too many milliseconds for slots. */
+final class DueTimeHeap implements FiringOrder {
+  private static final int PAGE_ENTRIES = 32;
+
+  /** The entries in the order of their addition. */
+  private final List<EntryBatch> pages = new ArrayList<>();
+
+  /** A key is a due time, followed by the number of its entry. */
+  private final PriorityQueue<Long> keys = new PriorityQueue<>();
+
+  private int addedCount;
+
+  @Override
+  public void addEntry(int dueMs, EntryBatch events, int index, long attribute) {
+    if (addedCount % PAGE_ENTRIES == 0) {
+      pages.add(new EntryBatch(PAGE_ENTRIES));
+    }
+    pages
+        .getLast()
+        .addEntry(
+            events.getPosition(index),
+            events.getSize(index),
+            events.getTagHash(index),
+            events.getKeyHash(index),
+            attribute);
+    keys.add(((long) dueMs << Integer.SIZE) | addedCount++);
+  }
+
+  @Override
+  public boolean findHead() {
+    return !keys.isEmpty();
+  }
+
+  @Override
+  public int getHeadDueMs() {
+    return (int) (keys.element() >>> Integer.SIZE);
+  }
+
+  @Override
+  public EntryBatch getHeadPage() {
+    return pages.get(keys.element().intValue() / PAGE_ENTRIES);
+  }
+
+  @Override
+  public int getHeadIndex() {
+    return keys.element().intValue() % PAGE_ENTRIES;
+  }
+
+  @Override
+  public void removeHead() {
+    keys.remove();
+  }
+
+  @Override
+  public void forEachPosition(LongConsumer action) {
+    for (EntryBatch page : pages) {
+      for (int index = 0; index < page.getCount(); index++) {
+        action.accept(page.getPosition(index));
+      }
+    }
+  }
+}

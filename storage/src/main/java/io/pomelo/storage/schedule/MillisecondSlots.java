@@ -1,0 +1,75 @@
+package io.pomelo.storage.schedule;
+
+import io.pomelo.storage.queue.EntryBatch;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Orders the timers of one second without sorting, by one FIFO per millisecond. */
+final class MillisecondSlots implements FiringOrder {
+  private final @Nullable EntryFifo[] slots = new EntryFifo[BucketKind.FINE.getMaxWidthMs()];
+
+  /** All slots below this one are empty. */
+  private int firstSlot = slots.length;
+
+  @Override
+  public void addEntry(int dueMs, EntryBatch events, int index, long attribute) {
+    EntryFifo slot = slots[dueMs];
+    if (slot == null) {
+      slot = new EntryFifo();
+      slots[dueMs] = slot;
+    }
+    slot.addEntry(
+        events.getPosition(index),
+        events.getSize(index),
+        events.getTagHash(index),
+        events.getKeyHash(index),
+        attribute);
+    firstSlot = Math.min(firstSlot, dueMs);
+  }
+
+  @Override
+  public boolean findHead() {
+    for (; firstSlot < slots.length; firstSlot++) {
+      EntryFifo slot = slots[firstSlot];
+      if (slot != null && !slot.isEmpty()) {
+        return true;
+      }
+      slots[firstSlot] = null;
+    }
+    return false;
+  }
+
+  @Override
+  public int getHeadDueMs() {
+    return firstSlot;
+  }
+
+  @Override
+  public EntryBatch getHeadPage() {
+    return getHeadSlot().getHeadPage();
+  }
+
+  @Override
+  public int getHeadIndex() {
+    return getHeadSlot().getHeadIndex();
+  }
+
+  @Override
+  public void removeHead() {
+    getHeadSlot().removeHead();
+  }
+
+  @Override
+  public void forEachPosition(LongConsumer action) {
+    for (EntryFifo slot : slots) {
+      if (slot != null) {
+        slot.forEachPosition(action);
+      }
+    }
+  }
+
+  private EntryFifo getHeadSlot() {
+    return Objects.requireNonNull(slots[firstSlot]);
+  }
+}
