@@ -43,6 +43,22 @@ class CredentialCommandTest {
   }
 
   @Test
+  void administratorOfAGroupDeletesIt() {
+    Path file = directory.resolve("reports.credentials");
+    runAs(adminFile, "topic", "create", "reports").parseJson();
+    runAs(adminFile, "produce", "reports", "--body=daily").parseJson();
+    runAs(adminFile, "consume", "reports", "--group=reports", "--count=1").parseJson();
+    runAs(adminFile, "credential", "create", "team", "--admin-group=reports", "--file", file)
+        .parseJson();
+
+    JsonNode deletion = runAs(file, "consumer-group", "delete", "reports", "--force").parseJson();
+    runAs(adminFile, "credential", "delete", "team", "--force").parseJson();
+
+    assertThat(deletion.at("/subscriptions/0/status").asString()).isEqualTo("deleted");
+    runAs(adminFile, "consumer-group", "describe", "reports").assertError(1, "does not exist");
+  }
+
+  @Test
   void managesACredentialWithoutPrintingOrLoggingItsSecret() throws IOException {
     Path first = directory.resolve("first.credentials");
     Path second = directory.resolve("second.credentials");

@@ -15,16 +15,21 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.simulation.cluster.Machine;
+import io.pomelo.simulation.cluster.ReplicaGroup;
 import io.pomelo.simulation.cluster.SingleRequest;
 import io.pomelo.simulation.fault.UndoList;
 import io.pomelo.simulation.kernel.EventLoop;
+import io.pomelo.simulation.kernel.SeededRandom;
 import io.pomelo.simulation.network.Host;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -136,7 +141,7 @@ class PartialSubscriptionScenarioTest {
   @Test
   void deletionThatReachesOneGroupReachesAll() {
     subscribeBriefly(builder -> builder);
-    deleteInFirstGroup();
+    deleteInGroup(0);
     scenario.runForMs(3000);
 
     assertThatThrownBy(() -> getLag(NAME)).hasMessageContaining("does not exist");
@@ -147,7 +152,7 @@ class PartialSubscriptionScenarioTest {
   void deletionThatAGroupHasMissedDoesNotRemoveALaterSubscription() {
     subscribeBriefly(builder -> builder);
     Runnable restart = stopNodes(1, 2);
-    deleteInFirstGroup();
+    deleteInGroup(0);
     scenario.runForMs(3000);
     subscribeBriefly(builder -> builder);
     restart.run();
@@ -160,12 +165,75 @@ class PartialSubscriptionScenarioTest {
     scenario.checkPromises();
   }
 
-  private void deleteInFirstGroup() {
+  /** The property {@code scenario.seed} selects other operations. */
+  @Test
+  void randomStartsAndDeletionsDuringOutagesSkipNothing() {
+    SeededRandom random = scenario.kernel.getRandom();
+    Map<Integer, Runnable> restartsByGroupId = new TreeMap<>();
+    List<String> expectedBodies = new ArrayList<>();
+    boolean isSubscribed = false;
+    for (int step = 0; step < 60; step++) {
+      int groupId = random.nextInt(GROUP_COUNT);
+      int action = random.nextInt(10);
+      if (restartsByGroupId.containsKey(groupId)) {
+        restartsByGroupId.remove(groupId).run();
+        scenario.runUntil(
+            "the group has a leader", () -> getGroup(groupId).findLeader().isPresent());
+      } else if (action < 3 && restartsByGroupId.size() < GROUP_COUNT - 1) {
+        restartsByGroupId.put(groupId, stopNodes(groupId, 2 + random.nextInt(2)));
+      } else if (action < 5) {
+        subscribeBriefly(
+            random.nextBoolean() ? ConsumerBuilder::startAtLatest : builder -> builder);
+        isSubscribed = true;
+      } else if (action == 5) {
+        deleteInGroup(groupId);
+        isSubscribed = false;
+        expectedBodies.clear();
+      } else {
+        topic.sendBodies(topic.listKeys().get(groupId), List.of("message-" + step));
+        if (isSubscribed) {
+          expectedBodies.add("message-" + step);
+        }
+      }
+      scenario.runForMs(random.nextLogUniform(1, 3000));
+    }
+    restartsByGroupId.values().forEach(Runnable::run);
+    scenario.awaitRecovery();
+    scenario.runForMs(3000);
+
+    assertThat(IntStream.range(0, GROUP_COUNT).mapToObj(this::hasSubscription).distinct())
+        .hasSize(1);
+    startConsumer(topic.sender, ConsumerBuilder::startAtLatest);
+    scenario.runForMs(3000);
+    assertThat(handledBodies).containsAll(expectedBodies);
+    scenario.checkPromises();
+  }
+
+  private ReplicaGroup getGroup(int groupId) {
+    return scenario.cluster.getBrokerGroups().get(groupId);
+  }
+
+  private boolean hasSubscription(int groupId) {
+    return Scenario.getReplica(getGroup(groupId).findLeader().orElseThrow())
+            .getStateMachine()
+            .getConsumers()
+            .findProgress(NAME, topic.metadata.listRanges(groupId).getFirst().firstQueueId())
+        != null;
+  }
+
+  private void deleteInGroup(int groupId) {
+    scenario.runUntil(
+        "the group has a leader",
+        () ->
+            getGroup(groupId)
+                .findLeader()
+                .filter(leader -> Scenario.getReplica(leader).isLeader())
+                .isPresent());
     CompletableFuture<ErrorCode> result = new CompletableFuture<>();
     SingleRequest.sendRequest(
         topic.sender.machine.getHost(),
         new EventLoop(topic.sender.process.getProcess(), () -> {}),
-        scenario.awaitLeader(),
+        getGroup(groupId).findLeader().orElseThrow(),
         FrameType.DELETE_SUBSCRIPTION,
         new SubscriptionId(NAME, topic.metadata.topicId()),
         _ -> result.complete(ErrorCode.NONE),
@@ -174,9 +242,7 @@ class PartialSubscriptionScenarioTest {
   }
 
   private List<Host> listHosts(int groupId) {
-    return scenario.cluster.getBrokerGroups().get(groupId).getMachines().stream()
-        .map(Machine::getHost)
-        .toList();
+    return getGroup(groupId).getMachines().stream().map(Machine::getHost).toList();
   }
 
   /** Returns the action that restarts the nodes. */
@@ -184,10 +250,7 @@ class PartialSubscriptionScenarioTest {
     // The workload's timers are excused for the rest of the run.
     var _ = scenario.beginMajorityOutage();
     List<Runnable> restarts =
-        scenario.cluster.getBrokerGroups().get(groupId).getMachines().stream()
-            .limit(nodeCount)
-            .map(Scenario::stopNode)
-            .toList();
+        getGroup(groupId).getMachines().stream().limit(nodeCount).map(Scenario::stopNode).toList();
     return () -> restarts.forEach(Runnable::run);
   }
 

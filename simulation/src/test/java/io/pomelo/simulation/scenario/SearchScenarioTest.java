@@ -14,6 +14,7 @@ import io.pomelo.client.MessageSearch;
 import io.pomelo.client.OpenTransaction;
 import io.pomelo.client.SendResult;
 import io.pomelo.client.Transaction;
+import io.pomelo.client.TransactionProducer;
 import io.pomelo.client.TransactionState;
 import io.pomelo.protocol.inspection.GroupDelivery;
 import io.pomelo.protocol.inspection.MessageState;
@@ -25,6 +26,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SearchScenarioTest {
@@ -174,6 +177,33 @@ class SearchScenarioTest {
     assertThat(startTimesMs)
         .map(timeMs -> scenario.awaitResult(messages.findOffsetByTimeAsync("scripted", 3, timeMs)))
         .containsExactly(0L, 300L, 600L, 900L);
+  }
+
+  @Test
+  void offsetsByTimeFollowTheTimesOfCommits() {
+    TransactionProducer producer =
+        topic.sender.newTransactionProducer(_ -> TransactionState.UNKNOWN);
+    List<Transaction> transactions =
+        IntStream.range(0, 12)
+            .mapToObj(
+                index ->
+                    scenario.awaitResult(
+                        producer.prepareAsync(
+                            topic
+                                .buildMessage("message-" + index)
+                                .key(topic.listKeys().get(3))
+                                .build())))
+            .toList();
+    List<Long> commitTimesMs = new ArrayList<>();
+    for (Transaction transaction : transactions) {
+      scenario.runForMs(1100);
+      commitTimesMs.add(scenario.kernel.getWallTimeMs());
+      scenario.awaitResult(transaction.commitAsync());
+    }
+
+    assertThat(commitTimesMs)
+        .map(timeMs -> scenario.awaitResult(messages.findOffsetByTimeAsync("scripted", 3, timeMs)))
+        .isEqualTo(LongStream.range(0, 12).boxed().toList());
   }
 
   @Test

@@ -44,7 +44,7 @@ public final class SubscriptionSynchronizer {
   private final ArrayDeque<WaitingJoin> waitingJoins = new ArrayDeque<>();
 
   /** For each distinct placement of a local topic, its other groups, starting after this one. */
-  private Set<List<Integer>> rings = Set.of();
+  private final Set<List<Integer>> rings = new LinkedHashSet<>();
 
   private long ringsMetadataVersion = -1;
   private List<SubscriptionSource> activeSources = List.of();
@@ -151,13 +151,15 @@ public final class SubscriptionSynchronizer {
     if (ringsMetadataVersion == metadata.getVersion()) {
       return;
     }
+    // The ring of a deleted topic only costs requests, but that of a removed group must not stay.
+    if (metadata.getTopology().version() > ringsMetadataVersion) {
+      rings.clear();
+      ringsMetadataVersion = 0;
+    }
+    List<TopicMetadata> changedTopics = metadata.listTopicsChangedAfter(ringsMetadataVersion);
     ringsMetadataVersion = metadata.getVersion();
     areSourcesStale = true;
-    rings = new LinkedHashSet<>();
-    if (metadata.getGroups().size() == 1) {
-      return;
-    }
-    for (TopicMetadata topic : metadata.listTopics()) {
+    for (TopicMetadata topic : changedTopics) {
       List<Integer> groupIds = new ArrayList<>(topic.listGroupIds());
       int index = groupIds.indexOf(context.groupId());
       if (index >= 0 && groupIds.size() > 1) {
