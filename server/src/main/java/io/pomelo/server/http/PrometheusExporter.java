@@ -1,6 +1,7 @@
 package io.pomelo.server.http;
 
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metrics.LatencyHistogram;
 import io.pomelo.protocol.metrics.Metric;
 import io.pomelo.protocol.metrics.MetricSample;
@@ -61,7 +62,7 @@ final class PrometheusExporter {
     List<MetricSample> samples = new ArrayList<>(health.metrics());
     collectHealthMetrics(health, samples);
     collectConsumerMetrics(samples);
-    collectDeadLetterMetrics(samples);
+
     NodeDescriptor node = health.status().node();
     Labels nodeLabels =
         Labels.of(
@@ -111,11 +112,17 @@ final class PrometheusExporter {
           new MetricSample(Metric.CONSUMER_BLOCKED_KEYS, name, (double) group.blockedKeyCount()));
       samples.add(new MetricSample(Metric.CONSUMER_MEMBERS, name, group.memberCount()));
     }
+    collectDeadLetterMetrics(parts, samples);
   }
 
-  private void collectDeadLetterMetrics(List<MetricSample> samples) throws IOException {
+  /** A group has a series before its dead-letter topic exists. */
+  private void collectDeadLetterMetrics(
+      List<ConsumerGroupTotals> groups, List<MetricSample> samples) throws IOException {
+    Map<String, Long> countsByGroup = new HashMap<>(inspector.countUnresolvedDeadLetters());
+    groups.forEach(group -> countsByGroup.putIfAbsent(group.name(), 0L));
+    countsByGroup.remove(SubscriptionId.RESOLVING_GROUP, 0L);
     List<ConsumerGroupTotals> parts =
-        inspector.countUnresolvedDeadLetters().entrySet().stream()
+        countsByGroup.entrySet().stream()
             .map(count -> new ConsumerGroupTotals(count.getKey(), 0, count.getValue(), 0))
             .toList();
     for (ConsumerGroupTotals group : ConsumerGroupTotals.mergeByName(parts, MAX_CONSUMER_GROUPS)) {

@@ -11,7 +11,6 @@ import io.pomelo.client.ConsumerGroupAdmin;
 import io.pomelo.client.ResetPlan;
 import io.pomelo.client.ResetTarget;
 import io.pomelo.client.TopicSettings;
-import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.simulation.cluster.Machine;
@@ -221,24 +220,25 @@ class PartialSubscriptionScenarioTest {
         != null;
   }
 
+  /** Tries the group's nodes until its leader confirms the deletion. */
   private void deleteInGroup(int groupId) {
-    scenario.runUntil(
-        "the group has a leader",
-        () ->
-            getGroup(groupId)
-                .findLeader()
-                .filter(leader -> Scenario.getReplica(leader).isLeader())
-                .isPresent());
-    CompletableFuture<ErrorCode> result = new CompletableFuture<>();
-    SingleRequest.sendRequest(
-        topic.sender.machine.getHost(),
-        new EventLoop(topic.sender.process.getProcess(), () -> {}),
-        getGroup(groupId).findLeader().orElseThrow(),
-        FrameType.DELETE_SUBSCRIPTION,
-        new SubscriptionId(NAME, topic.metadata.topicId()),
-        _ -> result.complete(ErrorCode.NONE),
-        (errorCode, _) -> result.complete(errorCode));
-    assertThat(scenario.awaitResult(result)).isEqualTo(ErrorCode.NONE);
+    List<Machine> machines = getGroup(groupId).getMachines();
+    for (int attempt = 0; attempt < 100; attempt++) {
+      CompletableFuture<Boolean> isDeleted = new CompletableFuture<>();
+      SingleRequest.sendRequest(
+          topic.sender.machine.getHost(),
+          new EventLoop(topic.sender.process.getProcess(), () -> {}),
+          machines.get(attempt % machines.size()),
+          FrameType.DELETE_SUBSCRIPTION,
+          new SubscriptionId(NAME, topic.metadata.topicId()),
+          _ -> isDeleted.complete(true),
+          (_, _) -> isDeleted.complete(false));
+      if (scenario.awaitResult(isDeleted)) {
+        return;
+      }
+      scenario.runForMs(100);
+    }
+    throw new AssertionError("group " + groupId + " has not deleted the subscription");
   }
 
   private List<Host> listHosts(int groupId) {
