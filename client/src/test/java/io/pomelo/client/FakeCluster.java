@@ -194,6 +194,8 @@ final class FakeCluster {
       } else if (request.type() == FrameType.GET_METADATA) {
         request.sendResponse(
             brokerMetadata.getUpdateSince(GetMetadataRequest.decode(body).knownVersion()));
+      } else if (request.type() == FrameType.RELAY) {
+        request.sendError(ErrorCode.UNSUPPORTED_REQUEST, "no relays");
       } else if (group.leaderId != nodeId) {
         request.sendError(ErrorCode.NOT_LEADER, group.leaderId, "the node is not the leader");
       } else {

@@ -82,6 +82,21 @@ class ProducerFailureTest {
   }
 
   @Test
+  void backsOffFromNodesThatAreDownAndResumesWithinASecond() {
+    cluster.nodes.forEach(MemoryNode::kill);
+    CompletableFuture<SendResult> send = sendInOwnBatch(KEY, "first");
+    cluster.runtime.advanceMs(4000);
+    int initialCount = firstLeader.getAttemptCount();
+    cluster.runtime.advanceMs(4000);
+
+    // One connection for probes and one for metadata, each at most twice a second.
+    assertThat(firstLeader.getAttemptCount() - initialCount).isBetween(4, 16);
+    cluster.nodes.forEach(MemoryNode::resume);
+    assertThat(cluster.awaitCompletion(send)).isLessThanOrEqualTo(1100);
+    assertThat(group.listBodies()).containsExactly("first");
+  }
+
+  @Test
   void doesNotRetransmitToSlowLeader() {
     firstLeader.pause();
     CompletableFuture<SendResult> send = sendInOwnBatch(KEY, "first");

@@ -16,6 +16,7 @@ import io.pomelo.server.transport.HttpListener;
 import io.pomelo.server.transport.NodeConnections;
 import io.pomelo.server.transport.PeerFrameType;
 import io.pomelo.server.transport.PeerNetwork;
+import io.pomelo.server.transport.RelayOpener;
 import io.pomelo.server.transport.ReplicaThread;
 import io.pomelo.server.transport.RocketMqListener;
 import io.pomelo.server.transport.Sockets;
@@ -89,6 +90,8 @@ public final class Node implements AutoCloseable {
         new ClientListener(
             config.budgets(), config.io(), replicaThread, router, connectionLimits, security);
     peerNetwork = new PeerNetwork(config.nodeId(), config.io(), replicaThread, router, security);
+    clientListener.enableRelays(new RelayOpener(config.nodeId(), replicaThread, router, security));
+    peerNetwork.acceptRelayedClients(clientListener);
     rocketMqListener = new RocketMqListener(config, connectionLimits, security);
     httpListener = new HttpListener(config, new NodeInspector(router, replicaThread), security);
   }
@@ -150,6 +153,7 @@ public final class Node implements AutoCloseable {
       pollReplicas(replicas);
       replicaThread.setMaxPollDelayMs(replicas.getMaxPollDelayMs());
     }
+    router.poll();
     clientListener.flushResponses();
   }
 

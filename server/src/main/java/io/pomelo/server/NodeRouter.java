@@ -2,6 +2,7 @@ package io.pomelo.server;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
@@ -15,8 +16,11 @@ import io.pomelo.protocol.node.NodeHealth;
 import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.protocol.node.NodeStatusRequest;
 import io.pomelo.protocol.node.NodeVersion;
+import io.pomelo.protocol.node.RelayRequest;
 import io.pomelo.protocol.node.SignedCommit;
 import io.pomelo.protocol.node.TransferLeadershipRequest;
+import io.pomelo.raft.Replica;
+import io.pomelo.server.leadership.LeaderWatch;
 import io.pomelo.server.security.RequestAuthorizer;
 import io.pomelo.server.transport.PeerFrameType;
 import io.pomelo.server.transport.PeerHandler;
@@ -40,6 +44,8 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
   private final ReplicaFactory replicaFactory;
   private final Clock clock;
   private final long processId;
+  private final LeaderWatch brokerWatch;
+  private final LeaderWatch controllerWatch;
   private @Nullable BootstrapPlan plan;
   private @Nullable NodeReplicas replicas;
 
@@ -48,6 +54,8 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
     replicaFactory = new ReplicaFactory(directory, limits, environment);
     clock = environment.clock();
     processId = environment.processId();
+    brokerWatch = new LeaderWatch(clock, () -> getStatus(false));
+    controllerWatch = new LeaderWatch(clock, () -> getStatus(false));
   }
 
   /** Returns nothing until the node has been bootstrapped. */
@@ -124,8 +132,8 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
   private void handleNodeRequest(Request request, ByteBuf body) {
     switch (request.type()) {
       case GET_NODE_STATUS ->
-          request.sendResponse(
-              getStatus(request.decodeBody(body, NodeStatusRequest::decode).includePlan()));
+          handleStatusRequest(request, request.decodeBody(body, NodeStatusRequest::decode));
+      case RELAY -> confirmRelay(request, request.decodeBody(body, RelayRequest::decode));
       case GET_NODE_HEALTH -> request.sendResponse(getHealth());
       case EXCHANGE_COMMIT ->
           requireReplicas()
@@ -142,6 +150,38 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
       default ->
           throw new PomeloException(
               ErrorCode.UNSUPPORTED_REQUEST, request.type() + " is not a request");
+    }
+  }
+
+  private void handleStatusRequest(Request request, NodeStatusRequest query) {
+    NodeStatusRequest.KnownLeader known = query.knownLeader();
+    if (known != null && replicas != null && !query.includePlan()) {
+      Replica<?> replica =
+          known.controller()
+              ? replicas.findControllerReplica().orElse(null)
+              : replicas.getBrokerReplica();
+      LeaderWatch watch = known.controller() ? controllerWatch : brokerWatch;
+      if (replica != null && watch.tryDelayResponse(request, known, replica)) {
+        return;
+      }
+    }
+    request.sendResponse(getStatus(query.includePlan()));
+  }
+
+  /** The transport has forwarded a valid request for another node. */
+  private void confirmRelay(Request request, RelayRequest relay) {
+    if (relay.targetNodeId() != directory.getDescriptor().nodeId()) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT, "RELAY must be the first request of its connection");
+    }
+    request.sendResponse(Encodable.EMPTY);
+  }
+
+  /** Answers the delayed status requests that are due. Call it after polling the replicas. */
+  public void poll() {
+    if (replicas != null) {
+      brokerWatch.poll(replicas.getBrokerReplica());
+      replicas.findControllerReplica().ifPresent(controllerWatch::poll);
     }
   }
 

@@ -19,47 +19,18 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection per node, opened by the first frame for that node. */
 public final class ConnectionPool {
-  private static final int UNKNOWN_NODE = -1;
   private static final Duration SEED_LINGER = Duration.ofSeconds(1);
-
-  /** A connection to a configured address, which may turn out to be that of a needed node. */
-  private final class SeedConnection implements NodeListener {
-    final ServerAddress address;
-    final NodeConnection connection;
-    int nodeId = UNKNOWN_NODE;
-
-    SeedConnection(ServerAddress address) {
-      this.address = address;
-      connection = new NodeConnection(runtime, UNKNOWN_NODE, address, this);
-    }
-
-    @Override
-    public void onPush(int unknownNodeId, FrameType type, ByteBuf body) {
-      if (nodeId != UNKNOWN_NODE) {
-        dispatcher.onPush(nodeId, type, body);
-      }
-    }
-
-    @Override
-    public void onDisconnected(int unknownNodeId) {
-      seedConnections.remove(this);
-      if (nodeId != UNKNOWN_NODE) {
-        dispatcher.onDisconnected(nodeId);
-      }
-    }
-
-    void closeUnlessAdopted() {
-      if (nodeId == UNKNOWN_NODE) {
-        connection.close("request completed");
-      }
-    }
-  }
 
   private final ClientRuntime runtime;
   private final Supplier<ClusterMetadata> metadata;
-  private final CommitWitness witness;
   private final Map<Integer, NodeConnection> connections = new HashMap<>();
-  private final List<SeedConnection> seedConnections = new ArrayList<>();
+  private final Map<ServerAddress, Backoff> backoffs = new HashMap<>();
+  private final RouteFinder routeFinder;
+  private final CommitWitness witness;
+
+  /** Connections to configured addresses, which may turn out to be those of needed nodes. */
+  private final List<NodeConnection> seedConnections = new ArrayList<>();
+
   private final List<NodeListener> listeners = new CopyOnWriteArrayList<>();
   private final NodeListener dispatcher =
       new NodeListener() {
@@ -70,7 +41,8 @@ public final class ConnectionPool {
 
         @Override
         public void onDisconnected(int nodeId) {
-          connections.remove(nodeId);
+          connections.computeIfPresent(
+              nodeId, (id, current) -> current.isClosed() ? null : current);
           listeners.forEach(listener -> listener.onDisconnected(nodeId));
         }
       };
@@ -79,6 +51,7 @@ public final class ConnectionPool {
     this.runtime = runtime;
     this.metadata = metadata;
     witness = new CommitWitness(runtime, nodeId -> metadata.get().findNode(nodeId));
+    routeFinder = new RouteFinder(runtime, this);
   }
 
   public void addListener(NodeListener listener) {
@@ -98,20 +71,11 @@ public final class ConnectionPool {
   public <T> void sendRequest(int nodeId, Call<T> call, Duration timeout, Callback<T> callback) {
     NodeConnection connection = findConnection(nodeId);
     if (connection == null) {
-      NodeMetadata node = metadata.get().findNode(nodeId);
-      if (node == null) {
-        runtime.execute(
-            () ->
-                callback.onFailure(
-                    new RequestException(
-                        ErrorCode.CONNECTION_FAILED, "the cluster has no node " + nodeId, false)));
+      connection = openConnection(nodeId, callback);
+      if (connection == null) {
         return;
       }
-      connection =
-          new NodeConnection(
-              runtime, nodeId, ServerAddress.parse(node.clientAddress()), dispatcher);
-      connections.put(nodeId, connection);
-      witness.onConnectionOpened(node, connection);
+      replaceConnection(nodeId, connection);
     }
     if (call.type() == FrameType.PRODUCE) {
       witness.onBatchSent(nodeId, connection);
@@ -133,20 +97,63 @@ public final class ConnectionPool {
   /** Sends {@code call} on a new connection, since the node at {@code address} is unknown. */
   <T> void sendRequest(
       ServerAddress address, Call<T> call, Duration timeout, Callback<T> callback) {
-    SeedConnection seed = new SeedConnection(address);
-    seed.connection.sendRequest(
+    NodeConnection seed = openConnection(address);
+    seed.sendRequest(
         call,
         timeout,
         Callback.of(
             response -> {
               seedConnections.add(seed);
-              runtime.schedule(SEED_LINGER, seed::closeUnlessAdopted);
+              runtime.schedule(SEED_LINGER, () -> closeUnlessAdopted(seed));
               callback.onResponse(response);
             },
             failure -> {
-              seed.connection.close("request failed");
+              seed.close("request failed");
               callback.onFailure(failure);
             }));
+  }
+
+  /** See {@link RouteFinder#findRoute}. */
+  void findRoute(int nodeId, List<Integer> relayNodeIds) {
+    routeFinder.findRoute(nodeId, relayNodeIds);
+  }
+
+  /** Opens a connection outside the pool, or fails {@code callback} if there is no such node. */
+  @Nullable NodeConnection openConnection(int nodeId, Callback<?> callback) {
+    NodeMetadata node = metadata.get().findNode(nodeId);
+    if (node != null) {
+      return openConnection(ServerAddress.parse(node.clientAddress()));
+    }
+    runtime.execute(
+        () ->
+            callback.onFailure(
+                new RequestException(
+                    ErrorCode.CONNECTION_FAILED, "the cluster has no node " + nodeId, false)));
+    return null;
+  }
+
+  private NodeConnection openConnection(ServerAddress address) {
+    return new NodeConnection(
+        runtime, address, backoffs.computeIfAbsent(address, key -> new Backoff(runtime)));
+  }
+
+  /** Uses {@code connection} for the node. The requests of its previous connection fail. */
+  void replaceConnection(int nodeId, NodeConnection connection) {
+    connection.assignNode(nodeId, dispatcher);
+    NodeConnection previous = connections.put(nodeId, connection);
+    NodeMetadata node = metadata.get().findNode(nodeId);
+    if (node != null) {
+      witness.onConnectionOpened(node, connection);
+    }
+    if (previous != null) {
+      previous.close("another route to the node is used");
+    }
+  }
+
+  private void closeUnlessAdopted(NodeConnection seed) {
+    if (seedConnections.remove(seed)) {
+      seed.close("request completed");
+    }
   }
 
   /**
@@ -159,13 +166,11 @@ public final class ConnectionPool {
     if (node == null) {
       return connection;
     }
-    for (SeedConnection seed : seedConnections) {
-      if (seed.address.equals(ServerAddress.parse(node.clientAddress()))) {
+    for (NodeConnection seed : seedConnections) {
+      if (!seed.isClosed() && seed.getAddress().equals(ServerAddress.parse(node.clientAddress()))) {
         seedConnections.remove(seed);
-        seed.nodeId = nodeId;
-        connections.put(nodeId, seed.connection);
-        witness.onConnectionOpened(node, seed.connection);
-        return seed.connection;
+        replaceConnection(nodeId, seed);
+        return seed;
       }
     }
     return null;

@@ -51,6 +51,7 @@ public final class MetadataCache {
   private final List<ServerAddress> servers;
   private final PeriodicTask retryTask;
   private final PeriodicTask refreshTask;
+  private final Backoff roundBackoff;
   private List<Lookup> lookups = new ArrayList<>();
   private volatile ClusterMetadata metadata = ClusterMetadata.EMPTY;
   private long round;
@@ -62,6 +63,7 @@ public final class MetadataCache {
     this.cluster = cluster;
     this.runtime = runtime;
     this.servers = servers;
+    roundBackoff = new Backoff(runtime);
     retryTask = new PeriodicTask(runtime, RETRY_INTERVAL, this::retryLookups);
     refreshTask =
         new PeriodicTask(
@@ -172,7 +174,7 @@ public final class MetadataCache {
   }
 
   private void startRound() {
-    if (!roundRunning) {
+    if (!roundRunning && roundBackoff.getRemainingDelay().isZero()) {
       roundRunning = true;
       round++;
       new HedgedRequest<>(
@@ -224,6 +226,7 @@ public final class MetadataCache {
       return;
     }
     lastAnsweredRound = round;
+    roundBackoff.reset();
     refreshTask.ensureScheduled();
     completeLookups(lookup -> lookup.condition().test(metadata));
     if (lookups.stream().noneMatch(lookup -> lookup.firstRound() <= round)) {
@@ -267,6 +270,7 @@ public final class MetadataCache {
 
   private void failRound(String reason) {
     lastFailure = reason;
+    roundBackoff.recordFailure();
     roundRunning = false;
   }
 

@@ -61,25 +61,45 @@ final class NodeConnection implements Connection.Listener {
   }
 
   private final ClientRuntime runtime;
-  private final int nodeId;
   private final ServerAddress address;
-  private final NodeListener listener;
+  private final Backoff backoff;
   private final Map<Integer, PendingRequest<?>> pendingRequests = new LinkedHashMap<>();
   private final PeriodicTask timeoutCheck;
   private final Connection connection;
+  private int nodeId = -1;
+  private NodeListener listener = new NodeListener() {};
+  private boolean answered;
   private int lastRequestId;
   private long lastReceivedNanos;
   private boolean connected;
   private boolean closed;
 
-  NodeConnection(ClientRuntime runtime, int nodeId, ServerAddress address, NodeListener listener) {
+  /** Connects once {@code backoff}, which all connections to {@code address} share, allows it. */
+  NodeConnection(ClientRuntime runtime, ServerAddress address, Backoff backoff) {
     this.runtime = runtime;
-    this.nodeId = nodeId;
     this.address = address;
-    this.listener = listener;
+    this.backoff = backoff;
     timeoutCheck = new PeriodicTask(runtime, TIMEOUT_CHECK_INTERVAL, this::checkTimeouts);
-    lastReceivedNanos = runtime.getClock().getMonotonicNanos();
-    connection = runtime.connect(address, this);
+    Duration delay = backoff.getRemainingDelay();
+    lastReceivedNanos = runtime.getClock().getMonotonicNanos() + delay.toNanos();
+    connection =
+        delay.isZero()
+            ? runtime.connect(address, this)
+            : new DelayedConnection(runtime, address, this, delay);
+  }
+
+  /** Reports pushes and the end of the connection from now on, as those of {@code newNodeId}. */
+  void assignNode(int newNodeId, NodeListener newListener) {
+    nodeId = newNodeId;
+    listener = newListener;
+  }
+
+  ServerAddress getAddress() {
+    return address;
+  }
+
+  boolean isClosed() {
+    return closed;
   }
 
   boolean isConnected() {
@@ -133,17 +153,30 @@ final class NodeConnection implements Connection.Listener {
 
   @Override
   public void onClosed(String reason) {
+    recordFailure();
     close(reason);
   }
 
   /** A refusal other than UNAUTHENTICATED is temporary, like a connection failure. */
   @Override
   public void onRefused(ErrorCode errorCode, String reason) {
+    recordFailure();
     close(errorCode == ErrorCode.UNAUTHENTICATED ? errorCode : ErrorCode.CONNECTION_FAILED, reason);
+  }
+
+  /** A connection that has worked is replaced at once. */
+  private void recordFailure() {
+    if (!answered && !closed) {
+      backoff.recordFailure();
+    }
   }
 
   @Override
   public void onFrame(ByteBuf frame) {
+    if (!answered) {
+      answered = true;
+      backoff.reset();
+    }
     lastReceivedNanos = runtime.getClock().getMonotonicNanos();
     int requestId = Frames.getRequestId(frame);
     ErrorCode errorCode = Frames.getErrorCode(frame);
@@ -188,6 +221,7 @@ final class NodeConnection implements Connection.Listener {
     PendingRequest<?> oldest = requests.get(0);
     long silenceNanos = Math.min(nowNanos - oldest.sentAtNanos, nowNanos - lastReceivedNanos);
     if (silenceNanos > SILENCE_LIMIT_NANOS + oldest.frameSize * TRANSMISSION_NANOS_PER_BYTE) {
+      recordFailure();
       close("no response for " + TimeUnit.NANOSECONDS.toMillis(silenceNanos) + " ms");
       return false;
     }

@@ -60,7 +60,10 @@ public final class RequestException extends PomeloException {
    */
   public Duration getRetryDelay(int failureCount, RandomGenerator random) {
     long maxDelayMs =
-        getErrorCode() == ErrorCode.OVERLOADED || getErrorCode() == ErrorCode.DISK_FULL ? 250 : 20;
+        switch (getErrorCode()) {
+          case NOT_LEADER, LEADERSHIP_LOST, CONNECTION_FAILED -> 20;
+          default -> 250;
+        };
     long delayNanos =
         TimeUnit.MILLISECONDS.toNanos(Math.min(maxDelayMs, 1L << Math.min(failureCount, 16)));
     return Duration.ofNanos(random.nextLong(delayNanos / 2, delayNanos));

@@ -46,7 +46,7 @@ final class RetryingRequest<T> implements Callback<T> {
       callback.onFailure(
           new RequestException(failure.getErrorCode(), failure.getMessage(), outcomeUnknown));
     } else if (delay.compareTo(getRemainingTime()) < 0) {
-      runtime.schedule(delay, this::sendAttempt);
+      leader.scheduleRetry(delay, getRemainingTime().minus(delay), this::sendAttempt);
     } else {
       callback.onFailure(createTimeoutException(outcomeUnknown));
     }

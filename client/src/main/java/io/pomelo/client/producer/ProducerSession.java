@@ -15,6 +15,7 @@ import io.pomelo.client.runtime.PeriodicTask;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Units;
+import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.producer.CloseSessionRequest;
 import io.pomelo.protocol.producer.OpenSessionRequest;
@@ -73,6 +74,9 @@ final class ProducerSession {
     boolean transmitted;
     long transmittedAtNanos;
 
+    /** False if the latest attempt fails inside the client, for lack of a leader. */
+    boolean hasTarget;
+
     /** Whether any attempt ended without a response. */
     boolean possiblyStored;
 
@@ -85,7 +89,7 @@ final class ProducerSession {
     }
 
     boolean mayBeStored() {
-      return transmitted || possiblyStored;
+      return (transmitted && hasTarget) || possiblyStored;
     }
   }
 
@@ -254,6 +258,7 @@ final class ProducerSession {
   private void transmitBatch(SequencedBatch entry, long nowNanos) {
     entry.transmitted = true;
     entry.transmittedAtNanos = nowNanos;
+    entry.hasTarget = leader.getLeaderId() != ErrorResponse.NO_LEADER;
     sendRequest(
         entry.call,
         response -> handleResponse(entry, response),
@@ -360,9 +365,9 @@ final class ProducerSession {
   private void scheduleRetry() {
     int retryEpoch = epoch;
     buffer.setGroupFailing(groupId, true);
-
-    runtime.schedule(
+    leader.scheduleRetry(
         Objects.requireNonNull(lastFailure).getRetryDelay(retryCount++, runtime.getRandom()),
+        sendTimeout,
         () -> {
           if (retryEpoch == epoch) {
             retryPending = false;

@@ -301,6 +301,7 @@ final class ScriptedBrokerGroup {
           switch (request.type()) {
             case GET_METADATA, WATCH_METADATA -> metadata.getUpdateSince(0);
             case GET_NODE_STATUS -> describeNode();
+            case RELAY -> throw new PomeloException(ErrorCode.UNSUPPORTED_REQUEST, "no relays");
             case JOIN_GROUP -> joinGroup();
             case HEARTBEAT -> describeAssignment(HeartbeatRequest.decode(body).membershipId());
             case COMMIT_PROGRESS -> commitProgress(CommitProgressRequest.decode(body));

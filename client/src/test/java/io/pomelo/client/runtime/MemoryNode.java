@@ -21,6 +21,7 @@ public final class MemoryNode {
   private final ArrayDeque<Runnable> inboundEvents = new ArrayDeque<>();
   private boolean running = true;
   private boolean paused;
+  private int attemptCount;
 
   MemoryNode(ManualRuntime runtime, RequestHandler handler) {
     this.runtime = runtime;
@@ -59,12 +60,18 @@ public final class MemoryNode {
     }
   }
 
+  /** Returns the number of connection attempts so far, refused ones included. */
+  public int getAttemptCount() {
+    return attemptCount;
+  }
+
   public int getConnectionCount() {
     return connections.size();
   }
 
   Connection acceptConnection(Connection.Listener listener) {
     MemoryConnection connection = new MemoryConnection(listener);
+    attemptCount++;
     if (running) {
       connections.add(connection);
       runtime.execute(listener::onConnected);

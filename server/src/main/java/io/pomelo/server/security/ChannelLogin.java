@@ -7,6 +7,7 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.producer.ProduceBatch;
+import io.pomelo.protocol.security.AuthenticateRequest;
 import io.pomelo.protocol.security.ConnectionLogin;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.protocol.security.Secret;
@@ -43,6 +44,13 @@ public final class ChannelLogin implements ConnectionLogin {
   /** Returns the principal of an authenticated connection. Any thread may call this. */
   public Principal getPrincipal() {
     return isNode ? Principal.NODE : Objects.requireNonNull(account).getPrincipal();
+  }
+
+  /** Returns the request with which an authenticated native connection logs in at another node. */
+  public AuthenticateRequest getAuthentication() {
+    return isNode
+        ? AuthenticateRequest.NODE
+        : new AuthenticateRequest(getPrincipal().getName(), Objects.requireNonNull(secret));
   }
 
   @Override

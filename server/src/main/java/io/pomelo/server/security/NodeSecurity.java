@@ -7,6 +7,7 @@ import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.pomelo.client.Credentials;
 import io.pomelo.client.runtime.ConnectionSecurity;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.security.AuthenticateRequest;
 import io.pomelo.protocol.security.Principal;
@@ -122,6 +123,23 @@ public final class NodeSecurity implements AutoCloseable {
         .pipeline()
         .addLast(new OptionalSslHandler(tls.getCurrent().clientPort()), tlsFailureHandler);
     return new ChannelLogin(channel, accounts, unauthenticatedClients, refusals);
+  }
+
+  /**
+   * Authenticates the client that a verified peer relays, or throws {@link PomeloException}. The
+   * channel's certificate is the peer's, so it counts only if the client is a node too.
+   */
+  public ChannelLogin logInRelayedClient(Channel channel, AuthenticateRequest credential) {
+    ChannelLogin login = new ChannelLogin(channel, accounts, unauthenticatedClients, refusals);
+    try {
+      if (!credential.name().isEmpty() || !login.tryVerifyNode()) {
+        login.verifySecret(credential.name(), credential.secret());
+      }
+      return login;
+    } catch (PomeloException refusal) {
+      login.logRefusal(refusal);
+      throw refusal;
+    }
   }
 
   /** Secures an accepted peer connection: later handlers receive only the bytes of a node. */

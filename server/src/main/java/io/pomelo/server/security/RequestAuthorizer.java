@@ -87,6 +87,8 @@ public final class RequestAuthorizer {
       case GET_METADATA, WATCH_METADATA -> () -> {};
       // The handler accepts only commits that a node has signed.
       case EXCHANGE_COMMIT -> () -> {};
+      // The target authorizes each relayed request.
+      case RELAY -> () -> {};
       // A stream belongs to its connection, and StreamService checks the queues that it gains.
       case UPDATE_STREAM, CLOSE_STREAM -> () -> {};
       // Only nodes and their RocketMQ adapters send these.

@@ -6,7 +6,10 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.pomelo.protocol.ByteBudget;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.RequestHandler;
+import io.pomelo.protocol.security.AuthenticateRequest;
 import io.pomelo.server.config.Budgets;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.IoOptions;
@@ -39,6 +42,8 @@ public final class ClientListener implements AutoCloseable {
   /** The writes of the current poll, for each network thread. Owned by the replica thread. */
   private final Map<EventLoop, List<ClientChannel>> unflushedChannels = new LinkedHashMap<>();
 
+  private @Nullable RelayOpener relayOpener;
+
   public ClientListener(
       Budgets budgets,
       IoOptions options,
@@ -60,6 +65,11 @@ public final class ClientListener implements AutoCloseable {
     this.responseBudget = new ByteBudget(budgets.getNetworkBufferBytes());
   }
 
+  /** Lets clients reach other nodes through this one. Call it before binding. */
+  public void enableRelays(RelayOpener opener) {
+    relayOpener = opener;
+  }
+
   public void bindAddress(HostPort address) throws IOException {
     Sockets.bindListener(networkThreads, address, Setting.CLIENT_PORT, this::initializeChannel);
   }
@@ -73,6 +83,37 @@ public final class ClientListener implements AutoCloseable {
       return;
     }
     ChannelLogin login = security == null ? null : security.secureClientChannel(channel);
+    if (relayOpener != null) {
+      channel.pipeline().addLast(new RelayDetector(relayOpener, login));
+    }
+    serveChannel(channel, login);
+  }
+
+  /** Moves a connection of the peer port to a network thread, and serves its client there. */
+  void serveRelayedChannel(Channel channel, AuthenticateRequest credential) {
+    channel
+        .deregister()
+        .addListener(
+            _ ->
+                networkThreads
+                    .register(channel)
+                    .addListener(_ -> initializeRelayedChannel(channel, credential)));
+  }
+
+  private void initializeRelayedChannel(Channel channel, AuthenticateRequest credential) {
+    if (!channel.isActive() || !limits.admitChannel(channel)) {
+      return;
+    }
+    try {
+      serveChannel(
+          channel, security == null ? null : security.logInRelayedClient(channel, credential));
+      PeerFrameType.RELAY.sendFrame(channel, Encodable.EMPTY);
+    } catch (PomeloException refusal) {
+      var _ = channel.close();
+    }
+  }
+
+  private void serveChannel(Channel channel, @Nullable ChannelLogin login) {
     Sockets.setUnacknowledgedTimeout(channel, UNACKNOWLEDGED_TIMEOUT);
     PacedCloser.addToChannel(channel);
     ClientChannel connection =

@@ -27,7 +27,14 @@ public enum PeerFrameType {
   /** A string that says why the connection is about to be closed. */
   REJECTION,
   /** A BROKER_MESSAGE in the format of {@link PeerCompressor}. */
-  COMPRESSED_BROKER_MESSAGE;
+  COMPRESSED_BROKER_MESSAGE,
+  /**
+   * Follows HELLO with a client's credential, and is answered by an empty one. The connection then
+   * carries that client's frames instead of peer frames.
+   */
+  RELAY;
+
+  static final String FRAME_DECODER_NAME = "peer-frame-decoder";
 
   private static final List<PeerFrameType> TYPES = List.of(values());
   private static final int HEADER_SIZE = Integer.BYTES + 1;

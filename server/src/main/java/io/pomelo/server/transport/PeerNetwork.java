@@ -29,6 +29,7 @@ public final class PeerNetwork {
   private final @Nullable NodeSecurity security;
   private final Int2ObjectHashMap<PeerSender> senders = new Int2ObjectHashMap<>();
   private final @Nullable PeerCompressor compressor;
+  private @Nullable ClientListener relayListener;
   private long topologyVersion;
 
   public PeerNetwork(
@@ -44,6 +45,11 @@ public final class PeerNetwork {
     this.security = security;
   }
 
+  /** Lets {@code listener} serve the clients that peers relay. Call it before binding. */
+  public void acceptRelayedClients(ClientListener listener) {
+    relayListener = listener;
+  }
+
   /** Blocks until the port is bound. Called on another thread while the replica thread runs. */
   public void bindAddress(HostPort address) throws IOException {
     Sockets.bindListener(
@@ -57,8 +63,8 @@ public final class PeerNetwork {
     }
     channel
         .pipeline()
-        .addLast(
-            PeerFrameType.createFrameDecoder(), new PeerReceiver(nodeId, replicaThread, handler));
+        .addLast(PeerFrameType.FRAME_DECODER_NAME, PeerFrameType.createFrameDecoder())
+        .addLast(new PeerReceiver(nodeId, replicaThread, handler, relayListener));
   }
 
   /**

@@ -8,6 +8,7 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.protocol.security.AuthenticateRequest;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.UUID;
@@ -26,10 +27,16 @@ final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
   private final int nodeId;
   private final ReplicaThread replicaThread;
   private final PeerHandler handler;
+  private final @Nullable ClientListener relayListener;
   private @Nullable PeerHello hello;
   private boolean hasDeliveredMessage;
 
-  PeerReceiver(int nodeId, ReplicaThread replicaThread, PeerHandler handler) {
+  PeerReceiver(
+      int nodeId,
+      ReplicaThread replicaThread,
+      PeerHandler handler,
+      @Nullable ClientListener relayListener) {
+    this.relayListener = relayListener;
     this.nodeId = nodeId;
     this.replicaThread = replicaThread;
     this.handler = handler;
@@ -59,6 +66,7 @@ final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
           message.release();
         }
       }
+      case RELAY -> acceptRelayedClient(context, source, AuthenticateRequest.decode(frame));
       case PLAN -> {
         BootstrapPlan plan = BootstrapPlan.decode(frame);
         callHandler(context, () -> handler.acceptPlan(plan));
@@ -73,6 +81,15 @@ final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
       hasDeliveredMessage = true;
       callHandler(context, () -> handler.handlePeerMessage(type, source.sourceNodeId(), message));
     }
+  }
+
+  private void acceptRelayedClient(
+      ChannelHandlerContext context, PeerHello source, AuthenticateRequest credential) {
+    if (relayListener == null || hasDeliveredMessage || !isBootstrappedInto(source.clusterId())) {
+      throw Wire.newMalformedException("unexpected peer frame " + PeerFrameType.RELAY);
+    }
+    context.pipeline().remove(this).remove(PeerFrameType.FRAME_DECODER_NAME);
+    relayListener.serveRelayedChannel(context.channel(), credential);
   }
 
   private void handleHello(ChannelHandlerContext context, PeerHello newHello) {

@@ -289,6 +289,7 @@ class AuthorizationTest {
               FrameType.GET_METADATA,
               FrameType.WATCH_METADATA,
               FrameType.EXCHANGE_COMMIT,
+              FrameType.RELAY,
               FrameType.UPDATE_STREAM,
               FrameType.CLOSE_STREAM);
       Set<FrameType> itemizedTypes =

@@ -9,9 +9,11 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Frames;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.frame.RequestHandler;
+import io.pomelo.protocol.node.RelayRequest;
 import io.pomelo.protocol.producer.ProduceBatch;
 import io.pomelo.simulation.kernel.SimulatedProcess;
 import io.pomelo.simulation.network.Socket;
+import org.jspecify.annotations.Nullable;
 
 /** A node's end of a client connection. */
 final class AcceptedClient implements Socket.Listener, ClientConnection {
@@ -20,6 +22,9 @@ final class AcceptedClient implements Socket.Listener, ClientConnection {
   private final Machine machine;
   private final SimulatedCluster cluster;
   private final RequestHandler handler;
+
+  /** The connection to the node that this client is relayed to, if there is one. */
+  private @Nullable Socket relayTarget;
 
   AcceptedClient(
       Socket socket,
@@ -37,6 +42,13 @@ final class AcceptedClient implements Socket.Listener, ClientConnection {
   @Override
   public void onMessage(ByteBuf frame) {
     FrameType type = Frames.getType(frame);
+    if (type == FrameType.RELAY) {
+      openRelay(RelayRequest.decode(Frames.getBody(frame)).targetNodeId());
+    }
+    if (relayTarget != null) {
+      relayTarget.sendMessage(frame.retainedSlice());
+      return;
+    }
     if (type == FrameType.PRODUCE) {
       ProduceBatch.validate(Frames.getBody(frame));
     }
@@ -49,7 +61,32 @@ final class AcceptedClient implements Socket.Listener, ClientConnection {
 
   @Override
   public void onClosed(String reason) {
+    if (relayTarget != null) {
+      relayTarget.close();
+    }
     handler.onConnectionClosed(this);
+  }
+
+  /** Partitions separate whole hosts here, so the target's client port stands for its peer port. */
+  private void openRelay(int targetNodeId) {
+    if (targetNodeId == machine.getConfig().nodeId()) {
+      return;
+    }
+    relayTarget =
+        socket.openSiblingSocket(
+            cluster.getMachines().get(targetNodeId).getHost(),
+            Machine.CLIENT_PORT,
+            new Socket.Listener() {
+              @Override
+              public void onMessage(ByteBuf frame) {
+                socket.sendMessage(frame.retainedSlice());
+              }
+
+              @Override
+              public void onClosed(String reason) {
+                socket.close();
+              }
+            });
   }
 
   @Override

@@ -168,6 +168,7 @@ public final class NodeInstance {
         .ifPresent(
             replicas -> {
               replicas.poll();
+              Objects.requireNonNull(router).poll();
               findPlan().ifPresent(cluster::recordPlan);
               cluster.getObservers().forEach(observer -> observer.onPolled(machine, replicas));
             });

@@ -8,6 +8,7 @@ import io.pomelo.simulation.kernel.HostClock;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.SeededRandom;
 import io.pomelo.simulation.network.Host;
+import io.pomelo.simulation.workload.ClientMachine;
 import io.pomelo.simulation.workload.SimulatedWorkload;
 import io.pomelo.storage.file.MemoryFileSystem.Operation;
 import java.time.Duration;
@@ -64,6 +65,7 @@ final class FaultActions {
                   random.nextBoolean() ? targets.listNodeHosts() : targets.listAllHosts());
       case PARTITION -> partitionHosts(new UndoList()::blockBothDirections);
       case ONE_WAY_PARTITION -> partitionHosts(new UndoList()::blockDirection);
+      case CLIENT_PARTITION -> partitionClients();
       case NETWORK_DELAY ->
           targets
               .chooseFrom(targets.listAllHosts())
@@ -140,6 +142,21 @@ final class FaultActions {
     targets.listAllHosts().forEach(host -> sides.get(random.nextInt(sideCount)).add(host));
     kernel.getTrace().recordEvent("fault", "separates " + sides.get(0) + " from " + sides.get(1));
     return block.apply(sides.get(0), sides.get(1));
+  }
+
+  private Runnable partitionClients() {
+    List<Host> node = List.of(targets.chooseMachine().getHost());
+    boolean affectsAll = random.nextBoolean();
+    List<Host> clients =
+        workload.getClients().stream()
+            .map(ClientMachine::getHost)
+            .filter(_ -> affectsAll || random.nextBoolean())
+            .toList();
+    return switch (random.nextInt(3)) {
+      case 0 -> new UndoList().blockDirection(clients, node);
+      case 1 -> new UndoList().blockDirection(node, clients);
+      default -> new UndoList().blockBothDirections(node, clients);
+    };
   }
 
   private Runnable stopMachine(Consumer<Machine> stop) {

@@ -5,6 +5,8 @@ public enum FaultType {
   NODE_ISOLATION(true),
   PARTITION(false),
   ONE_WAY_PARTITION(false),
+  /** One node is cut off from some or all clients, but not from the other nodes. */
+  CLIENT_PARTITION(true),
   NETWORK_DELAY(false),
   CONNECTION_RESET(true),
   NODE_PAUSE(true),

@@ -62,6 +62,11 @@ public final class Socket {
     return isOpen;
   }
 
+  /** Starts another connection from this socket's host and event loop. */
+  public Socket openSiblingSocket(Host target, int port, Listener newListener) {
+    return host.openSocket(target, port, eventLoop, _ -> newListener);
+  }
+
   /** Returns the size of the messages that were sent and that the peer's process has not read. */
   public long getUnreadBytes() {
     return unreadBytes;

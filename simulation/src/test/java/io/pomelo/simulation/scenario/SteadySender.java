@@ -30,6 +30,10 @@ final class SteadySender {
     sendNext();
   }
 
+  ScriptedClient getClient() {
+    return topic.sender;
+  }
+
   /**
    * Checks that each send is acknowledged and delivered once, in order; returns the highest latency
    * in ms.

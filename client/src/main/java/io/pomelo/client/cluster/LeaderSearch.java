@@ -1,0 +1,180 @@
+package io.pomelo.client.cluster;
+
+import io.pomelo.client.runtime.ClientRuntime;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.node.NodeRole;
+import io.pomelo.protocol.node.NodeStatus;
+import io.pomelo.protocol.node.NodeStatusRequest;
+import io.pomelo.protocol.node.ReplicaSummary;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks the replicas of one Raft group for their role. A replica without news delays its response,
+ * and the pool delays connections to one that is down, so an outage costs about one request per
+ * node and second. If followers name a leader that does not answer, the search asks for a relay.
+ */
+final class LeaderSearch {
+  /** Receives the results of probes. */
+  interface Listener {
+    void onLeaderFound(int nodeId, long roundTripNanos);
+
+    void onAuthenticationFailed();
+  }
+
+  /** The shortest time between two rounds. */
+  static final Duration PROBE_INTERVAL = Duration.ofMillis(50);
+
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Followers have usually replaced a leader that has been paused for this long. */
+  private static final long SILENCE_BEFORE_RELAY_NANOS = Duration.ofMillis(800).toNanos();
+
+  /** After this long without a leader, the group may turn out to have moved or been removed. */
+  private static final long METADATA_REFRESH_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** A longer time between two rounds begins a new search. */
+  private static final long MAX_ROUND_GAP_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final class ReplicaState {
+    boolean probeInFlight;
+
+    /** The latest answer; null after a failure. */
+    @Nullable ReplicaSummary report;
+
+    boolean silent;
+    long silentSinceNanos;
+  }
+
+  private final ClientRuntime runtime;
+  private final ConnectionPool connections;
+  private final MetadataCache metadataCache;
+  private final RaftGroup group;
+  private final Listener listener;
+  private final Map<Integer, ReplicaState> replicas = new HashMap<>();
+  private long highestLeaderTerm;
+  private long lastRoundNanos;
+  private long lastRefreshNanos;
+  private @Nullable RequestException authenticationFailure;
+
+  LeaderSearch(
+      ClientRuntime runtime,
+      ConnectionPool connections,
+      MetadataCache metadataCache,
+      RaftGroup group,
+      Listener listener) {
+    this.runtime = runtime;
+    this.connections = connections;
+    this.metadataCache = metadataCache;
+    this.group = group;
+    this.listener = listener;
+    lastRefreshNanos = runtime.getClock().getMonotonicNanos();
+    lastRoundNanos = lastRefreshNanos - PROBE_INTERVAL.toNanos();
+  }
+
+  /** Returns the refusal of the credential, if that is why no leader is found. */
+  @Nullable RequestException getAuthenticationFailure() {
+    return authenticationFailure;
+  }
+
+  /** Probes each replica that owes no response, unless the last round was a moment ago. */
+  void probeReplicas() {
+    long nowNanos = runtime.getClock().getMonotonicNanos();
+    if (nowNanos - lastRoundNanos < PROBE_INTERVAL.toNanos()) {
+      return;
+    }
+    if (nowNanos - lastRoundNanos > MAX_ROUND_GAP_NANOS) {
+      lastRefreshNanos = nowNanos;
+      replicas.values().forEach(replica -> replica.silentSinceNanos = nowNanos);
+    } else if (nowNanos - lastRefreshNanos >= METADATA_REFRESH_NANOS) {
+      lastRefreshNanos = nowNanos;
+      metadataCache.requestRefresh();
+    }
+    lastRoundNanos = nowNanos;
+    List<Integer> nodeIds = group.listNodeIds(metadataCache.getMetadata());
+    replicas.keySet().retainAll(nodeIds);
+    for (int nodeId : nodeIds) {
+      ReplicaState replica = replicas.computeIfAbsent(nodeId, id -> new ReplicaState());
+      if (replica.silent && nowNanos - replica.silentSinceNanos >= SILENCE_BEFORE_RELAY_NANOS) {
+        requestRelayIfLeader(nodeId);
+      }
+      if (!replica.probeInFlight) {
+        sendProbe(nodeId, replica, nowNanos);
+      }
+    }
+  }
+
+  private void requestRelayIfLeader(int nodeId) {
+    List<Integer> followerIds = new ArrayList<>();
+    replicas.forEach(
+        (followerId, follower) -> {
+          ReplicaSummary report = follower.report;
+          if (followerId != nodeId
+              && report != null
+              && report.leaderId() == nodeId
+              && report.term() >= highestLeaderTerm) {
+            followerIds.add(followerId);
+          }
+        });
+    if (!followerIds.isEmpty()) {
+      Collections.rotate(followerIds, runtime.getRandom().nextInt(followerIds.size()));
+      connections.findRoute(nodeId, followerIds);
+    }
+  }
+
+  private void sendProbe(int nodeId, ReplicaState replica, long nowNanos) {
+    replica.probeInFlight = true;
+    if (!replica.silent) {
+      replica.silent = true;
+      replica.silentSinceNanos = nowNanos;
+    }
+    ReplicaSummary report = replica.report;
+    NodeStatusRequest.KnownLeader knownLeader =
+        report == null
+            ? null
+            : new NodeStatusRequest.KnownLeader(
+                group.equals(RaftGroup.CONTROLLER), report.term(), report.leaderId());
+    connections.sendRequest(
+        nodeId,
+        new Call<>(
+            FrameType.GET_NODE_STATUS,
+            new NodeStatusRequest(false, knownLeader),
+            NodeStatus::decode),
+        PROBE_TIMEOUT,
+        Callback.of(
+            status -> handleStatus(nodeId, replica, status, nowNanos),
+            failure -> handleFailure(replica, failure)));
+  }
+
+  private void handleStatus(int nodeId, ReplicaState replica, NodeStatus status, long sentAtNanos) {
+    // Another cluster at the same address would misinterpret this client's queue and session ids.
+    ReplicaSummary report =
+        metadataCache.getMetadata().getClusterId().equals(status.clusterId())
+            ? group.findReplica(status)
+            : null;
+    replica.probeInFlight = false;
+    replica.silent = false;
+    replica.report = report;
+    authenticationFailure = null;
+    if (report != null && report.role() == NodeRole.LEADER && report.term() >= highestLeaderTerm) {
+      highestLeaderTerm = report.term();
+      lastRefreshNanos = runtime.getClock().getMonotonicNanos();
+      listener.onLeaderFound(nodeId, lastRefreshNanos - sentAtNanos);
+    }
+  }
+
+  private void handleFailure(ReplicaState replica, RequestException failure) {
+    replica.probeInFlight = false;
+    replica.report = null;
+    if (failure.getErrorCode() == ErrorCode.UNAUTHENTICATED) {
+      authenticationFailure = failure;
+      listener.onAuthenticationFailed();
+    }
+  }
+}
