@@ -1,8 +1,10 @@
 package io.pomelo.server;
 
+import io.pomelo.server.cluster.DiskThrottle;
 import io.pomelo.server.config.ConfigurationException;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.config.Settings;
+import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.file.LocalFileSystem;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,7 +30,10 @@ public final class NodeProcess {
       exitAfterProcess(Long.parseLong(arguments[1]));
     }
     try {
-      runNode(NodeConfig.parse(Settings.readFile(Path.of(arguments[0]))));
+      Path configFile = Path.of(arguments[0]).toAbsolutePath();
+      runNode(
+          NodeConfig.parse(Settings.readFile(configFile)),
+          DiskThrottle.wrapIfConfigured(new LocalFileSystem(), configFile.resolveSibling(".")));
     } catch (IOException | ConfigurationException e) {
       LoggerFactory.getLogger(NodeProcess.class).error("{}", Failures.describeFailure(e));
       System.exit(FAILURE_EXIT_CODE);
@@ -37,8 +42,12 @@ public final class NodeProcess {
 
   /** Starts the node, and returns when the JVM's shutdown has stopped it. */
   public static void runNode(NodeConfig config) throws IOException {
+    runNode(config, new LocalFileSystem());
+  }
+
+  private static void runNode(NodeConfig config, FileSystem fileSystem) throws IOException {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
-    Node node = Node.start(config, new LocalFileSystem(), NodeProcess::haltProcess);
+    Node node = Node.start(config, fileSystem, NodeProcess::haltProcess);
     CompletableFuture<Boolean> stopped = new CompletableFuture<>();
     Runtime.getRuntime()
         .addShutdownHook(

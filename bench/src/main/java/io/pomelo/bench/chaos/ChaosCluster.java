@@ -1,6 +1,8 @@
 package io.pomelo.bench.chaos;
 
 import io.pomelo.bench.chaos.RelayNetwork.Relay;
+import io.pomelo.bench.workload.FaultSchedule;
+import io.pomelo.server.cluster.DiskThrottle;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.cluster.LocalClusterBuilder;
 import io.pomelo.server.config.HostPort;
@@ -21,21 +23,21 @@ final class ChaosCluster implements AutoCloseable {
   final ClusterProbe probe;
 
   private final boolean relayed;
+  private final boolean throttled;
   private @Nullable ProcessPause pause;
 
-  /**
-   * Writes the configuration, and starts nothing. Only a {@code relayed} cluster has network
-   * faults.
-   */
-  ChaosCluster(LocalClusterBuilder builder, boolean relayed) throws IOException {
+  /** Writes the configuration that the faults of {@code schedule} need, and starts nothing. */
+  ChaosCluster(LocalClusterBuilder builder, FaultSchedule schedule) throws IOException {
+    relayed = schedule.steps().stream().anyMatch(step -> step.kind().isNetworkFault());
+    throttled = schedule.steps().stream().anyMatch(step -> step.kind().isDiskLimit());
     nodes = (relayed ? builder.listenHost(LISTEN_HOST) : builder).build();
     probe = new ClusterProbe(nodes);
-    this.relayed = relayed;
     network = new RelayNetwork(createRelays(nodes.listNodeIds()));
   }
 
   /** Returns when the cluster accepts sends. */
   void startCluster() throws IOException, InterruptedException {
+    limitDisks(probe.listNodeIds(), DiskThrottle.Limit.NONE);
     network.startListening(probe.listNodeIds());
     nodes.startNodes();
   }
@@ -43,6 +45,7 @@ final class ChaosCluster implements AutoCloseable {
   /** Starts and creates a group without keys, and returns its id. */
   int addGroup() throws IOException, InterruptedException {
     List<Integer> nodeIds = nodes.configureGroups(1);
+    limitDisks(nodeIds, DiskThrottle.Limit.NONE);
     network.addRelays(createRelays(nodeIds));
     network.startListening(nodeIds);
     nodes.createGroups(nodeIds);
@@ -71,6 +74,13 @@ final class ChaosCluster implements AutoCloseable {
       nodes.stopNode(nodeId);
     }
     network.stopListening(nodeIds);
+  }
+
+  /** The first call for a node must precede its start. */
+  void limitDisks(List<Integer> nodeIds, DiskThrottle.Limit limit) throws IOException {
+    for (int nodeId : throttled ? nodeIds : List.<Integer>of()) {
+      DiskThrottle.writeLimit(nodes.getDataDirectory(nodeId).resolveSibling("."), limit);
+    }
   }
 
   void pauseNodes(List<Integer> nodeIds) throws IOException {

@@ -93,11 +93,7 @@ public final class ChaosRun {
    */
   public ChaosReport runFaults(LocalClusterBuilder builder)
       throws IOException, InterruptedException {
-    ChaosCluster cluster =
-        new ChaosCluster(
-            builder,
-            options.getWorkload().faults().steps().stream()
-                .anyMatch(step -> step.kind().isNetworkFault()));
+    ChaosCluster cluster = new ChaosCluster(builder, options.getWorkload().faults());
     BenchReport load;
     try (cluster) {
       cluster.startCluster();

@@ -7,6 +7,7 @@ import io.pomelo.bench.checker.Outage;
 import io.pomelo.bench.generator.BenchRun;
 import io.pomelo.bench.workload.FaultKind;
 import io.pomelo.bench.workload.FaultSchedule.FaultStep;
+import io.pomelo.server.cluster.DiskThrottle.Limit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +22,9 @@ import java.util.random.RandomGenerator;
 final class NodeFaults {
   /** The load that a restored copy lacks, beyond that of its node's restart. */
   private static final Duration MIN_COPY_AGE = Duration.ofSeconds(2);
+
+  private static final Limit IOPS_LIMIT = new Limit(100, Long.MAX_VALUE);
+  private static final Limit BANDWIDTH_LIMIT = new Limit(Long.MAX_VALUE, 5 << 20);
 
   private final ChaosCluster cluster;
   private final BenchRun run;
@@ -90,6 +94,10 @@ final class NodeFaults {
       }
       case PARTITION -> createPartition(listTwoWayLinks(nodeIds, peerIds));
       case BLOCK_LINK -> createPartition(listLinks(nodeIds, nodeIds));
+      case BLOCK_CLIENTS ->
+          createPartition(listTwoWayLinks(nodeIds, List.of(RelayNetwork.CLIENTS)));
+      case LIMIT_IOPS -> createDiskLimit(nodeIds, IOPS_LIMIT);
+      case LIMIT_BANDWIDTH -> createDiskLimit(nodeIds, BANDWIDTH_LIMIT);
       case BLOCK_INBOUND -> createPartition(listLinks(peerIds, nodeIds));
       case BLOCK_OUTBOUND -> createPartition(listLinks(nodeIds, peerIds));
       default -> throw new IllegalArgumentException(kind + " is not a node fault");
@@ -110,6 +118,13 @@ final class NodeFaults {
     return () -> {
       cluster.network.blockLinks(links);
       return cluster.network::unblockLinks;
+    };
+  }
+
+  private Starter createDiskLimit(List<Integer> nodeIds, Limit limit) {
+    return () -> {
+      cluster.limitDisks(nodeIds, limit);
+      return () -> cluster.limitDisks(nodeIds, Limit.NONE);
     };
   }
 

@@ -12,7 +12,10 @@ public enum FaultKind {
   BLOCK_INBOUND,
   BLOCK_OUTBOUND,
   BLOCK_LINK,
+  BLOCK_CLIENTS,
   RESET_CONNECTIONS,
+  LIMIT_IOPS,
+  LIMIT_BANDWIDTH,
   WIPE_DISK,
   RESTORE_DISK,
   RESTART_PRODUCERS,
@@ -33,6 +36,8 @@ public enum FaultKind {
           RESET_CONNECTIONS ->
           List.of(FaultTarget.values());
       case BLOCK_LINK -> List.of(FaultTarget.LEADER);
+      case BLOCK_CLIENTS, LIMIT_IOPS, LIMIT_BANDWIDTH ->
+          List.of(FaultTarget.LEADER, FaultTarget.FOLLOWER);
       // No promise covers the loss of a majority of the disks.
       case WIPE_DISK -> List.of(FaultTarget.LEADER, FaultTarget.FOLLOWER);
       // Taking the copy restarts the node, after which it is a follower.
@@ -43,9 +48,20 @@ public enum FaultKind {
 
   public boolean isNetworkFault() {
     return switch (this) {
-      case ISOLATE, PARTITION, BLOCK_INBOUND, BLOCK_OUTBOUND, BLOCK_LINK, RESET_CONNECTIONS -> true;
+      case ISOLATE,
+          PARTITION,
+          BLOCK_INBOUND,
+          BLOCK_OUTBOUND,
+          BLOCK_LINK,
+          BLOCK_CLIENTS,
+          RESET_CONNECTIONS ->
+          true;
       default -> false;
     };
+  }
+
+  public boolean isDiskLimit() {
+    return this == LIMIT_IOPS || this == LIMIT_BANDWIDTH;
   }
 
   public boolean isClientFault() {

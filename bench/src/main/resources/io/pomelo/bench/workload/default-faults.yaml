@@ -16,6 +16,9 @@ steps:
   - {kind: block-inbound, target: leader, duration: 2s, max-duration: 5s}
   - {kind: block-outbound, target: leader, duration: 2s, max-duration: 5s}
   - {kind: block-link, target: leader, duration: 2s, max-duration: 4s}
+  - {kind: block-clients, target: leader, duration: 3s, max-duration: 8s}
+  - {kind: limit-iops, target: leader, duration: 2s, max-duration: 5s}
+  - {kind: limit-bandwidth, target: leader, duration: 2s, max-duration: 5s}
   - {kind: reset-connections, target: all}
   - {kind: wipe-disk, target: leader, duration: 1s}
   - {kind: restore-disk, target: follower, duration: 1s}

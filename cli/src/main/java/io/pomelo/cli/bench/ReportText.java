@@ -222,12 +222,14 @@ final class ReportText {
   private static String summarizeFaults(ChaosReport report) {
     return String.format(
         Locale.ROOT,
-        "sends resumed within %,d ms, deliveries within %,d ms",
+        "sends resumed within %,d ms, deliveries within %,d ms; the longest took %,d and %,d ms",
         report.faults().stream().mapToLong(ChaosReport.FaultReport::sendResumeMs).max().orElse(0),
         report.faults().stream()
             .mapToLong(ChaosReport.FaultReport::deliveryResumeMs)
             .max()
-            .orElse(0));
+            .orElse(0),
+        report.faults().stream().mapToLong(ChaosReport.FaultReport::maxSendMs).max().orElse(0),
+        report.faults().stream().mapToLong(ChaosReport.FaultReport::maxDeliveryMs).max().orElse(0));
   }
 
   private static String formatEventRow(Percentiles events, Percentiles all) {
