@@ -8,7 +8,7 @@ timers, and add nothing to the send and delivery paths.
 
 ## Decisions
 
-The rejected options were reasoned about, not built.
+The rejected options were reasoned about, not built. [dead-letters.md](dead-letters.md) revises the offset by time and the redelivery.
 
 | Question | Chosen | Rejected |
 |---|---|---|

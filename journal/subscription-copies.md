@@ -1,0 +1,46 @@
+# Subscriptions across broker groups
+
+## Problem
+
+A subscription was created by a join, in each broker group separately. A consumer that started while one of two groups had no
+majority, and closed, left that group without it. On six real nodes of version 0.1, 47 of 100 later messages then arrived, and the
+lag never showed the other 53. A deletion or a reset could also reach only some groups.
+
+## Decision
+
+Leaders copy a small history of each subscription from each other; [the format page](../docs/formats/wire-inspection.md#subscriptions-across-broker-groups)
+has the rules. The rejected options were reasoned about, not built.
+
+| Option | Why not |
+|---|---|
+| `start` fails unless every group answers | One group's outage would stop new consumers of all groups. It also leaves the groups that did answer subscribed |
+| The controller stores subscriptions | New consumers must work without the controller, and each metadata version costs every node a checkpoint |
+| The client remembers its start | The client that knows has closed. Released clients and RocketMQ clients would stay exposed |
+| Every leader asks every group | The connections grow with the square of the group count. A ring for each placement needs one request in the usual case |
+| A group that cannot ask starts at its last exchange | Never skips, but one group's outage of an hour would make every new `startAtLatest()` replay that hour |
+| No expiry while another group is unreachable | Topics with a short retention would reach their quota because of a group that they share nothing with |
+| Deletions are not copied | A group that kept the subscription could not tell a later use from a leftover, so a deletion would either be undone or hide a later start |
+
+Times order the events, because the groups share no log. Every doubt resolves toward keeping messages: a subscription with members,
+one of unknown age, and one that was joined after a deletion all survive it, and a start that is not known is the earliest. Clock
+skew between groups shifts a copied start by that skew.
+
+A copied start is a time, so it needs the offsets of that time. The visibility timeline alone is too coarse: a span has at least four
+log entries and can have minutes. `LogTimeSearch` reads the timestamps in the entry headers instead, which needed no new state.
+
+A RocketMQ client chooses its own start, and the broker never learns the rule. A group that hears of such a subscription more than
+2 s late starts it at the earliest, which can replay but not skip.
+
+## Wrong guesses
+
+- An entry's timestamp looked precise enough for a start. It is the majority's time, which trails by up to a heartbeat in an idle
+  group, so another group would have delivered messages from just before the start. The join now confirms leadership first, which
+  refreshes the followers' readings.
+- Merging only creations and deletions looked sufficient. In a ring of three, a use time that is not passed on leaves one group
+  deleted for good, so live histories are merged too. That costs a command in each group when a subscription gets its first member.
+- The first version recomputed all rings at every metadata change, which is quadratic in the number of created topics.
+
+## Results
+
+The same steps on real nodes deliver 100 of 100, and 20,000 of 20,000 to the client of version 0.1, without any older message. A
+partial subscription that version 0.1 had left was completed after the upgrade, at the earliest offsets.
