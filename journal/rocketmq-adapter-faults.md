@@ -71,3 +71,11 @@ does not prove that a slow producer has moved, so it does not end the wait early
 Making `KEYS` the order key would change routing and make messages wait behind transactions. The index has no other field. The
 search therefore scans, and samples decide where, so that native topics keep their indexed search. A topic in which only a few
 messages, far from both ends, have `KEYS` is still missed.
+
+## Locks in the simulator
+
+The simulator's holders send lock, release, commit and query requests, 15% of them delayed by up to 3 s. One of the first 160 seeds
+gave two holders the same queue. A lock kept the sequence of its *last applied* renewal, so a delayed renewal lowered it, and the
+delayed release behind it then ended a lock that its holder had since taken again. A paused node forwards exactly that pair. From
+format version 2, a lock keeps its highest sequence. A client that restarts with the same id and takes over its own lock therefore
+cannot release it early, which costs its successor one lease.

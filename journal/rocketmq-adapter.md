@@ -16,7 +16,7 @@ Only the chosen options were built.
 | Long polls | A waiting fetch in the broker; notifications followed by fetches; one stream into a cache | The stream. A message is converted once for all groups, and a waiting pull costs the replica thread nothing |
 | Lock leases | One for each holder; one for each queue | For each queue: an unlock is one-way, and a lost one would block its queue for as long as the holder renews others |
 | Compressed bodies | Stored as sent; restored on arrival | Restored. That costs disk space, but native consumers can read them, and a damaged one is refused |
-| Filter language | RocketMQ's own module; Artemis' JMS selectors | Artemis, which needs no RocketMQ artifact. It lacks three string operators, which are rewritten to `LIKE` |
+| Filter language | RocketMQ's own module; Artemis' JMS selectors | Artemis at first; now [a parser of our own](sql-filters.md) |
 | Where native SQL filters run | The replica thread; the client | The client, since a filter reads and allocates for every message |
 | Selectors across a split | Keep the first layout's queues in the route; list the current ones | The current ones. Sealed queues leave the metadata when they are finished, so the first choice would only postpone the change of mapping |
 

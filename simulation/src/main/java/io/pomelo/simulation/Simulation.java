@@ -17,6 +17,7 @@ import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.LogCapture;
 import io.pomelo.simulation.kernel.RecoveryPath;
 import io.pomelo.simulation.kernel.SeededRandom;
+import io.pomelo.simulation.selfassignment.SelfAssignedConsumers;
 import io.pomelo.simulation.workload.ClientMachine;
 import io.pomelo.simulation.workload.SimulatedWorkload;
 import io.pomelo.simulation.workload.WorkloadSettings;
@@ -31,6 +32,7 @@ public final class Simulation {
   private static final long FAULT_PHASE_NANOS = 25 * Kernel.SECOND;
   private static final long PROGRESS_TIMEOUT_NANOS = 90 * Kernel.SECOND;
   private static final double UPGRADE_SHARE = 0.2;
+  private static final double SELF_ASSIGNMENT_SHARE = 0.25;
   private static final double ADMINISTRATION_SHARE = 0.4;
 
   private final Kernel kernel;
@@ -40,6 +42,7 @@ public final class Simulation {
   private final InvariantChecker invariants;
   private final DiskChecker disks;
   private @Nullable GrowthOperator operator;
+  private @Nullable SelfAssignedConsumers selfAssignedConsumers;
   private @Nullable AdministeredWorkload administration;
 
   /** Creates a run that starts with {@link #startCluster} and ends with {@link #finishRun}. */
@@ -95,6 +98,10 @@ public final class Simulation {
       simulation.startCluster();
       if (!isUpgrade && kernel.getRandom().nextBoolean(ADMINISTRATION_SHARE)) {
         simulation.startAdministration();
+      }
+      if (!isUpgrade && !hasGrowth && kernel.getRandom().nextBoolean(SELF_ASSIGNMENT_SHARE)) {
+        simulation.selfAssignedConsumers = new SelfAssignedConsumers(kernel, simulation.cluster);
+        simulation.selfAssignedConsumers.startContests(simulation.workload);
       }
       simulation.disks.scheduleChecks(FAULT_PHASE_NANOS);
       if (hasGrowth) {
@@ -200,6 +207,9 @@ public final class Simulation {
 
   private void awaitDeliveries() {
     workload.stopSending();
+    if (selfAssignedConsumers != null) {
+      selfAssignedConsumers.endContests(PROGRESS_TIMEOUT_NANOS);
+    }
     if (administration != null) {
       runUntil("all dead letters are resolved", administration::isFinished);
     }

@@ -26,7 +26,7 @@ public interface TopicFilter {
           "expressionType is '" + expression.type() + "', not TAG or SQL92");
     }
     try {
-      SqlFilter filter = SqlFilter.parse(expression.text());
+      SqlFilter filter = SqlFilter.parseRocketMq(expression.text());
       return message -> filter.matches(message.getTag(), message.decodeProperties());
     } catch (PomeloException e) {
       throw new RemotingException(ResponseCode.SUBSCRIPTION_PARSE_FAILED, e.getMessage());

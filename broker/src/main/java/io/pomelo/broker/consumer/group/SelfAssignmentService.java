@@ -8,6 +8,7 @@ import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest.OffsetCommit;
@@ -218,7 +219,17 @@ public final class SelfAssignmentService {
   private boolean acquireLock(String consumerGroup, int queueId, QueueLock lock) {
     Subscription subscription = findAvailableSubscription(consumerGroup, queueId, lock.holderId());
     if (subscription != null) {
-      subscription.getSelfAssignment().setLock(queueId, lock);
+      QueueLock previous = findLock(subscription, queueId);
+      // A delayed renewal must not admit a delayed release that a later renewal has overtaken.
+      int sequence =
+          previous != null
+                  && lock.sequence() - previous.sequence() < 0
+                  && context.log().getFormatVersion() >= FormatVersion.V2
+              ? previous.sequence()
+              : lock.sequence();
+      subscription
+          .getSelfAssignment()
+          .setLock(queueId, new QueueLock(lock.holderId(), sequence, lock.renewedPosition()));
     }
     return subscription != null;
   }

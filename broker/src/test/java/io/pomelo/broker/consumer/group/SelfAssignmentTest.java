@@ -88,6 +88,16 @@ class SelfAssignmentTest {
   }
 
   @Test
+  void delayedRenewalAndReleaseLeaveALaterLockInPlace() {
+    changeLocks(HOLDER, 3, false, 0);
+
+    changeLocks(HOLDER, 1, false, 0);
+    changeLocks(HOLDER, 2, true, 0);
+
+    assertThat(lockQueues(OTHER, 0)).isEmpty();
+  }
+
+  @Test
   void commitRewindsOnlyOnRequestAndNeverPassesTheEndOrALock() {
     commitOffset(OTHER, 3, false);
     commitOffset(OTHER, 2, false);
