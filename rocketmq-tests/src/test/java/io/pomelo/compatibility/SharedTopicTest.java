@@ -2,6 +2,7 @@ package io.pomelo.compatibility;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.ConsumerGroupAdmin;
@@ -149,6 +150,24 @@ class SharedTopicTest extends Scenario {
   }
 
   @Test
+  void runningRocketMqConsumersCountAsMembers() throws Exception {
+    createTopic(1);
+    List<DefaultMQPushConsumer> consumers =
+        List.of(createPushConsumer(group), createPushConsumer(group));
+    ConsumerGroupAdmin groups = client.newAdminClient().getConsumerGroups();
+
+    for (DefaultMQPushConsumer consumer : consumers) {
+      consumeConcurrently(consumer);
+    }
+    awaitMemberCount(groups, 2);
+    assertThatThrownBy(() -> groups.deleteSubscription(group, topic))
+        .hasMessageContaining("2 members");
+
+    consumers.forEach(DefaultMQPushConsumer::shutdown);
+    awaitMemberCount(groups, 0);
+  }
+
+  @Test
   void nativeResetMovesARunningRocketMqConsumer() throws Exception {
     List<String> bodies = createBodies(3);
     createTopic(1).send(bodies.stream().map(this::createMessage).toList());
@@ -193,6 +212,16 @@ class SharedTopicTest extends Scenario {
       producer.send(createMessage(queue.toString()), queue);
     }
     awaitBodies(received, queues.stream().map(MessageQueue::toString).toList());
+  }
+
+  private void awaitMemberCount(ConsumerGroupAdmin groups, int expectedCount) {
+    awaitAssertion(
+        () ->
+            assertThat(groups.listSubscriptions(group))
+                .anyMatch(
+                    subscription ->
+                        subscription.topic().equals(topic)
+                            && subscription.memberCount() == expectedCount));
   }
 
   private List<ReceivedMessage> consumeNatively(int count) {

@@ -77,7 +77,8 @@ public enum FrameType {
 
   GET_OFFSETS(120, Target.BROKER),
   COMMIT_OFFSETS(121, Target.BROKER),
-  LOCK_QUEUES(122, Target.BROKER);
+  LOCK_QUEUES(122, Target.BROKER),
+  REPORT_MEMBERS(192, Target.BROKER);
 
   /** The part of the system that handles a request or push. */
   public enum Target {

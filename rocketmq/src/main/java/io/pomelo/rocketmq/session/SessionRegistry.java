@@ -52,10 +52,12 @@ public final class SessionRegistry {
   private final Map<String, Set<ClientSession>> producersByGroup = new HashMap<>();
   private final Map<String, GroupSubscriptions> cachedSubscriptionsByGroup = new HashMap<>();
   private final Set<String> groupsToNotify = new HashSet<>();
+  private final MemberReporter memberReporter;
   private Consumer<String> producerListener = _ -> {};
 
   public SessionRegistry(Gateway gateway) {
     this.gateway = gateway;
+    memberReporter = new MemberReporter(gateway, sessions.values());
   }
 
   public void registerHandlers(RequestDispatcher dispatcher) {
@@ -293,6 +295,7 @@ public final class SessionRegistry {
     cachedSubscriptionsByGroup.remove(changedMember.groupName());
     if (changedMember.isClustering()) {
       requestRebalance(changedMember.groupName());
+      memberReporter.reportChange();
     }
   }
 

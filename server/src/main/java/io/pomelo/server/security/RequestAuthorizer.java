@@ -97,7 +97,8 @@ public final class RequestAuthorizer {
           GET_SUBSCRIPTION_CHANGES,
           GET_OFFSETS,
           COMMIT_OFFSETS,
-          LOCK_QUEUES ->
+          LOCK_QUEUES,
+          REPORT_MEMBERS ->
           this::denyRequest;
       case REPORT_BUDGET, RESERVE_QUEUES -> this::denyRequest;
       case AUTHENTICATE, CHECK_TRANSACTIONS, ASSIGNMENT_CHANGED, DELIVER, STREAM_CLOSED ->

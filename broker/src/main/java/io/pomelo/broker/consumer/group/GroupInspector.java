@@ -191,7 +191,7 @@ final class GroupInspector {
     return new SubscriptionStatus(
         subscription.getGroup().getName(),
         topicId,
-        subscription.getMembers().size(),
+        subscription.getMembers().size() + subscription.getSelfAssignment().getMemberCount(),
         lag,
         blockedKeyCount);
   }

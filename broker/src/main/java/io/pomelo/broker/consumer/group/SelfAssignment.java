@@ -25,6 +25,9 @@ final class SelfAssignment implements Encodable {
    */
   private final IntHashSet resetQueueIds = new IntHashSet();
 
+  /** The consumers that are connected to this node. It is neither replicated nor checkpointed. */
+  private int memberCount;
+
   SelfAssignment() {
     locksByQueueId = new Int2ObjectHashMap<>();
   }
@@ -74,6 +77,14 @@ final class SelfAssignment implements Encodable {
 
   void removeLock(int queueId) {
     locksByQueueId.remove(queueId);
+  }
+
+  int getMemberCount() {
+    return memberCount;
+  }
+
+  void setMemberCount(int memberCount) {
+    this.memberCount = memberCount;
   }
 
   boolean isUnstarted(int queueId) {

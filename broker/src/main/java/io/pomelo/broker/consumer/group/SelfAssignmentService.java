@@ -19,6 +19,8 @@ import io.pomelo.protocol.consumer.LockQueuesRequest;
 import io.pomelo.protocol.consumer.LockQueuesResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.consumer.QueueProgress;
+import io.pomelo.protocol.consumer.ReportMembersRequest;
+import io.pomelo.protocol.consumer.ReportMembersRequest.MemberCount;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.inspection.SubscriptionId;
@@ -60,6 +62,7 @@ public final class SelfAssignmentService {
   private final ArrayDeque<Expiry> expiries = new ArrayDeque<>();
 
   private long proposedExpiryPosition;
+  private List<MemberCount> reportedCounts = List.of();
 
   public SelfAssignmentService(BrokerContext context, QueueTable queueTable, GroupState state) {
     this.context = context;
@@ -70,6 +73,8 @@ public final class SelfAssignmentService {
       scheduleExpiry(directory.getLastLockPosition());
     }
     Dispatcher dispatcher = context.dispatcher();
+    dispatcher.registerRequestHandler(
+        FrameType.REPORT_MEMBERS, ReportMembersRequest::decode, this::handleMemberReport);
     dispatcher.registerLeaderHandler(
         FrameType.GET_OFFSETS, GetOffsetsRequest::decode, this::handleGetOffsets);
     dispatcher.registerLeaderHandler(
@@ -105,6 +110,20 @@ public final class SelfAssignmentService {
 
   public void onLeadershipLost() {
     proposedExpiryPosition = 0;
+  }
+
+  private void handleMemberReport(Request request, ReportMembersRequest report) {
+    reportedCounts.forEach(previous -> setMemberCount(previous.subscription(), 0));
+    reportedCounts = report.counts();
+    reportedCounts.forEach(current -> setMemberCount(current.subscription(), current.count()));
+    request.sendResponse(Encodable.EMPTY);
+  }
+
+  private void setMemberCount(SubscriptionId id, int count) {
+    Subscription subscription = directory.findSubscription(id);
+    if (subscription != null) {
+      subscription.getSelfAssignment().setMemberCount(count);
+    }
   }
 
   private void handleGetOffsets(Request request, GetOffsetsRequest query) {
