@@ -11,12 +11,14 @@ import java.util.List;
  * One call of a {@link BatchHandler}, with the messages of several tasks. A FIFO has one task at a
  * time, so concurrent batches share no key.
  */
-final class HandlerBatch {
+final class HandlerBatch implements HandlerWorker.Work {
   private final int maxSize;
+  private final long startNanos;
   private final List<HandlerTask> tasks = new ArrayList<>();
   private final List<ReceivedMessage> messages = new ArrayList<>();
 
-  HandlerBatch(int maxSize) {
+  HandlerBatch(int maxSize, long startNanos) {
+    this.startNanos = startNanos;
     this.maxSize = maxSize;
   }
 
@@ -29,11 +31,17 @@ final class HandlerBatch {
     return messages.size() == maxSize;
   }
 
-  List<HandlerTask> getTasks() {
+  @Override
+  public List<HandlerTask> listTasks() {
     return tasks;
   }
 
-  void callHandler(BatchHandler handler, Clock clock, long startNanos) {
+  @Override
+  public long getStartNanos() {
+    return startNanos;
+  }
+
+  void callHandler(BatchHandler handler, Clock clock) {
     Throwable failure = null;
     try {
       handler.handleBatch(Collections.unmodifiableList(messages));

@@ -35,6 +35,18 @@ final class HandlerPool {
   /** The event loop of the client whose worker the thread is running. */
   private static final ThreadLocal<@Nullable Executor> WORKER_EVENT_LOOP = new ThreadLocal<>();
 
+  private record Flush(long startNanos) implements HandlerWorker.Work {
+    @Override
+    public long getStartNanos() {
+      return startNanos;
+    }
+
+    @Override
+    public List<HandlerTask> listTasks() {
+      return List.of();
+    }
+  }
+
   private final ConsumerOptions options;
   private final ApplicationHandler handler;
   private final Clock clock;
@@ -242,9 +254,9 @@ final class HandlerPool {
     if (readyTaskCount.get() * (double) meanTaskNanos >= (double) WAKE_UP_COST_NANOS) {
       startWorker();
     }
-    long startNanos = clock.getMonotonicNanos();
-    worker.beginCall(List.of(task), startNanos);
-    task.callHandler(handler.messageHandler(), options, clock, startNanos);
+    task.setStartNanos(clock.getMonotonicNanos());
+    worker.beginCall(task);
+    task.callHandler(handler.messageHandler(), options, clock);
     worker.endCall();
     finishTask(task);
     return task.getDurationNanos();
@@ -252,7 +264,7 @@ final class HandlerPool {
 
   /** Runs one batch of {@code firstTask} and the tasks behind it, and returns its duration. */
   private long runBatch(HandlerWorker worker, BatchHandler batchHandler, HandlerTask firstTask) {
-    HandlerBatch batch = new HandlerBatch(options.maxBatchSize());
+    HandlerBatch batch = new HandlerBatch(options.maxBatchSize(), clock.getMonotonicNanos());
     for (HandlerTask task = firstTask;
         task != null;
         task = batch.isFull() ? null : takeBatchableTask()) {
@@ -261,16 +273,16 @@ final class HandlerPool {
     if (batch.isFull() && !readyTasks.isEmpty()) {
       startWorker();
     }
-    long startNanos = clock.getMonotonicNanos();
-    if (!batch.getTasks().stream().allMatch(task -> task.mayCallHandler(startNanos))) {
+    long nowNanos = clock.getMonotonicNanos();
+    if (!batch.listTasks().stream().allMatch(task -> task.mayCallHandler(nowNanos))) {
       // The event loop creates new tasks for the FIFOs that may continue.
-      batch.getTasks().forEach(this::completeTask);
+      batch.listTasks().forEach(this::completeTask);
       return 0;
     }
-    worker.beginCall(batch.getTasks(), startNanos);
-    batch.callHandler(batchHandler, clock, startNanos);
+    worker.beginCall(batch);
+    batch.callHandler(batchHandler, clock);
     worker.endCall();
-    batch.getTasks().forEach(this::finishTask);
+    batch.listTasks().forEach(this::finishTask);
     return firstTask.getDurationNanos();
   }
 
@@ -298,7 +310,7 @@ final class HandlerPool {
 
   private void flushOutput(HandlerWorker worker) {
     if (flusher != null) {
-      worker.beginCall(List.of(), clock.getMonotonicNanos());
+      worker.beginCall(new Flush(clock.getMonotonicNanos()));
       flusher.flushTasks();
       worker.endCall();
     }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * each message, or a part of one {@link HandlerBatch}. A handler thread runs it; the event loop
  * reads the outcome after the pool has passed it back.
  */
-final class HandlerTask {
+final class HandlerTask implements HandlerWorker.Work {
   /** Bounds how long a busy key delays its own acknowledgements and keeps its thread. */
   static final long TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -32,6 +32,7 @@ final class HandlerTask {
   private volatile int callIndex;
 
   // Written by the handler thread.
+  private long startNanos;
   private int batchedCount;
   private long lastBatchedOffset;
   private int handledCount;
@@ -65,8 +66,22 @@ final class HandlerTask {
     return isIsolated;
   }
 
+  @Override
+  public List<HandlerTask> listTasks() {
+    return List.of(this);
+  }
+
+  @Override
+  public long getStartNanos() {
+    return startNanos;
+  }
+
+  void setStartNanos(long startNanos) {
+    this.startNanos = startNanos;
+  }
+
   /** Handles a prefix of the messages, checking the lease immediately before each call. */
-  void callHandler(MessageHandler handler, ConsumerOptions options, Clock clock, long startNanos) {
+  void callHandler(MessageHandler handler, ConsumerOptions options, Clock clock) {
     BufferedMessage message = firstMessage;
     while (durationNanos < TIME_SLICE_NANOS && mayCallHandler(startNanos + durationNanos)) {
       try {

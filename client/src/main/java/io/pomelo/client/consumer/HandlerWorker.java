@@ -6,27 +6,36 @@ import org.jspecify.annotations.Nullable;
 
 /** What the event loop can see of one worker of a {@link HandlerPool}: its thread and its call. */
 final class HandlerWorker {
-  /** Application code that a worker is running: the handler for {@code tasks}, or else a flush. */
-  record Call(HandlerWorker worker, List<HandlerTask> tasks, long startNanos) {
+  /**
+   * Application code that a worker runs: the handler for some tasks, or a flush, which has none.
+   */
+  interface Work {
+    List<HandlerTask> listTasks();
+
+    long getStartNanos();
+  }
+
+  /** A worker and the work that it was running when the event loop looked. */
+  record Call(HandlerWorker worker, Work work) {
     /** Interrupts the worker's thread, unless this call has ended. */
     void interrupt() {
-      worker.interruptCall(this);
+      worker.interruptWork(work);
     }
   }
 
   private final Thread thread = Thread.currentThread();
-  private final AtomicReference<@Nullable Call> call = new AtomicReference<>();
+  private final AtomicReference<@Nullable Work> currentWork = new AtomicReference<>();
   private volatile boolean isInterrupting;
   private volatile boolean hasEnded;
 
-  void beginCall(List<HandlerTask> tasks, long startNanos) {
-    call.setRelease(new Call(this, tasks, startNanos));
+  void beginCall(Work work) {
+    currentWork.setRelease(work);
   }
 
   /** Clears the interrupt status, which must not fail the handlers of other keys. */
   void endCall() {
-    // interruptCall accesses the two fields in the opposite order, so one thread sees the other.
-    call.set(null);
+    // interruptWork accesses the two fields in the opposite order, so one thread sees the other.
+    currentWork.set(null);
     if (isInterrupting) {
       synchronized (this) {
         isInterrupting = false;
@@ -36,7 +45,8 @@ final class HandlerWorker {
   }
 
   @Nullable Call findCall() {
-    return call.get();
+    Work work = currentWork.get();
+    return work == null ? null : new Call(this, work);
   }
 
   void markEnded() {
@@ -47,10 +57,10 @@ final class HandlerWorker {
     return hasEnded;
   }
 
-  private synchronized void interruptCall(Call target) {
+  private synchronized void interruptWork(Work work) {
     isInterrupting = true;
     // A single-threaded runtime runs its event loop inside the call.
-    if (target.equals(call.get()) && !thread.equals(Thread.currentThread())) {
+    if (work.equals(currentWork.get()) && !thread.equals(Thread.currentThread())) {
       thread.interrupt();
     }
   }

@@ -71,10 +71,12 @@ final class QueueReleaser {
     Map<Integer, Long> callNanosByQueueId = new HashMap<>();
     long nowNanos = context.getClock().getMonotonicNanos();
     for (HandlerWorker.Call call : context.handlerPool().listRunningCalls()) {
-      for (HandlerTask task : call.tasks()) {
+      for (HandlerTask task : call.work().listTasks()) {
         if (dispatcher.isRunning(task)) {
           callNanosByQueueId.merge(
-              task.getFifo().getQueue().getQueueId(), nowNanos - call.startNanos(), Math::max);
+              task.getFifo().getQueue().getQueueId(),
+              nowNanos - call.work().getStartNanos(),
+              Math::max);
         }
       }
     }

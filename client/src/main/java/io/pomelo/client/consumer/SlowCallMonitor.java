@@ -45,8 +45,8 @@ final class SlowCallMonitor {
         messages.getBudget().isExhausted() && !context.handlerPool().hasReadyTasks();
     boolean hasSlowCall = false;
     for (HandlerWorker.Call call : context.handlerPool().listRunningCalls()) {
-      long durationNanos = nowNanos - call.startNanos();
-      for (HandlerTask task : call.tasks()) {
+      long durationNanos = nowNanos - call.work().getStartNanos();
+      for (HandlerTask task : call.work().listTasks()) {
         if (durationNanos >= SLOW_CALL_NANOS && dispatcher.isRunning(task)) {
           hasSlowCall = true;
           int callIndex = trimFifo(task, needsBudget);
