@@ -63,3 +63,16 @@ for each retry.
 `RandomFaultTest` passed at its first run, so defects were injected to check it. Buffering a message
 while older ones of its key were still dropped failed 35 of 40 seeds. Removing the lease check together
 with the wait for an earlier grant's handlers failed 32.
+
+## Messages that expire before their refetch
+
+A gap in a refetch stands for both other keys and expired messages, and the bitmap does not say which key an offset belongs to, so
+acknowledging the gap would lose other keys' messages. A bitmap for each key would multiply the memory. Instead, a commit acknowledges
+the pending offsets below those of every FIFO and deferral, which nothing else will ever fetch. While an older key is still blocked,
+the expired offsets above it wait for it.
+
+## One retry topic for members that differ
+
+Ordered members read the retry topic so that a change of mode strands nothing. That alone would have added a loss: a member of the
+same group with another topic would receive retries that its handler does not know, and acknowledge them. Such a retry is stored again
+without its key, because with the key it would return to the same member forever.

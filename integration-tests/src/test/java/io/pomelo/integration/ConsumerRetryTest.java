@@ -3,22 +3,29 @@ package io.pomelo.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.pomelo.client.AdminClient;
 import io.pomelo.client.Consumer;
+import io.pomelo.client.ConsumerGroupAdmin;
 import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
 import io.pomelo.client.ReceivedMessage;
+import io.pomelo.client.ResetTarget;
+import io.pomelo.client.TopicSettings;
+import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.server.embedded.EmbeddedBroker;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** Retries of groups whose members differ in their ordering or their topics. */
+/** Retries that outlive their consumer, its settings or their messages. */
 class ConsumerRetryTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
@@ -81,6 +88,49 @@ class ConsumerRetryTest {
     }
 
     assertRetryOf("refunds");
+  }
+
+  @Test
+  void lagReachesZeroAfterTheMessagesBehindAFailureExpire() {
+    AdminClient admin = client.newAdminClient();
+    admin.createTopic("metrics", 1, TopicSettings.NONE.withBacklogPolicy(BacklogPolicy.DROP));
+    AtomicBoolean isFailing = new AtomicBoolean(true);
+    try (Consumer _ =
+        client
+            .newConsumer("charts")
+            .topics("metrics")
+            .retryBackoff(Duration.ofMillis(10), Duration.ofMillis(10))
+            .start(
+                message -> {
+                  if (isFailing.get()) {
+                    throw new IOException("the database is down");
+                  }
+                  handledMessages.add(message);
+                })) {
+      IntStream.range(0, 5).forEach(_ -> sendMessage("metrics"));
+      ConsumerGroupAdmin groups = admin.getConsumerGroups();
+      await().atMost(TIMEOUT).until(() -> !groups.describeGroup("charts").blockedKeys().isEmpty());
+      admin.alterTopic("metrics", TopicSettings.NONE.withRetention(Duration.ofSeconds(1)));
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () ->
+                  groups
+                          .planReset("charts", "metrics", ResetTarget.toEarliest())
+                          .queues()
+                          .getFirst()
+                          .newOffset()
+                      == 5);
+      admin.alterTopic("metrics", TopicSettings.NONE.withRetention(Duration.ofHours(1)));
+      sendMessage("metrics");
+
+      isFailing.set(false);
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> groups.describeGroup("charts").queues().getFirst().committedOffset() == 6);
+    }
+
+    assertThat(handledMessages).map(ReceivedMessage::getOffset).containsExactly(0L, 5L);
   }
 
   private void sendMessage(String topic) {
