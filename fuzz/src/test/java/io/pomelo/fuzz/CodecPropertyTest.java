@@ -24,7 +24,13 @@ class CodecPropertyTest {
 
   /** These end with fields that an earlier release omits. */
   private static final Set<String> EXTENDED_TYPES =
-      Set.of("AppendResponse", "ChangeProgressRequest", "NodeHealth", "NodeStatus");
+      Set.of(
+          "AppendResponse",
+          "ChangeProgressRequest",
+          "GroupReport",
+          "NodeHealth",
+          "NodeStatus",
+          "SynchronizeGroupRequest");
 
   @ParameterizedTest
   @FieldSource("io.pomelo.fuzz.Codec#ALL")
