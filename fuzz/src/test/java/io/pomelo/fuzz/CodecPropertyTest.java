@@ -27,9 +27,11 @@ class CodecPropertyTest {
       Set.of(
           "AppendResponse",
           "ChangeProgressRequest",
+          "FindMessagesRequest",
           "GroupReport",
           "NodeHealth",
           "NodeStatus",
+          "NodeStatusRequest",
           "SynchronizeGroupRequest");
 
   @ParameterizedTest

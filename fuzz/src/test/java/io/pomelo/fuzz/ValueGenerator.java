@@ -18,6 +18,7 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -57,6 +58,7 @@ final class ValueGenerator {
       case "byte[]" -> generateString().getBytes(UTF_8);
       // A buffer extends to the end of its message, so only an empty one has a defined truncation.
       case "ByteBuf" -> Unpooled.EMPTY_BUFFER;
+      case "BitSet" -> BitSet.valueOf(new long[] {random.nextLong(), generateInt()});
       case "QueueProgress" -> generateProgress();
       case "TopicMetadata" -> generateTopic();
       case "BootstrapPlan" -> generatePlan();
