@@ -7,6 +7,7 @@ import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.BrokerEnvironment;
 import io.pomelo.broker.core.Dispatcher;
+import io.pomelo.broker.core.RecordIds;
 import io.pomelo.broker.growth.GrowthService;
 import io.pomelo.broker.inspection.InspectionService;
 import io.pomelo.broker.memory.MemoryBudgets;
@@ -51,6 +52,7 @@ public final class Broker implements StateMachine, RequestHandler {
   private final ReplicatedLog log;
   private final Proposer proposer;
   private final Dispatcher dispatcher;
+  private final RecordIds recordIds;
   private final MemoryLedger memory;
   private final MemoryBudgets budgets;
   private final QueueTable queues;
@@ -95,6 +97,7 @@ public final class Broker implements StateMachine, RequestHandler {
             environment.options().getStagingLimits(),
             environment.allocator(),
             compacted.getRecordReader());
+    recordIds = new RecordIds(checkpoint, log, proposer, dispatcher, environment);
     BrokerContext context =
         new BrokerContext(
             environment.groupId(),
@@ -110,6 +113,7 @@ public final class Broker implements StateMachine, RequestHandler {
             logRetention,
             memory,
             proposer,
+            recordIds,
             dispatcher);
     budgets = new MemoryBudgets(context, checkpoint);
     queues = new QueueTable(context, checkpoint, environment.initialMetadata());
@@ -130,6 +134,8 @@ public final class Broker implements StateMachine, RequestHandler {
             compacted.getRepairableStore());
     components =
         List.of(
+            // First, so that its command precedes all others of a term.
+            recordIds,
             budgets,
             queues,
             timers,
@@ -195,6 +201,10 @@ public final class Broker implements StateMachine, RequestHandler {
         || (log.hasRecentLeaderContact()
             && !log.isRecovering()
             && log.getApplyLagBytes() <= Limits.MAX_COMMAND_BYTES);
+  }
+
+  public RecordIds getRecordIds() {
+    return recordIds;
   }
 
   public SessionTable getSessions() {

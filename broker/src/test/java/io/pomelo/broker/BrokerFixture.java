@@ -99,6 +99,11 @@ public final class BrokerFixture implements BrokerEndpoint, AutoCloseable {
     return clock.getWallTimeMs();
   }
 
+  /** Returns the log position of a record id, such as a send returns. */
+  public long toPosition(long recordId) {
+    return broker.getRecordIds().toPosition(recordId);
+  }
+
   public void setLeader(boolean leader) {
     log.setLeader(broker, leader);
   }

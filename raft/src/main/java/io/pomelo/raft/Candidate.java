@@ -1,5 +1,6 @@
 package io.pomelo.raft;
 
+import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.raft.message.MessageHeader;
 import io.pomelo.raft.message.VoteRequest;
 import io.pomelo.raft.message.VoteResponse;
@@ -60,10 +61,11 @@ final class Candidate implements RoleState {
     }
   }
 
+  /** An election that only unanimity wins may follow a loss, so it begins a restore generation. */
   private void winRound() {
-    if (!hasMajority() && (isPreVote || !RestoreGeneration.isFirstTerm(node.getTerm()))) {
+    if (!hasMajority() && (isPreVote || !RestoreGeneration.isFirstValue(node.getTerm()))) {
       node.startElection(
-          RestoreGeneration.computeNextTerm(
+          RestoreGeneration.computeNextValue(
               node.getTerm(), node.environment.clock().getWallTimeMs()));
     } else if (isPreVote) {
       node.startElection();

@@ -2,6 +2,7 @@ package io.pomelo.raft;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.metrics.MetricSample;
 import io.pomelo.protocol.node.CommitPoint;
 import io.pomelo.protocol.node.HealthIssue;

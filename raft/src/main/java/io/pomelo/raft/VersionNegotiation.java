@@ -1,6 +1,7 @@
 package io.pomelo.raft;
 
 import io.netty.buffer.Unpooled;
+import io.pomelo.protocol.RestoreGeneration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,7 +26,7 @@ final class VersionNegotiation {
     this.node = node;
     this.leader = leader;
     reportDeadlineMs =
-        node.log.getEndPosition() == 0 || RestoreGeneration.isFirstTerm(node.getTerm())
+        node.log.getEndPosition() == 0 || RestoreGeneration.isFirstValue(node.getTerm())
             ? node.getTimeMs() + Timeouts.MIN_ELECTION_MS
             : 0;
   }

@@ -34,6 +34,7 @@ public record BrokerContext(
     LogRetention logRetention,
     MemoryLedger memory,
     Proposer proposer,
+    RecordIds recordIds,
     Dispatcher dispatcher) {
   /** Asks for another poll at once, when bounded work is left unfinished. */
   public void requestPoll() {

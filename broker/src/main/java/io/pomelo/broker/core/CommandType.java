@@ -52,6 +52,9 @@ public final class CommandType {
 
   public static final int MERGE_SUBSCRIPTION = 177;
 
+  /** The body is the i64 lowest first id and the i64 restore generation; see {@link RecordIds}. */
+  public static final int BEGIN_ID_EPOCH = 144;
+
   /** The body is a ReportBudgetRequest. */
   public static final int SET_MEMORY_BUDGET = 160;
 

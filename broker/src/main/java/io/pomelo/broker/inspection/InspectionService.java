@@ -66,8 +66,7 @@ public final class InspectionService implements BrokerComponent {
     this.consumers = consumers;
     timeSearch = new LogTimeSearch(queues.getTimeline(), context.recordReader());
     Dispatcher dispatcher = context.dispatcher();
-    dispatcher.registerLeaderHandler(
-        FrameType.FIND_MESSAGES, FindMessagesRequest::decode, this::handleFind);
+    dispatcher.registerLeaderHandler(FrameType.FIND_MESSAGES, this::decodeSearch, this::handleFind);
     dispatcher.registerLeaderHandler(
         FrameType.LOCATE_MESSAGE, LocateMessageRequest::decode, this::handleLocate);
     dispatcher.registerLeaderHandler(
@@ -83,11 +82,23 @@ public final class InspectionService implements BrokerComponent {
     activeRequestCount++;
   }
 
+  /** Replaces the filter's record id by its log position. */
+  private FindMessagesRequest decodeSearch(ByteBuf source) {
+    FindMessagesRequest find = FindMessagesRequest.decode(source);
+    return find.withFilter(
+        find.filter().withPosition(context.recordIds().toPosition(find.filter().position())));
+  }
+
   private void handleFind(Request request, FindMessagesRequest find) {
     admitRequest();
     ResultPage page =
         new ResultPage(
-            request, find, context.recordReader(), consumers, () -> activeRequestCount--);
+            request,
+            find,
+            context.recordReader(),
+            context.recordIds(),
+            consumers,
+            () -> activeRequestCount--);
     switch (find.source()) {
       case TRANSACTIONS -> searchTransactions(find, page);
       case TIMERS -> searchTimers(find, page);
@@ -162,14 +173,14 @@ public final class InspectionService implements BrokerComponent {
   }
 
   private void handleLocate(Request request, LocateMessageRequest locate) {
-    long position = locate.position();
+    long position = context.recordIds().toPosition(locate.position());
     if (transactions.wasRolledBack(position)) {
       throw new PomeloException(ErrorCode.MESSAGE_NOT_FOUND, "its transaction was rolled back");
     }
     if (position < 0
         || position > context.dispatcher().getCommandPosition() + Limits.MAX_COMMAND_BYTES) {
       throw new PomeloException(
-          ErrorCode.MESSAGE_NOT_FOUND, "position " + position + " is outside the log");
+          ErrorCode.MESSAGE_NOT_FOUND, "position " + locate.position() + " is outside the log");
     }
     Principal principal = request.connection().getPrincipal();
     admitRequest();

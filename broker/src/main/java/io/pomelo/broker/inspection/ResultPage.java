@@ -3,6 +3,7 @@ package io.pomelo.broker.inspection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.pomelo.broker.consumer.ConsumerService;
+import io.pomelo.broker.core.RecordIds;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.inspection.Cursor;
@@ -33,6 +34,7 @@ final class ResultPage {
   private final Request request;
   private final FindMessagesRequest find;
   private final RecordReader recordReader;
+  private final RecordIds recordIds;
   private final ConsumerService consumers;
   private final Runnable completionListener;
   private final List<Candidate> candidates = new ArrayList<>();
@@ -47,11 +49,13 @@ final class ResultPage {
       Request request,
       FindMessagesRequest find,
       RecordReader recordReader,
+      RecordIds recordIds,
       ConsumerService consumers,
       Runnable completionListener) {
     this.request = request;
     this.find = find;
     this.recordReader = recordReader;
+    this.recordIds = recordIds;
     this.consumers = consumers;
     this.completionListener = completionListener;
   }
@@ -156,17 +160,15 @@ final class ResultPage {
   private FoundMessage describeMessage(Candidate candidate, ByteBuf records, int index) {
     int omittedBytes =
         Math.max(0, MessageRecord.getBodyLength(records, index) - find.maxBodyBytes());
+    long id = recordIds.toId(candidate.position());
     return new FoundMessage(
         candidate.state(),
-        candidate.position(),
+        id,
         candidate.offset(),
-        candidate.transactionPosition(),
+        recordIds.toId(candidate.transactionPosition()),
         candidate.state() == MessageState.VISIBLE
             ? consumers.listDeliveries(
-                find.queueId(),
-                candidate.offset(),
-                candidate.position(),
-                request.connection().getPrincipal())
+                find.queueId(), candidate.offset(), id, request.connection().getPrincipal())
             : List.of(),
         ByteBufUtil.getBytes(records, index, candidate.size() - omittedBytes));
   }

@@ -76,7 +76,7 @@ public final class ProducerService implements BrokerComponent {
     this.diskUsage = diskUsage;
     this.backlog = backlog;
     metrics = new SendMetrics(context.clock());
-    router = new RecordRouter(queues, timers, transactions, quotas);
+    router = new RecordRouter(context.recordIds(), queues, timers, transactions, quotas);
     context
         .dispatcher()
         .registerRequestHandler(FrameType.PRODUCE, Function.identity(), this::handleProduce);

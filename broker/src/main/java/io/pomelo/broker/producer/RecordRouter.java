@@ -1,6 +1,7 @@
 package io.pomelo.broker.producer;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.core.RecordIds;
 import io.pomelo.broker.queue.OrderKey;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.retention.BacklogQuotas;
@@ -76,6 +77,7 @@ final class RecordRouter {
           ErrorCode.LIMIT_EXCEEDED,
           "the due time is more than " + Limits.MAX_DELAY_MS + " ms ahead of the broker's clock");
 
+  private final RecordIds recordIds;
   private final QueueTable queues;
   private final TimerService timers;
   private final TransactionService transactions;
@@ -83,10 +85,12 @@ final class RecordRouter {
   private final Prefetch prefetch = new Prefetch(PREFETCH_RECORD_COUNT);
 
   RecordRouter(
+      RecordIds recordIds,
       QueueTable queues,
       TimerService timers,
       TransactionService transactions,
       BacklogQuotas quotas) {
+    this.recordIds = recordIds;
     this.queues = queues;
     this.timers = timers;
     this.transactions = transactions;
@@ -130,7 +134,7 @@ final class RecordRouter {
         }
       }
     }
-    return new ProduceResponse(position, List.copyOf(rejections));
+    return new ProduceResponse(recordIds.toId(position), List.copyOf(rejections));
   }
 
   /** Prefetches for some records from {@code start} on, and returns the index after them. */

@@ -22,12 +22,13 @@ import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Opens, fences, closes and expires producer sessions. A session's id is the log position of the
+ * Opens, fences, closes and expires producer sessions. A session's id is the record id of the
  * command that opened it, so no delayed request can recreate an expired session.
  */
 public final class SessionTable implements BrokerComponent {
@@ -66,6 +67,10 @@ public final class SessionTable implements BrokerComponent {
       rejectionCount =
           sessions.values().stream().mapToLong(ProducerSession::getRejectionCount).sum();
     }
+    // A producer that has outlived a restore may be ahead of its session's sequence.
+    context
+        .recordIds()
+        .addRestoreListener(_ -> List.copyOf(sessions.keySet()).forEach(this::removeSession));
     context.memory().addBytes(MemoryUse.SESSIONS, computeBytes());
     context.memory().registerRecount(MemoryUse.SESSIONS, this::computeBytes);
     Dispatcher dispatcher = context.dispatcher();
@@ -94,7 +99,8 @@ public final class SessionTable implements BrokerComponent {
     if (session != null && !session.getCredentialName().equals(principal.getName())) {
       throw principal.newDenial("did not open producer session " + sessionId);
     }
-    return session != null || sessionId <= context.dispatcher().getCommandPosition();
+    return session != null
+        || sessionId <= context.recordIds().toId(context.dispatcher().getCommandPosition());
   }
 
   /** Returns the empty string for a session that has no producer group or does not exist. */
@@ -160,7 +166,7 @@ public final class SessionTable implements BrokerComponent {
     long sessionId = request.sessionId();
     if (sessionId == OpenSessionRequest.NEW_SESSION) {
       expireSessions(command.timestampMs());
-      sessionId = command.position();
+      sessionId = context.recordIds().toId(command.position());
       context.memory().addBytes(MemoryUse.SESSIONS, SESSION_BYTES);
       String credentialName = Wire.readString(command.body());
       sessions.put(

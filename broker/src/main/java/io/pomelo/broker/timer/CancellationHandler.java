@@ -1,5 +1,6 @@
 package io.pomelo.broker.timer;
 
+import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
 import io.pomelo.broker.core.CommandType;
@@ -40,8 +41,21 @@ final class CancellationHandler {
 
   void registerHandlers(Dispatcher dispatcher) {
     dispatcher.registerRequestHandler(
-        FrameType.CANCEL_TIMERS, CancelTimersRequest::decode, this::handleRequest);
+        FrameType.CANCEL_TIMERS, this::decodeRequest, this::handleRequest);
     dispatcher.registerCommandHandler(CommandType.CANCEL_TIMERS, this::applyCommand);
+  }
+
+  /** Replaces the record ids by log positions. */
+  private CancelTimersRequest decodeRequest(ByteBuf source) {
+    CancelTimersRequest request = CancelTimersRequest.decode(source);
+    return new CancelTimersRequest(
+        request.timers().stream()
+            .map(
+                timer ->
+                    new CancelTimersRequest.Timer(
+                        context.recordIds().toPosition(timer.position()), timer.deliverAtMs()))
+            .toList(),
+        request.topics());
   }
 
   private void handleRequest(Request request, CancelTimersRequest cancellation) {

@@ -1,6 +1,7 @@
 package io.pomelo.broker.transaction;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.core.RecordIds;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.record.MessageRecord;
@@ -22,16 +23,19 @@ final class TransactionDescriber {
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
   private final RecordReader recordReader;
+  private final RecordIds recordIds;
   private final QueueTable queues;
   private final OpenTransactions transactions;
   private final HeldMessages messages;
 
   TransactionDescriber(
       RecordReader recordReader,
+      RecordIds recordIds,
       QueueTable queues,
       OpenTransactions transactions,
       HeldMessages messages) {
     this.recordReader = recordReader;
+    this.recordIds = recordIds;
     this.queues = queues;
     this.transactions = transactions;
     this.messages = messages;
@@ -65,7 +69,7 @@ final class TransactionDescriber {
 
     /** Describes a transaction by the topic and key of {@code message}, which is one of its own. */
     void addTransaction(int transaction, int message, int waitingCount) {
-      long position = transactions.getPosition(transaction);
+      long id = recordIds.toId(transactions.getPosition(transaction));
       positions[getSize()] = messages.getPosition(message);
       sizes[getSize()] = messages.getSize(message);
       byteCount += messages.getSize(message);
@@ -77,7 +81,7 @@ final class TransactionDescriber {
       descriptionsByKey.add(
           key ->
               new TransactionDescription(
-                  position,
+                  id,
                   producerGroup,
                   topic == null ? "" : topic.name(),
                   key,

@@ -77,7 +77,9 @@ public final class TransactionService implements BrokerComponent {
     this.queues = queues;
     this.timers = timers;
     sealedQueueHolds = new SealedQueueHolds(queues, messages);
-    describer = new TransactionDescriber(context.recordReader(), queues, transactions, messages);
+    describer =
+        new TransactionDescriber(
+            context.recordReader(), context.recordIds(), queues, transactions, messages);
     ByteBuf openSection = checkpoint.getSection(OPEN_SECTION);
     if (openSection != null) {
       fifos.restore(openSection, transactions.restore(openSection));
@@ -321,7 +323,15 @@ public final class TransactionService implements BrokerComponent {
         .proposeRequest(
             request,
             CommandType.DECIDE_TRANSACTIONS,
-            new DecideTransactionsRequest(decide.decisions(), producerGroups));
+            new DecideTransactionsRequest(
+                decide.decisions().stream()
+                    .map(
+                        decision ->
+                            new DecideTransactionsRequest.Decision(
+                                context.recordIds().toPosition(decision.position()),
+                                decision.commit()))
+                    .toList(),
+                producerGroups));
   }
 
   private void handleGrantCredits(Request request, GrantCheckCreditsRequest grant) {
@@ -333,7 +343,8 @@ public final class TransactionService implements BrokerComponent {
   private void handleList(Request request, ListTransactionsRequest page) {
 
     TransactionDescriber.Batch batch = describer.newBatch();
-    for (int transaction = transactions.findTransactionAfter(page.afterPosition());
+    for (int transaction =
+            transactions.findTransactionAfter(context.recordIds().toPosition(page.afterPosition()));
         transaction != NO_ROW && !batch.isFull();
         transaction = transactions.getNext(transaction)) {
       addWithBlockedKey(batch, transaction);

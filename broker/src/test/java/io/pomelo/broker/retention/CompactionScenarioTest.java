@@ -149,7 +149,7 @@ class CompactionScenarioTest {
     group.runUntil(
         "only the leader has compacted",
         10_000,
-        () -> oldLeader.getStatus().startPosition() > position);
+        () -> oldLeader.getStatus().startPosition() > toPosition(position));
     group
         .getNetwork()
         .setFilter((header, targetId, message) -> !(message instanceof SnapshotMessage));
@@ -241,7 +241,12 @@ class CompactionScenarioTest {
             .withDeliverAtMs(brokers.getWallTimeMs() + delay.toMillis()));
   }
 
-  private void assertLogDeletedAt(long position) {
+  private long toPosition(long recordId) {
+    return group.awaitLeader().getMachine().getRecordIds().toPosition(recordId);
+  }
+
+  private void assertLogDeletedAt(long recordId) {
+    long position = toPosition(recordId);
     assertThat(group.getNodes())
         .allSatisfy(node -> assertThat(node.getStatus().startPosition()).isGreaterThan(position));
   }

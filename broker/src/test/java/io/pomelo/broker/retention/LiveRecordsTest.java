@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,7 +81,8 @@ class LiveRecordsTest {
       fixture.advanceMs(200);
     }
 
-    assertThat(reported).isEqualTo(positions);
+    assertThat(reported)
+        .isEqualTo(positions.stream().map(fixture::toPosition).collect(Collectors.toSet()));
   }
 
   private LiveRecords newLiveRecords() throws IOException {

@@ -114,7 +114,7 @@ final class TimerFiringTest {
   @Test
   void timerBeyondTheRetentionPeriodKeepsItsRecord() {
     timers.producer.send(timers.newPlainMessage("expired"));
-    long position = timers.sendDelayed("renewal", 30 * DAY_MS).position();
+    long position = node.toPosition(timers.sendDelayed("renewal", 30 * DAY_MS).position());
     node.clock.advanceMs(30 * DAY_MS - MINUTE_MS);
     node.advanceMs(MINUTE_MS - 1);
     node.publishCheckpoint();
@@ -189,7 +189,7 @@ final class TimerFiringTest {
   @ParameterizedTest
   @ValueSource(longs = {10_000, 100_000})
   void followerHasBodiesInMemoryBeforeTheyAreDue(long delayMs) {
-    long position = timers.sendDelayed("timeout", delayMs).position();
+    long position = node.toPosition(timers.sendDelayed("timeout", delayMs).position());
     node.setLeader(false);
     node.storage.evictCache();
 

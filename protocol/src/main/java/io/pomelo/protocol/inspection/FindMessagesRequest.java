@@ -92,6 +92,11 @@ public record FindMessagesRequest(
         /* omitsCancelledTimers= */ true);
   }
 
+  public FindMessagesRequest withFilter(MessageFilter newFilter) {
+    return new FindMessagesRequest(
+        source, queueId, newFilter, cursor, maxCount, maxBodyBytes, includesLateMessages);
+  }
+
   public static FindMessagesRequest decode(ByteBuf buffer) {
     return new FindMessagesRequest(
         EnumCodec.readConstant(buffer, Source.class),

@@ -42,6 +42,10 @@ public record MessageFilter(int topicId, long keyHash, long position, long fromM
         : deliverAtMs;
   }
 
+  public MessageFilter withPosition(long newPosition) {
+    return new MessageFilter(topicId, keyHash, newPosition, fromMs, toMs);
+  }
+
   public static MessageFilter decode(ByteBuf source) {
     return new MessageFilter(
         source.readInt(),

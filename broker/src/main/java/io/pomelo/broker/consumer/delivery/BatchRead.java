@@ -2,6 +2,7 @@ package io.pomelo.broker.consumer.delivery;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.pomelo.broker.core.RecordIds;
 import io.pomelo.protocol.consumer.DeliveryEntries;
 import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.log.ReadCallback;
@@ -39,6 +40,7 @@ final class BatchRead implements QueueCursor.EntryVisitor {
   private static final int GAP = 0;
 
   private final RecordReader recordReader;
+  private final RecordIds recordIds;
   private final LogReadAhead readAhead;
   private final int maxBytes;
   private final IntConsumer onReleased;
@@ -57,8 +59,13 @@ final class BatchRead implements QueueCursor.EntryVisitor {
 
   /** {@code onReleased} receives the number of records that were written to a frame. */
   BatchRead(
-      RecordReader recordReader, LogReadAhead readAhead, int maxBytes, IntConsumer onReleased) {
+      RecordReader recordReader,
+      RecordIds recordIds,
+      LogReadAhead readAhead,
+      int maxBytes,
+      IntConsumer onReleased) {
     this.recordReader = recordReader;
+    this.recordIds = recordIds;
     this.readAhead = readAhead;
     this.maxBytes = Math.clamp(maxBytes, 1, MAX_BYTES);
     this.onReleased = onReleased;
@@ -165,7 +172,8 @@ final class BatchRead implements QueueCursor.EntryVisitor {
             frame, cursor.getQueueId(), offsets.getLong(item), positions.getLong(item));
         cursor.setOffset(positions.getLong(item));
       } else {
-        DeliveryEntries.writeRecordPrefix(frame, offsets.getLong(item), positions.getLong(item));
+        DeliveryEntries.writeRecordPrefix(
+            frame, offsets.getLong(item), recordIds.toId(positions.getLong(item)));
         frame.writeBytes(records, size);
         cursor.setOffset(offsets.getLong(item) + 1);
         writtenBytes += size;

@@ -1,6 +1,7 @@
 package io.pomelo.broker.consumer.delivery;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.core.RecordIds;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.consumer.DeliveryEntries;
 import io.pomelo.storage.index.IndexEntries;
@@ -34,6 +35,7 @@ final class CachedReader implements QueueCursor.EntryVisitor {
   private final QueueTable queueTable;
   private final QueueIndexStore indexStore;
   private final RecordReader recordReader;
+  private final RecordIds recordIds;
   private final IndexEntries entries = new IndexEntries(QUANTUM_ENTRY_COUNT);
   private long processedBytes;
   private long copiedRecordCount;
@@ -43,9 +45,10 @@ final class CachedReader implements QueueCursor.EntryVisitor {
   private long remainingBytes;
   private boolean hasMissedCache;
 
-  CachedReader(QueueTable queueTable, RecordReader recordReader) {
+  CachedReader(QueueTable queueTable, RecordReader recordReader, RecordIds recordIds) {
     this.queueTable = queueTable;
     this.recordReader = recordReader;
+    this.recordIds = recordIds;
     indexStore = queueTable.getIndexStore();
   }
 
@@ -95,7 +98,7 @@ final class CachedReader implements QueueCursor.EntryVisitor {
     StreamOutput target = Objects.requireNonNull(output);
     ByteBuf frame = target.reserveFrame(DeliveryEntries.RECORD_PREFIX_SIZE + size);
     int entryIndex = frame.writerIndex();
-    DeliveryEntries.writeRecordPrefix(frame, offset, position);
+    DeliveryEntries.writeRecordPrefix(frame, offset, recordIds.toId(position));
     if (!recordReader.copyCached(position, size, frame)) {
       frame.writerIndex(entryIndex);
       hasMissedCache = true;

@@ -107,7 +107,12 @@ public final class ReadScheduler {
         .add(
             () ->
                 onStart.accept(
-                    new BatchRead(recordReader, readAhead, maxBytes, this::onReadReleased)));
+                    new BatchRead(
+                        recordReader,
+                        context.recordIds(),
+                        readAhead,
+                        maxBytes,
+                        this::onReadReleased)));
   }
 
   private void onReadReleased(int recordCount) {

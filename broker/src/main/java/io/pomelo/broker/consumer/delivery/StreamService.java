@@ -67,7 +67,7 @@ public final class StreamService implements AssignmentListener {
     this.health = health;
     monitor = new DeliveryMonitor(context.clock(), streams, groups, backlog);
     indexStore = queueTable.getIndexStore();
-    cachedReader = new CachedReader(queueTable, context.recordReader());
+    cachedReader = new CachedReader(queueTable, context.recordReader(), context.recordIds());
     unappliedGrants = new UnappliedGrants(context.clock());
     lastCheckNanos = context.clock().getMonotonicNanos();
     groups.addListener(this);

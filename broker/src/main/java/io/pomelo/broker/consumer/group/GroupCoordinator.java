@@ -5,6 +5,7 @@ import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.core.Dispatcher;
+import io.pomelo.broker.core.RecordIds;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
@@ -47,6 +48,7 @@ public final class GroupCoordinator {
 
   private final ReplicatedLog log;
   private final Proposer proposer;
+  private final RecordIds recordIds;
   private final GroupState state;
   private final SubscriptionSynchronizer synchronizer;
   private final LeaseTable leases;
@@ -61,6 +63,9 @@ public final class GroupCoordinator {
   private long contactDeadlineNanos;
   private boolean isAwaitingContact;
 
+  /** Until this time, a member that a restore has removed may still hold its lease. */
+  private long joinDelayEndNanos;
+
   public GroupCoordinator(
       BrokerContext context, GroupState state, SubscriptionSynchronizer synchronizer) {
     this.synchronizer = synchronizer;
@@ -70,6 +75,9 @@ public final class GroupCoordinator {
     proposer = context.proposer();
     leases = new LeaseTable(context.clock());
     state.addListener(leases);
+    recordIds = context.recordIds();
+    recordIds.addRestoreListener(this::endAllMemberships);
+    joinDelayEndNanos = clock.getMonotonicNanos();
     Dispatcher dispatcher = context.dispatcher();
     dispatcher.registerRequestHandler(
         FrameType.JOIN_GROUP, JoinGroupRequest::decode, this::handleJoin);
@@ -144,7 +152,22 @@ public final class GroupCoordinator {
     proposer.proposeCommand(CommandType.REMOVE_MEMBER, new LeaveGroupRequest(membershipId));
   }
 
+  /** A member that has outlived a restore is ahead of its queues, and would skip new messages. */
+  private void endAllMemberships(long unusedId) {
+    if (!state.getMembers().isEmpty()) {
+      joinDelayEndNanos = clock.getMonotonicNanos() + LeaseTable.EXPIRY_NANOS;
+    }
+    state.getMembers().stream().map(Member::getMembershipId).toList().forEach(state::removeMember);
+    state.getDirectory().raiseLastMembershipId(unusedId);
+  }
+
   private void handleJoin(Request request, JoinGroupRequest join) {
+    if (log.isLeader()
+        && (recordIds.isRestorePending() || clock.getMonotonicNanos() - joinDelayEndNanos < 0)) {
+      throw new PomeloException(
+          ErrorCode.OVERLOADED,
+          "the group was restored, and waits for the leases of its earlier members to end");
+    }
     if (log.isLeader() && startsAtLatest(join) && synchronizer.hasOtherGroups()) {
       // Another broker group may know of an earlier start. If none does, they take this command's
       // timestamp as the start, and the confirmation refreshes the clocks that it comes from.

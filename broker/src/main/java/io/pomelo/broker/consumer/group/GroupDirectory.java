@@ -60,6 +60,10 @@ final class GroupDirectory {
     return lastMembershipId;
   }
 
+  void raiseLastMembershipId(long membershipId) {
+    lastMembershipId = Math.max(lastMembershipId, membershipId);
+  }
+
   /** Returns the members of all groups, by ascending membership id. */
   Collection<Member> getMembers() {
     return membersByMembershipId.values();

@@ -29,8 +29,7 @@ final class LeaseTable implements AssignmentListener {
   /** The leader waits this much longer than the client, for clocks that run at different rates. */
   static final int EXPIRY_MARGIN_MS = 200;
 
-  private static final long EXPIRY_NANOS =
-      TimeUnit.MILLISECONDS.toNanos(LEASE_MS + EXPIRY_MARGIN_MS);
+  static final long EXPIRY_NANOS = TimeUnit.MILLISECONDS.toNanos(LEASE_MS + EXPIRY_MARGIN_MS);
   private static final long PAUSE_THRESHOLD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private record Lease(long deadlineNanos, @Nullable ClientConnection connection) {}
