@@ -17,6 +17,7 @@ import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.LogCapture;
 import io.pomelo.simulation.kernel.RecoveryPath;
 import io.pomelo.simulation.kernel.SeededRandom;
+import io.pomelo.simulation.restore.ClusterRestores;
 import io.pomelo.simulation.selfassignment.SelfAssignedConsumers;
 import io.pomelo.simulation.workload.ClientMachine;
 import io.pomelo.simulation.workload.SimulatedWorkload;
@@ -32,6 +33,7 @@ public final class Simulation {
   private static final long FAULT_PHASE_NANOS = 25 * Kernel.SECOND;
   private static final long PROGRESS_TIMEOUT_NANOS = 90 * Kernel.SECOND;
   private static final double UPGRADE_SHARE = 0.2;
+  private static final double RESTORE_SHARE = 0.2;
   private static final double SELF_ASSIGNMENT_SHARE = 0.25;
   private static final double ADMINISTRATION_SHARE = 0.4;
 
@@ -42,6 +44,10 @@ public final class Simulation {
   private final InvariantChecker invariants;
   private final DiskChecker disks;
   private @Nullable GrowthOperator operator;
+
+  /** Undoes the last stop of all nodes. */
+  private Runnable restartNodes = () -> {};
+
   private @Nullable SelfAssignedConsumers selfAssignedConsumers;
   private @Nullable AdministeredWorkload administration;
 
@@ -110,6 +116,9 @@ public final class Simulation {
       simulation.faults.runRandomFaults(
           drawSettings(kernel, FaultSettings::drawSettings), FAULT_PHASE_NANOS);
       simulation.finishRun();
+      if (kernel.getRandom().nextBoolean(RESTORE_SHARE)) {
+        simulation.runRestores();
+      }
     } catch (RuntimeException e) {
       failure = e;
       kernel
@@ -196,6 +205,11 @@ public final class Simulation {
     stopProcesses();
   }
 
+  /** Continues a finished run with restores of the whole cluster from one backup. */
+  public void runRestores() {
+    new ClusterRestores(kernel, cluster, this::stopNodes).runRestores(restartNodes);
+  }
+
   /** The load continues, since recovery must not depend on an idle cluster. */
   private void awaitRecovery() {
     faults.awaitRecovery();
@@ -266,7 +280,8 @@ public final class Simulation {
     runUntil(
         "all nodes have stopped",
         () -> cluster.getMachines().stream().allMatch(machine -> machine.findInstance().isEmpty()));
-    return () -> restarts.forEach(Runnable::run);
+    restartNodes = () -> restarts.forEach(Runnable::run);
+    return restartNodes;
   }
 
   private void runUntil(String description, BooleanSupplier condition) {

@@ -73,7 +73,7 @@ class CompactionScenarioTest {
     producer.send(TestMessage.of(orders, "a", "paid"));
     brokers.advanceWallClocks(MONTH);
     brokers.sendTraffic(2);
-    assertLogDeletedAt(transaction);
+    assertLogDeletedAt(toPosition(transaction));
     brokers.assertBodies(orders, List.of());
 
     TestProducer returned = new TestProducer(brokers, "checkout");
@@ -149,7 +149,7 @@ class CompactionScenarioTest {
     group.runUntil(
         "only the leader has compacted",
         10_000,
-        () -> oldLeader.getStatus().startPosition() > toPosition(position));
+        () -> oldLeader.getStatus().startPosition() > position);
     group
         .getNetwork()
         .setFilter((header, targetId, message) -> !(message instanceof SnapshotMessage));
@@ -236,17 +236,17 @@ class CompactionScenarioTest {
   }
 
   private long sendTimer(String body, Duration delay) {
-    return producer.send(
-        TestMessage.of(orders, "t", body)
-            .withDeliverAtMs(brokers.getWallTimeMs() + delay.toMillis()));
+    return toPosition(
+        producer.send(
+            TestMessage.of(orders, "t", body)
+                .withDeliverAtMs(brokers.getWallTimeMs() + delay.toMillis())));
   }
 
   private long toPosition(long recordId) {
     return group.awaitLeader().getMachine().getRecordIds().toPosition(recordId);
   }
 
-  private void assertLogDeletedAt(long recordId) {
-    long position = toPosition(recordId);
+  private void assertLogDeletedAt(long position) {
     assertThat(group.getNodes())
         .allSatisfy(node -> assertThat(node.getStatus().startPosition()).isGreaterThan(position));
   }

@@ -94,7 +94,14 @@ public record FindMessagesRequest(
 
   public FindMessagesRequest withFilter(MessageFilter newFilter) {
     return new FindMessagesRequest(
-        source, queueId, newFilter, cursor, maxCount, maxBodyBytes, includesLateMessages);
+        source,
+        queueId,
+        newFilter,
+        cursor,
+        maxCount,
+        maxBodyBytes,
+        includesLateMessages,
+        omitsCancelledTimers);
   }
 
   public static FindMessagesRequest decode(ByteBuf buffer) {

@@ -123,19 +123,30 @@ public final class StorageVerifier {
       return;
     }
     ClusterMetadata initialMetadata = plan.createInitialMetadata();
-    verifyBroker(
-        Objects.requireNonNull(plan.topology().findNode(assignment.nodeId())).groupId(),
-        initialMetadata);
+    ClusterMetadata metadata =
+        verifyBroker(
+            Objects.requireNonNull(plan.topology().findNode(assignment.nodeId())).groupId(),
+            initialMetadata);
     if (NodeDirectory.hasController(directory, fileSystem, plan, assignment.nodeId())) {
-      verifyController(initialMetadata);
+      // A replica that has left the controller has no peers to repair it, and needs none.
+      if (metadata.getVersion() == initialMetadata.getVersion()
+          || metadata.getControllerNodeIds().contains(assignment.nodeId())) {
+        verifyController(initialMetadata);
+      } else {
+        createFindings()
+            .addWarning("the node has left the controller, so that replica was not verified");
+      }
     }
   }
 
-  private void verifyBroker(int groupId, ClusterMetadata initialMetadata) throws IOException {
+  /** Returns the metadata of the newest checkpoint, or else {@code initialMetadata}. */
+  private ClusterMetadata verifyBroker(int groupId, ClusterMetadata initialMetadata)
+      throws IOException {
+    ClusterMetadata metadata = initialMetadata;
     Findings findings = createFindings();
     try (OfflineReplica replica = openReplica(ReplicaFactory.BROKER_NAME, findings)) {
       if (replica == null) {
-        return;
+        return metadata;
       }
       StateMachineFactory<Broker> factory =
           createBrokerFactory(groupId, initialMetadata, fileSystem);
@@ -147,6 +158,7 @@ public final class StorageVerifier {
         Broker stored =
             replica.createMachine(
                 factory, replica.getCheckpoints().getLast().content(), replica.getStateDirectory());
+        metadata = stored.getMetadata();
         BrokerCheck check = new BrokerCheck(replica, stored, findings);
         referenceCount = check.checkReferences(scratch.createSubdirectory("references"));
         replayedBytes =
@@ -159,6 +171,7 @@ public final class StorageVerifier {
       }
       addReport(ReplicaFactory.BROKER_NAME, replica, referenceCount, replayedBytes);
     }
+    return metadata;
   }
 
   private void verifyController(ClusterMetadata initialMetadata) throws IOException {

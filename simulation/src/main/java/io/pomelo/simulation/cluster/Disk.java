@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class Disk {
   public static final Path DATA_DIRECTORY = Path.of("/data");
 
+  public static final Path WITNESS_DIRECTORY = Path.of("/witness");
+
   private static final int FILE_HEADER_BYTES = 48;
   private static final long UNLIMITED_CAPACITY_BYTES = 1L << 40;
   private static final long MAX_WAIT_NANOS = 50 * Kernel.MILLISECOND;
@@ -94,6 +96,11 @@ public final class Disk {
     fileSystem.setCapacityBytes(UNLIMITED_CAPACITY_BYTES);
     runWithoutFaults(() -> image.files().restoreFiles(fileSystem, isInPlace));
     mayHoldDamage = image.mayHoldDamage();
+  }
+
+  /** Deletes the witness files, as when the whole machine is rolled back. */
+  public void eraseWitnesses() {
+    runWithoutFaults(() -> fileSystem.deleteRecursively(WITNESS_DIRECTORY));
   }
 
   /** Flips a bit of {@code file}, unless it is empty. */

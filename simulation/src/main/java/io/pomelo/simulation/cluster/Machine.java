@@ -18,7 +18,6 @@ import io.pomelo.simulation.network.Host;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.file.DiskFullException;
 import io.pomelo.storage.file.MemoryFileSystem.Operation;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
@@ -50,7 +49,7 @@ public final class Machine implements SimulatedProcess.Observer {
             nodeId,
             nodeId / NodeConfig.NODES_PER_GROUP,
             Disk.DATA_DIRECTORY,
-            Path.of("/witness"),
+            Disk.WITNESS_DIRECTORY,
             name,
             new HostPort(name, CLIENT_PORT),
             new HostPort(name, PEER_PORT),

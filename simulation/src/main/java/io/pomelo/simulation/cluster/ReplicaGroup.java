@@ -74,6 +74,10 @@ public final class ReplicaGroup {
     }
   }
 
+  void resetRecoveryPosition() {
+    recoveryPosition = 0;
+  }
+
   private List<Replica<?>> listReplicas() {
     return getMachines().stream().flatMap(machine -> findReplica(machine).stream()).toList();
   }

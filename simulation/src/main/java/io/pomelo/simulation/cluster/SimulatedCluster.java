@@ -87,6 +87,12 @@ public final class SimulatedCluster {
     observers.add(observer);
   }
 
+  /** Drops the observers and the recovery positions, which assume that no commit is ever lost. */
+  public void forgetHistory() {
+    observers.clear();
+    streamGroups().forEach(ReplicaGroup::resetRecoveryPosition);
+  }
+
   public ClusterSettings getSettings() {
     return settings;
   }

@@ -63,6 +63,8 @@ public enum RecoveryPath {
   DEAD_LETTER_ADDED,
   DEAD_LETTER_RESOLVED,
   UPGRADED_DURING_FAULTS,
+  CLUSTER_RESTORED,
+  CLUSTER_ROLLED_BACK_WITHOUT_WITNESS,
   STALE_COMMIT_REJECTED;
 
   private static final List<RecoveryPath> PATHS = List.of(values());

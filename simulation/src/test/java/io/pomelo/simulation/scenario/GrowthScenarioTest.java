@@ -274,9 +274,11 @@ class GrowthScenarioTest {
     larger.workload.getChecker().expectSealedQueues();
     larger.beginMajorityOutage();
     ScriptedTopic wide = new ScriptedTopic(larger, NAME, 3);
+    // Draining group 0 or 1 begins with that group's own move.
     int groupId =
-        (larger.cluster.getControllerGroup().findLeader().orElseThrow().getConfig().groupId() + 1)
-            % 3;
+        larger.cluster.getControllerGroup().findLeader().orElseThrow().getConfig().groupId() == 0
+            ? 1
+            : 0;
     String key = wide.listKeys().get(groupId);
     List<Machine> source = larger.cluster.getBrokerGroups().get(groupId).getMachines();
     List<Machine> others =

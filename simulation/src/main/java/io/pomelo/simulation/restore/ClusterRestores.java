@@ -1,0 +1,81 @@
+package io.pomelo.simulation.restore;
+
+import io.pomelo.simulation.cluster.Disk;
+import io.pomelo.simulation.cluster.Machine;
+import io.pomelo.simulation.cluster.SimulatedCluster;
+import io.pomelo.simulation.kernel.Kernel;
+import io.pomelo.simulation.kernel.RecoveryPath;
+import io.pomelo.simulation.kernel.SeededRandom;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Takes one cold backup of all nodes, and returns to it several times. Each of the histories that
+ * follow it is lost, but no id that one has issued may appear in another.
+ */
+public final class ClusterRestores {
+  private static final long TIMEOUT_NANOS = 90 * Kernel.SECOND;
+  private static final int MAX_CLOCK_ERROR_MS = 48 * 3_600_000;
+
+  private final Kernel kernel;
+  private final SeededRandom random;
+  private final SimulatedCluster cluster;
+  private final Supplier<Runnable> stopNodes;
+
+  /** {@code stopNodes} stops all nodes gracefully, and returns the action that starts them. */
+  public ClusterRestores(Kernel kernel, SimulatedCluster cluster, Supplier<Runnable> stopNodes) {
+    this.kernel = kernel;
+    this.random = kernel.getRandom();
+    this.cluster = cluster;
+    this.stopNodes = stopNodes;
+  }
+
+  /** Begins with a stopped cluster, which {@code firstStart} starts. */
+  public void runRestores(Runnable firstStart) {
+    startHistory(firstStart);
+    SurvivingClient client = new SurvivingClient(kernel, cluster);
+    Runnable start = stopNodes.get();
+    List<Machine> machines = cluster.listMachinesInService();
+    List<Disk.Image> backup =
+        machines.stream().map(machine -> machine.getDisk().createImage()).toList();
+
+    for (int remaining = random.nextInt(2, 5); remaining > 0; remaining--) {
+      startHistory(start);
+      client.useHistory();
+      // The witness files are written once a second.
+      kernel.runFor(2 * Kernel.SECOND);
+      start = random.nextBoolean() ? stopNodes.get() : killNodes();
+      if (remaining > 1) {
+        boolean isInPlace = random.nextBoolean();
+        for (int index = 0; index < machines.size(); index++) {
+          machines.get(index).getDisk().restoreImage(backup.get(index), isInPlace);
+        }
+        kernel.getTrace().countEvent(RecoveryPath.CLUSTER_RESTORED);
+        if (isInPlace && remaining == 2 && random.nextBoolean()) {
+          // Nothing reveals this rollback, so a client that kept running would be misled.
+          machines.forEach(machine -> machine.getDisk().eraseWitnesses());
+          client.restartProcess();
+          kernel.getTrace().countEvent(RecoveryPath.CLUSTER_ROLLED_BACK_WITHOUT_WITNESS);
+        }
+      }
+    }
+  }
+
+  /** One clock may be wrong during the first elections. */
+  private void startHistory(Runnable start) {
+    Machine machine = random.chooseElement(cluster.listMachinesInService());
+    int clockErrorMs =
+        random.nextBoolean() ? 0 : random.nextInt(-MAX_CLOCK_ERROR_MS, MAX_CLOCK_ERROR_MS);
+    machine.getClock().stepWallTime(clockErrorMs);
+    cluster.forgetHistory();
+    start.run();
+    kernel.runUntil("the restored cluster is healthy", TIMEOUT_NANOS, cluster::isHealthy);
+    machine.getClock().stepWallTime(-clockErrorMs);
+  }
+
+  private Runnable killNodes() {
+    List<Runnable> restarts = cluster.getMachines().stream().map(Machine::blockRestart).toList();
+    cluster.getMachines().forEach(Machine::killProcess);
+    return () -> restarts.forEach(Runnable::run);
+  }
+}
