@@ -56,8 +56,9 @@ final class RepairFixture {
     // This entry stays unwritten, so recovery needs the whole index journal.
     brokers.producer.send(TestMessage.of(brokers.traffic, "a", "first"));
     long deliverAtMs = brokers.getWallTimeMs() + TIMER_DELAY.toMillis();
+    // Enough for three blocks of journal, also after the first entries have moved to their file.
     sendBatches(
-        3,
+        4,
         timerBodies,
         index -> TestMessage.of(orders, "t", "timer " + index).withDeliverAtMs(deliverAtMs));
     sendMessages(80);

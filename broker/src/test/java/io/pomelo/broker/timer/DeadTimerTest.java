@@ -119,7 +119,9 @@ final class DeadTimerTest {
   private List<Long> scanReferences() throws IOException {
     List<Long> positions = new ArrayList<>();
     ReferenceScan scan = getService().scanReferences(Long.MAX_VALUE);
-    while (scan.advanceScan((position, _) -> positions.add(position)) != ScanStatus.COMPLETE) {
+    while (scan.advanceScan(
+            (position, _) -> positions.add(node.getBroker().getRecordIds().toId(position)))
+        != ScanStatus.COMPLETE) {
       node.runUntilIdle();
     }
     return positions;
