@@ -59,7 +59,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
 
     handover = new SubscriptionHandover(context, queueTable, groups);
     readScheduler = new ReadScheduler(context, queueTable);
-    selfAssignments = new SelfAssignmentService(context, queueTable, groups);
+    selfAssignments = new SelfAssignmentService(context, queueTable, groups, synchronizer);
     ReplicaHealth health = new ReplicaHealth(context);
     streams = new StreamService(context, queueTable, groups, readScheduler, health, backlog);
     fetches = new FetchService(context, queueTable, groups, readScheduler, health);

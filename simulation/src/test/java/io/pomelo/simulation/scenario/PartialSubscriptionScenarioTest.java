@@ -4,6 +4,7 @@ import static io.pomelo.simulation.scenario.ScriptedTopic.listBodies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBuf;
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.Consumer;
 import io.pomelo.client.ConsumerBuilder;
@@ -11,6 +12,12 @@ import io.pomelo.client.ConsumerGroupAdmin;
 import io.pomelo.client.ResetPlan;
 import io.pomelo.client.ResetTarget;
 import io.pomelo.client.TopicSettings;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.consumer.CommitOffsetsRequest;
+import io.pomelo.protocol.consumer.CommitOffsetsRequest.OffsetCommit;
+import io.pomelo.protocol.consumer.GetOffsetsRequest;
+import io.pomelo.protocol.consumer.GetOffsetsResponse;
+import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.simulation.cluster.Machine;
@@ -25,8 +32,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -116,6 +125,20 @@ class PartialSubscriptionScenarioTest {
 
     assertThat(handledBodies).isEqualTo(listBodies(0, 5));
     scenario.checkPromises();
+  }
+
+  @Test
+  void rocketMqGroupChoosesItsStartExceptInAGroupThatHasMissedIt() {
+    Runnable restart = stopNodes(1, 2);
+    OffsetCommit commit = new OffsetCommit(getQueueId(0), 1, 0, false, false);
+    callLeader(
+        0, FrameType.COMMIT_OFFSETS, new CommitOffsetsRequest(NAME, 0, List.of(commit)), _ -> true);
+    scenario.runForMs(5000);
+    restart.run();
+
+    assertThat(readOffset(1)).isZero();
+    assertThat(hasSubscription(2)).isTrue();
+    assertThat(readOffset(2)).isEqualTo(QueueDescription.NO_SUBSCRIPTION);
   }
 
   @Test
@@ -216,29 +239,53 @@ class PartialSubscriptionScenarioTest {
     return Scenario.getReplica(getGroup(groupId).findLeader().orElseThrow())
             .getStateMachine()
             .getConsumers()
-            .findProgress(NAME, topic.metadata.listRanges(groupId).getFirst().firstQueueId())
+            .findProgress(NAME, getQueueId(groupId))
         != null;
   }
 
-  /** Tries the group's nodes until its leader confirms the deletion. */
   private void deleteInGroup(int groupId) {
+    callLeader(
+        groupId,
+        FrameType.DELETE_SUBSCRIPTION,
+        new SubscriptionId(NAME, topic.metadata.topicId()),
+        _ -> true);
+  }
+
+  /** Tries the group's nodes in quick succession, until one answers without an error. */
+  private <T> T callLeader(
+      int groupId, FrameType type, Encodable body, Function<ByteBuf, T> decoder) {
     List<Machine> machines = getGroup(groupId).getMachines();
-    for (int attempt = 0; attempt < 100; attempt++) {
-      CompletableFuture<Boolean> isDeleted = new CompletableFuture<>();
+    for (int attempt = 0; attempt < 10_000; attempt++) {
+      CompletableFuture<Optional<T>> response = new CompletableFuture<>();
       SingleRequest.sendRequest(
           topic.sender.machine.getHost(),
           new EventLoop(topic.sender.process.getProcess(), () -> {}),
           machines.get(attempt % machines.size()),
-          FrameType.DELETE_SUBSCRIPTION,
-          new SubscriptionId(NAME, topic.metadata.topicId()),
-          _ -> isDeleted.complete(true),
-          (_, _) -> isDeleted.complete(false));
-      if (scenario.awaitResult(isDeleted)) {
-        return;
+          type,
+          body,
+          bytes -> response.complete(Optional.of(decoder.apply(bytes))),
+          (_, _) -> response.complete(Optional.empty()));
+      Optional<T> result = scenario.awaitResult(response);
+      if (result.isPresent()) {
+        return result.get();
       }
-      scenario.runForMs(100);
+      scenario.runForMs(1);
     }
-    throw new AssertionError("group " + groupId + " has not deleted the subscription");
+    throw new AssertionError("group " + groupId + " has not served " + type);
+  }
+
+  private int getQueueId(int groupId) {
+    return topic.metadata.listRanges(groupId).getFirst().firstQueueId();
+  }
+
+  private long readOffset(int groupId) {
+    return callLeader(
+            groupId,
+            FrameType.GET_OFFSETS,
+            new GetOffsetsRequest(NAME, 0, getQueueId(groupId)),
+            GetOffsetsResponse::decode)
+        .offsets()
+        .watermark();
   }
 
   private List<Host> listHosts(int groupId) {

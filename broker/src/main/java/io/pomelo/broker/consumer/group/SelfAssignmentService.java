@@ -54,6 +54,7 @@ public final class SelfAssignmentService {
   private final BrokerContext context;
   private final QueueTable queueTable;
   private final GroupState state;
+  private final SubscriptionSynchronizer synchronizer;
   private final GroupDirectory directory;
 
   /**
@@ -64,7 +65,12 @@ public final class SelfAssignmentService {
   private long proposedExpiryPosition;
   private List<MemberCount> reportedCounts = List.of();
 
-  public SelfAssignmentService(BrokerContext context, QueueTable queueTable, GroupState state) {
+  public SelfAssignmentService(
+      BrokerContext context,
+      QueueTable queueTable,
+      GroupState state,
+      SubscriptionSynchronizer synchronizer) {
+    this.synchronizer = synchronizer;
     this.context = context;
     this.queueTable = queueTable;
     this.state = state;
@@ -86,8 +92,10 @@ public final class SelfAssignmentService {
     dispatcher.registerLeaderHandler(
         FrameType.LOCK_QUEUES,
         LockQueuesRequest::decode,
-        (request, lock) ->
-            proposeRequest(request, CommandType.LOCK_QUEUES, lock, lock.requiredMetadataVersion()));
+        (request, lock) -> {
+          lock.queueIds().forEach(queueId -> checkSubscriptionKnown(lock.consumerGroup(), queueId));
+          proposeRequest(request, CommandType.LOCK_QUEUES, lock, lock.requiredMetadataVersion());
+        });
     dispatcher.registerCommandHandler(
         CommandType.COMMIT_OFFSETS, command -> applyRequest(command, this::commitOffsets));
     dispatcher.registerCommandHandler(
@@ -132,6 +140,7 @@ public final class SelfAssignmentService {
     if (topic != null && !query.consumerGroup().isEmpty()) {
       // A consumer that is told of no subscription may start at the queue's end.
       TopicLookup.checkInherited(queueTable, topic);
+      checkSubscriptionKnown(query.consumerGroup(), query.queueId());
     }
     context
         .log()
@@ -150,6 +159,20 @@ public final class SelfAssignmentService {
                 request.sendResponse(readOffsets(query.consumerGroup(), queueId));
               }
             });
+  }
+
+  /** A new leader may be about to copy a subscription that was created during the election. */
+  private void checkSubscriptionKnown(String consumerGroup, int queueId) {
+    TopicMetadata topic = queueTable.findTopic(queueId);
+    if (synchronizer.isAwaitingFirstRound()
+        && topic != null
+        && findSubscription(consumerGroup, queueId) == null) {
+      throw new PomeloException(
+          ErrorCode.METADATA_STALE,
+          "the leader is still asking other broker groups for the subscriptions of consumer group '"
+              + consumerGroup
+              + "'");
+    }
   }
 
   private GetOffsetsResponse readOffsets(String consumerGroup, int queueId) {

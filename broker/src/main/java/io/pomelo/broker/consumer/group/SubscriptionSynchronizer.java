@@ -72,7 +72,7 @@ public final class SubscriptionSynchronizer {
 
   public void onLeadershipGained() {
     epoch = FIRST_EPOCH;
-    isFirstRoundFinished = false;
+    isFirstRoundFinished = !hasOtherGroups();
     firstRoundDeadlineNanos = context.clock().getMonotonicNanos() + MAX_EXPIRY_DELAY_NANOS;
   }
 
@@ -95,7 +95,6 @@ public final class SubscriptionSynchronizer {
    */
   public boolean isAwaitingFirstRound() {
     return !isFirstRoundFinished
-        && hasOtherGroups()
         && context.clock().getMonotonicNanos() - firstRoundDeadlineNanos < 0;
   }
 
