@@ -13,9 +13,13 @@ import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.memory.MemoryUse;
 import io.pomelo.protocol.memory.ReportBudgetRequest;
+import io.pomelo.protocol.metrics.Metric;
+import io.pomelo.protocol.metrics.MetricSample;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -71,6 +75,23 @@ public final class MemoryBudgets implements BrokerComponent {
   @Override
   public void onFormatVersionRaised() {
     proposeOwnBudget();
+  }
+
+  @Override
+  public void collectMetrics(List<MetricSample> samples) {
+    MemoryLedger ledger = context.memory();
+    for (MemoryUse use : MemoryUse.values()) {
+      samples.add(
+          new MetricSample(
+              Metric.STATE_MEMORY_BYTES, use.getLabel(), (double) ledger.getUsedBytes(use)));
+      if (ledger.hasBudget()) {
+        samples.add(
+            new MetricSample(
+                Metric.STATE_MEMORY_LIMIT_BYTES,
+                use.getLabel(),
+                (double) ledger.getLimitBytes(use)));
+      }
+    }
   }
 
   @Override

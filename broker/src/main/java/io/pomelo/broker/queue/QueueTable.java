@@ -243,22 +243,22 @@ public final class QueueTable implements BrokerComponent {
 
   /** Returns the visible position below which the messages of {@code queueId} have expired. */
   public long getExpiredPosition(int queueId) {
-    return expiredPositions[QueueIds.getRow(queueId)];
+    return getElement(expiredPositions, queueId, Long.MAX_VALUE);
   }
 
   /** Returns the visible position of the newest message of a queue that has retained messages. */
   public long getLastVisiblePosition(int queueId) {
-    return visibleEndPositions[QueueIds.getRow(queueId)] - 1;
+    return getElement(visibleEndPositions, queueId, 0) - 1;
   }
 
   /** Returns a local counter of the queue's record bytes. Only its differences have a meaning. */
   public long getPublishedBytes(int queueId) {
-    return publishedBytes[QueueIds.getRow(queueId)];
+    return getElement(publishedBytes, queueId, 0);
   }
 
   public boolean hasRetainedMessages(int queueId) {
-    int row = QueueIds.getRow(queueId);
-    return visibleEndPositions[row] > expiredPositions[row] && indexStore.ownsRow(queueId);
+    return getElement(visibleEndPositions, queueId, 0) > getExpiredPosition(queueId)
+        && indexStore.ownsRow(queueId);
   }
 
   /** Raises the expired position of each queue to {@code positions[row]}, during apply. */
@@ -353,6 +353,7 @@ public final class QueueTable implements BrokerComponent {
       }
     }
     next.listTopicsChangedAfter(previous.getVersion()).forEach(this::installTopic);
+    releaseUnusedRows();
     trimTimeline();
   }
 
@@ -385,11 +386,7 @@ public final class QueueTable implements BrokerComponent {
       int queueId = queue.queueId();
       int row = QueueIds.getRow(queueId);
       if (row >= topics.length) {
-        int capacity = Math.max(row + 1, topics.length * 2);
-        topics = Arrays.copyOf(topics, capacity);
-        expiredPositions = Arrays.copyOf(expiredPositions, capacity);
-        visibleEndPositions = Arrays.copyOf(visibleEndPositions, capacity);
-        publishedBytes = Arrays.copyOf(publishedBytes, capacity);
+        resizeRows(2 * Integer.highestOneBit(row | 1));
       }
       if (!indexStore.ownsRow(queueId)) {
         // The same update may remove the previous queue later, as part of another topic.
@@ -428,6 +425,30 @@ public final class QueueTable implements BrokerComponent {
       indexStore.deleteQueue(queueId);
       seals.removeQueue(queueId);
     }
+  }
+
+  /** Shortens the per-queue arrays once deletions have emptied most of them. */
+  private void releaseUnusedRows() {
+    while (rowLimit > 0 && topics[rowLimit - 1] == null) {
+      rowLimit--;
+    }
+    if (rowLimit < topics.length / 4) {
+      resizeRows(rowLimit);
+      indexStore.releaseRows(rowLimit);
+    }
+  }
+
+  private void resizeRows(int capacity) {
+    topics = Arrays.copyOf(topics, capacity);
+    expiredPositions = Arrays.copyOf(expiredPositions, capacity);
+    visibleEndPositions = Arrays.copyOf(visibleEndPositions, capacity);
+    publishedBytes = Arrays.copyOf(publishedBytes, capacity);
+  }
+
+  /** A read or scan may outlast its queue, and then the queue's row. */
+  private static long getElement(long[] byRow, int queueId, long releasedValue) {
+    int row = QueueIds.getRow(queueId);
+    return row < byRow.length ? byRow[row] : releasedValue;
   }
 
   private static long computeMetadataBytes(@Nullable TopicMetadata topic) {

@@ -16,6 +16,7 @@ import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.producer.ProduceResponse;
 import io.pomelo.storage.index.IndexReads;
 import io.pomelo.storage.index.QueueIndexStore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -125,5 +126,21 @@ class RowReuseTest {
         .gather(Gatherers.windowFixed(1000))
         .forEach(batch -> producer.send(batch.toArray(TestMessage[]::new)));
     return bodies;
+  }
+
+  @Test
+  void deletionShortensTheArraysWithoutDisturbingTheRemainingQueues() {
+    TopicMetadata large = fixture.createTopic("large", 5000);
+    producer.send(TestMessage.of(large, "", "last").withQueueId(5000));
+    List<String> expected = new ArrayList<>(sendNumbers(deleted, "before", 20_000));
+
+    fixture.deleteTopic("large");
+
+    assertThat(fixture.getBroker().getQueues().getRowLimit()).isEqualTo(1);
+    assertThat(fixture.getBroker().getQueues().hasRetainedMessages(5000)).isFalse();
+    expected.addAll(sendNumbers(deleted, "after", 20_000));
+    fixture.publishCheckpoint();
+    fixture.restart();
+    assertThat(fixture.readBodies("deleted")).isEqualTo(expected);
   }
 }

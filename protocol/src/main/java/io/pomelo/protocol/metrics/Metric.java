@@ -39,7 +39,10 @@ public enum Metric {
   DISK_USED_BYTES(Type.GAUGE, "Size of the broker replica's files."),
   DISK_CAPACITY_BYTES(Type.GAUGE, "The disk budget, or less if the device has less space."),
   UNRESOLVED_DEAD_LETTERS(
-      Type.GAUGE, "Dead letters that were neither redelivered nor discarded.", "consumer_group");
+      Type.GAUGE, "Dead letters that were neither redelivered nor discarded.", "consumer_group"),
+  STATE_MEMORY_BYTES(Type.GAUGE, "Accounted memory of one kind of replicated state.", "use"),
+  STATE_MEMORY_LIMIT_BYTES(
+      Type.GAUGE, "The share of the group's smallest memory budget for that kind.", "use");
 
   /** The Prometheus type. */
   public enum Type {

@@ -1,7 +1,6 @@
 package io.pomelo.simulation.check;
 
 import io.pomelo.broker.queue.QueueTable;
-import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.raft.ReplicaStatus;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.simulation.cluster.Machine;
@@ -115,16 +114,16 @@ final class GroupHistory {
   private void checkZeroedEntry(Machine machine, Slot slot) {
     IndexEntry original = entriesBySlot.get(slot);
     if (original != null
-        && queueTables.stream()
-            .noneMatch(queues -> isDiscarded(queues, slot.queueId(), original))) {
+        && queueTables.stream().noneMatch(queues -> isDiscarded(queues, slot, original))) {
       kernel.failRun(
           "I2: " + machine + " has zeros in " + slot + " instead of the unexpired " + original);
     }
   }
 
-  private static boolean isDiscarded(QueueTable queues, int queueId, IndexEntry entry) {
-    return (queues.isSuperseded(queueId) || queues.getIndexStore().ownsRow(queueId))
-        && QueueIds.getRow(queueId) < queues.getRowLimit()
+  private static boolean isDiscarded(QueueTable queues, Slot slot, IndexEntry entry) {
+    int queueId = slot.queueId();
+    return (queues.isSuperseded(queueId)
+            || slot.offset() < queues.getIndexStore().getEndOffset(queueId))
         && (queues.findTopic(queueId) == null
             || entry.visiblePosition() < queues.getExpiredPosition(queueId));
   }

@@ -199,6 +199,16 @@ public final class QueueIndexStore {
     }
   }
 
+  /**
+   * Frees the memory of the rows from {@code rowLimit}, whose queues are deleted, but for their
+   * offsets.
+   */
+  public void releaseRows(int rowLimit) {
+    rowsToDiscard.clear(rowLimit, Integer.MAX_VALUE);
+    expiredPositions = Arrays.copyOf(expiredPositions, Math.min(rowLimit, expiredPositions.length));
+    queues.releaseQueues(rowLimit);
+  }
+
   public long getMemoryBytes() {
     return queues.getMemoryBytes();
   }

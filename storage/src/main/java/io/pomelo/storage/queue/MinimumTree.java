@@ -26,6 +26,9 @@ final class MinimumTree {
   }
 
   void setValue(int id, long value) {
+    if (value == NO_VALUE && id >= getLeafCount()) {
+      return;
+    }
     while (id >= getLeafCount()) {
       doubleCapacity();
     }
@@ -33,6 +36,17 @@ final class MinimumTree {
     for (int node = getLeafCount() + id; node > 0 && nodes[node] != minimum; node /= 2) {
       nodes[node] = minimum;
       minimum = Math.min(minimum, nodes[node ^ 1]);
+    }
+  }
+
+  /** Makes the root's left child the root, while the right one has no value. */
+  void trimCapacity() {
+    while (getLeafCount() > 1 && nodes[3] == NO_VALUE) {
+      long[] halved = new long[getLeafCount()];
+      for (int width = 1; width < halved.length; width *= 2) {
+        System.arraycopy(nodes, 2 * width, halved, width, width);
+      }
+      nodes = halved;
     }
   }
 

@@ -200,6 +200,11 @@ public final class QueueStore {
     cache.discardBefore(queueId, getEndOffset(queueId));
   }
 
+  /** Frees the cache's per-queue state from {@code queueIdLimit}, where all queues are cleared. */
+  public void releaseQueues(int queueIdLimit) {
+    cache.releaseQueues(queueIdLimit);
+  }
+
   /** Starts the writes and deletions that are due. */
   public void poll() {
     cache.startWrites();

@@ -104,6 +104,19 @@ final class QueueTails {
     }
   }
 
+  /** Shortens the arrays. The tails from {@code queueIdLimit} must be empty. */
+  void releaseQueues(int queueIdLimit) {
+    if (queueIdLimit < lastChunkIds.length) {
+      resizeArrays(queueIdLimit);
+    }
+  }
+
+  private void resizeArrays(int capacity) {
+    lastChunkIds = Arrays.copyOf(lastChunkIds, capacity);
+    startOffsets = Arrays.copyOf(startOffsets, capacity);
+    rings = Arrays.copyOf(rings, capacity);
+  }
+
   private boolean isEmpty(int queueId) {
     return queueId >= lastChunkIds.length || lastChunkIds[queueId] == NO_CHUNK;
   }
@@ -112,9 +125,7 @@ final class QueueTails {
     int oldCapacity = lastChunkIds.length;
     if (queueId >= oldCapacity) {
       int capacity = Math.max(queueId + 1, 2 * oldCapacity);
-      lastChunkIds = Arrays.copyOf(lastChunkIds, capacity);
-      startOffsets = Arrays.copyOf(startOffsets, capacity);
-      rings = Arrays.copyOf(rings, capacity);
+      resizeArrays(capacity);
       Arrays.fill(lastChunkIds, oldCapacity, capacity, NO_CHUNK);
     }
     startOffsets[queueId] = offset;

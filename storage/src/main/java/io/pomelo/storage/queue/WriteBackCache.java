@@ -123,6 +123,11 @@ final class WriteBackCache {
     tails.releaseBefore(queueId, offset);
   }
 
+  void releaseQueues(int queueIdLimit) {
+    tails.releaseQueues(queueIdLimit);
+    scheduler.releaseCleanQueues();
+  }
+
   void flushJournal() {
     journal.flushBuffer();
   }

@@ -78,6 +78,10 @@ final class WriteScheduler {
     return oldestOffset;
   }
 
+  void releaseCleanQueues() {
+    idleJournalOffsets.trimCapacity();
+  }
+
   void forceWritesBefore(long journalOffset) {
     forcedJournalOffset = Math.max(forcedJournalOffset, journalOffset);
   }

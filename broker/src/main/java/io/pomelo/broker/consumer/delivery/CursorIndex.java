@@ -8,8 +8,10 @@ import org.jspecify.annotations.Nullable;
 /** The open cursors of each queue: a linked list with at most one cursor per consumer group. */
 final class CursorIndex {
   private @Nullable StreamCursor[] headsByRow = new StreamCursor[0];
+  private int cursorCount;
 
   void addCursor(StreamCursor cursor) {
+    cursorCount++;
     int row = QueueIds.getRow(cursor.getQueueId());
     if (row >= headsByRow.length) {
       headsByRow = Arrays.copyOf(headsByRow, 2 * row + 1);
@@ -19,6 +21,10 @@ final class CursorIndex {
   }
 
   void removeCursor(StreamCursor cursor) {
+    if (--cursorCount == 0) {
+      headsByRow = new StreamCursor[0];
+      return;
+    }
     int row = QueueIds.getRow(cursor.getQueueId());
     StreamCursor head = headsByRow[row];
     if (cursor.equals(head)) {

@@ -218,6 +218,10 @@ public final class GroupState {
     }
     for (int slot : topic.listRemovedSlots(metadata)) {
       subscriptions.forEach(subscription -> endGrant(subscription, slot));
+      if (queueTable.getMemory().hasBudget()) {
+        subscriptions.forEach(
+            subscription -> subscription.getSelfAssignment().removeQueue(topic.getQueueId(slot)));
+      }
     }
     directory.changeQueues(topic, metadata);
     for (Subscription subscription : subscriptions) {

@@ -87,6 +87,11 @@ final class SelfAssignment implements Encodable {
     this.memberCount = memberCount;
   }
 
+  void removeQueue(int queueId) {
+    removeLock(queueId);
+    markStarted(queueId);
+  }
+
   boolean isUnstarted(int queueId) {
     return unstartedQueueIds.contains(queueId);
   }
