@@ -2,7 +2,6 @@ package io.pomelo.broker.core;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.pomelo.broker.memory.MemoryLedger;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.raft.machine.Proposer;

@@ -1,4 +1,4 @@
-/** Accounts the memory of replicated state against limits that all replicas agree on. */
+/** Replicates the memory budgets from which the limits of replicated state follow. */
 @NullMarked
 package io.pomelo.broker.memory;
 

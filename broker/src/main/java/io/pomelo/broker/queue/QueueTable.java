@@ -6,7 +6,7 @@ import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.core.Dispatcher;
-import io.pomelo.broker.memory.MemoryLedger;
+import io.pomelo.broker.core.MemoryLedger;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;

@@ -2,7 +2,7 @@ package io.pomelo.broker.transaction;
 
 import static io.pomelo.broker.transaction.RowPool.NO_ROW;
 
-import io.pomelo.broker.memory.MemoryLedger;
+import io.pomelo.broker.core.MemoryLedger;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;

@@ -6,6 +6,7 @@ import io.pomelo.broker.BrokerFixture;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.broker.consumer.TestMember;
+import io.pomelo.broker.core.MemoryLedger;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.consumer.OffsetRange;

@@ -1,6 +1,6 @@
 package io.pomelo.broker.consumer.group;
 
-import io.pomelo.broker.memory.MemoryLedger;
+import io.pomelo.broker.core.MemoryLedger;
 import io.pomelo.protocol.memory.MemoryUse;
 import java.util.List;
 

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pomelo.broker.BrokerFixture;
 import io.pomelo.broker.consumer.TestMember;
-import io.pomelo.broker.memory.MemoryLedger;
+import io.pomelo.broker.core.MemoryLedger;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.consumer.AssignmentUpdate;
 import io.pomelo.protocol.consumer.JoinGroupRequest;

@@ -1,4 +1,4 @@
-package io.pomelo.broker.memory;
+package io.pomelo.broker.core;
 
 import io.pomelo.protocol.memory.MemoryUse;
 import java.util.ArrayList;
@@ -77,7 +77,8 @@ public final class MemoryLedger {
     return discrepancies;
   }
 
-  void setBudgetBytes(long budgetBytes) {
+  /** Only the apply of a budget may call this. */
+  public void setBudgetBytes(long budgetBytes) {
     this.budgetBytes = budgetBytes;
   }
 }
