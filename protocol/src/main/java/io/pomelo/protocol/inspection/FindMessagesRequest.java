@@ -124,11 +124,6 @@ public record FindMessagesRequest(
     cursor.encode(target);
     Wire.writeVarInt(target, maxCount);
     Wire.writeVarInt(target, maxBodyBytes);
-    if (includesLateMessages || omitsCancelledTimers) {
-      target.writeBoolean(includesLateMessages);
-    }
-    if (omitsCancelledTimers) {
-      target.writeBoolean(true);
-    }
+    target.writeBoolean(includesLateMessages).writeBoolean(omitsCancelledTimers);
   }
 }

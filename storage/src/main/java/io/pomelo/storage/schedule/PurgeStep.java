@@ -2,6 +2,7 @@ package io.pomelo.storage.schedule;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
 import java.util.BitSet;
 
 /**
@@ -16,12 +17,15 @@ public record PurgeStep(long startMs, int queueId, long offset, BitSet droppedEv
     implements Encodable {
   public static PurgeStep decode(ByteBuf source) {
     return new PurgeStep(
-        source.readLong(), source.readInt(), source.readLong(), BitSet.valueOf(source.nioBuffer()));
+        source.readLong(),
+        source.readInt(),
+        source.readLong(),
+        BitSet.valueOf(Wire.readBytes(source)));
   }
 
   @Override
   public void encode(ByteBuf target) {
     target.writeLong(startMs).writeInt(queueId).writeLong(offset);
-    target.writeBytes(droppedEvents.toByteArray());
+    Wire.writeBytes(target, droppedEvents.toByteArray());
   }
 }
