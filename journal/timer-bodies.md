@@ -88,7 +88,4 @@ works. It has not been run with 60 million timers, and neither has the failover.
 - Small commands at a fixed interval fired only 150,000 timers a second on an idle replica, which polls every 10 ms. Existing tests
   caught that; a token bucket now allows several commands in a row.
 
-## Limits
-
-The copies do not survive a restart. A node that restarts shortly before a scattered burst must read it from the log, and a consumer
-that uses this replica can get it late.
+The copies first did not survive a restart; [timer-restart.md](timer-restart.md) changes that, and replaces the doubling threshold.

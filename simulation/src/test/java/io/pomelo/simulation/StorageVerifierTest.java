@@ -209,7 +209,10 @@ class StorageVerifierTest {
 
   @Test
   void findsATimerThatPointsAtNoRecord() throws IOException {
-    forgeBlock(".*/schedule/0-0.queue", block -> block.putLong(FIRST_ENTRY + POSITION_FIELD, 1));
+    // Which buckets still have live timers depends on the run.
+    for (Path file : listFiles(".*/schedule/.*\\.queue")) {
+      forgeBlock(file, block -> block.putLong(FIRST_ENTRY + POSITION_FIELD, 1));
+    }
 
     assertFinding(Invariant.I1, "state-0", "a timer for queue");
   }
@@ -269,7 +272,10 @@ class StorageVerifierTest {
    * Changes a file's first block and gives it a valid checksum, as a defect in the broker would.
    */
   private void forgeBlock(String pathPattern, Consumer<ByteBuffer> change) throws IOException {
-    Path file = listFiles(pathPattern).getFirst();
+    forgeBlock(listFiles(pathPattern).getFirst(), change);
+  }
+
+  private void forgeBlock(Path file, Consumer<ByteBuffer> change) throws IOException {
     ByteBuffer block = readBlock(file);
     change.accept(block);
     block.putInt(

@@ -30,7 +30,10 @@ public record BrokerOptions(
 
   /** Returns the same as {@link #getIndexMemoryBytes} for schedule queues. */
   public long getTimerMemoryBytes() {
-    return Math.min(memoryBudgetBytes / 32, diskBudgetBytes / 96);
+    // With less, an hour of fine buckets writes mostly padding, which takes more than the journal.
+    long preferredBytes = 8L << 20;
+    long minBytes = preferredBytes <= diskBudgetBytes / 24 ? preferredBytes : 0;
+    return Math.min(memoryBudgetBytes / 32, Math.max(diskBudgetBytes / 96, minBytes));
   }
 
   public long getDeliveryMemoryBytes() {

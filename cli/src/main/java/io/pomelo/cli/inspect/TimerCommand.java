@@ -72,7 +72,7 @@ public final class TimerCommand {
 
   @Command(
       name = "count",
-      description = "Count the pending timers by due time, cancelled ones included.")
+      description = "Count the pending timers by due time, without cancelled ones.")
   void countTimers(
       @Option(
               names = "--interval",

@@ -8,7 +8,7 @@ public enum MessageState {
   WAITING,
   /** Its timer has not fired. */
   SCHEDULED,
-  /** Its timer was cancelled. It is removed at its due time. */
+  /** Its timer was cancelled. It is removed at its due time, or earlier to free space. */
   CANCELLED,
   /** It is in its queue. */
   VISIBLE

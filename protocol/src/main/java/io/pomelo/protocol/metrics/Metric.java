@@ -32,7 +32,8 @@ public enum Metric {
       Type.GAUGE, "The highest member count among a group's subscriptions.", "consumer_group"),
   OPEN_TRANSACTIONS(Type.GAUGE, "Transactions without a decision."),
   OLDEST_TRANSACTION_AGE_SECONDS(Type.GAUGE, "Age of the oldest open transaction, or 0."),
-  PENDING_TIMERS(Type.GAUGE, "Scheduled timers. A cancelled one counts until its due time."),
+  PENDING_TIMERS(
+      Type.GAUGE, "Scheduled timers, without cancelled ones and those of deleted topics."),
   FIRED_TIMERS_TOTAL(
       Type.COUNTER, "Timers that have come due while the node led, cancelled ones included."),
   TIMER_LATENESS_SECONDS(Type.GAUGE, "How long the earliest pending timer has been due, or 0."),

@@ -25,6 +25,8 @@ public enum RecoveryPath {
   VOTE_OR_MARKER_LOST("catches up before it votes"),
   CONSUMER_READ_FAILED("Cannot read messages for a consumer"),
   CLOCK_SKEW_DETECTED("detects clock skew"),
+  TIMERS_PURGED("Purged the dead timers"),
+  TIMER_BODIES_RESTORED("pages of timer bodies from"),
   LOG_COMPACTED("Compaction took"),
   DAMAGED_STATE_REBUILT("because its leader has deleted the data"),
   DAMAGED_STATE_DISCARDED("Rebuilding the state"),

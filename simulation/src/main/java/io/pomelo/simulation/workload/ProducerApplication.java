@@ -37,6 +37,13 @@ final class ProducerApplication {
   private static final int MAX_BURST_SIZE = 150;
   private static final int MAX_BURST_BODY_BYTES = 64;
   private static final long MAX_NEAR_DELAY_MS = 12_000;
+  private static final long MAX_OVERDUE_MS = Duration.ofDays(1000).toMillis();
+
+  // Timers of one second fill pages of the staging file, if they are due late enough.
+  private static final double TIMER_CLUSTER_SHARE = 0.05;
+  private static final int MAX_CLUSTER_SIZE = 60;
+  private static final int MAX_CLUSTER_BODY_BYTES = 2000;
+  private static final long MIN_CLUSTER_DELAY_MS = 6000;
 
   private record Send(
       TrackedMessage tracked, Message message, KeySendSequence sequence, int sequenceIndex) {}
@@ -90,20 +97,40 @@ final class ProducerApplication {
   private void startOperation() {
     if (random.nextBoolean(settings.burstShare())) {
       for (int count = random.nextInt(MAX_BURST_SIZE); count > 0; count--) {
-        sendMessage(MAX_BURST_BODY_BYTES);
+        sendMessage(
+            createSend(workload.drawKey(), MAX_BURST_BODY_BYTES, null), /* cancelledShare= */ 0.1);
       }
+    } else if (random.nextBoolean(settings.timerShare() * TIMER_CLUSTER_SHARE)) {
+      sendTimerCluster();
     } else if (random.nextBoolean(settings.transactionShare())) {
       prepareTransaction();
     } else {
-      sendMessage(settings.maxBodyBytes());
+      sendMessage(
+          createSend(workload.drawKey(), settings.maxBodyBytes(), null), /* cancelledShare= */ 0.1);
     }
   }
 
-  private void sendMessage(int maxBodyBytes) {
-    Send send = createSend(workload.drawKey(), maxBodyBytes, null);
+  /** Half of the clusters are mostly cancelled, which makes the broker purge a distant one. */
+  private void sendTimerCluster() {
+    long dueAtMs = drawDueTime(MIN_CLUSTER_DELAY_MS);
+    double cancelledShare = random.nextBoolean() ? 0.1 : 0.9;
+    for (int count = random.nextInt(MAX_CLUSTER_SIZE); count > 0; count--) {
+      sendMessage(
+          createSend(workload.drawKey(), MAX_CLUSTER_BODY_BYTES, null, dueAtMs), cancelledShare);
+    }
+  }
+
+  private long drawDueTime(long minDelayMs) {
+    boolean isDistant = random.nextBoolean(settings.distantTimerShare());
+    return kernel.getWallTimeMs()
+        + random.nextLong(
+            minDelayMs, isDistant ? SimulatedWorkload.MAX_DELAY.toMillis() : MAX_NEAR_DELAY_MS);
+  }
+
+  private void sendMessage(Send send, double cancelledShare) {
     process.handleResult(
         producer.sendAsync(send.message()),
-        result -> recordAcknowledgement(send, result, /* cancelledShare= */ 0.1),
+        result -> recordAcknowledgement(send, result, cancelledShare),
         failure -> recordFailure(send, failure));
   }
 
@@ -132,16 +159,23 @@ final class ProducerApplication {
   }
 
   private Send createSend(String key, int maxBodyBytes, @Nullable TrackedTransaction transaction) {
+    long dueAtMs = TrackedMessage.NOT_DELAYED;
+    if (random.nextBoolean(settings.timerShare())) {
+      dueAtMs =
+          random.nextBoolean(0.05)
+              ? kernel.getWallTimeMs() - random.nextLogUniform(1, MAX_OVERDUE_MS)
+              : drawDueTime(-500);
+    }
+    return createSend(key, maxBodyBytes, transaction, dueAtMs);
+  }
+
+  private Send createSend(
+      String key, int maxBodyBytes, @Nullable TrackedTransaction transaction, long dueAtMs) {
     String topic = random.chooseElement(SimulatedWorkload.TOPICS);
     Message.Builder builder = Message.builder(topic).key(key);
-    long dueAtMs = TrackedMessage.NOT_DELAYED;
     DeliveryListener listener = _ -> {};
-    if (random.nextBoolean(settings.timerShare())) {
-      boolean isDistant = random.nextBoolean(settings.distantTimerShare());
-      dueAtMs =
-          kernel.getWallTimeMs()
-              + random.nextLong(
-                  -500, isDistant ? SimulatedWorkload.MAX_DELAY.toMillis() : MAX_NEAR_DELAY_MS);
+    if (dueAtMs != TrackedMessage.NOT_DELAYED) {
+      boolean isDistant = dueAtMs > kernel.getWallTimeMs() + MAX_NEAR_DELAY_MS;
       builder.deliverAt(Instant.ofEpochMilli(dueAtMs));
       listener =
           _ ->

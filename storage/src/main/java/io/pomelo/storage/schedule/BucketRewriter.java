@@ -3,9 +3,13 @@ package io.pomelo.storage.schedule;
 import io.pomelo.storage.queue.QueueStore;
 import io.pomelo.storage.staging.TimerBodyStore;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Applies splits and purges. It reads one step ahead, so that they rarely stall apply. */
 final class BucketRewriter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BucketRewriter.class);
+
   private final QueueStore queues;
   private final BucketTable table;
   private final TimerBodyStore bodies;
@@ -46,6 +50,7 @@ final class BucketRewriter {
       return false;
     }
     if (table.purgeEvents(bucket, nextPurgeStep.getEvents(), step.droppedEvents())) {
+      LOGGER.debug("Purged the dead timers that are due from {}", bucket.getStartMs());
       nextPurgeStep = null;
       // A second without timers never fires, so nothing else would release its copies.
       bodies.discardSeconds(bucket.getStartMs(), bucket.getEndMs());

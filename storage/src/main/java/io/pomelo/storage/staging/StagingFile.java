@@ -86,6 +86,9 @@ final class StagingFile {
       LOGGER.info(
           "Timer bodies that precede the restart will be read from the log: {}", e.toString());
     }
+    if (!slots.isEmpty()) {
+      LOGGER.info("Restored {} pages of timer bodies from {}", slots.size(), path);
+    }
     fileSlotCount = table.getEndIndex();
     hasUnusedSuffix = true;
     return slots;
