@@ -118,6 +118,9 @@ public final class Controller implements StateMachine, RequestHandler {
           checkSecured(request);
         }
         if (proposer.checkLeadership(request)) {
+          if (catalog.getUnpublishedMove() != null) {
+            Objects.requireNonNull(driver).onChangeRefused();
+          }
           catalog.checkNoUnpublishedMove();
           submitChange(request, change);
         }
@@ -154,7 +157,7 @@ public final class Controller implements StateMachine, RequestHandler {
 
   @Override
   public void onLeadershipGained() {
-    driver = new GrowthDriver(catalog, proposer, clock);
+    driver = new GrowthDriver(catalog, log, proposer, clock);
   }
 
   @Override

@@ -4,6 +4,8 @@ import io.pomelo.controller.GrowthStep.Action;
 import io.pomelo.controller.MetadataCatalog.UnpublishedMove;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.growth.GroupReport;
 import io.pomelo.protocol.growth.GrowthStatus;
 import io.pomelo.protocol.growth.GrowthWait;
@@ -15,13 +17,16 @@ import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.metadata.Topology;
+import io.pomelo.protocol.metadata.UnconfirmedSeal;
 import io.pomelo.raft.machine.Proposer;
+import io.pomelo.raft.machine.ReplicatedLog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -46,6 +51,9 @@ final class GrowthDriver {
   /** Deleting a consumer group or raising a budget frees memory without a metadata change. */
   private static final long REFUSAL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** Longer than an election of a move's source, which must fail no send. */
+  private static final long SEAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   /** What follows from one metadata version; computing it visits every range. */
   private record Survey(
       long version,
@@ -65,17 +73,24 @@ final class GrowthDriver {
   }
 
   private final MetadataCatalog catalog;
+  private final ReplicatedLog log;
   private final Proposer proposer;
   private final Clock clock;
   private final GroupReports reports;
   private final LayoutGate gate;
   private Survey survey = new Survey(0, Map.of(), Map.of(), new HashMap<>());
   private boolean isStepInFlight;
+
+  /** When the unpublished move first made the controller refuse a change. */
+  private OptionalLong changeRefusalNanos = OptionalLong.empty();
+
+  private boolean isAnyGroupAhead;
   private long nextCheckNanos;
   private long nextRemovalNanos;
   private long refusalEndNanos;
 
-  GrowthDriver(MetadataCatalog catalog, Proposer proposer, Clock clock) {
+  GrowthDriver(MetadataCatalog catalog, ReplicatedLog log, Proposer proposer, Clock clock) {
+    this.log = log;
     this.catalog = catalog;
     this.proposer = proposer;
     this.clock = clock;
@@ -88,6 +103,21 @@ final class GrowthDriver {
   void addReport(GroupReport report, long appliedVersion) {
     if (catalog.getMetadata().getTopology().findGroup(report.groupId()) != null) {
       reports.addReport(report, appliedVersion);
+    }
+    long version = catalog.getMetadataForGroup(report.groupId()).getVersion();
+    if (appliedVersion > version && !isAnyGroupAhead && log.getRestoreGeneration() > 0) {
+      isAnyGroupAhead = true;
+      LOGGER.error(
+          "Group {} has metadata version {}, but the restored controller has version {}; restore all nodes from one backup",
+          report.groupId(),
+          appliedVersion,
+          version);
+    }
+  }
+
+  void onChangeRefused() {
+    if (changeRefusalNanos.isEmpty()) {
+      changeRefusalNanos = OptionalLong.of(clock.getMonotonicNanos());
     }
   }
 
@@ -105,10 +135,24 @@ final class GrowthDriver {
     if (move != null) {
       if (reports.hasApplied(move.groupId(), move.metadata().getVersion())) {
         proposeStep(Action.PUBLISH_MOVE, List.of());
+      } else if (changeRefusalNanos.isPresent()
+          && nowNanos - changeRefusalNanos.getAsLong() >= SEAL_TIMEOUT_NANOS
+          && doOtherGroupsObeySeal(move.groupId())) {
+        LOGGER.warn(
+            "Group {} has not confirmed its seal; sends of the moving keys are refused until it does",
+            move.groupId());
+        proposeStep(Action.PUBLISH_UNCONFIRMED_MOVE, List.of());
       }
       return;
     }
-    proposeMove();
+    changeRefusalNanos = OptionalLong.empty();
+    proposeGeneration();
+    UnconfirmedSeal seal = catalog.getMetadata().getUnconfirmedSeal();
+    if (seal != null && reports.hasApplied(seal.groupId(), seal.version())) {
+      proposeStep(Action.CONFIRM_SEAL, List.of());
+    } else if (seal == null && !isStepInFlight) {
+      proposeMove();
+    }
     if (!isStepInFlight && nowNanos - nextRemovalNanos >= 0) {
       nextRemovalNanos = nowNanos + REMOVAL_INTERVAL_NANOS;
       proposeRangeRemoval();
@@ -140,6 +184,8 @@ final class GrowthDriver {
     Set<Integer> movingGroupIds = new TreeSet<>(getSurvey().pendingMoves().keySet());
     Optional.ofNullable(catalog.getUnpublishedMove())
         .ifPresent(move -> movingGroupIds.add(move.groupId()));
+    Optional.ofNullable(metadata.getUnconfirmedSeal())
+        .ifPresent(seal -> movingGroupIds.add(seal.groupId()));
     return new GrowthStatus(
         metadata.getVersion(),
         List.copyOf(movingGroupIds),
@@ -176,6 +222,33 @@ final class GrowthDriver {
     }
     waits.addAll(reports.listWaits(groupId));
     return waits;
+  }
+
+  /** Only a group of format version 2 reports a budget, and only to such a controller. */
+  private boolean doOtherGroupsObeySeal(int sourceGroupId) {
+    return catalog.getMetadata().getGroups().stream()
+        .allMatch(
+            group ->
+                group.groupId() == sourceGroupId
+                    || catalog.getBudgets().hasBudget(group.groupId()));
+  }
+
+  /**
+   * After a restore, clients may hold versions that were lost, and the new one replaces them. It
+   * would also delete the newer topics of a group that was not restored, so all must report first.
+   */
+  private void proposeGeneration() {
+    ClusterMetadata metadata = catalog.getMetadata();
+    long generation = log.getRestoreGeneration();
+    if (generation > RestoreGeneration.getGeneration(metadata.getVersion())
+        && log.getFormatVersion() >= FormatVersion.V2
+        && !isAnyGroupAhead
+        && metadata.getGroups().stream()
+            .allMatch(group -> reports.hasApplied(group.groupId(), 0))) {
+      proposeStep(
+          Action.BEGIN_GENERATION,
+          List.of((int) (generation >>> Short.SIZE), (int) (generation & 0xffff)));
+    }
   }
 
   /** A seal refuses sends until the successors accept them, so all groups concerned must be up. */

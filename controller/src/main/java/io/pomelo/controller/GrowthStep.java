@@ -26,7 +26,16 @@ record GrowthStep(long baseVersion, Action action, List<Integer> ids) implements
     /** Replaces the list of the controller's node ids. */
     SET_CONTROLLER_NODES,
     /** Removes one empty group and its nodes. */
-    REMOVE_GROUP
+    REMOVE_GROUP,
+    /** Publishes the last move with an unconfirmed seal. Needs format version 2. */
+    PUBLISH_UNCONFIRMED_MOVE,
+    /** Confirms that seal, which its group has applied. */
+    CONFIRM_SEAL,
+    /**
+     * Skips to the first version of a restore generation, given as its quotient and remainder by
+     * 65,536. Needs format version 2.
+     */
+    BEGIN_GENERATION
   }
 
   private static final List<Action> ACTIONS = List.of(Action.values());

@@ -5,6 +5,7 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.metadata.AddGroupRequest;
 import io.pomelo.protocol.metadata.AlterTopicRequest;
@@ -20,6 +21,7 @@ import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
 import io.pomelo.protocol.metadata.RebalanceRequest;
 import io.pomelo.protocol.metadata.SetGroupStatusRequest;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.metadata.UnconfirmedSeal;
 import io.pomelo.protocol.metadata.UpdateNodeRequest;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The version that moves a group's queues is given to that group alone until it has applied the
  * seal. Whoever has the version thus knows that the predecessors accept no further send, and no
- * send to a successor can be acknowledged before a later one to its predecessor.
+ * send to a successor can be acknowledged before a later one to its predecessor. If that group is
+ * down while other changes wait, the version is published with an {@link UnconfirmedSeal} instead.
  */
 final class MetadataCatalog implements Encodable {
   static final int MAX_REMEMBERED_OPERATIONS = 10_000;
@@ -199,7 +202,9 @@ final class MetadataCatalog implements Encodable {
    * @throws PomeloException if a move exceeds a limit; the state is then unchanged
    */
   void applyStep(GrowthStep step) {
-    boolean isPublication = step.action() == GrowthStep.Action.PUBLISH_MOVE;
+    boolean isPublication =
+        step.action() == GrowthStep.Action.PUBLISH_MOVE
+            || step.action() == GrowthStep.Action.PUBLISH_UNCONFIRMED_MOVE;
     if (step.baseVersion() != metadata.getVersion() || isPublication != (unpublishedMove != null)) {
       return;
     }
@@ -216,6 +221,20 @@ final class MetadataCatalog implements Encodable {
         metadata = Objects.requireNonNull(unpublishedMove).metadata();
         unpublishedMove = null;
       }
+      case PUBLISH_UNCONFIRMED_MOVE -> {
+        UnpublishedMove move = Objects.requireNonNull(unpublishedMove);
+        metadata =
+            move.metadata()
+                .changeUnconfirmedSeal(
+                    new UnconfirmedSeal(move.groupId(), move.metadata().getVersion()));
+        unpublishedMove = null;
+      }
+      case CONFIRM_SEAL -> metadata = metadata.changeUnconfirmedSeal(null);
+      case BEGIN_GENERATION ->
+          metadata =
+              metadata.skipToVersion(
+                  RestoreGeneration.getFirstValue(
+                      (long) step.ids().getFirst() << Short.SIZE | step.ids().getLast()));
       case REMOVE_RANGES -> metadata = removeRanges(step.ids());
       case SET_CONTROLLER_NODES ->
           metadata = metadata.changeTopology(metadata.getNodes(), metadata.getGroups(), step.ids());

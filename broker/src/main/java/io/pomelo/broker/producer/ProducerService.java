@@ -76,7 +76,9 @@ public final class ProducerService implements BrokerComponent {
     this.diskUsage = diskUsage;
     this.backlog = backlog;
     metrics = new SendMetrics(context.clock());
-    router = new RecordRouter(context.recordIds(), queues, timers, transactions, quotas);
+    router =
+        new RecordRouter(
+            context.recordIds(), new LayoutGuard(context), queues, timers, transactions, quotas);
     context
         .dispatcher()
         .registerRequestHandler(FrameType.PRODUCE, Function.identity(), this::handleProduce);
@@ -205,6 +207,7 @@ public final class ProducerService implements BrokerComponent {
       ProduceResponse response =
           router.routeRecords(
               session,
+              batch,
               command.body(),
               command.position() + ProduceBatch.HEADER_SIZE,
               command.timestampMs());

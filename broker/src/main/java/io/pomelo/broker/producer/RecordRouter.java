@@ -11,6 +11,7 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.producer.ProduceBatch;
 import io.pomelo.protocol.producer.ProduceResponse;
 import io.pomelo.protocol.producer.ProduceResponse.Rejection;
 import io.pomelo.protocol.record.MessageRecord;
@@ -48,6 +49,10 @@ final class RecordRouter {
           "the credential lacks the produce permission on the topic, or a producer group for a transaction");
   private static final Refusal QUEUE_SEALED =
       new Refusal(ErrorCode.QUEUE_SEALED, "the queue was split or moved");
+  private static final Refusal SEAL_UNCONFIRMED =
+      new Refusal(
+          ErrorCode.REPLICA_UNAVAILABLE,
+          "the key is moving here from a broker group that has no leader");
   private static final Refusal PREDECESSOR_REJECTED =
       new Refusal(ErrorCode.PREDECESSOR_REJECTED, "an earlier send of this key was refused");
   private static final Refusal KEY_BACKLOG_FULL =
@@ -78,6 +83,7 @@ final class RecordRouter {
           "the due time is more than " + Limits.MAX_DELAY_MS + " ms ahead of the broker's clock");
 
   private final RecordIds recordIds;
+  private final LayoutGuard layoutGuard;
   private final QueueTable queues;
   private final TimerService timers;
   private final TransactionService transactions;
@@ -86,11 +92,13 @@ final class RecordRouter {
 
   RecordRouter(
       RecordIds recordIds,
+      LayoutGuard layoutGuard,
       QueueTable queues,
       TimerService timers,
       TransactionService transactions,
       BacklogQuotas quotas) {
     this.recordIds = recordIds;
+    this.layoutGuard = layoutGuard;
     this.queues = queues;
     this.timers = timers;
     this.transactions = transactions;
@@ -103,7 +111,12 @@ final class RecordRouter {
 
   /** Routes the readable bytes of {@code records}, which are stored from log {@code position}. */
   ProduceResponse routeRecords(
-      ProducerSession session, ByteBuf records, long position, long timestampMs) {
+      ProducerSession session,
+      ProduceBatch batch,
+      ByteBuf records,
+      long position,
+      long timestampMs) {
+    layoutGuard.beginBatch(queues.getMetadata(), batch.requiredMetadataVersion());
     List<Rejection> rejections = new ArrayList<>();
     int recordIndex = 0;
     int end = records.readerIndex();
@@ -162,6 +175,10 @@ final class RecordRouter {
     if (topic == null) {
       // After QUEUE_SEALED, the client finds the successor or the deletion in newer metadata.
       return queues.isSuperseded(queueId) ? QUEUE_SEALED : TOPIC_DELETED;
+    }
+    LayoutGuard.Verdict verdict = layoutGuard.checkQueue(topic, queueId);
+    if (verdict != LayoutGuard.Verdict.ACCEPTED) {
+      return verdict == LayoutGuard.Verdict.ID_REUSED ? QUEUE_SEALED : SEAL_UNCONFIRMED;
     }
     if (markedQueueId != queueId) {
       return PERMISSION_DENIED;

@@ -34,7 +34,8 @@ public final class ClusterMetadata implements Encodable {
           new Topology(0, List.of(), List.of(), List.of()),
           CredentialTable.EMPTY,
           List.of(),
-          Map.of());
+          Map.of(),
+          null);
 
   /** A copy that has missed more deletions than this receives a full image. */
   static final int MAX_TOMBSTONES = 128;
@@ -46,6 +47,7 @@ public final class ClusterMetadata implements Encodable {
   private final CredentialTable credentials;
   private final List<TopicTombstone> tombstones;
   private final Map<String, TopicMetadata> topicsByName;
+  private final @Nullable UnconfirmedSeal unconfirmedSeal;
 
   private ClusterMetadata(
       UUID clusterId,
@@ -54,7 +56,8 @@ public final class ClusterMetadata implements Encodable {
       Topology topology,
       CredentialTable credentials,
       List<TopicTombstone> tombstones,
-      Map<String, TopicMetadata> topicsByName) {
+      Map<String, TopicMetadata> topicsByName,
+      @Nullable UnconfirmedSeal unconfirmedSeal) {
     int excessCount = Math.max(0, tombstones.size() - MAX_TOMBSTONES);
     this.clusterId = clusterId;
     this.version = version;
@@ -64,6 +67,7 @@ public final class ClusterMetadata implements Encodable {
     this.credentials = credentials;
     this.tombstones = List.copyOf(tombstones.subList(excessCount, tombstones.size()));
     this.topicsByName = topicsByName;
+    this.unconfirmedSeal = unconfirmedSeal;
   }
 
   /** Returns version 1: no topics, and the routing hashes divided equally among the groups. */
@@ -77,7 +81,8 @@ public final class ClusterMetadata implements Encodable {
         Topology.createInitial(nodes, controllerNodeIds),
         CredentialTable.EMPTY,
         List.of(),
-        Map.of());
+        Map.of(),
+        null);
   }
 
   public static ClusterMetadata decode(ByteBuf source) {
@@ -105,6 +110,10 @@ public final class ClusterMetadata implements Encodable {
   /** Returns an empty table in a client's copy. */
   public CredentialTable getCredentials() {
     return credentials;
+  }
+
+  public @Nullable UnconfirmedSeal getUnconfirmedSeal() {
+    return unconfirmedSeal;
   }
 
   public List<NodeMetadata> getNodes() {
@@ -181,14 +190,15 @@ public final class ClusterMetadata implements Encodable {
         baseVersion,
         version,
         Math.max(baseVersion, historyStartVersion),
-        topology.version() > baseVersion ? topology : null,
+        topology.version() > baseVersion || unconfirmedSeal != null ? topology : null,
         recipient.isNode() && credentials.version() > baseVersion ? credentials : null,
         tombstones.stream().filter(tombstone -> tombstone.version() > baseVersion).toList(),
         changedTopics.stream().filter(topic -> topic.version() > baseVersion).toList(),
         changedTopics.stream()
             .filter(topic -> topic.version() <= baseVersion)
             .map(topic -> topic.getLayoutChangeSince(baseVersion))
-            .toList());
+            .toList(),
+        unconfirmedSeal);
   }
 
   /**
@@ -222,7 +232,8 @@ public final class ClusterMetadata implements Encodable {
         Objects.requireNonNullElse(update.topology(), topology),
         Objects.requireNonNullElse(update.credentials(), credentials),
         newTombstones,
-        newTopics);
+        newTopics,
+        update.unconfirmedSeal());
   }
 
   /** Returns the next version, in which the topic {@code name} is created with these queues. */
@@ -251,9 +262,7 @@ public final class ClusterMetadata implements Encodable {
 
   /** Returns the next version, for which {@code changes} were created. */
   public ClusterMetadata changeLayouts(List<LayoutChange> changes) {
-    return applyUpdate(
-        new MetadataUpdate(
-            clusterId, version, version + 1, version, null, null, List.of(), List.of(), changes));
+    return applyChange(List.of(), List.of(), changes, unconfirmedSeal);
   }
 
   /** Returns the next version, which lacks the sealed ranges that match {@code filter}. */
@@ -290,7 +299,8 @@ public final class ClusterMetadata implements Encodable {
         new Topology(version + 1, nodes, groups, controllerNodeIds),
         credentials,
         tombstones,
-        topicsByName);
+        topicsByName,
+        unconfirmedSeal);
   }
 
   /** Returns the next version, which has exactly {@code newCredentials}. */
@@ -302,12 +312,50 @@ public final class ClusterMetadata implements Encodable {
         topology,
         new CredentialTable(version + 1, newCredentials),
         tombstones,
-        topicsByName);
+        topicsByName,
+        unconfirmedSeal);
+  }
+
+  /** Returns the next version, which has {@code seal} as its unconfirmed one. */
+  public ClusterMetadata changeUnconfirmedSeal(@Nullable UnconfirmedSeal seal) {
+    return applyChange(List.of(), List.of(), List.of(), seal);
+  }
+
+  /**
+   * Returns the same content as {@code newVersion}, of which every older copy gets a full image.
+   */
+  public ClusterMetadata skipToVersion(long newVersion) {
+    return new ClusterMetadata(
+        clusterId,
+        newVersion,
+        newVersion,
+        topology,
+        credentials,
+        List.of(),
+        topicsByName,
+        unconfirmedSeal);
   }
 
   private ClusterMetadata applyChange(List<TopicTombstone> deleted, List<TopicMetadata> changed) {
+    return applyChange(deleted, changed, List.of(), unconfirmedSeal);
+  }
+
+  private ClusterMetadata applyChange(
+      List<TopicTombstone> deleted,
+      List<TopicMetadata> changed,
+      List<LayoutChange> layoutChanges,
+      @Nullable UnconfirmedSeal seal) {
     return applyUpdate(
         new MetadataUpdate(
-            clusterId, version, version + 1, version, null, null, deleted, changed, List.of()));
+            clusterId,
+            version,
+            version + 1,
+            version,
+            seal == null ? null : topology,
+            null,
+            deleted,
+            changed,
+            layoutChanges,
+            seal));
   }
 }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param credentials null if unchanged, and always for a recipient that is not a node
  * @param tombstones in version order; they apply before {@code topics}
  * @param layoutChanges of the topics in which nothing else has changed
+ * @param unconfirmedSeal that of {@code version}, changed or not; it requires {@code topology}
  */
 public record MetadataUpdate(
     UUID clusterId,
@@ -28,19 +29,37 @@ public record MetadataUpdate(
     @Nullable CredentialTable credentials,
     List<TopicTombstone> tombstones,
     List<TopicMetadata> topics,
-    List<LayoutChange> layoutChanges)
+    List<LayoutChange> layoutChanges,
+    @Nullable UnconfirmedSeal unconfirmedSeal)
     implements Encodable {
+  private static final int HAS_TOPOLOGY = 1;
+
+  /** Release 0.1.0 reads the flags as a bool, so this one is only set together with the other. */
+  private static final int HAS_UNCONFIRMED_SEAL = 2;
+
+  public MetadataUpdate {
+    if (unconfirmedSeal != null && topology == null) {
+      throw new IllegalArgumentException("an update with " + unconfirmedSeal + " needs a topology");
+    }
+  }
+
   public static MetadataUpdate decode(ByteBuf source) {
+    UUID clusterId = Wire.readUuid(source);
+    long baseVersion = Wire.readVarLong(source);
+    long version = Wire.readVarLong(source);
+    long historyStartVersion = Wire.readVarLong(source);
+    int flags = source.readByte();
     return new MetadataUpdate(
-        Wire.readUuid(source),
-        Wire.readVarLong(source),
-        Wire.readVarLong(source),
-        Wire.readVarLong(source),
-        source.readBoolean() ? Topology.decode(source) : null,
+        clusterId,
+        baseVersion,
+        version,
+        historyStartVersion,
+        flags != 0 ? Topology.decode(source) : null,
         source.readBoolean() ? CredentialTable.decode(source) : null,
         Wire.readList(source, TopicTombstone::decode),
         Wire.readList(source, TopicMetadata::decode),
-        Wire.readList(source, LayoutChange::decode));
+        Wire.readList(source, LayoutChange::decode),
+        (flags & HAS_UNCONFIRMED_SEAL) != 0 ? UnconfirmedSeal.decode(source) : null);
   }
 
   @Override
@@ -49,7 +68,9 @@ public record MetadataUpdate(
     Wire.writeVarLong(target, baseVersion);
     Wire.writeVarLong(target, version);
     Wire.writeVarLong(target, historyStartVersion);
-    target.writeBoolean(topology != null);
+    target.writeByte(
+        (topology == null ? 0 : HAS_TOPOLOGY)
+            | (unconfirmedSeal == null ? 0 : HAS_UNCONFIRMED_SEAL));
     if (topology != null) {
       topology.encode(target);
     }
@@ -60,6 +81,9 @@ public record MetadataUpdate(
     Wire.writeList(target, tombstones);
     Wire.writeList(target, topics);
     Wire.writeList(target, layoutChanges);
+    if (unconfirmedSeal != null) {
+      unconfirmedSeal.encode(target);
+    }
   }
 
   public boolean isFullImage() {

@@ -2,14 +2,18 @@ package io.pomelo.simulation.scenario;
 
 import static io.pomelo.simulation.scenario.ScriptedTopic.listBodies;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.bench.checker.Outage;
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.CancelResult;
 import io.pomelo.client.Consumer;
 import io.pomelo.client.ConsumerBuilder;
+import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.ResetTarget;
+import io.pomelo.client.SendRefusedException;
 import io.pomelo.client.SendResult;
 import io.pomelo.client.TopicSettings;
 import io.pomelo.client.Transaction;
@@ -309,6 +313,65 @@ class GrowthScenarioTest {
     unblocks.forEach(Runnable::run);
 
     assertThat(wide.startConsumer().awaitBodies(2)).containsExactly("first", "second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void controllerAcceptsChangesWhileTheSourceOfAMoveIsDown(boolean hasSourceSealed) {
+    Scenario larger = new Scenario(3);
+    larger.workload.getChecker().expectSealedQueues();
+    Outage outage = larger.beginMajorityOutage();
+    ScriptedTopic wide = new ScriptedTopic(larger, NAME, 3);
+    int groupId =
+        larger.cluster.getControllerGroup().findLeader().orElseThrow().getConfig().groupId() == 0
+            ? 1
+            : 0;
+    String movingKey = wide.listKeys().get(groupId);
+    wide.sendBodies(movingKey, List.of("first"));
+    RecordingConsumer consumer = wide.startConsumer();
+    List<Machine> source = larger.cluster.getBrokerGroups().get(groupId).getMachines();
+    List<Runnable> restarts = new ArrayList<>();
+    larger.observeBrokers(
+        (machine, broker) -> {
+          if (restarts.isEmpty()
+              && (hasSourceSealed
+                  ? source.contains(machine)
+                      && !broker.getMetadata().getTopic(NAME).sealedRanges().isEmpty()
+                  : !larger.listLogLines("Moving queues of group " + groupId).isEmpty())) {
+            source.forEach(member -> restarts.add(member.blockRestart()));
+            larger.kernel.scheduleEvent(0, () -> source.forEach(Machine::killProcess));
+          }
+        });
+    ScriptedClient informed = new ScriptedClient(larger);
+    AdminClient operator = informed.client.newAdminClient();
+    larger.awaitResult(operator.getGrowth().setGroupStatusAsync(groupId, GroupStatus.DRAINING));
+    larger.runUntil("the source is down", () -> !restarts.isEmpty());
+
+    // The simulated client's request timeout may be shorter than the controller's wait.
+    var _ = operator.createTopicAsync("first-attempt", 1, TopicSettings.NONE);
+    larger.runForMs(3000);
+    larger.awaitResult(operator.createTopicAsync("created", 3, TopicSettings.NONE));
+    larger.awaitResult(
+        informed.producer.sendAsync(Message.builder("created").key(movingKey).build()));
+    assertThatThrownBy(
+            () ->
+                larger.awaitResult(
+                    informed.producer.sendAsync(
+                        wide.buildMessage("refused").key(movingKey).build())))
+        .cause()
+        .isInstanceOf(SendRefusedException.class)
+        .hasMessageContaining("is moving here");
+
+    restarts.forEach(Runnable::run);
+    larger.awaitRecovery();
+    larger.runForMs(3000);
+    larger.awaitResult(
+        informed.producer.sendAsync(wide.buildMessage("second").key(movingKey).build()));
+    wide.sendBodies(movingKey, List.of("third"));
+    larger.runUntil("the last message has arrived", () -> consumer.getBodies().contains("third"));
+    assertThat(consumer.getBodies().stream().distinct())
+        .containsExactly("first", "second", "third");
+    outage.close();
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.pomelo.broker.core.RecordIds;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.CommitProgressRequest;
 import io.pomelo.protocol.consumer.HeartbeatRequest;
@@ -246,6 +247,9 @@ public final class GroupCoordinator {
   private boolean applyJoin(Command command) {
     JoinGroupRequest join = JoinGroupRequest.decode(command.body());
     try {
+      if (log.getFormatVersion() >= FormatVersion.V2) {
+        state.checkGeneration(join);
+      }
       state.checkJoin(join);
     } catch (PomeloException refusal) {
       command.sendError(refusal.getErrorCode(), refusal.getMessage());

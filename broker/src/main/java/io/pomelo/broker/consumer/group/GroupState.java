@@ -372,6 +372,10 @@ public final class GroupState {
     joinValidator.checkJoin(request);
   }
 
+  void checkGeneration(JoinGroupRequest request) {
+    joinValidator.checkGeneration(request);
+  }
+
   /** Applies a join that has passed {@link #checkJoin}. */
   Member joinGroup(JoinGroupRequest request) {
     ConsumerGroup group = directory.getOrAddGroup(request.consumerGroup());

@@ -4,6 +4,7 @@ import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
 import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.consumer.TopicSubscription;
@@ -29,6 +30,23 @@ final class JoinValidator {
     this.directory = directory;
     this.queueTable = queueTable;
     this.brokerGroupId = brokerGroupId;
+  }
+
+  /**
+   * Refuses a topic id that the consumer knows from before a restore, if it may now name another
+   * topic. The consumer then looks its topics up by name again.
+   */
+  void checkGeneration(JoinGroupRequest request) {
+    for (TopicSubscription requested : request.topics()) {
+      TopicMetadata topic = queueTable.findTopicById(requested.topicId());
+      if (topic != null
+          && RestoreGeneration.getGeneration(topic.layoutVersion())
+              > RestoreGeneration.getGeneration(request.requiredMetadataVersion())) {
+        throw new PomeloException(
+            ErrorCode.TOPIC_NOT_FOUND,
+            "topic id " + topic.topicId() + " is from before the cluster was restored");
+      }
+    }
   }
 
   /** Throws the {@link PomeloException} that refuses {@code request}, if there is one. */

@@ -1,0 +1,62 @@
+package io.pomelo.broker.producer;
+
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.RestoreGeneration;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.QueueRange;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.metadata.UnconfirmedSeal;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the open queues that must not accept the records of a batch. Both causes are rare. */
+final class LayoutGuard {
+  /** Whether a queue accepts a record. */
+  enum Verdict {
+    ACCEPTED,
+    /** The queue's id had another meaning in the history that the producer saw before a restore. */
+    ID_REUSED,
+    /** The queue's predecessor may still accept the key. */
+    SEAL_UNCONFIRMED
+  }
+
+  private final BrokerContext context;
+  private @Nullable UnconfirmedSeal seal;
+  private long nextGenerationVersion;
+
+  /** Topics whose layout is older need no check. */
+  private long minLayoutVersion;
+
+  LayoutGuard(BrokerContext context) {
+    this.context = context;
+  }
+
+  /** {@code requiredVersion} is the newest version that opened a queue of the batch. */
+  void beginBatch(ClusterMetadata metadata, long requiredVersion) {
+    seal = metadata.getUnconfirmedSeal();
+    nextGenerationVersion =
+        context.log().getFormatVersion() < FormatVersion.V2
+            ? Long.MAX_VALUE
+            : RestoreGeneration.getFirstValue(RestoreGeneration.getGeneration(requiredVersion) + 1);
+    minLayoutVersion =
+        seal == null ? nextGenerationVersion : Math.min(nextGenerationVersion, seal.version());
+  }
+
+  Verdict checkQueue(TopicMetadata topic, int queueId) {
+    if (topic.layoutVersion() >= minLayoutVersion) {
+      for (QueueRange range : topic.queueRanges()) {
+        if (range.groupId() == context.groupId()
+            && queueId >= range.firstQueueId()
+            && queueId < range.getEndQueueId()) {
+          if (range.openedVersion() >= nextGenerationVersion) {
+            return Verdict.ID_REUSED;
+          }
+          if (seal != null && seal.blocksRange(topic, range)) {
+            return Verdict.SEAL_UNCONFIRMED;
+          }
+        }
+      }
+    }
+    return Verdict.ACCEPTED;
+  }
+}

@@ -1,0 +1,138 @@
+package io.pomelo.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.pomelo.client.SendResult;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.node.CommitPoint;
+import io.pomelo.protocol.node.SignedCommit;
+import io.pomelo.simulation.cluster.Disk;
+import io.pomelo.simulation.cluster.Machine;
+import io.pomelo.simulation.cluster.ReplicaGroup;
+import io.pomelo.simulation.cluster.SingleRequest;
+import io.pomelo.simulation.kernel.EventLoop;
+import io.pomelo.simulation.workload.ClientMachine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class RestoreScenarioTest {
+  enum Witness {
+    HOST_FILE,
+    OTHER_GROUP,
+    PRODUCER
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void eachWitnessAloneKeepsRolledBackGroupFromLosingMessages(Witness witness) {
+    Scenario scenario = createIdleScenario(witness == Witness.OTHER_GROUP ? 2 : 1);
+    ScriptedTopic topic = new ScriptedTopic(scenario, "scripted", 2);
+    String key = topic.listKeys().getFirst();
+    ReplicaGroup group = scenario.cluster.getBrokerGroups().getFirst();
+    List<Machine> machines = group.getMachines();
+    scenario.runForMs(2000);
+
+    Runnable startLagging = Scenario.stopNode(machines.get(2));
+    Disk.Image snapshot = machines.get(1).getDisk().createImage();
+    List<String> bodies = ScriptedTopic.listBodies(0, 20);
+    topic.sendBodies(key, bodies);
+    scenario.runForMs(5000);
+    Runnable startComplete = Scenario.stopNode(machines.get(0));
+    Runnable startRolledBack = Scenario.stopNode(machines.get(1));
+    // The other group must remember across its own restart.
+    scenario.cluster.getMachines().forEach(Machine::killProcess);
+    machines.get(1).getDisk().restoreImage(snapshot, /* isInPlace= */ true);
+    if (witness != Witness.HOST_FILE) {
+      machines.forEach(machine -> machine.getDisk().eraseWitnesses());
+    }
+    List<String> expected = new ArrayList<>(bodies);
+    if (witness == Witness.PRODUCER) {
+      var _ = topic.sender.producer.sendAsync(topic.buildMessage("later").key(key).build());
+      expected.add("later");
+    } else {
+      topic.sender.machine.crashProcess();
+    }
+    scenario.runForMs(1500);
+    startRolledBack.run();
+    startLagging.run();
+
+    scenario.runForMs(10_000);
+    assertThat(group.findLeader()).isEmpty();
+    startComplete.run();
+    scenario.awaitRecovery();
+    assertThat(topic.startConsumer().awaitBodies(expected.size())).isEqualTo(expected);
+  }
+
+  @Test
+  void inventedCommitDoesNotDisturbTheGroup() {
+    Scenario scenario = new Scenario();
+    ScriptedClient client = new ScriptedClient(scenario);
+    Machine leader = scenario.awaitLeader();
+    long term = Scenario.getReplica(leader).getStatus().term();
+    CompletableFuture<SignedCommit> response = new CompletableFuture<>();
+
+    SingleRequest.sendRequest(
+        client.machine.getHost(),
+        new EventLoop(client.process.getProcess(), () -> {}),
+        leader,
+        FrameType.EXCHANGE_COMMIT,
+        new SignedCommit(0, new CommitPoint(term + 1, 1L << 40), 0),
+        body -> response.complete(SignedCommit.decode(body)),
+        (_, _) -> {});
+
+    assertThat(scenario.awaitResult(response).point().term()).isEqualTo(term);
+    assertThat(Scenario.getReplica(leader).isLeader()).isTrue();
+  }
+
+  @Test
+  void clientsOfALostTopicDoNotReachTheTopicThatReusesItsIds() {
+    Scenario scenario = createIdleScenario(1);
+    List<Machine> machines = scenario.cluster.getMachines();
+    List<Disk.Image> backup =
+        machines.stream().map(machine -> machine.getDisk().createImage()).toList();
+    ScriptedTopic lost = new ScriptedTopic(scenario, "lost", 1);
+    RecordingConsumer lostConsumer = lost.startConsumer();
+    lost.sendBodies(List.of("lost"));
+    lostConsumer.awaitBodies(1);
+    List<Runnable> resumptions =
+        List.of(lost.sender.machine.pauseProcess(), lostConsumer.host.machine.pauseProcess());
+
+    for (Machine machine : machines) {
+      machine.killProcess();
+      machine
+          .getDisk()
+          .restoreImage(backup.get(machine.getConfig().nodeId()), /* isInPlace= */ false);
+    }
+    scenario.cluster.forgetHistory();
+    scenario.awaitRecovery();
+    scenario.runForMs(1500);
+    ScriptedTopic created = new ScriptedTopic(scenario, "created", 1);
+    assertThat(created.metadata.topicId()).isEqualTo(lost.metadata.topicId());
+    assertThat(created.getFirstQueueId()).isEqualTo(lost.getFirstQueueId());
+    created.sendBodies(List.of("created"));
+    CompletableFuture<SendResult> send = lost.startSend("misdirected");
+    resumptions.forEach(Runnable::run);
+
+    assertThatThrownBy(() -> scenario.awaitResult(send))
+        .cause()
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.TOPIC_NOT_FOUND);
+    scenario.runUntil("the consumer has stopped", lostConsumer.consumer.getTermination()::isDone);
+    assertThat(lostConsumer.getBodies()).containsExactly("lost");
+    assertThat(created.startConsumer().awaitBodies(1)).containsExactly("created");
+  }
+
+  /** The workload's clients would be witnesses too, and its checker allows no loss. */
+  private static Scenario createIdleScenario(int groupCount) {
+    Scenario scenario = new Scenario(groupCount);
+    scenario.beginMajorityOutage();
+    scenario.workload.getClients().forEach(ClientMachine::crashProcess);
+    scenario.runForMs(6000);
+    return scenario;
+  }
+}
