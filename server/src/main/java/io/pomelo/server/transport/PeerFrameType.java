@@ -45,14 +45,7 @@ public enum PeerFrameType {
     ByteToMessageDecoder decoder =
         new LengthFieldBasedFrameDecoder(
             HEADER_SIZE + MAX_PAYLOAD_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
-    decoder.setCumulator(
-        (allocator, cumulation, input) -> {
-          // Netty would keep the decoded frames, and outgrow its pool within a few reads.
-          if (cumulation.refCnt() == 1) {
-            cumulation.discardReadBytes();
-          }
-          return ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(allocator, cumulation, input);
-        });
+    decoder.setCumulator(Cumulators.COMPACTING);
     return decoder;
   }
 

@@ -48,6 +48,7 @@ final class RequestDecoder extends ByteToMessageDecoder {
   RequestDecoder(RequestQueue queue, ByteBudget partialFrameBudget) {
     this.queue = queue;
     this.partialFrameBudget = partialFrameBudget;
+    setCumulator(Cumulators.COMPACTING);
   }
 
   @Override

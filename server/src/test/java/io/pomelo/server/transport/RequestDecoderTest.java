@@ -1,5 +1,7 @@
 package io.pomelo.server.transport;
 
+import io.netty.buffer.Unpooled;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -46,6 +48,24 @@ class RequestDecoderTest {
     assertThat(busyChannel.config().isAutoRead()).isTrue();
     assertThat(handledRequestIds).containsExactly(1, 2);
     assertThat(largeFrame.refCnt()).isZero();
+  }
+
+  @Test
+  void bufferDoesNotGrowWithTheFramesThatWereHandled() {
+    UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(false);
+    EmbeddedChannel channel = openChannel();
+    channel.config().setAllocator(allocator);
+    ByteBuf stream = Unpooled.buffer();
+    IntStream.rangeClosed(1, 20).forEach(id -> stream.writeBytes(encodeFrame(id, 1 << 20)));
+
+    while (stream.isReadable()) {
+      int readSize = Math.min(512 << 10, stream.readableBytes());
+      channel.writeInbound(allocator.heapBuffer(readSize).writeBytes(stream, readSize));
+      runReplicaTasks();
+
+      assertThat(allocator.metric().usedHeapMemory()).isLessThanOrEqualTo(2 << 20);
+    }
+    assertThat(handledRequestIds).hasSize(20);
   }
 
   @Test
