@@ -40,7 +40,7 @@ final class CommitLatency {
   }
 
   /** Returns how long the current sample has been waiting for its commit. */
-  long getWaitMs() {
+  private long getWaitMs() {
     return isSamplePending ? node.getTimeMs() - sampleTimeMs : 0;
   }
 

@@ -141,8 +141,8 @@ final class FollowerProgress {
     return isVoter() && isCaughtUp() && !response.isUnfitToLead();
   }
 
-  void measureDiskLag() {
-    diskLag.recordPosition(durablePosition);
+  void measureDiskLag(CommitLatency commitLatency) {
+    diskLag.recordPosition(durablePosition, commitLatency);
   }
 
   boolean isSlow() {

@@ -19,6 +19,7 @@ final class Leader implements RoleState {
   private final CommitLog log;
   private final Quorum quorum;
   private final ClockSkewMonitor clockSkewMonitor;
+  private final CommitLatency commitLatency;
   private final DiskLagMonitor diskLag;
   private final VersionNegotiation versionNegotiation;
 
@@ -38,6 +39,7 @@ final class Leader implements RoleState {
     this.log = node.log;
     quorum = new Quorum(node, verifiedRestoreIds);
     clockSkewMonitor = new ClockSkewMonitor(node);
+    commitLatency = new CommitLatency(node);
     diskLag = new DiskLagMonitor(node);
     versionNegotiation = new VersionNegotiation(node, this);
     openEntry = node.environment.allocator().buffer();
@@ -133,8 +135,9 @@ final class Leader implements RoleState {
     quorum.completeConfirmations();
     replicateLog();
     node.setCatchUpPosition(quorum.computeCatchUpPosition());
-    diskLag.recordPosition(log.getDurable().endPosition());
-    quorum.measureDiskLag();
+    commitLatency.updateSample();
+    diskLag.recordPosition(log.getDurable().endPosition(), commitLatency);
+    quorum.measureDiskLag(commitLatency);
     if (node.getTimeMs() >= nextMaintenanceTimeMs) {
       nextMaintenanceTimeMs = node.getTimeMs() + Timeouts.HEARTBEAT_INTERVAL_MS;
       promoteLearners();
@@ -173,22 +176,31 @@ final class Leader implements RoleState {
 
   private boolean isStallHandoverDue() {
     long stallMs = TimeUnit.NANOSECONDS.toMillis(log.getWriteStallNanos());
+    if (!isHandoverCostly()) {
+      return stallMs >= Timeouts.DISK_STALL_MS;
+    }
+    boolean isBlocking =
+        isApplyWaiting() || quorum.getReplicators().stream().anyMatch(Replicator::isReading);
     return stallMs >= Timeouts.MAX_DISK_WAIT_MS
-        || (!hasHandedOverRecently()
-            && stallMs >= Math.max(Timeouts.DISK_STALL_MS, diskLag.getSlowLatencyMs()));
+        && (isBlocking || stallMs >= commitLatency.getSlowLatencyMs());
   }
 
   private boolean isSlowDiskHandoverDue() {
-    boolean isApplyWaiting = node.getApplicablePosition() < node.getCommitPosition();
     long slowTimeMs = diskLag.getSlowTimeMs();
-    if (hasHandedOverRecently()) {
-      return isApplyWaiting && slowTimeMs >= Timeouts.MAX_DISK_WAIT_MS;
+    if (isHandoverCostly()) {
+      return isApplyWaiting() && slowTimeMs >= Timeouts.MAX_DISK_WAIT_MS;
     }
-    return slowTimeMs >= (isApplyWaiting ? Timeouts.URGENT_SLOW_DISK_MS : Timeouts.SLOW_DISK_MS);
+    return slowTimeMs >= (isApplyWaiting() ? Timeouts.URGENT_SLOW_DISK_MS : Timeouts.SLOW_DISK_MS);
   }
 
-  private boolean hasHandedOverRecently() {
-    return node.getTimeMs() < node.getNextHandoverTimeMs();
+  private boolean isApplyWaiting() {
+    return node.getApplicablePosition() < node.getCommitPosition();
+  }
+
+  /** An election needs several writes in a row, so it takes seconds if the other disks are slow. */
+  private boolean isHandoverCostly() {
+    return node.getTimeMs() < node.getNextHandoverTimeMs()
+        || commitLatency.getSlowLatencyMs() >= Timeouts.DISK_STALL_MS;
   }
 
   private void handOverForDisk(String reason) {

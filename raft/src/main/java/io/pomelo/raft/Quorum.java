@@ -107,11 +107,11 @@ final class Quorum {
         node.log.getDurable().endPosition(), FollowerProgress::getDurablePosition);
   }
 
-  void measureDiskLag() {
+  void measureDiskLag(CommitLatency commitLatency) {
     for (Replicator replicator : replicators.values()) {
       FollowerProgress progress = replicator.getProgress();
       if (progress != null) {
-        progress.measureDiskLag();
+        progress.measureDiskLag(commitLatency);
       }
     }
   }

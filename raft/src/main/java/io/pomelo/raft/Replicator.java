@@ -76,6 +76,11 @@ final class Replicator {
     return node.getTimeMs() < readRetryTimeMs;
   }
 
+  /** Returns whether the follower waits for a read from this node's disk. */
+  boolean isReading() {
+    return isReading;
+  }
+
   void scheduleHeartbeat() {
     nextHeartbeatTimeMs = 0;
   }
