@@ -13,6 +13,7 @@ import io.pomelo.protocol.frame.RequestHandler;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.NodeHealth;
+import io.pomelo.protocol.node.NodeHealthRequest;
 import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.protocol.node.NodeStatusRequest;
 import io.pomelo.protocol.node.NodeVersion;
@@ -134,7 +135,11 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
       case GET_NODE_STATUS ->
           handleStatusRequest(request, request.decodeBody(body, NodeStatusRequest::decode));
       case RELAY -> confirmRelay(request, request.decodeBody(body, RelayRequest::decode));
-      case GET_NODE_HEALTH -> request.sendResponse(getHealth());
+      case GET_NODE_HEALTH ->
+          request.sendResponse(
+              getHealth()
+                  .restrictToVersion(
+                      request.decodeBody(body, NodeHealthRequest::decodeOptional).formatVersion()));
       case EXCHANGE_COMMIT ->
           requireReplicas()
               .getWitnesses()

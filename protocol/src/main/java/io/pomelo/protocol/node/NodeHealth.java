@@ -2,19 +2,44 @@ package io.pomelo.protocol.node;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.metrics.Metric;
 import io.pomelo.protocol.metrics.MetricSample;
 import java.util.List;
 import java.util.Optional;
 
-/** The response to GET_NODE_HEALTH, whose request is empty. A healthy node has no issues. */
+/** The response to a {@link NodeHealthRequest}. A healthy node has no issues. */
 public record NodeHealth(NodeStatus status, List<HealthIssue> issues, List<MetricSample> metrics)
     implements Encodable {
+  private static final HealthCause LAST_V1_CAUSE = HealthCause.TRANSACTION_UNRESOLVED;
+  private static final Metric LAST_V1_METRIC = Metric.DISK_CAPACITY_BYTES;
+
   public static NodeHealth decode(ByteBuf source) {
     NodeStatus status = NodeStatus.decodeWithoutVersion(source);
     List<HealthIssue> issues = Wire.readList(source, HealthIssue::decode);
     List<MetricSample> metrics = Wire.readList(source, MetricSample::decode);
     return new NodeHealth(status.withVersion(NodeVersion.decodeOptional(source)), issues, metrics);
+  }
+
+  /**
+   * Returns what a reader of {@code formatVersion} can decode. It rejects a whole response that has
+   * an unknown cause or metric.
+   */
+  public NodeHealth restrictToVersion(int formatVersion) {
+    if (formatVersion >= FormatVersion.V2) {
+      return this;
+    }
+    return new NodeHealth(
+        status,
+        issues.stream()
+            .map(
+                issue ->
+                    issue.cause().compareTo(LAST_V1_CAUSE) <= 0
+                        ? issue
+                        : new HealthIssue(HealthCause.DATA_DAMAGED, issue.message()))
+            .toList(),
+        metrics.stream().filter(sample -> sample.metric().compareTo(LAST_V1_METRIC) <= 0).toList());
   }
 
   /** Returns why the node cannot serve clients now, if it cannot. */

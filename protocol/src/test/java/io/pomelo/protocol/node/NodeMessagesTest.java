@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.metrics.Metric;
+import io.pomelo.protocol.metrics.MetricSample;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class NodeMessagesTest {
@@ -48,6 +52,39 @@ class NodeMessagesTest {
       assertThat(NodeStatus.decode(buffer)).isEqualTo(status);
       assertThat(buffer.isReadable()).isFalse();
     }
+  }
+
+  @Test
+  void healthForAnEmptyRequestHasOnlyTheCausesAndMetricsOfTheFirstRelease() {
+    NodeHealth health =
+        new NodeHealth(
+            new NodeStatus(
+                createNode(0, 0),
+                7,
+                0,
+                "/data",
+                "",
+                "",
+                null,
+                null,
+                null,
+                null,
+                NodeVersion.FIRST_RELEASE),
+            List.of(
+                new HealthIssue(HealthCause.LOG_DIVERGED, "term 3"),
+                new HealthIssue(HealthCause.CLOCK_SKEW, "2 s")),
+            Stream.of(Metric.values()).map(metric -> MetricSample.ofCount(metric, 1)).toList());
+
+    NodeHealth restricted =
+        health.restrictToVersion(
+            NodeHealthRequest.decodeOptional(Unpooled.EMPTY_BUFFER).formatVersion());
+
+    assertThat(restricted.issues())
+        .containsExactly(
+            new HealthIssue(HealthCause.DATA_DAMAGED, "term 3"),
+            new HealthIssue(HealthCause.CLOCK_SKEW, "2 s"));
+    assertThat(restricted.metrics()).isEqualTo(health.metrics().subList(0, 24));
+    assertThat(health.restrictToVersion(FormatVersion.CURRENT)).isEqualTo(health);
   }
 
   @Test

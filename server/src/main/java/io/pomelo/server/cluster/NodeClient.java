@@ -6,12 +6,14 @@ import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Frames;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.NodeHealth;
+import io.pomelo.protocol.node.NodeHealthRequest;
 import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.protocol.node.NodeStatusRequest;
 import io.pomelo.protocol.security.AuthenticateRequest;
@@ -41,7 +43,10 @@ public record NodeClient(NodeConnector connector, HostPort address) {
 
   NodeHealth fetchHealth() throws IOException {
     return NodeHealth.decode(
-        sendRequest(FrameType.GET_NODE_HEALTH, Encodable.EMPTY, STATUS_TIMEOUT));
+        sendRequest(
+            FrameType.GET_NODE_HEALTH,
+            new NodeHealthRequest(FormatVersion.CURRENT),
+            STATUS_TIMEOUT));
   }
 
   void sendPlan(BootstrapPlan plan) throws IOException {
