@@ -77,7 +77,8 @@ public interface ConsumerBuilder {
 
   /**
    * Limits how long closing waits for running handler calls. They are then interrupted, and their
-   * messages stay unacknowledged. The default is 10 s.
+   * messages stay unacknowledged. The time that a call has run before counts too, but closing waits
+   * at least 1 s for it. The default is 10 s.
    */
   ConsumerBuilder closeTimeout(Duration closeTimeout);
 

@@ -53,9 +53,9 @@ final class BufferedMessage implements ReceivedMessage {
   @Override
   public String getKey() {
     String key = MessageRecord.getKey(record, 0);
-    return origin == null || !key.isEmpty()
+    return origin == null
         ? key
-        : MessageRecord.getProperties(record, 0).getOrDefault(MessageOrigin.KEY, "");
+        : MessageOrigin.getOriginalKey(key, MessageRecord.getProperties(record, 0));
   }
 
   @Override

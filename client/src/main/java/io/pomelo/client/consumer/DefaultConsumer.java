@@ -32,6 +32,12 @@ final class DefaultConsumer implements Consumer {
    */
   private static final Duration JOIN_SPREAD = Duration.ofMillis(1500);
 
+  /**
+   * Closing idles the member's queues, so it waits only this long for calls that have already
+   * outlasted the close timeout. That covers a handler that closes its own consumer.
+   */
+  private static final Duration HUNG_CALL_CLOSE_TIMEOUT = Duration.ofSeconds(1);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(DefaultConsumer.class);
 
   private final ClusterClient cluster;
@@ -46,6 +52,7 @@ final class DefaultConsumer implements Consumer {
   private final Deadline joinSpreadEnd;
   private final Deadline startDeadline;
   private final Deadline closeDeadline;
+  private final Deadline hungCallDeadline;
   private final ResourceRegistry.Resource registration = this::closeQuietly;
 
   /** Whether the application has asked for the termination. If not, a failure is logged. */
@@ -72,6 +79,7 @@ final class DefaultConsumer implements Consumer {
     this.joinSpreadEnd = new Deadline(runtime.getClock());
     this.startDeadline = new Deadline(runtime.getClock());
     this.closeDeadline = new Deadline(runtime.getClock());
+    this.hungCallDeadline = new Deadline(runtime.getClock());
 
     this.handlerPool =
         new HandlerPool(options, handler, runtime.getClock(), runtime, this::requestStop);
@@ -143,6 +151,7 @@ final class DefaultConsumer implements Consumer {
     if (!closing) {
       closing = true;
       closeDeadline.setAfter(options.closeTimeout());
+      hungCallDeadline.setAfter(HUNG_CALL_CLOSE_TIMEOUT);
       sourceSet.beginClose();
     }
   }
@@ -157,7 +166,9 @@ final class DefaultConsumer implements Consumer {
     if (closing) {
       // The sources' deadlines are later than this one, so it is checked after them.
       boolean isClosed = sources.stream().allMatch(MessageSource::isClosed);
-      if (closeDeadline.hasPassed()) {
+      if (closeDeadline.hasPassed()
+          || (hungCallDeadline.hasPassed()
+              && handlerPool.hasOnlyCallsOlderThan(options.closeTimeout()))) {
         abandonCalls();
       }
       if (isClosed) {

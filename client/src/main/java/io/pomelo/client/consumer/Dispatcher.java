@@ -155,7 +155,9 @@ final class Dispatcher {
 
   /** Returns whether a closing source, whose queues are stopped, need not wait for any call. */
   boolean isDrained() {
-    return stoppingGrants.isEmpty() || closeDeadline.hasPassed();
+    return stoppingGrants.isEmpty()
+        || closeDeadline.hasPassed()
+        || context.handlerPool().isAbandoned();
   }
 
   /** Returns whether {@code task} belongs to this broker group, which awaits its outcome. */

@@ -16,7 +16,9 @@ import io.pomelo.protocol.consumer.JoinGroupRequest;
 import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.frame.FrameType;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -52,9 +54,11 @@ final class GroupMember implements MessageSource, NodeListener {
   private @Nullable GroupMembership membership;
   private State state = State.RUNNING;
   private boolean requestInFlight;
-  private boolean retryTopicSubscribed;
   private boolean started;
   private int failureCount;
+
+  /** A retry topic that is deleted and created again has another id, and no subscription. */
+  private final Set<Integer> subscribedRetryTopicIds = new HashSet<>();
 
   /**
    * The layout version of the newest queues in this broker group, and that of the last answered
@@ -180,8 +184,11 @@ final class GroupMember implements MessageSource, NodeListener {
   private void sendJoin() {
     StartPosition startPosition = context.options().startPosition();
     List<SubscribedTopic> retryTopics =
-        topics.listTopics().stream().filter(SubscribedTopic::isRetryTopic).toList();
-    if (startPosition == StartPosition.EARLIEST || retryTopics.isEmpty() || retryTopicSubscribed) {
+        topics.listTopics().stream()
+            .filter(SubscribedTopic::isRetryTopic)
+            .filter(topic -> !subscribedRetryTopicIds.contains(topic.metadata().topicId()))
+            .toList();
+    if (startPosition == StartPosition.EARLIEST || retryTopics.isEmpty()) {
       sendLeaseRequest(FrameType.JOIN_GROUP, createJoin(topics.listTopics(), startPosition));
       return;
     }
@@ -190,7 +197,7 @@ final class GroupMember implements MessageSource, NodeListener {
         FrameType.JOIN_GROUP,
         createJoin(retryTopics, StartPosition.EARLIEST),
         update -> {
-          retryTopicSubscribed = true;
+          retryTopics.forEach(topic -> subscribedRetryTopicIds.add(topic.metadata().topicId()));
           sendJoin();
         });
   }

@@ -3,6 +3,7 @@ package io.pomelo.client.consumer;
 import io.pomelo.client.BatchHandler;
 import io.pomelo.protocol.Clock;
 import java.io.Flushable;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -164,6 +165,19 @@ final class HandlerPool {
     abandoned = true;
     calls.forEach(HandlerWorker.Call::interrupt);
     return calls.size();
+  }
+
+  boolean isAbandoned() {
+    return abandoned;
+  }
+
+  /** Returns whether calls are running, and each has done so for at least {@code duration}. */
+  boolean hasOnlyCallsOlderThan(Duration duration) {
+    long nowNanos = clock.getMonotonicNanos();
+    List<HandlerWorker.Call> calls = listRunningCalls();
+    return !calls.isEmpty()
+        && calls.stream()
+            .allMatch(call -> nowNanos - call.work().getStartNanos() >= duration.toNanos());
   }
 
   /** Completes the queued tasks that may no longer run, so that they wait for no worker. */

@@ -44,6 +44,7 @@ final class HandlerTask implements HandlerWorker.Work {
   // Owned by the event loop.
   private int acknowledgedCount;
   private boolean isFinished;
+  private boolean isInterrupted;
 
   HandlerTask(Dispatcher dispatcher, KeyFifo fifo) {
     this.dispatcher = dispatcher;
@@ -162,6 +163,11 @@ final class HandlerTask implements HandlerWorker.Work {
     isFinished = true;
   }
 
+  /** A call may swallow an interrupt and return without having done its work. */
+  void markInterrupted() {
+    isInterrupted = true;
+  }
+
   /** Passes the outcome to the dispatcher, on the event loop. */
   void reportOutcome() {
     if (isFinished) {
@@ -172,7 +178,11 @@ final class HandlerTask implements HandlerWorker.Work {
     if (isFailureShared) {
       fifo.isolateThrough(lastBatchedOffset);
     }
-    dispatcher.onTaskCompleted(fifo, handledCount - acknowledgedCount, failure, isFailureShared);
+    if (isInterrupted) {
+      dispatcher.onTaskCompleted(fifo, 0, null, false);
+    } else {
+      dispatcher.onTaskCompleted(fifo, handledCount - acknowledgedCount, failure, isFailureShared);
+    }
   }
 
   /** Returns whether the FIFO has work that cannot start until the outcome is reported. */

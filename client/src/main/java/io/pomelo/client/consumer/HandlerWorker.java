@@ -17,8 +17,11 @@ final class HandlerWorker {
 
   /** A worker and the work that it was running when the event loop looked. */
   record Call(HandlerWorker worker, Work work) {
-    /** Interrupts the worker's thread, unless this call has ended. */
+    /**
+     * Interrupts the worker's thread, unless this call has ended. The call acknowledges nothing.
+     */
     void interrupt() {
+      work.listTasks().forEach(HandlerTask::markInterrupted);
       worker.interruptWork(work);
     }
   }

@@ -47,6 +47,17 @@ public record MessageOrigin(
     }
   }
 
+  /** Returns the original's key, given the key and the properties of a copy. */
+  public static String getOriginalKey(String copyKey, Map<String, String> properties) {
+    return copyKey.isEmpty() ? properties.getOrDefault(KEY, "") : copyKey;
+  }
+
+  /** Returns this origin with another failure. */
+  public MessageOrigin withFailure(int newFailureCount, String newFailure) {
+    return new MessageOrigin(
+        topic, messageId, createdAtMs, deliverAtMs, newFailureCount, newFailure);
+  }
+
   /** Returns the entries of {@code properties} that the original message had. */
   public static Map<String, String> removeOriginProperties(Map<String, String> properties) {
     Map<String, String> remaining = new LinkedHashMap<>(properties);

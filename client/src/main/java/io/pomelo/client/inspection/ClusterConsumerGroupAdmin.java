@@ -189,7 +189,7 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
   @Override
   public CompletableFuture<Void> deleteSubscriptionAsync(String consumerGroup, String topicName) {
     return requests
-        .loadView()
+        .loadView(topicName)
         .thenCompose(
             view -> {
               TopicMetadata topic = view.getMetadata().getTopic(topicName);

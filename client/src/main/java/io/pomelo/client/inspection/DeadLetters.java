@@ -36,6 +36,21 @@ final class DeadLetters {
     HandlerFailure failure =
         Objects.requireNonNullElse(
             delivery.failure(), new HandlerFailure(0, 0, "dead-lettered by an operator"));
+    // A dead letter that named the retry topic would reach no member's handler again.
+    MessageOrigin retryOrigin =
+        original.topic().equals(TopicNames.getRetryTopic(consumerGroup))
+            ? MessageOrigin.fromProperties(original.properties())
+            : null;
+    if (retryOrigin != null) {
+      int failureCount = Math.max(retryOrigin.failureCount(), failure.attemptCount());
+      return copyMessage(
+          original,
+          TopicNames.getDeadLetterTopic(consumerGroup),
+          MessageOrigin.getOriginalKey(original.key(), original.properties()),
+          retryOrigin
+              .withFailure(failureCount, failure.error())
+              .addToProperties(MessageOrigin.removeOriginProperties(original.properties())));
+    }
     MessageOrigin origin =
         new MessageOrigin(
             original.topic(),
@@ -51,8 +66,13 @@ final class DeadLetters {
   }
 
   static Message copyMessage(MessageDetails message, String topic, Map<String, String> properties) {
+    return copyMessage(message, topic, message.key(), properties);
+  }
+
+  private static Message copyMessage(
+      MessageDetails message, String topic, String key, Map<String, String> properties) {
     return Message.builder(topic)
-        .key(message.key())
+        .key(key)
         .tag(message.tag())
         .properties(properties)
         .body(message.body())
@@ -106,16 +126,7 @@ final class DeadLetters {
     return copyMessage(
         letter.copy(),
         TopicNames.getRetryTopic(consumerGroup),
-        origin == null
-            ? properties
-            : new MessageOrigin(
-                    origin.topic(),
-                    origin.messageId(),
-                    origin.createdAtMs(),
-                    origin.deliverAtMs(),
-                    0,
-                    "")
-                .addToProperties(properties));
+        origin == null ? properties : origin.withFailure(0, "").addToProperties(properties));
   }
 
   static DeadLetter checkOrigin(DeadLetter letter) {

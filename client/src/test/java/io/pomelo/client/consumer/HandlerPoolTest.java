@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pomelo.client.Consumer;
+import io.pomelo.client.ReceivedMessage;
 import io.pomelo.protocol.Clock;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -117,6 +120,34 @@ class HandlerPoolTest {
 
     assertThat(termination).isCompletedExceptionally();
     assertThat(fixture.brokers.getProgress(0).watermark()).isZero();
+  }
+
+  @Test
+  void batchThatSwallowsTheInterruptOfADeadLetterIsDeliveredAgain() {
+    List<String> storedBodies = new CopyOnWriteArrayList<>();
+    CompletableFuture<Consumer> start =
+        fixture
+            .newBuilder()
+            .executor(executor)
+            .startBatchAsync(
+                messages -> {
+                  List<String> bodies =
+                      messages.stream().map(ReceivedMessage::getBodyAsString).toList();
+                  try {
+                    new CountDownLatch(bodies.contains("a-hung") ? 1 : 0).await();
+                    storedBodies.addAll(bodies);
+                  } catch (InterruptedException e) {
+                    Thread.currentThread().interrupt();
+                  }
+                });
+    fixture.advanceUntil(start::isDone);
+    fixture.appendMessages("a-hung", "a2", "b1", "b2");
+    fixture.advanceUntil(() -> fixture.brokers.listBlockingMessages().size() == 2);
+
+    fixture.brokers.skipBlockingMessage("a");
+    fixture.advanceUntil(() -> fixture.brokers.getProgress(0).watermark() == 4);
+
+    assertThat(storedBodies).containsExactlyInAnyOrder("a2", "b1", "b2");
   }
 
   @Test

@@ -113,7 +113,7 @@ class HungHandlerTest {
         () -> {
           fixture.appendMessages("a2");
           fixture.advanceMs(7000);
-          brokers.skipBlockingMessages();
+          brokers.skipBlockingMessage("a");
           fixture.advanceMs(3000);
           assertThat(fixture.listHandledBodies()).containsExactly("a1", "a2");
           assertThat(brokers.getProgress(0).watermark()).isEqualTo(3);
@@ -130,6 +130,22 @@ class HungHandlerTest {
           fixture.advanceMs(9000);
           assertThat(brokers.hasMember()).isTrue();
           fixture.advanceMs(1200);
+          assertThat(brokers.hasMember()).isFalse();
+          assertThatThrownBy(() -> termination.getNow(null)).hasMessageContaining("closeTimeout");
+        });
+
+    assertThat(brokers.getProgress(0)).isEqualTo(new QueueProgress(1, List.of()));
+  }
+
+  @Test
+  void closeWaitsOneSecondForACallThatHasAlreadyOutlastedItsTimeout() {
+    runDuringHungCall(
+        () -> {
+          fixture.advanceMs(15_000);
+          CompletableFuture<Void> termination = consumer.closeAsync();
+          fixture.advanceMs(900);
+          assertThat(brokers.hasMember()).isTrue();
+          fixture.advanceMs(300);
           assertThat(brokers.hasMember()).isFalse();
           assertThatThrownBy(() -> termination.getNow(null)).hasMessageContaining("closeTimeout");
         });

@@ -60,6 +60,8 @@ final class ScriptedBrokerGroup {
   static final int LEADER_ID = 0;
   static final int LEASE_MS = 4000;
 
+  private static final int NODE_COUNT = 3;
+
   private static final class StoredQueue {
     final List<ByteBuf> records = new ArrayList<>();
     QueueProgress progress = new QueueProgress(0, List.of());
@@ -81,6 +83,7 @@ final class ScriptedBrokerGroup {
     }
   }
 
+  private final int groupId;
   private final ClusterMetadata metadata;
   private final List<MemoryNode> nodes = new ArrayList<>();
   private final List<StoredQueue> queues = List.of(new StoredQueue(), new StoredQueue());
@@ -90,12 +93,19 @@ final class ScriptedBrokerGroup {
   private List<BlockingMessage> blockingMessages = List.of();
   private long membershipId;
   private boolean joined;
+  private boolean refusesJoins;
   private int version;
 
   ScriptedBrokerGroup(ManualRuntime runtime) {
+    this(runtime, 0, 1);
+  }
+
+  /** Creates one of {@code groupCount} broker groups, which divide the topic's keys evenly. */
+  ScriptedBrokerGroup(ManualRuntime runtime, int groupId, int groupCount) {
+    this.groupId = groupId;
     List<NodeMetadata> nodeList =
-        IntStream.range(0, 3)
-            .mapToObj(id -> new NodeMetadata(id, 0, "broker-" + id + ":7400", ""))
+        IntStream.range(0, NODE_COUNT * groupCount)
+            .mapToObj(id -> new NodeMetadata(id, id / NODE_COUNT, "broker-" + id + ":7400", ""))
             .toList();
     metadata =
         ClusterMetadata.createInitial(new UUID(1, 1), nodeList, List.of(LEADER_ID))
@@ -103,9 +113,17 @@ final class ScriptedBrokerGroup {
                 0,
                 "orders",
                 TopicConfig.DEFAULT,
-                List.of(new QueueRange(0, 0, QUEUE_COUNT, HashRange.ALL)));
-    nodeList.forEach(
-        node -> nodes.add(runtime.addNode(node.clientAddress(), new NodeHandler(node.nodeId()))));
+                IntStream.range(0, groupCount)
+                    .mapToObj(
+                        id ->
+                            new QueueRange(
+                                id, 0, QUEUE_COUNT, HashRange.ALL.getPart(id, groupCount)))
+                    .toList());
+    metadata
+        .listGroupNodes(groupId)
+        .forEach(
+            node ->
+                nodes.add(runtime.addNode(node.clientAddress(), new NodeHandler(node.nodeId()))));
   }
 
   void appendMessage(int queueId, String key, String tag, String body) {
@@ -125,9 +143,11 @@ final class ScriptedBrokerGroup {
     return blockingMessages;
   }
 
-  /** Acts as an operator who dead-letters all reported messages. */
-  void skipBlockingMessages() {
-    blockingMessages.forEach(message -> skippedPositions.add(message.position()));
+  /** Acts as an operator who dead-letters the reported message of {@code key}. */
+  void skipBlockingMessage(String key) {
+    blockingMessages.stream()
+        .filter(message -> message.key().equals(key))
+        .forEach(message -> skippedPositions.add(message.position()));
   }
 
   int getEndOffset(int queueId) {
@@ -144,6 +164,10 @@ final class ScriptedBrokerGroup {
 
   boolean hasMember() {
     return joined;
+  }
+
+  void setRefusesJoins(boolean refusesJoins) {
+    this.refusesJoins = refusesJoins;
   }
 
   void grantQueue(int queueId) {
@@ -221,6 +245,9 @@ final class ScriptedBrokerGroup {
   }
 
   private AssignmentUpdate joinGroup() {
+    if (refusesJoins) {
+      throw new PomeloException(ErrorCode.REPLICA_UNAVAILABLE, "the group is recovering");
+    }
     if (!joined) {
       joined = true;
       membershipId++;
@@ -356,11 +383,13 @@ final class ScriptedBrokerGroup {
     }
 
     private NodeStatus describeNode() {
+      int leaderId = groupId * NODE_COUNT + LEADER_ID;
       ReplicaSummary replica =
           new ReplicaSummary(
-              nodeId == LEADER_ID ? NodeRole.LEADER : NodeRole.FOLLOWER, 1, LEADER_ID, 0, 0);
+              nodeId == leaderId ? NodeRole.LEADER : NodeRole.FOLLOWER, 1, leaderId, 0, 0);
       return new NodeStatus(
-          new NodeDescriptor(nodeId, 0, new UUID(0, nodeId), "broker-" + nodeId + ":7400", ""),
+          new NodeDescriptor(
+              nodeId, groupId, new UUID(0, nodeId), "broker-" + nodeId + ":7400", ""),
           1,
           0,
           "",
