@@ -19,6 +19,12 @@ final class Checkpointer {
   /** The interval when the only reason for a checkpoint is to release log segments. */
   private static final long RELEASE_INTERVAL_MS = 3000;
 
+  /**
+   * Shortens the interval in bytes once that time has passed. After a crash of all nodes, replay
+   * delays every due timer, and a whole interval of small messages takes seconds.
+   */
+  private static final int TIMED_INTERVAL_DIVISOR = 8;
+
   /** How long a snapshot transfer keeps its checkpoint after its last request. */
   private static final long PIN_DURATION_MS = 3000;
 
@@ -114,6 +120,8 @@ final class Checkpointer {
         || machine.needsCheckpoint()
         || store.needsCheckpoint()
         || replayBytes >= node.options.checkpointIntervalBytes()
+        || (elapsedMs >= RELEASE_INTERVAL_MS
+            && replayBytes >= node.options.checkpointIntervalBytes() / TIMED_INTERVAL_DIVISOR)
         // The log can be deleted or compacted only below the older checkpoint.
         || (replayBytes >= node.log.getSegmentSize() / 2 && machine.isShortOfSpace())
         || ((elapsedMs >= RELEASE_INTERVAL_MS || machine.isShortOfSpace())

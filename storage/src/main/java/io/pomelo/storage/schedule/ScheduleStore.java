@@ -205,7 +205,8 @@ public final class ScheduleStore {
     long dueMs = toDueMs(deliverAtMs);
     Bucket bucket =
         table.appendSchedule(dueMs, commandTimestampMs, queueId, position, size, tagHash, keyHash);
-    if (bucket.getKind() != BucketKind.OVERDUE) {
+    // A timer that is already due would take a page that no other record shares.
+    if (dueMs > commandTimestampMs && bucket.getKind() != BucketKind.OVERDUE) {
       bodies.copyBody(
           BucketKind.FINE.alignTime(dueMs),
           dueMs - commandTimestampMs,

@@ -35,10 +35,10 @@ final class FiredSeconds {
   }
 
   void addSecond(StagedSecond second) {
-    if (second.isLoaded() || second.getRecordCount() == 0) {
-      persistedSeconds.add(new Entry(second, latestPollMs));
-    } else {
+    if (second.hasUnfinishedLoad()) {
       loadingSeconds.add(second);
+    } else {
+      persistedSeconds.add(new Entry(second, latestPollMs));
     }
   }
 

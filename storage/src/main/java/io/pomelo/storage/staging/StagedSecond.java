@@ -161,11 +161,12 @@ final class StagedSecond {
     if (!isReading && unindexedPages.isEmpty()) {
       startRead();
     }
-    return isLoaded();
+    return !hasUnfinishedLoad();
   }
 
-  boolean isLoaded() {
-    return isLoadStarted && !isReading && unindexedPages.isEmpty() && unreadSlots.isEmpty();
+  /** Is false for a second that has only the newest records, which the log's cache has too. */
+  boolean hasUnfinishedLoad() {
+    return !unreadSlots.isEmpty() || isReading || (isLoadStarted && !unindexedPages.isEmpty());
   }
 
   /** Ends loading and frees the slots. Only {@link #releasePages} may be called afterward. */

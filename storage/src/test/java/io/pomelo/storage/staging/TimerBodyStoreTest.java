@@ -269,6 +269,21 @@ class TimerBodyStoreTest {
   }
 
   @Test
+  void secondsThatFireAtOnceDelayNoRead() {
+    for (long secondMs = 0; secondMs < NEAR_MS; secondMs += 1000) {
+      scheduleTimers(secondMs, 1, 200);
+      store.onSecondFired(secondMs);
+    }
+    long[] positions = {log.appendRecord(200)};
+    RecordingReadCallback callback = new RecordingReadCallback();
+
+    store.getRecordReader().readRecords(positions, log.getSizes(positions), 1, callback);
+    environment.executors.runAll();
+
+    assertThat(callback.content).isEqualTo(ByteBufUtil.getBytes(log.getRecord(positions[0])));
+  }
+
+  @Test
   void fileWithoutASlotTableIsEmptied() throws IOException {
     environment.writeFile(FILE, ByteBuffer.allocate(8 * Blocks.SIZE));
     restartStore(Checkpoint.EMPTY, _ -> true);
