@@ -129,9 +129,14 @@ public final class OfflineReplica implements AutoCloseable {
   /** Verifies the log, each checkpoint and the files that it references. */
   public void verifyFiles(ReadOnlyFileSystem fileSystem, StateMachineFactory<?> factory)
       throws IOException {
-    verifyTarget(log.getRepairableStore());
     LogPoint lostPoint = log.getLostPoint();
     // On the read-only file system, recovery could not complete a write from the marker's copy.
+    for (CorruptionException damage : findDamage(log.getRepairableStore())) {
+      if (!LogMetadata.isDamageEmbedded(
+          logDirectory, fileSystem, damage, Objects.requireNonNullElse(lostPoint, log.getLast()))) {
+        findings.addFinding(Invariant.I4, damage);
+      }
+    }
     if (lostPoint != null
         && !LogMetadata.hasEmbeddedEntries(
             logDirectory, fileSystem, log.getEndPosition(), lostPoint)) {
@@ -193,13 +198,19 @@ public final class OfflineReplica implements AutoCloseable {
   }
 
   private void verifyTarget(ScrubTarget target) {
+    findDamage(target).forEach(failure -> findings.addFinding(Invariant.I4, failure));
+  }
+
+  private List<CorruptionException> findDamage(ScrubTarget target) {
+    List<CorruptionException> failures = new ArrayList<>();
     ScrubResult result = ScrubResult.PASS_COMPLETE;
     do {
       long cursor = result.nextCursor();
       result = executors.awaitResult(callback -> target.scrubFrom(cursor, callback));
       verifiedBytes += result.byteCount();
-      result.failures().forEach(failure -> findings.addFinding(Invariant.I4, failure));
+      failures.addAll(result.failures());
     } while (!result.isPassComplete());
+    return failures;
   }
 
   /** Builds a state machine that reads this log, and has its files in {@code directory}. */

@@ -169,6 +169,7 @@ public final class Simulation {
   private void scheduleUpgrade() {
     List<Machine> machines = cluster.getMachines();
     machines.forEach(machine -> machine.setMaxFormatVersion(FormatVersion.V1));
+    kernel.scheduleEvent(FAULT_PHASE_NANOS, faults::restartOutdatedNodes);
     kernel.scheduleEvent(
         kernel.getRandom().nextLong(FAULT_PHASE_NANOS / 2),
         () -> machines.forEach(machine -> machine.setMaxFormatVersion(FormatVersion.CURRENT)));

@@ -36,6 +36,7 @@ public final class Machine implements SimulatedProcess.Observer {
   private final Disk disk;
   private @Nullable NodeInstance instance;
   private int maxFormatVersion = FormatVersion.CURRENT;
+  private int processFormatVersion;
   private int restartBlockCount;
   private boolean isFetchingSnapshot;
 
@@ -71,6 +72,16 @@ public final class Machine implements SimulatedProcess.Observer {
 
   public NodeConfig getConfig() {
     return config;
+  }
+
+  /**
+   * Returns whether the process has joined a controller whose format version it does not support.
+   */
+  public boolean needsUpgrade() {
+    return findReplicas()
+        .flatMap(NodeReplicas::findControllerReplica)
+        .filter(replica -> replica.getFormatVersion() > processFormatVersion)
+        .isPresent();
   }
 
   public Host getHost() {
@@ -148,6 +159,7 @@ public final class Machine implements SimulatedProcess.Observer {
       kernel.getTrace().recordEvent(host.getName(), "starts");
       cluster.getObservers().forEach(observer -> observer.onStarting(this));
       host.restorePower();
+      processFormatVersion = maxFormatVersion;
       instance =
           new NodeInstance(new SimulatedProcess(kernel, host.getName(), this), this, cluster);
     }

@@ -121,6 +121,17 @@ public final class FaultScheduler implements ClusterObserver {
         "all nodes and clients have recovered", RECOVERY_TIMEOUT_NANOS, () -> isHealthy);
   }
 
+  /** Restarts each node that must be upgraded to vote, as its operator would; repeats regularly. */
+  public void restartOutdatedNodes() {
+    for (Machine machine : cluster.getMachines()) {
+      if (machine.needsUpgrade()) {
+        beginOutage();
+        machine.killProcess();
+      }
+    }
+    kernel.scheduleEvent(Kernel.SECOND, this::restartOutdatedNodes);
+  }
+
   /** Advances all wall clocks until every timer is due. */
   public void skipToLastTimer() {
     beginOutage();

@@ -49,4 +49,11 @@ public final class LogMetadata {
       }
     }
   }
+
+  /** Returns whether {@code damage} is to an entry that the marker of {@code end} embeds. */
+  public static boolean isDamageEmbedded(
+      Path directory, FileSystem fileSystem, CorruptionException damage, LogPoint end)
+      throws IOException {
+    return hasEmbeddedEntries(directory, fileSystem, SegmentFiles.getPosition(damage), end);
+  }
 }

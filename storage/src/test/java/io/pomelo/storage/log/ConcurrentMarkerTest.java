@@ -93,6 +93,25 @@ class ConcurrentMarkerTest {
         .isFalse();
   }
 
+  @Test
+  void reportsWhichDamagedEntriesTheNextStartRestores() throws IOException {
+    LogPoint first = writeEntry(3_000);
+    fixture.executors.logWriter.setPaused(true);
+    fixture.appendEntry(1, 100);
+    LogPoint last = writeEntry(100);
+
+    assertThat(isDamageEmbedded(first.endPosition(), last)).isTrue();
+    assertThat(isDamageEmbedded(0, last)).isFalse();
+  }
+
+  private boolean isDamageEmbedded(long position, LogPoint end) throws IOException {
+    return LogMetadata.isDamageEmbedded(
+        LogFixture.DIRECTORY,
+        fixture.fileSystem,
+        fixture.log.newCorruptionException(position, "torn"),
+        end);
+  }
+
   private LogPoint writeEntry(int payloadSize) {
     LogPoint point = fixture.appendEntry(1, payloadSize);
     fixture.runUntilIdle();
