@@ -96,4 +96,4 @@ On f44d777, 8,998 of seeds 0 to 8,999 pass, and seeds 9,000 to 10,199 all pass w
 Seeds 5766 and 8161 fail a check that is new: a send is refused because its topic "does not exist", although it does. In 8161, all nodes
 restart before their first checkpoint and then elect no leader. After a while such a node serves its checkpoint's metadata, so that clients
 can reach other groups, and a client that cannot reach the controller takes that copy as final. The refusal is safe, but its reason is
-wrong. This is open: the client should report that it cannot find out.
+wrong. The client now reports a missing topic only when a controller leader, confirmed by its majority, says so; otherwise the lookup fails with `TIMEOUT`.
