@@ -143,6 +143,26 @@ class ProducerLatencyTest {
     cluster.awaitFailure(earlierSend, SendOutcomeUnknownException.class, ErrorCode.TIMEOUT);
   }
 
+  @Test
+  void lagOfTheEventLoopOpensNoConnections() {
+    cluster.runtime.advanceMs(2000);
+    int attemptCount = countConnectionAttempts();
+    leader.pause();
+    CompletableFuture<SendResult> send = sendMessage(KEY, "first");
+    for (int pass = 0; pass < 5; pass++) {
+      cluster.runtime.getClock().advanceMs(800);
+      cluster.runtime.advanceMs(1);
+    }
+    leader.resume();
+
+    cluster.awaitResult(send);
+    assertThat(countConnectionAttempts()).isEqualTo(attemptCount);
+  }
+
+  private int countConnectionAttempts() {
+    return cluster.nodes.stream().mapToInt(MemoryNode::getAttemptCount).sum();
+  }
+
   private void delayResponses(FrameType type, int delayMs) {
     cluster.scripts.put(
         type,

@@ -1,6 +1,7 @@
 package io.pomelo.client.cluster;
 
 import io.pomelo.client.runtime.ClientRuntime;
+import io.pomelo.client.runtime.PeriodicTask;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -10,11 +11,14 @@ import java.util.function.Consumer;
  * as the previous one fails or is slow, so a paused node costs little time.
  */
 final class HedgedRequest<T> implements Callback<T> {
-  private static final Duration HEDGE_DELAY = Duration.ofMillis(200);
+  private static final long HEDGE_DELAY_NANOS = Duration.ofMillis(200).toNanos();
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(25);
 
   private final ClientRuntime runtime;
   private final List<Consumer<Callback<T>>> sources;
   private final Callback<T> callback;
+  private final PeriodicTask delayCheck;
+  private long lastStartNanos;
   private int startedCount;
   private int failedCount;
   private boolean answered;
@@ -24,10 +28,11 @@ final class HedgedRequest<T> implements Callback<T> {
     this.runtime = runtime;
     this.sources = sources;
     this.callback = callback;
+    delayCheck = new PeriodicTask(runtime, CHECK_INTERVAL, this::checkDelay);
   }
 
   void start() {
-    querySource(0);
+    queryNextSource();
   }
 
   @Override
@@ -44,15 +49,27 @@ final class HedgedRequest<T> implements Callback<T> {
     if (failedCount == sources.size()) {
       callback.onFailure(failure);
     } else {
-      querySource(startedCount);
+      queryNextSource();
     }
   }
 
-  private void querySource(int index) {
-    if (!answered && index == startedCount && index < sources.size()) {
-      startedCount++;
-      sources.get(index).accept(this);
-      runtime.schedule(HEDGE_DELAY, () -> querySource(index + 1));
+  private boolean checkDelay() {
+    if (runtime.getClock().getMonotonicNanos() - lastStartNanos
+        >= HEDGE_DELAY_NANOS + delayCheck.getLagAllowanceNanos()) {
+      queryNextSource();
+    }
+    return hasNextSource();
+  }
+
+  private boolean hasNextSource() {
+    return !answered && startedCount < sources.size();
+  }
+
+  private void queryNextSource() {
+    if (hasNextSource()) {
+      lastStartNanos = runtime.getClock().getMonotonicNanos();
+      sources.get(startedCount++).accept(this);
+      delayCheck.ensureScheduled();
     }
   }
 }

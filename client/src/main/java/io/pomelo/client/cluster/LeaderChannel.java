@@ -54,13 +54,20 @@ public final class LeaderChannel {
     this.runtime = runtime;
     this.connections = connections;
     this.group = group;
-    search = new LeaderSearch(runtime, connections, metadataCache, group, new SearchListener());
     noLeaderFailure =
         new RequestException(
             ErrorCode.NOT_LEADER,
             group + " has no reachable leader: an election is running or a majority is unreachable",
             false);
     silenceCheck = new PeriodicTask(runtime, LeaderSearch.PROBE_INTERVAL, this::checkSilence);
+    search =
+        new LeaderSearch(
+            runtime,
+            connections,
+            metadataCache,
+            group,
+            silenceCheck::getLagAllowanceNanos,
+            new SearchListener());
     leaderId =
         group.listNodeIds(metadataCache.getMetadata()).stream()
             .max(Comparator.comparing(connections::isConnected))
@@ -136,7 +143,7 @@ public final class LeaderChannel {
     }
     if (!waitingRetries.isEmpty()
         || runtime.getClock().getMonotonicNanos() - lastProgressNanos
-            >= SILENCE_BEFORE_PROBE_NANOS) {
+            >= SILENCE_BEFORE_PROBE_NANOS + silenceCheck.getLagAllowanceNanos()) {
       search.probeReplicas();
     }
     return true;

@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,7 @@ final class LeaderSearch {
   private final ConnectionPool connections;
   private final MetadataCache metadataCache;
   private final RaftGroup group;
+  private final LongSupplier lagAllowanceNanos;
   private final Listener listener;
   private final Map<Integer, ReplicaState> replicas = new HashMap<>();
   private long highestLeaderTerm;
@@ -68,7 +70,9 @@ final class LeaderSearch {
       ConnectionPool connections,
       MetadataCache metadataCache,
       RaftGroup group,
+      LongSupplier lagAllowanceNanos,
       Listener listener) {
+    this.lagAllowanceNanos = lagAllowanceNanos;
     this.runtime = runtime;
     this.connections = connections;
     this.metadataCache = metadataCache;
@@ -89,10 +93,11 @@ final class LeaderSearch {
     if (nowNanos - lastRoundNanos < PROBE_INTERVAL.toNanos()) {
       return;
     }
+    long allowanceNanos = lagAllowanceNanos.getAsLong();
     if (nowNanos - lastRoundNanos > MAX_ROUND_GAP_NANOS) {
       lastRefreshNanos = nowNanos;
       replicas.values().forEach(replica -> replica.silentSinceNanos = nowNanos);
-    } else if (nowNanos - lastRefreshNanos >= METADATA_REFRESH_NANOS) {
+    } else if (nowNanos - lastRefreshNanos >= METADATA_REFRESH_NANOS + allowanceNanos) {
       lastRefreshNanos = nowNanos;
       metadataCache.requestRefresh();
     }
@@ -101,7 +106,8 @@ final class LeaderSearch {
     replicas.keySet().retainAll(nodeIds);
     for (int nodeId : nodeIds) {
       ReplicaState replica = replicas.computeIfAbsent(nodeId, id -> new ReplicaState());
-      if (replica.silent && nowNanos - replica.silentSinceNanos >= SILENCE_BEFORE_RELAY_NANOS) {
+      if (replica.silent
+          && nowNanos - replica.silentSinceNanos >= SILENCE_BEFORE_RELAY_NANOS + allowanceNanos) {
         requestRelayIfLeader(nodeId);
       }
       if (!replica.probeInFlight) {

@@ -30,7 +30,12 @@ import java.util.function.Predicate;
 public final class MetadataCache {
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(10);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
-  private static final Duration BROKER_TIMEOUT = Duration.ofSeconds(3);
+
+  /**
+   * A silent node's connection fails sooner. Giving up on a busy one would only add connections.
+   */
+  private static final Duration BROKER_TIMEOUT = Duration.ofSeconds(15);
+
   private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(1);
 
   /** Longer than an election of the controller. */

@@ -220,7 +220,10 @@ final class NodeConnection implements Connection.Listener {
     List<PendingRequest<?>> requests = List.copyOf(pendingRequests.values());
     PendingRequest<?> oldest = requests.get(0);
     long silenceNanos = Math.min(nowNanos - oldest.sentAtNanos, nowNanos - lastReceivedNanos);
-    if (silenceNanos > SILENCE_LIMIT_NANOS + oldest.frameSize * TRANSMISSION_NANOS_PER_BYTE) {
+    if (silenceNanos
+        > SILENCE_LIMIT_NANOS
+            + timeoutCheck.getLagAllowanceNanos()
+            + oldest.frameSize * TRANSMISSION_NANOS_PER_BYTE) {
       recordFailure();
       close("no response for " + TimeUnit.NANOSECONDS.toMillis(silenceNanos) + " ms");
       return false;

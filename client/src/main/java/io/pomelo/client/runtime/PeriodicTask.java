@@ -11,11 +11,17 @@ public final class PeriodicTask {
   /** Lets the event loop read the responses that arrived during a pause, before they time out. */
   private static final Duration DELAY_AFTER_PAUSE = Duration.ofMillis(20);
 
+  /** Connecting and getting a response take several passes of the event loop. */
+  private static final int PASSES_PER_RESPONSE = 10;
+
   private final ClientRuntime runtime;
   private final Duration interval;
   private final BooleanSupplier task;
   private boolean scheduled;
   private long dueNanos;
+
+  /** The highest recent lateness of a run. */
+  private long lagNanos;
 
   /** {@code task} returns whether it must run again. */
   public PeriodicTask(ClientRuntime runtime, Duration interval, BooleanSupplier task) {
@@ -33,8 +39,18 @@ public final class PeriodicTask {
     }
   }
 
+  /**
+   * Returns how much of a node's silence this client's own event loop may have caused. Failure
+   * detection adds it, or an overloaded process would answer its lag with ever more connections.
+   */
+  public long getLagAllowanceNanos() {
+    return PASSES_PER_RESPONSE * lagNanos;
+  }
+
   private void runOrDeferTask() {
-    if (runtime.getClock().getMonotonicNanos() - dueNanos > PAUSE_NANOS) {
+    long latenessNanos = runtime.getClock().getMonotonicNanos() - dueNanos;
+    lagNanos = Math.max(Math.min(latenessNanos, PAUSE_NANOS), lagNanos / 4 * 3);
+    if (latenessNanos > PAUSE_NANOS) {
       runtime.schedule(DELAY_AFTER_PAUSE, this::runTask);
     } else {
       runTask();
