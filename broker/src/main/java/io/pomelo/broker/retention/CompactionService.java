@@ -6,6 +6,7 @@ import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.compaction.CompactedStore;
 import io.pomelo.storage.compaction.CompactionGoal;
 import io.pomelo.storage.compaction.CompactionPass;
+import io.pomelo.storage.compaction.CompactionPolicy;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,7 @@ public final class CompactionService implements BrokerComponent {
   private final CompactedStore store;
   private final LiveRecords liveRecords;
   private final DiskUsage diskUsage;
+  private final CompactionThrottle throttle;
 
   private @Nullable CompactionPass pass;
   private long passStartMs;
@@ -78,6 +80,7 @@ public final class CompactionService implements BrokerComponent {
     this.store = store;
     this.liveRecords = liveRecords;
     this.diskUsage = diskUsage;
+    throttle = new CompactionThrottle(context, diskUsage);
     nextCheckMs = readMonotonicMs();
     passEndMs = nextCheckMs;
     releaseTimeMs = nextCheckMs - RECENT_RELEASE_MS;
@@ -172,7 +175,11 @@ public final class CompactionService implements BrokerComponent {
                 segmentSize / 4, diskUsage.getCompactionSpaceBytes() / 2),
             /* maxCopiedRecords= */ context.options().getCompactionMemoryBytes() / REFERENCE_BYTES,
             /* fileBytes= */ segmentSize);
-    pass = new CompactionPass(store, goal, liveRecords::scanReferences, context.executors());
+    // A peer waits for the required position.
+    CompactionPolicy policy =
+        requiredPosition > releasedPosition ? CompactionPolicy.IMMEDIATE : throttle;
+    pass =
+        new CompactionPass(store, goal, policy, liveRecords::scanReferences, context.executors());
     passStartMs = nowMs;
   }
 

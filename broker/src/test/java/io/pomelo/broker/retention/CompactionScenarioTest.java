@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CompactionScenarioTest {
@@ -115,6 +116,34 @@ class CompactionScenarioTest {
       assertThat(BrokerGroup.listCompactedFiles(group.awaitLeader())).isEmpty();
     }
     assertLogDeletedAt(BrokerGroup.DISK_BUDGET_BYTES);
+  }
+
+  @Test
+  void backlogThatIsBeingConsumedIsNotCopied() {
+    List<TopicMetadata> topics =
+        IntStream.range(0, 7)
+            .mapToObj(index -> brokers.createTopic("backlog-" + index, TopicConfig.DEFAULT))
+            .toList();
+    List<TestSubscription> subscriptions =
+        topics.stream().map(topic -> new TestSubscription(brokers, topic, topic.name())).toList();
+    subscriptions.forEach(subscription -> subscription.acknowledgeUpTo(0));
+    int roundCount = 0;
+    for (;
+        brokers.getBroker().getHeadroomBytes() > BrokerGroup.DISK_BUDGET_BYTES / 100 * 15;
+        roundCount++) {
+      topics.forEach(topic -> producer.send(TestMessage.of(topic, "a", "x".repeat(3 << 10))));
+      brokers.sendTraffic(0.005);
+    }
+
+    // One topic is consumed after another, so the start of the log does not advance until the end.
+    for (TestSubscription subscription : subscriptions) {
+      subscription.acknowledgeUpTo(roundCount);
+      brokers.sendTraffic(0.005);
+      assertThat(BrokerGroup.listCompactedFiles(group.awaitLeader())).isEmpty();
+    }
+    brokers.sendTraffic(0.1);
+
+    assertLogDeletedAt(BrokerGroup.DISK_BUDGET_BYTES / 16);
   }
 
   @Test

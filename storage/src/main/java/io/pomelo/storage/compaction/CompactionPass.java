@@ -30,6 +30,7 @@ public final class CompactionPass {
 
   private final CompactedStore store;
   private final CompactionGoal goal;
+  private final CompactionPolicy policy;
   private final LongFunction<ReferenceScan> scanFactory;
   private final StorageExecutors executors;
   private final CompactionPlanner planner;
@@ -37,15 +38,18 @@ public final class CompactionPass {
   private long[] rangeStarts = {};
   private Phase phase = Phase.COUNTING;
   private ReferenceScan scan;
+  private @Nullable Runnable nextBatch;
 
   /** {@code scanFactory} returns a scan that includes all references below a position. */
   public CompactionPass(
       CompactedStore store,
       CompactionGoal goal,
+      CompactionPolicy policy,
       LongFunction<ReferenceScan> scanFactory,
       StorageExecutors executors) {
     this.store = store;
     this.goal = goal;
+    this.policy = policy;
     this.scanFactory = scanFactory;
     this.executors = executors;
     planner = new CompactionPlanner(goal, store.getBoundary(), store.listFiles(), store::isDamaged);
@@ -61,6 +65,10 @@ public final class CompactionPass {
         planCopies();
       } else if (phase == Phase.COLLECTING && advanceScan(this::collectReference)) {
         startNextCopy();
+      } else if (nextBatch != null && policy.tryStartBatch()) {
+        Runnable batch = nextBatch;
+        nextBatch = null;
+        batch.run();
       }
     } catch (IOException e) {
       LOGGER.warn("Compaction is postponed, because references are unreadable: {}", e.getMessage());
@@ -79,13 +87,16 @@ public final class CompactionPass {
   }
 
   private void planCopies() {
-    List<PositionRange> ranges = planner.selectRanges();
+    List<PositionRange> ranges = planner.selectRanges(policy);
     if (ranges.isEmpty()) {
       phase = Phase.FINISHED;
       return;
     }
     ranges.forEach(
-        range -> copies.add(new RangeCopy(store, range, goal.fileBytes(), this::finishCopy)));
+        range ->
+            copies.add(
+                new RangeCopy(
+                    store, range, goal.fileBytes(), batch -> nextBatch = batch, this::finishCopy)));
     rangeStarts = ranges.stream().mapToLong(PositionRange::start).toArray();
     scan = scanFactory.apply(ranges.getLast().end());
     phase = Phase.COLLECTING;

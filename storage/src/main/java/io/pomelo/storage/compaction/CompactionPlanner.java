@@ -65,7 +65,7 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
   }
 
   /** Returns disjoint ranges in ascending order. Call it once, after all references. */
-  List<PositionRange> selectRanges() {
+  List<PositionRange> selectRanges(CompactionPolicy policy) {
     for (int first = 0; first < files.size(); first++) {
       int end = first;
       boolean hasSparseFile = false;
@@ -77,7 +77,7 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
       }
       first = end;
     }
-    selectLogPrefix();
+    selectLogPrefix(policy);
     return ranges;
   }
 
@@ -113,9 +113,13 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
   }
 
   /** A prefix that exceeds the limits takes several passes, of which the first may free nothing. */
-  private void selectLogPrefix() {
-    long targetPosition =
-        Math.max(findBestBoundary(), Math.min(goal.requiredPosition(), goal.endPosition()));
+  private void selectLogPrefix(CompactionPolicy policy) {
+    long targetPosition = Math.min(goal.requiredPosition(), goal.endPosition());
+    long bestBoundary = findBestBoundary();
+    if (bestBoundary > Math.max(targetPosition, goal.startPosition())
+        && policy.shouldCopyPrefix(bestBoundary, this::countLiveBytesBelow)) {
+      targetPosition = bestBoundary;
+    }
     int region = files.size();
     while (getLogPosition(region) < targetPosition && tryReserve(region)) {
       region++;
@@ -123,6 +127,17 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
     if (region > files.size()) {
       ranges.add(new PositionRange(boundary, getLogPosition(region)));
     }
+  }
+
+  /** Includes the whole region that contains {@code position}. */
+  private long countLiveBytesBelow(long position) {
+    long byteCount = 0;
+    for (int region = files.size();
+        region < liveBytes.length && getLogPosition(region) < position;
+        region++) {
+      byteCount += liveBytes[region];
+    }
+    return byteCount;
   }
 
   private long findBestBoundary() {

@@ -9,6 +9,7 @@ import io.pomelo.storage.log.ReadCallback;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,21 +24,27 @@ final class RangeCopy implements ReadCallback {
   private final CompactedStore store;
   private final PositionRange range;
   private final long fileBytes;
+  private final Executor batchScheduler;
   private final Consumer<@Nullable IOException> onFinished;
   private final ReferenceSet references = new ReferenceSet();
   private final List<CompactedFile> files = new ArrayList<>();
   private PositionMap batch = new PositionMap();
   private @Nullable CompactedFileEncoder openFile;
 
-  /** {@code onFinished} receives null, or the read failure that left the store unchanged. */
+  /**
+   * {@code batchScheduler} decides when each further batch starts. {@code onFinished} receives
+   * null, or the read failure that left the store unchanged.
+   */
   RangeCopy(
       CompactedStore store,
       PositionRange range,
       long fileBytes,
+      Executor batchScheduler,
       Consumer<@Nullable IOException> onFinished) {
     this.store = store;
     this.range = range;
     this.fileBytes = fileBytes;
+    this.batchScheduler = batchScheduler;
     this.onFinished = onFinished;
   }
 
@@ -76,7 +83,8 @@ final class RangeCopy implements ReadCallback {
       files.add(file.encodeDirectory(content));
       openFile = null;
     }
-    store.writeFile(file.getFileId(), offset, content, this::readNextBatch);
+    store.writeFile(
+        file.getFileId(), offset, content, () -> batchScheduler.execute(this::readNextBatch));
   }
 
   @Override

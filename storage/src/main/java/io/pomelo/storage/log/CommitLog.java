@@ -275,7 +275,8 @@ public final class CommitLog implements LogRetention, AutoCloseable {
   /**
    * Lets deleted segments occupy {@code byteCount} until they are reused, if that is more than
    * {@link LogOptions#maxRecycledSegments}. Retention frees seconds of log at once, and each
-   * segment that is deleted instead must be replaced by writing zeros.
+   * segment that is deleted instead must be replaced by writing zeros. Further segments are deleted
+   * at a limited rate, while all take at most twice {@code byteCount}.
    */
   public void setRecyclableBytes(long byteCount) {
     preallocator.setRecyclableBytes(byteCount);

@@ -28,6 +28,9 @@ final class Preallocator {
   /** How far spare disk space can raise the number of segments that are kept for reuse. */
   private static final int RECYCLING_FACTOR = 8;
 
+  /** Deleting a file delays the syncs of the whole file system, so a surplus goes at this rate. */
+  private static final long DELETED_BYTES_PER_SECOND = 128 << 20;
+
   private enum StepOutcome {
     PROGRESS,
     IDLE,
@@ -52,6 +55,8 @@ final class Preallocator {
   private long preparedPosition;
   private long lastRetainedSegment;
   private long refreshedAtNanos;
+  private long nextDeletionNanos;
+  private boolean hasSurplus;
   private volatile long usableBytes;
   private volatile boolean hasReserve = true;
   private volatile boolean hasReserveForLog;
@@ -69,6 +74,7 @@ final class Preallocator {
     this.executors = executors;
     this.clock = clock;
     this.refreshedAtNanos = clock.getMonotonicNanos();
+    nextDeletionNanos = refreshedAtNanos;
     refreshUsableBytes();
   }
 
@@ -83,8 +89,11 @@ final class Preallocator {
   /** See {@link CommitLog#setRecyclableBytes}. */
   void setRecyclableBytes(long byteCount) {
     int previousLimit = getRecycledSegmentLimit();
+    int previousMaximum = getMaxFreeSegments();
     recyclableBytes = byteCount;
-    if (getRecycledSegmentLimit() < previousLimit && lastOutcome == StepOutcome.IDLE) {
+    if ((getRecycledSegmentLimit() < previousLimit
+            || (hasSurplus && getMaxFreeSegments() < previousMaximum))
+        && lastOutcome == StepOutcome.IDLE) {
       // The next step deletes any surplus.
       lastOutcome = StepOutcome.PROGRESS;
     }
@@ -95,6 +104,25 @@ final class Preallocator {
         recyclableBytes / files.segmentSize(),
         maxRecycledSegments,
         RECYCLING_FACTOR * maxRecycledSegments);
+  }
+
+  /** Free segments above the recycling limit await a paced deletion only up to this count. */
+  private int getMaxFreeSegments() {
+    return Math.clamp(
+        2 * (recyclableBytes / files.segmentSize()), getRecycledSegmentLimit(), Integer.MAX_VALUE);
+  }
+
+  /** Returns how many free segments the next step keeps. */
+  private int takeFreeSegmentAllowance(long retainedSegment, boolean isDeletionDue) {
+    int freeCount = pool.countFreeSegments(retainedSegment);
+    hasSurplus = freeCount > getRecycledSegmentLimit();
+    if (!hasSurplus || !isDeletionDue) {
+      return getMaxFreeSegments();
+    }
+    nextDeletionNanos =
+        clock.getMonotonicNanos()
+            + TimeUnit.SECONDS.toNanos(1) * files.segmentSize() / DELETED_BYTES_PER_SECOND;
+    return Math.min(freeCount - 1, getMaxFreeSegments());
   }
 
   long getUsableBytes() {
@@ -120,10 +148,14 @@ final class Preallocator {
     long retainedSegment = files.getSegment(retainedPosition);
     boolean isRetryDue = isRefreshDue || retainedSegment != lastRetainedSegment;
     long targetPosition = endPosition + PREPARED_SEGMENT_COUNT * files.segmentSize();
+    boolean isDeletionDue = clock.getMonotonicNanos() - nextDeletionNanos >= 0;
     boolean hasWork =
         switch (lastOutcome) {
           case PROGRESS -> true;
-          case IDLE -> preparedPosition < targetPosition || retainedSegment != lastRetainedSegment;
+          case IDLE ->
+              preparedPosition < targetPosition
+                  || retainedSegment != lastRetainedSegment
+                  || (hasSurplus && isDeletionDue);
           case DISK_FULL -> isRetryDue;
         };
     lastRetainedSegment = retainedSegment;
@@ -135,16 +167,12 @@ final class Preallocator {
       startRelease(retainedSegment, endPosition);
     } else if (hasWork && executors.diskSpaceWaiters().isEmpty()) {
       boolean wasDiskFull = isDiskFull;
-      int recycledSegmentLimit = getRecycledSegmentLimit();
+      int maxFreeSegments = takeFreeSegmentAllowance(retainedSegment, isDeletionDue);
       startStep(
           endPosition,
           () ->
               pool.runStep(
-                      endPosition,
-                      targetPosition,
-                      retainedSegment,
-                      recycledSegmentLimit,
-                      wasDiskFull)
+                      endPosition, targetPosition, retainedSegment, maxFreeSegments, wasDiskFull)
                   ? StepOutcome.PROGRESS
                   : StepOutcome.IDLE);
     }

@@ -72,6 +72,10 @@ final class SegmentPool implements Closeable {
     return findMissingSegment(position) * files.segmentSize() + spareBytes;
   }
 
+  int countFreeSegments(long firstRetainedSegment) {
+    return segments.headSet(firstRetainedSegment, false).size();
+  }
+
   /** Returns the reserve, which belongs to the preallocation executor. */
   DiskReserve getReserve() {
     return reserve;

@@ -119,7 +119,9 @@ final class CompactionFixture implements RecordReader {
             Long.MAX_VALUE,
             maxCopiedRecords,
             FILE_BYTES);
-    CompactionPass pass = new CompactionPass(store, goal, _ -> scan, executors.getExecutors());
+    CompactionPass pass =
+        new CompactionPass(
+            store, goal, CompactionPolicy.IMMEDIATE, _ -> scan, executors.getExecutors());
     while (!pass.advancePass()) {
       executors.runAll();
     }

@@ -25,6 +25,7 @@ class CompactionPlannerTest {
     planner.visitReference(0, 4_000);
     planner.visitReference(100_000, 7_000);
 
-    assertThat(planner.selectRanges()).containsExactly(new PositionRange(100_000, 200_000));
+    assertThat(planner.selectRanges(CompactionPolicy.IMMEDIATE))
+        .containsExactly(new PositionRange(100_000, 200_000));
   }
 }

@@ -68,6 +68,25 @@ class SegmentRecyclingTest {
   }
 
   @Test
+  void pacesTheDeletionOfSurplusSegmentsUntilSpaceIsShort() throws IOException {
+    fixture.writeEntries(1, 160);
+    int initialCount = fixture.listSegments().size();
+    log.setRecyclableBytes(12L * SEGMENT_SIZE);
+
+    log.deletePrefix(Long.MAX_VALUE);
+    fixture.runUntilIdle();
+    assertThat(fixture.listSegments()).hasSize(initialCount - 1);
+
+    fixture.clock.advanceMs(1);
+    fixture.runUntilIdle();
+    assertThat(fixture.listSegments()).hasSize(initialCount - 2);
+
+    log.setRecyclableBytes(0);
+    fixture.runUntilIdle();
+    assertThat(fixture.listSegments()).hasSize(5);
+  }
+
+  @Test
   void keepsASegmentUntilItsReaderCompletes() throws IOException {
     List<LogPoint> points = fixture.writeEntries(1, 40);
     RecordingReadCallback read = new RecordingReadCallback();
