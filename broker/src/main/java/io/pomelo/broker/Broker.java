@@ -119,7 +119,7 @@ public final class Broker implements StateMachine, RequestHandler {
     queues = new QueueTable(context, checkpoint, environment.initialMetadata());
     timers = new TimerService(context, checkpoint, queues, timerBodies);
     transactions = new TransactionService(context, checkpoint, queues, timers);
-    backlog = new ReplicaBacklog(context);
+    backlog = new ReplicaBacklog(context, timers::getFiringLagMs);
     consumers = new ConsumerService(context, checkpoint, queues, backlog);
     growth = new GrowthService(context, queues, transactions, timers, consumers);
     sessions = new SessionTable(context, checkpoint, transactions);

@@ -82,9 +82,9 @@ public final class FairQueue {
     return waitingFlows.element();
   }
 
-  /** Returns whether {@code flow} has been admitted less than the busiest flows. */
+  /** Returns whether {@code flow} has saved at least half of its burst. */
   boolean isBelowShare(Flow flow) {
-    return flow.virtualTime < virtualTime;
+    return flow.virtualTime <= virtualTime - burstCost / 2;
   }
 
   /** Removes the first batch of {@link #getNextFlow}. Call {@link #chargeFlow} afterwards. */

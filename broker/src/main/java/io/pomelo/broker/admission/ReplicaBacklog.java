@@ -5,6 +5,7 @@ import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.raft.machine.StateMachine;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Measures how long accepted work waits for this replica's own CPU, disk or network: from its
@@ -16,8 +17,12 @@ public final class ReplicaBacklog implements BrokerComponent {
 
   private static final long RECENT_PERIOD_MS = 100;
 
+  /** Firing spreads a burst over this long, and only then has no more capacity to add. */
+  private static final long FIRING_ALLOWANCE_MS = 3000;
+
   private final BrokerContext context;
   private final ReplicatedLog log;
+  private final LongSupplier firingLagMs;
   private final CounterHistory commitPositions = new CounterHistory();
   private final CounterHistory appliedPositions = new CounterHistory();
 
@@ -26,7 +31,9 @@ public final class ReplicaBacklog implements BrokerComponent {
 
   private long deliveryDelayMs;
 
-  public ReplicaBacklog(BrokerContext context) {
+  /** {@code firingLagMs} returns for how long the leader has left due timers unfired. */
+  public ReplicaBacklog(BrokerContext context, LongSupplier firingLagMs) {
+    this.firingLagMs = firingLagMs;
     this.context = context;
     log = context.log();
   }
@@ -69,9 +76,10 @@ public final class ReplicaBacklog implements BrokerComponent {
     return applyDelayMs + deliveryDelayMs;
   }
 
-  /** Returns, on the leader, the delay of the fastest majority that includes it. */
+  /** Returns, on the leader, the delay of firing and of the fastest majority that includes it. */
   long computeGroupDelayMs() {
-    return Math.max(getDelayMs(), log.getFollowerBacklogDelayMs());
+    long firingDelayMs = Math.max(0, firingLagMs.getAsLong() - FIRING_ALLOWANCE_MS);
+    return firingDelayMs + Math.max(getDelayMs(), log.getFollowerBacklogDelayMs());
   }
 
   /**

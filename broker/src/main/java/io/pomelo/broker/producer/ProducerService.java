@@ -1,9 +1,9 @@
 package io.pomelo.broker.producer;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.admission.AdmissionScheduler;
 import io.pomelo.broker.admission.FairQueue;
 import io.pomelo.broker.admission.ReplicaBacklog;
-import io.pomelo.broker.admission.SendScheduler;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
@@ -30,8 +30,9 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The send path. The leader admits a batch, when the {@link SendScheduler} allows, and copies it
- * into the log unchanged; apply then accepts it once, in sequence, and the leader acknowledges it.
+ * The send path. The leader admits a batch, when the {@link AdmissionScheduler} allows, and copies
+ * it into the log unchanged; apply then accepts it once, in sequence, and the leader acknowledges
+ * it.
  *
  * <p>Before the log, a batch gets only retryable refusals: a deposed leader's state may be stale.
  */
@@ -58,7 +59,7 @@ public final class ProducerService implements BrokerComponent {
       new HashMap<>();
 
   /** Present while this replica leads. */
-  private @Nullable SendScheduler<Sender> scheduler;
+  private @Nullable AdmissionScheduler<Sender> scheduler;
 
   public ProducerService(
       BrokerContext context,
@@ -95,7 +96,8 @@ public final class ProducerService implements BrokerComponent {
 
   @Override
   public void onLeadershipGained() {
-    scheduler = new SendScheduler<>(context, backlog, this::proposeBatch, metrics::recordRefusal);
+    scheduler =
+        new AdmissionScheduler<>(context, backlog, this::proposeBatch, metrics::recordRefusal);
   }
 
   @Override

@@ -16,7 +16,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-class SendSchedulerTest {
+class AdmissionSchedulerTest {
   private static final int LARGE_BYTES = 200_000;
 
   @AutoClose private final BrokerFixture fixture = new BrokerFixture();

@@ -18,7 +18,7 @@ import java.util.function.ObjIntConsumer;
  *
  * <p>Work is measured in <i>cost</i>: the bytes of a batch, plus a constant for each record.
  */
-public final class SendScheduler<F extends Flow> {
+public final class AdmissionScheduler<F extends Flow> {
   /** The next step of an admitted batch. */
   @FunctionalInterface
   public interface BatchProposer<F> {
@@ -54,7 +54,7 @@ public final class SendScheduler<F extends Flow> {
   private long nextExpiryMs;
 
   /** {@code refusalListener} receives the reason and the record count of each refused batch. */
-  public SendScheduler(
+  public AdmissionScheduler(
       BrokerContext context,
       ReplicaBacklog backlog,
       BatchProposer<F> proposer,
