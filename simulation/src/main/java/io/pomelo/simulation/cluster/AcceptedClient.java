@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class AcceptedClient implements Socket.Listener, ClientConnection {
   private final Socket socket;
   private final SimulatedProcess process;
+  private final Cpu cpu;
   private final Machine machine;
   private final SimulatedCluster cluster;
   private final RequestHandler handler;
@@ -29,11 +30,13 @@ final class AcceptedClient implements Socket.Listener, ClientConnection {
   AcceptedClient(
       Socket socket,
       SimulatedProcess process,
+      Cpu cpu,
       Machine machine,
       SimulatedCluster cluster,
       RequestHandler handler) {
     this.socket = socket;
     this.process = process;
+    this.cpu = cpu;
     this.machine = machine;
     this.cluster = cluster;
     this.handler = handler;
@@ -41,6 +44,7 @@ final class AcceptedClient implements Socket.Listener, ClientConnection {
 
   @Override
   public void onMessage(ByteBuf frame) {
+    cpu.recordWork(frame.readableBytes());
     FrameType type = Frames.getType(frame);
     if (type == FrameType.RELAY) {
       openRelay(RelayRequest.decode(Frames.getBody(frame)).targetNodeId());
@@ -107,6 +111,7 @@ final class AcceptedClient implements Socket.Listener, ClientConnection {
     } else if (errorCode != ErrorCode.NONE) {
       process.getKernel().getTrace().countEvent(errorCode);
     }
+    cpu.recordWork(frame.readableBytes());
     socket.sendMessage(frame);
   }
 

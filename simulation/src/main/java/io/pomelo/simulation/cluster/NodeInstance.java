@@ -31,6 +31,7 @@ public final class NodeInstance {
   private final SimulatedProcess process;
   private final Machine machine;
   private final SimulatedCluster cluster;
+  private final Cpu cpu;
   private final EventLoop replicaThread;
   private final IoThreads ioThreads;
   private @Nullable NodeDirectory directory;
@@ -42,7 +43,8 @@ public final class NodeInstance {
     this.process = process;
     this.machine = machine;
     this.cluster = cluster;
-    replicaThread = new EventLoop(process, this::poll);
+    cpu = new Cpu(process.getKernel());
+    replicaThread = new EventLoop(process, this::poll, cpu::getBusyNanos);
     ioThreads = new IoThreads(process, machine.getDisk());
     replicaThread.execute(
         () -> {
@@ -52,6 +54,10 @@ public final class NodeInstance {
             throw new UncheckedIOException(e);
           }
         });
+  }
+
+  public Cpu getCpu() {
+    return cpu;
   }
 
   public SimulatedProcess getProcess() {
@@ -138,7 +144,7 @@ public final class NodeInstance {
         .bindPort(
             Machine.CLIENT_PORT,
             replicaThread,
-            socket -> new AcceptedClient(socket, process, machine, cluster, newRouter));
+            socket -> new AcceptedClient(socket, process, cpu, machine, cluster, newRouter));
     schedulePoll();
   }
 
@@ -159,7 +165,9 @@ public final class NodeInstance {
         POLL_INTERVAL_NANOS,
         () -> {
           schedulePoll();
-          poll();
+          if (cpu.getBusyNanos() == 0) {
+            poll();
+          }
         });
   }
 
@@ -167,8 +175,11 @@ public final class NodeInstance {
     findReplicas()
         .ifPresent(
             replicas -> {
+              long appliedPosition = replicas.getBrokerReplica().getAppliedPosition();
               replicas.poll();
               Objects.requireNonNull(router).poll();
+              cpu.recordWork(
+                  Math.max(0, replicas.getBrokerReplica().getAppliedPosition() - appliedPosition));
               findPlan().ifPresent(cluster::recordPlan);
               cluster.getObservers().forEach(observer -> observer.onPolled(machine, replicas));
             });

@@ -2,6 +2,7 @@ package io.pomelo.simulation.kernel;
 
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 
 /** A thread that runs its queued tasks in batches, after a random wake-up delay. */
 public final class EventLoop implements Executor {
@@ -10,11 +11,18 @@ public final class EventLoop implements Executor {
 
   private final SimulatedProcess process;
   private final Runnable afterBatch;
+  private final LongSupplier busyNanos;
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private boolean isScheduled;
   private boolean isRunning;
 
   public EventLoop(SimulatedProcess process, Runnable afterBatch) {
+    this(process, afterBatch, () -> 0);
+  }
+
+  /** No batch starts while {@code busyNanos}, the remaining time of earlier work, is positive. */
+  public EventLoop(SimulatedProcess process, Runnable afterBatch, LongSupplier busyNanos) {
+    this.busyNanos = busyNanos;
     this.process = process;
     this.afterBatch = afterBatch;
   }
@@ -44,6 +52,10 @@ public final class EventLoop implements Executor {
   }
 
   private void runBatch() {
+    if (busyNanos.getAsLong() > 0) {
+      process.scheduleTask(busyNanos.getAsLong(), this::runBatch);
+      return;
+    }
     isScheduled = false;
     isRunning = true;
     for (int count = tasks.size(); count > 0 && process.isAlive(); count--) {

@@ -73,9 +73,11 @@ final class Scenario {
   }
 
   Scenario(int groupCount) {
-    ReplicaLimits limits =
-        new ReplicaLimits(
-            new BrokerOptions(64 * MEBIBYTE, 1L << 30), REPLICA_OPTIONS, REPLICA_OPTIONS);
+    this(groupCount, new BrokerOptions(64 * MEBIBYTE, 1L << 30), REPLICA_OPTIONS);
+  }
+
+  Scenario(int groupCount, BrokerOptions brokerOptions, ReplicaOptions brokerReplicaOptions) {
+    ReplicaLimits limits = new ReplicaLimits(brokerOptions, brokerReplicaOptions, REPLICA_OPTIONS);
     simulation =
         new Simulation(
             kernel,

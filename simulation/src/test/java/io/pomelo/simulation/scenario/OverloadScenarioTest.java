@@ -1,0 +1,201 @@
+package io.pomelo.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.broker.core.BrokerOptions;
+import io.pomelo.client.ReceivedMessage;
+import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.raft.ReplicaOptions;
+import io.pomelo.simulation.cluster.Machine;
+import io.pomelo.storage.log.LogOptions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Offers a group more than its CPUs or disks can carry. All times are simulated. */
+class OverloadScenarioTest {
+  private static final String TOPIC = "bulk";
+  private static final int BODY_BYTES = 8000;
+  private static final int GROUP_COUNT = 4;
+  private static final int HEAVY_CLIENT_COUNT = 4;
+
+  /** Messages per second that a follower can apply, and deliver to its two consumer groups. */
+  private static final int SATURATION_RATE = 2000;
+
+  /** These processors are slow: a commit crosses several polls, each of up to 40 ms. */
+  private static final long MAX_LIGHT_LATENCY_MS = 300;
+
+  private static final long CPU_BYTES_PER_SECOND = 3L * SATURATION_RATE * BODY_BYTES;
+
+  /** A new log is also written with zeros, and indexes, timers and checkpoints add a fifth. */
+  private static final long DISK_BYTES_PER_SECOND = 24L * SATURATION_RATE * BODY_BYTES / 10;
+
+  /** The sizes of a server with the lowest memory budget. */
+  private final Scenario scenario =
+      new Scenario(
+          1,
+          new BrokerOptions(256 << 20, 256 << 20),
+          new ReplicaOptions(
+              new LogOptions(2 << 20, 48 << 20, /* maxRecycledSegments= */ 4, /* directIo= */ true),
+              /* checkpointIntervalBytes= */ 8 << 20,
+              /* catchUpRetentionBytes= */ 25 << 20,
+              /* minFreeDiskBytes= */ 1 << 20));
+
+  private final ScriptedTopic topic = new ScriptedTopic(scenario, TOPIC, 32);
+  private final List<ScriptedClient> consumers =
+      IntStream.range(0, GROUP_COUNT).mapToObj(this::startConsumer).toList();
+  private final List<OfferedLoad> heavyClients =
+      IntStream.range(0, HEAVY_CLIENT_COUNT)
+          .mapToObj(_ -> new OfferedLoad(scenario, TOPIC, BODY_BYTES))
+          .toList();
+  private final OfferedLoad lightClient = new OfferedLoad(scenario, TOPIC, 100);
+  private final List<Long> deliveryLatenciesMs = new ArrayList<>();
+  private final List<Long> timerLatenessesMs = new ArrayList<>();
+
+  @BeforeEach
+  void startLightClient() {
+    lightClient.setRate(100);
+    scenario.runForMs(1500);
+  }
+
+  @Test
+  void overloadedProcessorsKeepGoodputAndPunctuality() {
+    limitProcessors();
+
+    runPhase(3 * SATURATION_RATE, 5);
+
+    assertOverloadIsContained(5, SATURATION_RATE * 9 / 10);
+    assertRecovery();
+  }
+
+  @Test
+  void overloadedDisksKeepGoodputAndPunctuality() {
+    List<Runnable> restorations =
+        scenario.cluster.getMachines().stream()
+            .map(machine -> machine.getDisk().limitThroughput(20_000, DISK_BYTES_PER_SECOND))
+            .toList();
+
+    runPhase(3 * SATURATION_RATE, 5);
+
+    assertOverloadIsContained(5, SATURATION_RATE * 9 / 10);
+    restorations.forEach(Runnable::run);
+    assertRecovery();
+  }
+
+  @Test
+  void oneSlowFollowerLosesItsConsumersAndLimitsNoProducer() {
+    Machine follower = scenario.listFollowers().getFirst();
+    follower.findInstance().orElseThrow().getCpu().limitThroughput(CPU_BYTES_PER_SECOND / 4);
+
+    runPhase(SATURATION_RATE * 4 / 5, 7);
+
+    assertOverloadIsContained(7, SATURATION_RATE * 4 / 5 * 98 / 100);
+    assertThat(heavyClients).allMatch(client -> client.failedCount == 0);
+  }
+
+  @Test
+  void overloadWithOneFollowerDownKeepsGoodputAndPunctuality() {
+    limitProcessors();
+    Scenario.stopNode(scenario.listFollowers().getFirst());
+    scenario.runForMs(1500);
+
+    runPhase(2 * SATURATION_RATE, 5);
+
+    // The leader also receives each message, and serves the consumers of the stopped follower.
+    assertOverloadIsContained(5, SATURATION_RATE * 3 / 4 * 85 / 100);
+  }
+
+  @Test
+  void stoppedConsumerGroupSlowsNoProducerAndNoOtherGroup() {
+    limitProcessors();
+    consumers.getFirst().machine.pauseProcess();
+
+    runPhase(SATURATION_RATE * 3 / 5, 5);
+
+    assertWithinLimits();
+  }
+
+  private void limitProcessors() {
+    scenario
+        .cluster
+        .getMachines()
+        .forEach(
+            machine ->
+                machine
+                    .findInstance()
+                    .orElseThrow()
+                    .getCpu()
+                    .limitThroughput(CPU_BYTES_PER_SECOND));
+  }
+
+  /** Offers {@code rate} in all, and records the results of the next {@code seconds} only. */
+  private void runPhase(int rate, int seconds) {
+    for (OfferedLoad client : heavyClients) {
+      client.setRate(rate / HEAVY_CLIENT_COUNT);
+      client.resetResults();
+    }
+    lightClient.resetResults();
+    deliveryLatenciesMs.clear();
+    timerLatenessesMs.clear();
+    scenario.runForMs(1000L * seconds);
+  }
+
+  private void assertOverloadIsContained(int seconds, int minGoodput) {
+    assertThat(heavyClients)
+        .allSatisfy(
+            client ->
+                assertThat(client.latenciesMs.size() / seconds)
+                    .as("goodput of one heavy client")
+                    .isGreaterThanOrEqualTo(minGoodput / HEAVY_CLIENT_COUNT));
+    assertThat(lightClient.failedCount).isZero();
+    assertThat(computeP99(lightClient.latenciesMs))
+        .as("light client")
+        .isLessThanOrEqualTo(MAX_LIGHT_LATENCY_MS);
+    assertThat(computeP99(deliveryLatenciesMs)).as("delivery").isLessThanOrEqualTo(1000);
+    assertThat(computeP99(timerLatenessesMs)).as("timer lateness").isLessThanOrEqualTo(1000);
+  }
+
+  private void assertRecovery() {
+    runPhase(SATURATION_RATE * 3 / 5, 3);
+    runPhase(SATURATION_RATE * 3 / 5, 2);
+    assertWithinLimits();
+    heavyClients.forEach(client -> client.setRate(0));
+    lightClient.setRate(0);
+    scenario.checkPromises();
+  }
+
+  private void assertWithinLimits() {
+    for (OfferedLoad client : heavyClients) {
+      assertThat(client.failedCount).isZero();
+      assertThat(computeP99(client.latenciesMs)).as("acknowledgement").isLessThanOrEqualTo(20);
+    }
+    assertThat(computeP99(deliveryLatenciesMs)).as("delivery").isLessThanOrEqualTo(50);
+  }
+
+  private ScriptedClient startConsumer(int groupIndex) {
+    ScriptedClient host = new ScriptedClient(scenario);
+    scenario.awaitResult(
+        host.client
+            .newConsumer("bulk-" + groupIndex)
+            .topics(topic.metadata.name())
+            .concurrency(1024)
+            .startAsync(this::recordDelivery));
+    return host;
+  }
+
+  /** The latency counts from the call, so it includes the wait for the acknowledgement. */
+  private void recordDelivery(ReceivedMessage message) {
+    long nowMs = scenario.kernel.getWallTimeMs();
+    if (message.getDeliverAtMs() == MessageRecord.NOT_DELAYED) {
+      deliveryLatenciesMs.add(nowMs - message.getCreatedAtMs());
+    } else {
+      timerLatenessesMs.add(nowMs - message.getDeliverAtMs());
+    }
+  }
+
+  private static long computeP99(List<Long> values) {
+    return values.stream().sorted().skip(values.size() * 99L / 100).findFirst().orElseThrow();
+  }
+}
