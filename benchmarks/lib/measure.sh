@@ -15,6 +15,8 @@ fi
 user_options=()
 # Gets RESULT, and prints further figures for the summary line.
 extra_figures_command=true
+# Runs beside generators that have a common start, and gets that time in Unix seconds.
+concurrent_command=true
 # Measurements whose generator failed. A sweep continues after one.
 failure_count=0
 work_directory=
@@ -29,12 +31,20 @@ trap 'exit 130' INT TERM
 measure_run() {
   local label=$1 workload=$2 status=0
   begin_measurement "$label" "${@:3}"
-  "$pomelo" cluster start --directory "$work_directory/cluster" "${cluster_options[@]}" >/dev/null 2>>"$result.log" ||
-    { cat "$result.log" >&2 && exit 1; }
+  start_cluster
+  if [ -n "${DISK_MIB_PER_S:-}" ]; then
+    # A node is throttled only if it starts with the limit file.
+    "$pomelo" cluster stop --directory "$work_directory/cluster" &>/dev/null
+    limit_disks "$DISK_MIB_PER_S"
+    start_cluster
+  fi
   if [ -n "${OBSERVE:-}" ]; then start_observer; fi
   local common_options=(--ledger-directory "$work_directory")
   if [ -n "${SHARDS:-}${BACKGROUND_WORKLOAD:-}" ]; then
-    common_options+=(--start-at "$((($(date +%s) + ${SET_UP_SECONDS:-30}) * 1000))")
+    local start_at_s=$((EPOCHSECONDS + ${SET_UP_SECONDS:-30}))
+    common_options+=(--start-at "$((start_at_s * 1000))")
+    "$concurrent_command" "$start_at_s" &
+    background_pids+=($!)
   fi
   options+=("${common_options[@]}")
   if [ -n "${BACKGROUND_WORKLOAD:-}" ]; then
@@ -95,6 +105,22 @@ end_measurement() {
     rm -rf "$work_directory"
     work_directory=
   fi
+}
+
+start_cluster() {
+  "$pomelo" cluster start --directory "$work_directory/cluster" "${cluster_options[@]}" >/dev/null 2>>"$result.log" ||
+    { cat "$result.log" >&2 && exit 1; }
+}
+
+# Usage: limit_disks MIB_PER_S
+# Writes each node's disk-limit file (docs/chaos.md).
+limit_disks() {
+  local node_id directory
+  for ((node_id = 0; node_id < 3 * GROUP_COUNT; node_id++)); do
+    directory=$work_directory/cluster/node-$node_id
+    echo "1000000000 $(($1 << 20))" >"$directory/disk-limit.tmp"
+    mv "$directory/disk-limit.tmp" "$directory/disk-limit"
+  done
 }
 
 # Sets options to user_options and those arguments that they do not replace.
