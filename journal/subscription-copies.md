@@ -17,8 +17,6 @@ has the rules. The rejected options were reasoned about, not built.
 | The controller stores subscriptions | New consumers must work without the controller, and each metadata version costs every node a checkpoint |
 | The client remembers its start | The client that knows has closed. Released clients and RocketMQ clients would stay exposed |
 | Every leader asks every group | The connections grow with the square of the group count. A ring for each placement needs one request in the usual case |
-| A group that cannot ask starts at its last exchange | Never skips, but one group's outage of an hour would make every new `startAtLatest()` replay that hour |
-| No expiry while another group is unreachable | Topics with a short retention would reach their quota because of a group that they share nothing with |
 | Deletions are not copied | A group that kept the subscription could not tell a later use from a leftover, so a deletion would either be undone or hide a later start |
 
 Times order the events, because the groups share no log. Every doubt resolves toward keeping messages: a subscription with members,
@@ -33,6 +31,12 @@ A RocketMQ client chooses its own start, and the broker never learns the rule. A
 
 ## Wrong guesses
 
+- Two options were first rejected for their cost in availability: to expire nothing new while another group is unreachable, and to
+  start a subscription at the last exchange when nobody can be asked. Without them the simulator lost 50 of 50 messages, and
+  delivered 5 to 9 before 0 to 4. Both are now built (`SubscriptionHorizon`). The costs are real: an outage fills the other groups'
+  disks at their write rate, and a new `startAtLatest()` during the outage of a whole group replays that outage. Asking every
+  group before each expiry would need a connection between all pairs, and passing times along the ring would delay expiry by 0.5 s
+  for each group even without a fault, so a leader only names the groups that it cannot reach.
 - An entry's timestamp looked precise enough for a start. It is the majority's time, which trails by up to a heartbeat in an idle
   group, so another group would have delivered messages from just before the start. The join now confirms leadership first, which
   refreshes the followers' readings.

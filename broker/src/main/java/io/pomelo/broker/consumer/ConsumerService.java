@@ -26,6 +26,7 @@ import io.pomelo.protocol.inspection.SubscriptionStatus;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.metrics.Metric;
 import io.pomelo.protocol.metrics.MetricSample;
+import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
@@ -112,6 +113,11 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   /** Returns a page of all subscriptions, as LIST_SUBSCRIPTIONS does. */
   public Page<SubscriptionStatus> listSubscriptions(Cursor cursor) {
     return coordinator.listSubscriptions(cursor);
+  }
+
+  @Override
+  public void collectHealthIssues(List<HealthIssue> issues) {
+    synchronizer.getHorizon().collectHealthIssues(issues);
   }
 
   @Override

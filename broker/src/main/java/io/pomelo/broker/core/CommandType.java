@@ -52,6 +52,9 @@ public final class CommandType {
 
   public static final int MERGE_SUBSCRIPTION = 177;
 
+  /** The body is the i64 time up to which the other groups' subscriptions are known. */
+  public static final int CONFIRM_SUBSCRIPTIONS = 178;
+
   /** The body is the i64 lowest first id and the i64 restore generation; see {@link RecordIds}. */
   public static final int BEGIN_ID_EPOCH = 144;
 

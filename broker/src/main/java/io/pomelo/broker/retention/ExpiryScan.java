@@ -1,6 +1,7 @@
 package io.pomelo.broker.retention;
 
 import io.pomelo.broker.consumer.ConsumerService;
+import io.pomelo.broker.consumer.group.SubscriptionHorizon;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.QueueIds;
@@ -17,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * One pass of the leader over all queues, which finds how far each may expire. A message expires by
  * its topic's age or size limit, or at any age if the disk needs space and the topic has a
  * subscription. Unless the topic's policy is to drop, expiry stops at the first unacknowledged
- * message.
+ * message, and at the {@link SubscriptionHorizon}.
  *
  * <p>The pass spans many polls. A topic's result stays valid until it is altered or a subscription
  * is created or moved back: progress otherwise only advances, and new messages become visible above
@@ -35,6 +36,7 @@ final class ExpiryScan {
   private final Long2LongHashMap sizeCutoffsByTopicId;
   private final long[] positions;
   private final Long2LongHashMap ageCutoffsByRetention = new Long2LongHashMap(-1);
+  private final Long2LongHashMap limitsByTopicId = new Long2LongHashMap(-1);
   private final IndexEntries entries = new IndexEntries(1);
   private int nextRow;
   private int readsInFlight;
@@ -83,7 +85,11 @@ final class ExpiryScan {
     long topicCutoff =
         Math.max(
             getAgeCutoff(topic.config().retentionMs()), sizeCutoffsByTopicId.get(topic.topicId()));
-    long cutoff = Math.max(topicCutoff, reclaimCutoff);
+    boolean dropsBacklog = topic.config().backlogPolicy() == BacklogPolicy.DROP;
+    long cutoff = Math.min(Math.max(topicCutoff, reclaimCutoff), getLimit(topic));
+    if (dropsBacklog) {
+      cutoff = Math.max(cutoff, topicCutoff);
+    }
     if (!queues.hasRetainedMessages(queueId) || cutoff <= queues.getExpiredPosition(queueId)) {
       // An empty queue advances too, or its next message would retain the log from long ago.
       positions[QueueIds.getRow(queueId)] = cutoff;
@@ -91,8 +97,8 @@ final class ExpiryScan {
     }
     QueueIndexStore indexStore = queues.getIndexStore();
     long offset = consumers.getLowestUnacknowledgedOffset(queueId);
-    if (offset < 0 || topic.config().backlogPolicy() == BacklogPolicy.DROP) {
-      raisePosition(queueId, topicCutoff);
+    if (offset < 0 || dropsBacklog) {
+      raisePosition(queueId, Math.min(topicCutoff, cutoff));
     }
     if (offset < 0) {
       return;
@@ -143,6 +149,19 @@ final class ExpiryScan {
     int row = QueueIds.getRow(queueId);
     positions[row] = Math.max(positions[row], position);
     releasesLog |= position > queues.getExpiredPosition(queueId);
+  }
+
+  /** Returns the visible position from which an unknown subscription may need the messages. */
+  private long getLimit(TopicMetadata topic) {
+    if (!limitsByTopicId.containsKey(topic.topicId())) {
+      long limitMs = consumers.getSynchronizer().getHorizon().getExpiryLimitMs(topic);
+      limitsByTopicId.put(
+          topic.topicId(),
+          limitMs == SubscriptionHorizon.NO_LIMIT
+              ? Long.MAX_VALUE
+              : queues.getTimeline().findPositionByTime(limitMs));
+    }
+    return limitsByTopicId.get(topic.topicId());
   }
 
   private long getAgeCutoff(long retentionMs) {

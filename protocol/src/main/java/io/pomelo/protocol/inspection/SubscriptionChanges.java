@@ -9,26 +9,45 @@ import java.util.List;
  * The response to GET_SUBSCRIPTION_CHANGES, which a leader sends to any replica of another broker
  * group. That request's body is an {@code i64}: the last {@code sequence} received, or 0.
  *
- * @param leaderId the leader of the answering group, or -1
+ * @param leaderId the answering node if it leads its group, or -1
  * @param sequence the group's replicated count of changes, as far as this response covers them
+ * @param unconfirmedGroups the groups whose changes that leader cannot pass on
  */
 public record SubscriptionChanges(
-    int leaderId, long metadataVersion, long sequence, List<SubscriptionHistory> histories)
+    int leaderId,
+    long metadataVersion,
+    long sequence,
+    List<SubscriptionHistory> histories,
+    List<UnconfirmedGroup> unconfirmedGroups)
     implements Encodable {
   /** Further changes may follow a response with this many. */
   public static final int MAX_HISTORIES = 256;
+
+  /** A broker group whose subscriptions are known only up to the time {@code confirmedMs}. */
+  public record UnconfirmedGroup(int groupId, long confirmedMs) implements Encodable {
+    public static UnconfirmedGroup decode(ByteBuf source) {
+      return new UnconfirmedGroup(source.readInt(), source.readLong());
+    }
+
+    @Override
+    public void encode(ByteBuf target) {
+      target.writeInt(groupId).writeLong(confirmedMs);
+    }
+  }
 
   public static SubscriptionChanges decode(ByteBuf source) {
     return new SubscriptionChanges(
         source.readInt(),
         source.readLong(),
         source.readLong(),
-        Wire.readList(source, MAX_HISTORIES, SubscriptionHistory::decode));
+        Wire.readList(source, MAX_HISTORIES, SubscriptionHistory::decode),
+        Wire.readList(source, UnconfirmedGroup::decode));
   }
 
   @Override
   public void encode(ByteBuf target) {
     target.writeInt(leaderId).writeLong(metadataVersion).writeLong(sequence);
     Wire.writeList(target, histories);
+    Wire.writeList(target, unconfirmedGroups);
   }
 }

@@ -16,7 +16,8 @@ public enum HealthCause {
   CLOCK_SKEW,
   BACKLOG_QUOTA_EXCEEDED,
   TRANSACTION_UNRESOLVED,
-  LOG_DIVERGED;
+  LOG_DIVERGED,
+  SUBSCRIPTIONS_NOT_COPIED;
 
   /** Returns false for a cause that only a view of several nodes shows. */
   public boolean isReportedByNode() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.Broker;
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.Consumer;
 import io.pomelo.client.ConsumerBuilder;
@@ -20,6 +21,9 @@ import io.pomelo.protocol.consumer.GetOffsetsResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.inspection.SubscriptionId;
+import io.pomelo.protocol.memory.ReportBudgetRequest;
+import io.pomelo.protocol.node.HealthCause;
+import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.cluster.ReplicaGroup;
 import io.pomelo.simulation.cluster.SingleRequest;
@@ -93,8 +97,7 @@ class PartialSubscriptionScenarioTest {
 
   @Test
   void messagesOfAGroupThatHadNoMajorityCountAsLagAndDoNotExpire() {
-    scenario.awaitResult(
-        admin.alterTopicAsync(NAME, TopicSettings.NONE.withRetention(Duration.ofSeconds(1))));
+    setShortRetention();
     Runnable restart = stopNodes(1, 2);
     subscribeBriefly(builder -> builder);
     restart.run();
@@ -125,6 +128,107 @@ class PartialSubscriptionScenarioTest {
 
     assertThat(handledBodies).isEqualTo(listBodies(0, 5));
     scenario.checkPromises();
+  }
+
+  @Test
+  void startThatNoOtherGroupCouldReportKeepsTheOrder() {
+    Runnable restartOthers = subscribeUnknownToGroupOne(ConsumerBuilder::startAtLatest);
+    String key = topic.listKeys().get(1);
+    topic.sendBodies(key, listBodies(0, 5));
+
+    startConsumer(topic.sender, ConsumerBuilder::startAtLatest);
+    topic.sendBodies(key, listBodies(5, 10));
+    scenario.runForMs(1000);
+    restartOthers.run();
+    scenario.runForMs(10_000);
+
+    assertThat(handledBodies).isEqualTo(listBodies(0, 10));
+  }
+
+  @Test
+  void rocketMqGroupThatNoOtherGroupCouldReportSkipsNothing() {
+    var _ = subscribeUnknownToGroupOne(builder -> builder);
+    topic.sendBodies(topic.listKeys().get(1), listBodies(0, 5));
+
+    assertThat(readOffset(1)).isZero();
+  }
+
+  @Test
+  void messagesDoNotExpireBeforeAnUnreachableGroupHasReportedItsSubscriptions() {
+    setShortRetention();
+    scenario.runForMs(1000);
+    Runnable restartOthers = subscribeUnknownToGroupOne(builder -> builder);
+    topic.sendBodies(topic.listKeys().get(1), listBodies(0, 50));
+    scenario.runForMs(40_000);
+    assertThat(listHealthCauses(1)).contains(HealthCause.SUBSCRIPTIONS_NOT_COPIED);
+
+    restartOthers.run();
+    scenario.runForMs(10_000);
+    startConsumer(new ScriptedClient(scenario), builder -> builder);
+    scenario.runForMs(5000);
+
+    assertThat(handledBodies).isEqualTo(listBodies(0, 50));
+    assertThat(listHealthCauses(1)).doesNotContain(HealthCause.SUBSCRIPTIONS_NOT_COPIED);
+  }
+
+  /** Group 1 copies from group 2, which answers but has never heard of the subscription either. */
+  @Test
+  void messagesDoNotExpireWhileTheNextGroupCannotPassSubscriptionsOn() {
+    setShortRetention();
+    scenario.runForMs(1000);
+    Runnable restartFirst = stopNodes(1, 3);
+    Runnable restartSecond = stopNodes(2, 3);
+    subscribeBriefly(builder -> builder);
+    Runnable restartThird = stopNodes(0, 3);
+    restartFirst.run();
+    restartSecond.run();
+    topic.sendBodies(topic.listKeys().get(1), listBodies(0, 50));
+    scenario.runForMs(20_000);
+
+    restartThird.run();
+    scenario.runForMs(10_000);
+    startConsumer(new ScriptedClient(scenario), builder -> builder);
+    scenario.runForMs(5000);
+
+    assertThat(handledBodies).isEqualTo(listBodies(0, 50));
+  }
+
+  @Test
+  void copyThatALimitRefusesIsReportedAndRetainsItsMessages() {
+    scenario.awaitResult(
+        admin.alterTopicAsync(NAME, TopicSettings.NONE.withRetention(Duration.ofSeconds(10))));
+    sendToEachQueue(listBodies(0, 5));
+    reportBudget(2, 8192);
+    OffsetCommit commit = new OffsetCommit(getQueueId(0), 0, 0, false, false);
+    callLeader(
+        0, FrameType.COMMIT_OFFSETS, new CommitOffsetsRequest(NAME, 0, List.of(commit)), _ -> true);
+    scenario.runForMs(20_000);
+    assertThat(hasSubscription(1)).as("the group that copies from group 2").isTrue();
+    assertThat(hasSubscription(2)).isFalse();
+    assertThat(listHealthCauses(2)).contains(HealthCause.SUBSCRIPTIONS_NOT_COPIED);
+
+    reportBudget(2, 4L << 30);
+    scenario.runForMs(15_000);
+    startConsumer(new ScriptedClient(scenario), builder -> builder);
+
+    assertEachQueueDelivers(listBodies(0, 5));
+    assertThat(listHealthCauses(2)).doesNotContain(HealthCause.SUBSCRIPTIONS_NOT_COPIED);
+  }
+
+  @Test
+  void newLeaderExpiresWhatPrecedesTheOutageOfAnotherGroup() {
+    scenario.awaitResult(
+        admin.alterTopicAsync(NAME, TopicSettings.NONE.withRetention(Duration.ofSeconds(20))));
+    topic.sendBodies(topic.listKeys().get(1), listBodies(0, 5));
+    scenario.runForMs(12_000);
+    var _ = stopNodes(0, 3);
+    stopNodes(1, 3).run();
+    scenario.runUntil("the group has a leader", () -> getGroup(1).findLeader().isPresent());
+    assertThat(getLeader(1).getQueues().hasRetainedMessages(getQueueId(1))).isTrue();
+
+    scenario.runForMs(20_000);
+
+    assertThat(getLeader(1).getQueues().hasRetainedMessages(getQueueId(1))).isFalse();
   }
 
   @Test
@@ -235,12 +339,36 @@ class PartialSubscriptionScenarioTest {
     return scenario.cluster.getBrokerGroups().get(groupId);
   }
 
+  private Broker getLeader(int groupId) {
+    return Scenario.getReplica(getGroup(groupId).findLeader().orElseThrow()).getStateMachine();
+  }
+
+  private List<HealthCause> listHealthCauses(int groupId) {
+    return getLeader(groupId).listHealthIssues().stream().map(HealthIssue::cause).toList();
+  }
+
+  /** Uses an id that no node has, because a node would report its own budget again. */
+  private void reportBudget(int groupId, long budgetBytes) {
+    callLeader(
+        groupId, FrameType.REPORT_BUDGET, new ReportBudgetRequest(999, budgetBytes), _ -> true);
+  }
+
+  private void setShortRetention() {
+    scenario.awaitResult(
+        admin.alterTopicAsync(NAME, TopicSettings.NONE.withRetention(Duration.ofSeconds(1))));
+  }
+
+  /** Leaves only group 1 running, and returns the action that restarts the others. */
+  private Runnable subscribeUnknownToGroupOne(UnaryOperator<ConsumerBuilder> configuration) {
+    Runnable restart = stopNodes(1, 3);
+    subscribeBriefly(configuration);
+    List<Runnable> restarts = List.of(stopNodes(0, 3), stopNodes(2, 3));
+    restart.run();
+    return () -> restarts.forEach(Runnable::run);
+  }
+
   private boolean hasSubscription(int groupId) {
-    return Scenario.getReplica(getGroup(groupId).findLeader().orElseThrow())
-            .getStateMachine()
-            .getConsumers()
-            .findProgress(NAME, getQueueId(groupId))
-        != null;
+    return getLeader(groupId).getConsumers().findProgress(NAME, getQueueId(groupId)) != null;
   }
 
   private void deleteInGroup(int groupId) {

@@ -175,12 +175,18 @@ public final class GroupCoordinator {
       synchronizer.runAfterRound(
           () -> {
             if (proposer.checkLeadership(request)) {
-              log.confirmLeadership(_ -> request.runOrRefuse(() -> proposeJoin(request, join)));
+              log.confirmLeadership(_ -> request.runOrRefuse(() -> startAtLatest(request, join)));
             }
           });
     } else {
       proposeJoin(request, join);
     }
+  }
+
+  private void startAtLatest(Request request, JoinGroupRequest join) {
+    synchronizer
+        .getLatestStarts()
+        .prepareJoin(join, () -> request.runOrRefuse(() -> proposeJoin(request, join)));
   }
 
   private boolean startsAtLatest(JoinGroupRequest join) {

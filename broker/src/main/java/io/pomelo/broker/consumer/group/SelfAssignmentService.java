@@ -29,6 +29,7 @@ import io.pomelo.storage.index.QueueIndexStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.agrona.collections.IntArrayList;
@@ -182,6 +183,15 @@ public final class SelfAssignmentService {
         && subscription != null
         && subscription.getSelfAssignment().isUnstarted(queueId)) {
       watermark = QueueDescription.NO_SUBSCRIPTION;
+    }
+    // The client would choose its start, and may skip what an earlier start elsewhere needs.
+    if (watermark == QueueDescription.NO_SUBSCRIPTION
+        && !consumerGroup.isEmpty()
+        && synchronizer
+                .getHorizon()
+                .getStartLimitMs(Objects.requireNonNull(queueTable.findTopic(queueId)))
+            != SubscriptionHorizon.NO_LIMIT) {
+      watermark = 0;
     }
     QueueIndexStore index = queueTable.getIndexStore();
     return new GetOffsetsResponse(

@@ -33,7 +33,8 @@ final class StartOffsetSearch {
 
   private int activeSearchCount;
 
-  StartOffsetSearch(BrokerContext context, QueueTable queueTable, Plan plan) {
+  /** Finds the first messages that became visible since {@code startMs}; 0 selects all. */
+  StartOffsetSearch(BrokerContext context, QueueTable queueTable, Plan plan, long startMs) {
     this.context = context;
     this.queueTable = queueTable;
     this.plan = plan;
@@ -43,11 +44,11 @@ final class StartOffsetSearch {
             .stream()
             .mapToInt(QueueMetadata::queueId)
             .iterator();
-    if (plan.getStartMs() == 0) {
+    if (startMs == 0) {
       startPosition = 0;
     } else {
       new LogTimeSearch(queueTable.getTimeline(), context.recordReader())
-          .findPosition(plan.getStartMs(), position -> startPosition = position);
+          .findPosition(startMs, position -> startPosition = position);
     }
   }
 
@@ -68,7 +69,7 @@ final class StartOffsetSearch {
       }
       searchQueue(queueIds.nextInt());
     }
-    return !queueIds.hasNext() && activeSearchCount == 0;
+    return startPosition >= 0 && !queueIds.hasNext() && activeSearchCount == 0;
   }
 
   Plan getPlan() {

@@ -6,6 +6,7 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.inspection.SubscriptionChanges;
+import io.pomelo.protocol.inspection.SubscriptionChanges.UnconfirmedGroup;
 import io.pomelo.protocol.inspection.SubscriptionHistory;
 import io.pomelo.protocol.inspection.SubscriptionHistory.Start;
 import io.pomelo.protocol.inspection.SubscriptionId;
@@ -77,11 +78,15 @@ final class SubscriptionRegistry {
 
   private long lastSequence;
 
+  /** Every subscription that another group had created by this time is known here. */
+  private long confirmedMs;
+
   SubscriptionRegistry(BrokerContext context, Checkpoint checkpoint) {
     this.context = context;
     ByteBuf section = checkpoint.getSection(SECTION_NAME);
     if (section != null) {
       lastSequence = section.readLong();
+      confirmedMs = section.readLong();
       Wire.readList(section, Entry::decode).forEach(this::putEntry);
     }
   }
@@ -92,9 +97,19 @@ final class SubscriptionRegistry {
 
   void captureCheckpoint(CheckpointBuilder builder) {
     long sequence = lastSequence;
+    long timeMs = confirmedMs;
     List<Entry> entries = List.copyOf(entriesBySequence.values());
     builder.addSnapshotSection(
-        SECTION_NAME, target -> Wire.writeList(target.writeLong(sequence), entries));
+        SECTION_NAME,
+        target -> Wire.writeList(target.writeLong(sequence).writeLong(timeMs), entries));
+  }
+
+  long getConfirmedMs() {
+    return confirmedMs;
+  }
+
+  void setConfirmedMs(long confirmedMs) {
+    this.confirmedMs = confirmedMs;
   }
 
   /** Returns an entry with an empty history if nothing is known. */
@@ -103,18 +118,20 @@ final class SubscriptionRegistry {
     return entry == null ? new Entry(0, SubscriptionHistory.createEmpty(id), 0, 0) : entry;
   }
 
-  SubscriptionChanges listChanges(long afterSequence, long metadataVersion) {
+  SubscriptionChanges listChanges(
+      long afterSequence, long metadataVersion, List<UnconfirmedGroup> unconfirmedGroups) {
     List<Entry> entries =
         entriesBySequence.tailMap(afterSequence, false).values().stream()
             .limit(SubscriptionChanges.MAX_HISTORIES)
             .toList();
     return new SubscriptionChanges(
-        context.log().getLeaderId(),
+        context.log().isLeader() ? context.log().getLeaderId() : -1,
         metadataVersion,
         entries.size() < SubscriptionChanges.MAX_HISTORIES
             ? lastSequence
             : entries.getLast().sequence(),
-        entries.stream().map(Entry::history).toList());
+        entries.stream().map(Entry::history).toList(),
+        unconfirmedGroups);
   }
 
   /** Returns whether {@code history} is that of a deletion which would be forgotten at once. */

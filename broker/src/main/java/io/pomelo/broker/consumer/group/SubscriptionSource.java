@@ -11,10 +11,12 @@ import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.inspection.SubscriptionChanges;
+import io.pomelo.protocol.inspection.SubscriptionChanges.UnconfirmedGroup;
 import io.pomelo.protocol.inspection.SubscriptionHistory;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,7 @@ final class SubscriptionSource {
   private final QueueTable queueTable;
   private final SubscriptionMerger merger;
   private final int groupId;
+  private final SourceCoverage coverage;
 
   /** The received histories that may still need a command. */
   private final List<SubscriptionHistory> unmergedHistories = new ArrayList<>();
@@ -52,6 +55,12 @@ final class SubscriptionSource {
   private boolean hasAnswered;
   private boolean hasReachedLeader;
   private boolean hasLeader = true;
+  private long roundStartMs;
+
+  /** What the group's leader has reported with its last changes in this round, if it has. */
+  private @Nullable List<UnconfirmedGroup> receivedGroups;
+
+  private List<UnconfirmedGroup> reportedGroups = List.of();
   private long startedEpoch;
   private long finishedEpoch;
 
@@ -66,12 +75,30 @@ final class SubscriptionSource {
   private OptionalLong retryNanos = OptionalLong.empty();
 
   SubscriptionSource(
-      BrokerContext context, QueueTable queueTable, SubscriptionMerger merger, int groupId) {
+      BrokerContext context,
+      QueueTable queueTable,
+      SubscriptionMerger merger,
+      int groupId,
+      long confirmedMs) {
     this.context = context;
     this.queueTable = queueTable;
     this.merger = merger;
     this.groupId = groupId;
     deadlineNanos = context.clock().getMonotonicNanos();
+    coverage = new SourceCoverage(confirmedMs, deadlineNanos);
+  }
+
+  int getGroupId() {
+    return groupId;
+  }
+
+  SourceCoverage getCoverage() {
+    return coverage;
+  }
+
+  /** Returns the groups whose changes this group could not pass on in the last round. */
+  List<UnconfirmedGroup> getReportedGroups() {
+    return reportedGroups;
   }
 
   /** Returns false if the last round did not reach the group's leader. */
@@ -118,12 +145,15 @@ final class SubscriptionSource {
   private void startRound(long epoch, long nowNanos) {
     if (retryNanos.isPresent() && nowNanos - retryNanos.getAsLong() >= 0) {
       retryNanos = OptionalLong.empty();
+      coverage.beginRetry();
       restartCopy();
     }
     isRoundActive = true;
     startedEpoch = epoch;
     hasAnswered = false;
     hasReachedLeader = false;
+    receivedGroups = null;
+    roundStartMs = context.log().getMajorityWallTimeMs();
     remainingAttemptCount = listNodes().size();
   }
 
@@ -131,6 +161,12 @@ final class SubscriptionSource {
     isRoundActive = false;
     finishedEpoch = startedEpoch;
     hasLeader = hasReachedLeader;
+    reportedGroups = Objects.requireNonNullElse(receivedGroups, List.of());
+    if (receivedGroups == null) {
+      coverage.failRound(hasAnswered);
+    } else {
+      coverage.confirmRound(roundStartMs, nowNanos);
+    }
     deadlineNanos = nowNanos + ROUND_INTERVAL_NANOS;
     if (!hasAnswered) {
       // A group that is restored from a backup uses its sequences again.
@@ -170,7 +206,7 @@ final class SubscriptionSource {
               if (isAccepted
                   && (changes.histories().size() < SubscriptionChanges.MAX_HISTORIES
                       || sequence != changes.sequence())) {
-                finishAttempt(changes.leaderId() == nodeId);
+                finishAttempt(changes, nodeId);
               }
             }
           }
@@ -178,14 +214,21 @@ final class SubscriptionSource {
           @Override
           public void onFailure(ErrorCode errorCode, ErrorResponse error) {
             if (isAwaitingResponse && requestNumber == requestCount) {
+              if (errorCode == ErrorCode.UNSUPPORTED_REQUEST) {
+                // A group with a node of version 0.1 keeps no histories.
+                receivedGroups = List.of();
+              }
               skipNode();
             }
           }
         });
   }
 
-  private void finishAttempt(boolean isLeader) {
-    if (isLeader) {
+  private void finishAttempt(SubscriptionChanges changes, int nodeId) {
+    if (changes.leaderId() == nodeId) {
+      if (changes.histories().size() < SubscriptionChanges.MAX_HISTORIES) {
+        receivedGroups = changes.unconfirmedGroups();
+      }
       hasReachedLeader = true;
       remainingAttemptCount = 0;
     } else {
@@ -234,14 +277,17 @@ final class SubscriptionSource {
     try {
       plan = merger.planMerge(history);
     } catch (PomeloException refusal) {
+      String message =
+          "The subscription of consumer group '%s' to the topic with id %d cannot be copied from broker group %d, so the topic does not expire here: %s"
+              .formatted(
+                  history.id().consumerGroup(),
+                  history.id().topicId(),
+                  groupId,
+                  refusal.getMessage());
+      coverage.addRefusal(history.id().topicId(), message);
       if (retryNanos.isEmpty()) {
         retryNanos = OptionalLong.of(nowNanos + REFUSAL_RETRY_NANOS);
-        LOGGER.warn(
-            "The subscription of consumer group {} to the topic with id {} cannot be copied from broker group {}: {}",
-            history.id().consumerGroup(),
-            history.id().topicId(),
-            groupId,
-            refusal.getMessage());
+        LOGGER.warn("{}", message);
       }
       return;
     }
@@ -252,7 +298,7 @@ final class SubscriptionSource {
       proposedPosition = merger.proposeMerge(history, plan, 0, List.of());
       unmergedHistories.add(history);
     } else if (search == null) {
-      search = new StartOffsetSearch(context, queueTable, plan);
+      search = new StartOffsetSearch(context, queueTable, plan, plan.getStartMs());
       unmergedHistories.addFirst(history);
       context.requestPoll();
     } else {

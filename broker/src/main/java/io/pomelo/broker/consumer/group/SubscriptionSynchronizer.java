@@ -7,6 +7,7 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.NodeRequestSender;
+import io.pomelo.protocol.inspection.SubscriptionChanges.UnconfirmedGroup;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayDeque;
@@ -23,7 +24,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Makes a subscription that exists in one broker group exist in all that hold its topic, although
  * its consumers may have reached only some. Each leader copies the changes of the next group in the
- * ring of each topic's groups, and looks past those that have no leader. The requests therefore do
+ * ring of each topic's groups, and looks past those that have no leader. It also asks the groups
+ * whose changes those report that they cannot pass on. Without faults, the requests therefore do
  * not grow with the number of groups.
  */
 public final class SubscriptionSynchronizer {
@@ -40,6 +42,8 @@ public final class SubscriptionSynchronizer {
   private final QueueTable queueTable;
   private final SubscriptionRegistry registry;
   private final SubscriptionMerger merger;
+  private final SubscriptionHorizon horizon;
+  private final LatestStarts latestStarts;
   private final Map<Integer, SubscriptionSource> sourcesByGroupId = new TreeMap<>();
   private final ArrayDeque<WaitingJoin> waitingJoins = new ArrayDeque<>();
 
@@ -61,17 +65,30 @@ public final class SubscriptionSynchronizer {
     queueTable = state.getQueueTable();
     registry = state.getRegistry();
     merger = new SubscriptionMerger(context, state);
+    horizon = new SubscriptionHorizon(context, state, () -> activeSources);
+    latestStarts = new LatestStarts(context, state, merger, horizon);
     context
         .dispatcher()
         .registerRequestHandler(
             FrameType.GET_SUBSCRIPTION_CHANGES,
             ByteBuf::readLong,
             (request, sequence) ->
-                request.sendResponse(registry.listChanges(sequence, state.getMetadataVersion())));
+                request.sendResponse(
+                    registry.listChanges(
+                        sequence, state.getMetadataVersion(), horizon.listUnconfirmedGroups())));
+  }
+
+  public SubscriptionHorizon getHorizon() {
+    return horizon;
+  }
+
+  LatestStarts getLatestStarts() {
+    return latestStarts;
   }
 
   public void onLeadershipGained() {
     epoch = FIRST_EPOCH;
+    horizon.onLeadershipGained();
     isFirstRoundFinished = !hasOtherGroups();
     firstRoundDeadlineNanos = context.clock().getMonotonicNanos() + MAX_EXPIRY_DELAY_NANOS;
   }
@@ -80,6 +97,7 @@ public final class SubscriptionSynchronizer {
     sourcesByGroupId.clear();
     activeSources = List.of();
     areSourcesStale = true;
+    latestStarts.onLeadershipLost();
     while (!waitingJoins.isEmpty()) {
       waitingJoins.remove().continuation().run();
     }
@@ -104,13 +122,16 @@ public final class SubscriptionSynchronizer {
       return;
     }
     updateSources();
+    latestStarts.poll();
     long nowNanos = context.clock().getMonotonicNanos();
     long finishedEpoch = epoch;
     for (int index = 0; index < activeSources.size(); index++) {
       SubscriptionSource source = activeSources.get(index);
       boolean hadLeader = source.hasLeader();
+      List<UnconfirmedGroup> previousGroups = source.getReportedGroups();
       source.poll(sender, epoch, nowNanos);
-      areSourcesStale |= source.hasLeader() != hadLeader;
+      areSourcesStale |=
+          source.hasLeader() != hadLeader || !source.getReportedGroups().equals(previousGroups);
       finishedEpoch = Math.min(finishedEpoch, source.getFinishedEpoch());
     }
     if (areSourcesStale) {
@@ -118,6 +139,9 @@ public final class SubscriptionSynchronizer {
       return;
     }
     isFirstRoundFinished |= finishedEpoch >= FIRST_EPOCH;
+    if (isFirstRoundFinished) {
+      horizon.proposeIfDue(nowNanos);
+    }
     while (!waitingJoins.isEmpty()
         && (waitingJoins.getFirst().epoch() <= finishedEpoch
             || nowNanos - waitingJoins.getFirst().deadlineNanos() >= 0)) {
@@ -136,7 +160,7 @@ public final class SubscriptionSynchronizer {
    * leadership.
    */
   void runAfterRound(Runnable continuation) {
-    if (waitingJoins.size() == MAX_WAITING_JOINS) {
+    if (waitingJoins.size() + latestStarts.getPendingCount() >= MAX_WAITING_JOINS) {
       throw new PomeloException(
           ErrorCode.OVERLOADED, MAX_WAITING_JOINS + " joins already wait for other broker groups");
     }
@@ -175,17 +199,28 @@ public final class SubscriptionSynchronizer {
     }
     areSourcesStale = false;
     Set<Integer> groupIds = new HashSet<>();
+    for (SubscriptionSource source : activeSources) {
+      for (UnconfirmedGroup group : source.getReportedGroups()) {
+        if (rings.stream().anyMatch(ring -> ring.contains(group.groupId()))) {
+          groupIds.add(group.groupId());
+          getOrAddSource(group.groupId(), group.confirmedMs());
+        }
+      }
+    }
     for (List<Integer> ring : rings) {
       for (int groupId : ring) {
         groupIds.add(groupId);
-        if (sourcesByGroupId
-            .computeIfAbsent(groupId, id -> new SubscriptionSource(context, queueTable, merger, id))
-            .hasLeader()) {
+        if (getOrAddSource(groupId, registry.getConfirmedMs()).hasLeader()) {
           break;
         }
       }
     }
     sourcesByGroupId.keySet().retainAll(groupIds);
     activeSources = List.copyOf(sourcesByGroupId.values());
+  }
+
+  private SubscriptionSource getOrAddSource(int groupId, long confirmedMs) {
+    return sourcesByGroupId.computeIfAbsent(
+        groupId, _ -> new SubscriptionSource(context, queueTable, merger, groupId, confirmedMs));
   }
 }

@@ -1,0 +1,75 @@
+package io.pomelo.broker.consumer.group;
+
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** How completely a leader knows the subscriptions of one other broker group. */
+final class SourceCoverage {
+  /** {@code copyNumber} is that of the full copy in which a limit last refused a subscription. */
+  record Refusal(String message, int copyNumber) {}
+
+  private final Map<Integer, Refusal> refusalsByTopicId = new TreeMap<>();
+  private int copyNumber;
+  private long confirmedMs;
+  private boolean isConfirmed;
+  private boolean isSilent;
+  private long confirmedNanos;
+
+  SourceCoverage(long confirmedMs, long nowNanos) {
+    this.confirmedMs = confirmedMs;
+    confirmedNanos = nowNanos;
+  }
+
+  /** Returns a time by which every subscription that the group had created is known here. */
+  long getConfirmedMs() {
+    return confirmedMs;
+  }
+
+  /** Returns whether the last round received all changes. */
+  boolean isConfirmed() {
+    return isConfirmed;
+  }
+
+  /** Returns whether no node of the group answered in the last round. */
+  boolean isSilent() {
+    return isSilent;
+  }
+
+  /** Returns when the last confirmed round ended, or when this leader began to ask. */
+  long getConfirmedNanos() {
+    return confirmedNanos;
+  }
+
+  Collection<Refusal> getRefusals() {
+    return refusalsByTopicId.values();
+  }
+
+  boolean hasRefusal(int topicId) {
+    return refusalsByTopicId.containsKey(topicId);
+  }
+
+  void addRefusal(int topicId, String message) {
+    refusalsByTopicId.put(topicId, new Refusal(message, copyNumber));
+  }
+
+  /** The next confirmed round forgets the refusals that have not been repeated since this call. */
+  void beginRetry() {
+    copyNumber++;
+  }
+
+  void confirmRound(long roundStartMs, long nowNanos) {
+    isConfirmed = true;
+    isSilent = false;
+    confirmedNanos = nowNanos;
+    refusalsByTopicId.values().removeIf(refusal -> refusal.copyNumber() < copyNumber);
+    if (refusalsByTopicId.isEmpty()) {
+      confirmedMs = Math.max(confirmedMs, roundStartMs);
+    }
+  }
+
+  void failRound(boolean hasAnswered) {
+    isConfirmed = false;
+    isSilent = !hasAnswered;
+  }
+}
