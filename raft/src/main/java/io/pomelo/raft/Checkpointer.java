@@ -28,6 +28,8 @@ final class Checkpointer {
   /** How long a snapshot transfer keeps its checkpoint after its last request. */
   private static final long PIN_DURATION_MS = 3000;
 
+  private static final long BUSY_DURATION_MS = 20_000;
+
   /**
    * Bounds the log that a restart replays during a transfer, in a lagging follower's allowances.
    */
@@ -42,6 +44,8 @@ final class Checkpointer {
   private boolean isRequested;
   private long pinDeadlineMs;
   private long pinnedNumber;
+  private long lastSegment;
+  private long busyDeadlineMs;
 
   /** Releases the checkpoint being published, once the log is durable up to its position. */
   private @Nullable Runnable publicationRelease;
@@ -182,7 +186,19 @@ final class Checkpointer {
       position = node.getCatchUpPosition();
     }
     node.log.deletePrefix(position);
-    node.log.setRecyclableBytes(machine.getHeadroomBytes() / 2);
+    node.log.setRecyclableBytes(isLogBusy() ? machine.getHeadroomBytes() / 2 : 0);
+  }
+
+  /**
+   * Returns whether the log has recently entered a segment, and so has a use for extra free ones.
+   */
+  private boolean isLogBusy() {
+    long segment = node.log.getEndPosition() / node.log.getSegmentSize();
+    if (segment != lastSegment) {
+      lastSegment = segment;
+      busyDeadlineMs = node.getTimeMs() + BUSY_DURATION_MS;
+    }
+    return node.getTimeMs() < busyDeadlineMs;
   }
 
   void close() {

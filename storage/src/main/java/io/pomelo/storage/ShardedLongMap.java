@@ -17,6 +17,9 @@ public final class ShardedLongMap {
   /** A prime, so that keys with a common stride spread over all shards. */
   private static final int SHARD_COUNT = 1021;
 
+  /** A shard never shrinks, so a larger one is dropped when it becomes empty. */
+  private static final int MAX_EMPTY_SHARD_CAPACITY = 32;
+
   private final @Nullable Long2LongHashMap[] shards = new Long2LongHashMap[SHARD_COUNT];
 
   /** The shards that a snapshot also references, and that a change must therefore copy first. */
@@ -54,7 +57,12 @@ public final class ShardedLongMap {
       return MISSING_VALUE;
     }
     size--;
-    return getWritableShard(key).remove(key);
+    Long2LongHashMap shard = getWritableShard(key);
+    long value = shard.remove(key);
+    if (shard.isEmpty() && shard.capacity() > MAX_EMPTY_SHARD_CAPACITY) {
+      shards[Math.floorMod(key, SHARD_COUNT)] = null;
+    }
+    return value;
   }
 
   /** Returns a copy in constant time, which another thread may read while this map changes. */

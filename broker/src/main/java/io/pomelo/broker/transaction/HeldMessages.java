@@ -94,7 +94,7 @@ final class HeldMessages {
             visitor.visitReference(getPosition(row), getSize(row));
           }
         }
-        return row == rows.getCapacity() ? ScanStatus.COMPLETE : ScanStatus.YIELDED;
+        return row >= rows.getCapacity() ? ScanStatus.COMPLETE : ScanStatus.YIELDED;
       }
     };
   }

@@ -53,7 +53,12 @@ final class RowPool {
   void freeRow(int row) {
     set(row, NEXT_FREE, firstFreeRow);
     firstFreeRow = row;
-    rowCount--;
+    if (--rowCount == 0 && pages.size() > 1) {
+      // A row keeps its number, so pages can be released only when no row is in use.
+      pages.subList(1, pages.size()).clear();
+      sharedPages.clear(1, Integer.MAX_VALUE);
+      firstFreeRow = NO_ROW;
+    }
   }
 
   long get(int row, int column) {
@@ -73,7 +78,9 @@ final class RowPool {
     pages.get(pageIndex)[(row & PAGE_MASK) * columnCount + column] = value;
   }
 
-  /** Returns a number above every row. A row that was never allocated holds zeros. */
+  /**
+   * Returns a number above every row. It falls when the last row is freed. A new page holds zeros.
+   */
   int getCapacity() {
     return pages.size() << PAGE_SHIFT;
   }

@@ -59,7 +59,9 @@ public final class SealedQueueHolds {
   }
 
   private boolean isReleased(Hold hold) {
-    return messages.getSize(hold.row()) == 0 || messages.getPosition(hold.row()) != hold.position();
+    return hold.row() >= messages.getRowLimit()
+        || messages.getSize(hold.row()) == 0
+        || messages.getPosition(hold.row()) != hold.position();
   }
 
   private void scanIfOutdated() {

@@ -207,6 +207,10 @@ final class GroupDirectory {
       return List.of();
     }
     unindexSlots(topic);
+    if (topicsById.isEmpty()) {
+      topicsByRow = new TopicQueues[0];
+      slotsByRow = new int[0];
+    }
     topic.getSubscriptions().forEach(this::detachFromGroup);
     return topic.getSubscriptions();
   }
