@@ -180,6 +180,11 @@ read_field() {
   grep -so "\"$2\":[0-9]*" "$1.json" | sed -n '1s/.*://p'
 }
 
+# Usage: summarize_report NAME AWK_ARGUMENT...
+summarize_report() {
+  awk -f "$benchmark_directory/lib/read-report.awk" -f "$benchmark_directory/lib/summarize-$1.awk" "${@:2}"
+}
+
 # Usage: print_summary LABEL RESULT EXIT_CODE
 print_summary() {
   local figures verdict="NOT within limits"

@@ -47,7 +47,7 @@ measure_overload() {
   printf '%s\n' "$(grep -v ^warm-up "$workloads/overload.yaml")" "$periods" "$4" >"$prefix.yaml"
   printf '%s\n' "$(<"$workloads/light-client.yaml")" "$periods" >"$prefix-light-client.yaml"
   BACKGROUND_WORKLOAD=$prefix-light-client.yaml BACKGROUND_SHARDS=1 measure_run "$name" "$prefix.yaml" --rate="$1"
-  echo "$name: $(awk -f "$benchmark_directory/lib/summarize-overload.awk" -v start_s="$overload_start_s" \
+  echo "$name: $(summarize_report overload -v start_s="$overload_start_s" \
     -v end_s="$2" -v saturation_rate="$3" "$result.json")"
 }
 

@@ -1,12 +1,6 @@
 # Summarizes the JSON report of a run that was overloaded from start_s to end_s.
 # Variables: start_s, end_s, saturation_rate.
 
-# Returns the first number after the key `name` in `text`, or after `name` and then `statistic`.
-function read_number(text, name, statistic) {
-  text = substr(text, index(text, "\"" name "\":") + length(name) + 3)
-  return statistic == "" ? text + 0 : read_number(text, statistic)
-}
-
 {
   second_count = split(substr($0, index($0, "\"seconds\":[")), seconds, /\{"start_s"/) - 1
   for (second = 0; second < second_count; second++) {

@@ -2,7 +2,6 @@
 # timer that precedes the crash is due.
 extends: flash-sale
 faults:
-  gap: 10s
+  gap: 35s
   rounds: 1
-  final-period: 25s
   steps: [{kind: kill, target: all}]

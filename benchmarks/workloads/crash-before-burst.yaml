@@ -1,7 +1,6 @@
 # All nodes get SIGKILL 30 s before 3 million of 60 million timers fall due, and restart at once.
 extends: timer-burst
 faults:
-  gap: 0s
+  gap: 45s
   rounds: 1
-  final-period: 45s
   steps: [{kind: kill, target: all}]

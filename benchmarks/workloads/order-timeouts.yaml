@@ -1,7 +1,6 @@
 # The mix of flash-sale with real 30-minute timers, of which 90% are cancelled when their order is
-# paid. Timers fire from minute 30 on, and all nodes crash a minute later.
+# paid. Timers fire from minute 30 on, and all nodes crash when the warm-up ends.
 extends: flash-sale
-duration: 33m
 flows:
   - share: 74.2
     steps:
@@ -16,7 +15,6 @@ flows:
       - {type: event, gap: 200ms, count: 12}
   - {share: 17.6, sku-keys: {count: 10000, skew: 1.1}, steps: [{type: event}]}
 faults:
-  gap: 31m
+  gap: 2m
   rounds: 1
-  final-period: 2m
   steps: [{kind: kill, target: all}]

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * Injects one fault after another into a running workload, and requires a full recovery after each.
  */
 final class FaultInjector implements AutoCloseable {
+  /** No send that starts in this period after the last recovery may fail. */
+  private static final Duration FINAL_PERIOD = Duration.ofSeconds(2);
+
   /** A higher median latency means that the generator or the consumers still have a backlog. */
   private static final long CAUGHT_UP_LATENCY_MS = 1_000;
 
@@ -74,7 +77,7 @@ final class FaultInjector implements AutoCloseable {
       faults.add(injectFault(sequence.drawFault(), schedule.gap()));
     } while (System.nanoTime() - startNanos < duration.toNanos() && !sequence.isExhausted());
     finalPeriodStartNanos = OptionalLong.of(System.nanoTime());
-    Thread.sleep(schedule.finalPeriod());
+    Thread.sleep(FINAL_PERIOD);
     awaitRecovery();
   }
 

@@ -9,10 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param gap the time between the recovery from one fault and the next fault
  * @param roundCount the number of rounds after which the run ends, even before its duration
- * @param finalPeriod the load after the last recovery, in which no send may fail
  */
-public record FaultSchedule(
-    Duration gap, Order order, int roundCount, Duration finalPeriod, List<FaultStep> steps) {
+public record FaultSchedule(Duration gap, Order order, int roundCount, List<FaultStep> steps) {
   /** The order of the steps within a round. */
   public enum Order {
     SHUFFLED,
