@@ -27,6 +27,9 @@ connections would put a light client behind one batch of each heavy client, so t
 batch is decoded one message at a time. Two relatives had the same fault: copies for the retry topic, and half messages that up
 to 128 checks retained while they waited.
 
+With a `memory-budget` of 256MiB, 16 clients with compressible 4 MB bodies, 64 with 1 MB bodies, and 32 with batches of 30,000 messages
+each got refusals, and another client's sends all succeeded. The machine was overloaded, so no latency is recorded.
+
 ## SQL filters
 
 A slice on the event loop cannot be shorter than one message, and one message can be costly. Conditions therefore leave the loop

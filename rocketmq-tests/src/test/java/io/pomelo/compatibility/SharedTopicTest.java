@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.ConsumerGroupAdmin;
+import io.pomelo.client.DeadLetterAdmin;
 import io.pomelo.client.MessageDetails;
 import io.pomelo.client.MessageQuery;
 import io.pomelo.client.PomeloClient;
@@ -17,6 +18,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.rocketmq.client.consumer.DefaultMQPushConsumer;
+import org.apache.rocketmq.client.consumer.listener.ConsumeConcurrentlyStatus;
+import org.apache.rocketmq.client.consumer.listener.MessageListenerConcurrently;
 import org.apache.rocketmq.client.producer.DefaultMQProducer;
 import org.apache.rocketmq.client.producer.selector.SelectMessageQueueByHash;
 import org.apache.rocketmq.common.message.Message;
@@ -165,6 +168,34 @@ class SharedTopicTest extends Scenario {
 
     consumers.forEach(DefaultMQPushConsumer::shutdown);
     awaitMemberCount(groups, 0);
+  }
+
+  @Test
+  void deadLetterIsRedeliveredToARocketMqConsumer() throws Exception {
+    createTopic(1).send(createMessage("failing once"));
+    List<String> attemptedTopics = new CopyOnWriteArrayList<>();
+    DefaultMQPushConsumer consumer = createPushConsumer(group);
+    consumer.setMaxReconsumeTimes(0);
+    consumer.registerMessageListener(
+        (MessageListenerConcurrently)
+            (messages, _) -> {
+              attemptedTopics.add(messages.getFirst().getTopic());
+              return attemptedTopics.size() == 1
+                  ? ConsumeConcurrentlyStatus.RECONSUME_LATER
+                  : ConsumeConcurrentlyStatus.CONSUME_SUCCESS;
+            });
+    consumer.start();
+    DeadLetterAdmin deadLetters = client.newAdminClient().getDeadLetters();
+
+    awaitAssertion(
+        () -> {
+          consumer.getDefaultMQPushConsumerImpl().getmQClientFactory().rebalanceImmediately();
+          String id =
+              deadLetters.listDeadLetters(group, MessageQuery.ALL, 1).getFirst().copy().messageId();
+          deadLetters.resolveDeadLetters(group, List.of(id), DeadLetterAdmin.Resolution.REDELIVER);
+        });
+
+    awaitAssertion(() -> assertThat(attemptedTopics).containsExactly(topic, topic));
   }
 
   @Test

@@ -70,6 +70,12 @@ class SubscriptionChangeTest extends Scenario {
     List<String> bodies = sendTagged(producer, "new");
     awaitAssertion(() -> assertThat(received.size()).isGreaterThanOrEqualTo(bodies.size() / 4));
 
+    // A pull that returned one of these would move the outdated member past the others.
+    for (MessageQueue queue : producer.fetchPublishMessageQueues(topic)) {
+      producer.send(createMessage("outdated", "TAGS", "old"), queue);
+    }
+    Thread.sleep(1000);
+
     outdated.shutdown();
 
     awaitBodies(received, bodies);

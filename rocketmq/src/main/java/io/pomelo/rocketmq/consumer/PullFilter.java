@@ -16,9 +16,7 @@ record PullFilter(TopicFilter delivered, TopicFilter reserved, long conditionLen
   static final TopicFilter NO_MESSAGES = _ -> false;
   static final PullFilter ALL = new PullFilter(TopicFilter.ALL, NO_MESSAGES, 0);
 
-  /**
-   * Each term of a condition can scan all properties, so the cost is the product of the lengths.
-   */
+  /** The product of the lengths of a condition and of the properties bounds the cost. */
   private static final long MAX_EVENT_LOOP_COST = 1 << 17;
 
   /** Added to both lengths, for the decoding of the properties and the overhead of a term. */
