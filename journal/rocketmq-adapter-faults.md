@@ -19,6 +19,11 @@ A paused node read its sockets on resuming, and stored sends that their client h
 A connection that was opened during the pause has no earlier send. A periodic task detects the pause, and for 2 s such sends are
 compared with the wall clock. The forwarding sockets close with a reset, so that the kernel retransmits no batch after a partition.
 
+The test still failed once on a busy machine, with one late copy. A send that the node has read just before its pause passes the age
+check, and the native producer then retransmitted its batch before the timeout check, which yields for 20 ms after a pause. A unit
+test confirmed that path. An expired batch is no longer transmitted, and each send's deadline is 3 s from its born time, not from
+its submission. A batch that has reached the leader in time but waits there past that deadline is still not fenced against other nodes.
+
 ## Decoded sends
 
 The request budget counted frames. A 4 KB frame can hold a 4 MB body, and a batch took about 1 KB of heap for each message.

@@ -97,6 +97,17 @@ class ProducerFailureTest {
   }
 
   @Test
+  void doesNotRetransmitABatchThatExpiredWhileTheProcessWasPaused() {
+    cluster.scriptOnce(FrameType.PRODUCE, FakeCluster.refuseWith(ErrorCode.OVERLOADED));
+    CompletableFuture<SendResult> send = sendInOwnBatch(KEY, "expired");
+
+    cluster.runtime.getClock().advanceMs(60_000);
+
+    cluster.awaitRefusal(send, ErrorCode.OVERLOADED);
+    assertThat(group.listBodies()).isEmpty();
+  }
+
+  @Test
   void doesNotRetransmitToSlowLeader() {
     firstLeader.pause();
     CompletableFuture<SendResult> send = sendInOwnBatch(KEY, "first");

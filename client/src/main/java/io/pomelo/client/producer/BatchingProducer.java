@@ -105,8 +105,25 @@ public sealed class BatchingProducer implements Producer permits BatchingTransac
     return termination.copy();
   }
 
+  /**
+   * Like {@link #sendAsync}, but it also times out at {@code deadlineNanos} of the monotonic clock.
+   */
+  public final CompletableFuture<SendResult> sendBefore(Message message, long deadlineNanos) {
+    return submitSendBefore(message, false, deadlineNanos);
+  }
+
+  final PendingSend submitSendBefore(Message message, boolean transactional, long deadlineNanos) {
+    long remainingNanos = deadlineNanos - runtime.getClock().getMonotonicNanos();
+    return submitSend(
+        List.of(message), transactional, Math.min(sendTimeout.toNanos(), remainingNanos));
+  }
+
   final PendingSend submitSend(List<Message> messages, boolean transactional) {
-    PendingSend send = new PendingSend(runtime, messages, transactional, sendTimeout.toNanos());
+    return submitSend(messages, transactional, sendTimeout.toNanos());
+  }
+
+  private PendingSend submitSend(List<Message> messages, boolean transactional, long timeoutNanos) {
+    PendingSend send = new PendingSend(runtime, messages, transactional, timeoutNanos);
     buffer.addSend(send);
     return send;
   }

@@ -33,7 +33,7 @@ public final class BatchingTransactionProducer extends BatchingProducer
    * Returns a producer that answers the checks of the broker groups whose id passes {@code
    * isCheckedGroup}.
    */
-  public static TransactionProducer start(
+  public static BatchingTransactionProducer start(
       ClusterClient cluster,
       ProducerOptions options,
       String producerGroup,
@@ -42,7 +42,7 @@ public final class BatchingTransactionProducer extends BatchingProducer
     CheckResponder responder =
         new CheckResponder(
             cluster, producerGroup, checker, options.checkConcurrency(), isCheckedGroup);
-    TransactionProducer producer =
+    BatchingTransactionProducer producer =
         new BatchingTransactionProducer(cluster, options, producerGroup, responder);
     responder.start();
     return producer;
@@ -55,7 +55,15 @@ public final class BatchingTransactionProducer extends BatchingProducer
 
   @Override
   public CompletableFuture<Transaction> prepareAsync(List<Message> messages) {
-    PendingSend send = submitSend(List.copyOf(messages), true);
+    return toTransaction(submitSend(List.copyOf(messages), true));
+  }
+
+  /** Like {@link #sendBefore}, for a transaction of one message. */
+  public CompletableFuture<Transaction> prepareBefore(Message message, long deadlineNanos) {
+    return toTransaction(submitSendBefore(message, true, deadlineNanos));
+  }
+
+  private CompletableFuture<Transaction> toTransaction(PendingSend send) {
     return send.thenApply(firstResult -> new PreparedTransaction(send.listResults(firstResult)));
   }
 

@@ -165,6 +165,10 @@ final class ProducerSession {
     }
     long byteCount = 0;
     for (SequencedBatch entry : window) {
+      // After a pause, a retry can precede the timeout check. Its caller may have moved on by then.
+      if (!entry.transmitted && entry.batch.hasExpired(nowNanos)) {
+        return;
+      }
       if (!entry.transmitted && mayTransmitAfter(requestsInFlight, byteCount)) {
         transmitBatch(entry, nowNanos);
       }

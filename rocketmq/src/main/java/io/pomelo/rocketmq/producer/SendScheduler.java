@@ -29,16 +29,22 @@ final class SendScheduler {
   /** Other connections are read between two slices. */
   private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  private static final long CLIENT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long MAX_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(SendAge.MAX_AGE_MS);
   private static final Duration EXPIRY_INTERVAL = Duration.ofMillis(100);
 
-  /** Stores a decoded send. */
+  /**
+   * Stores a decoded send, unless that takes until {@code deadlineNanos}, when its client may give
+   * up.
+   */
   @FunctionalInterface
   interface Handler {
-    CompletableFuture<RemotingResponse> storeSend(RemotingRequest request, SendRequest send);
+    CompletableFuture<RemotingResponse> storeSend(
+        RemotingRequest request, SendRequest send, long deadlineNanos);
   }
 
   private record WaitingSend(
-      RemotingRequest request, long deadlineNanos, CompletableFuture<RemotingResponse> response) {}
+      RemotingRequest request, long bornNanos, CompletableFuture<RemotingResponse> response) {}
 
   private static final class Sender {
     final SendAge age;
@@ -88,19 +94,18 @@ final class SendScheduler {
       throw new RemotingException(ResponseCode.SERVICE_NOT_AVAILABLE, "the node is stopping");
     }
     Sender sender = getSender(request.getConnection());
+    long arrivalNanos = getNowNanos();
     long ageMs = sender.age.measureAgeMs(SendRequest.readBornTimeMs(request));
     if (ageMs > SendAge.MAX_AGE_MS && !request.getHeader().isOneWay()) {
       throw newRefusal("it arrived " + ageMs + " ms after its born time");
     }
+    long bornNanos = arrivalNanos - TimeUnit.MILLISECONDS.toNanos(ageMs);
     boolean wasIdle = sender.waitingSends.isEmpty();
     if (wasIdle && !SendRequest.expandsWhenDecoded(request)) {
-      return handler.storeSend(request, SendRequest.decode(request));
+      return handler.storeSend(
+          request, SendRequest.decode(request), computeDeadlineNanos(request, bornNanos));
     }
-    WaitingSend send =
-        new WaitingSend(
-            request,
-            getNowNanos() + TimeUnit.MILLISECONDS.toNanos(SendAge.MAX_AGE_MS - ageMs),
-            new CompletableFuture<>());
+    WaitingSend send = new WaitingSend(request, bornNanos, new CompletableFuture<>());
     sender.waitingSends.add(send);
     if (wasIdle) {
       sender.servedBytes = Math.max(sender.servedBytes, minServedBytes);
@@ -178,7 +183,12 @@ final class SendScheduler {
     try {
       SendRequest send = SendRequest.decode(waiting.request());
       var _ =
-          chargeUntilComplete(send.estimateHeapBytes(), handler.storeSend(waiting.request(), send))
+          chargeUntilComplete(
+                  send.estimateHeapBytes(),
+                  handler.storeSend(
+                      waiting.request(),
+                      send,
+                      computeDeadlineNanos(waiting.request(), waiting.bornNanos())))
               .whenComplete(
                   (result, failure) -> {
                     if (failure == null) {
@@ -211,9 +221,13 @@ final class SendScheduler {
   private boolean refuseIfExpired(WaitingSend send) {
     RemotingRequest request = send.request();
     return !request.getHeader().isOneWay()
-        && (getNowNanos() - send.deadlineNanos() > 0 || !request.getConnection().isOpen())
+        && (getNowNanos() - send.bornNanos() > MAX_AGE_NANOS || !request.getConnection().isOpen())
         && send.response()
             .completeExceptionally(newRefusal("the node had no buffer space to decode it"));
+  }
+
+  private long computeDeadlineNanos(RemotingRequest request, long bornNanos) {
+    return (request.getHeader().isOneWay() ? getNowNanos() : bornNanos) + CLIENT_TIMEOUT_NANOS;
   }
 
   private static RemotingException newRefusal(String reason) {

@@ -2,7 +2,6 @@ package io.pomelo.rocketmq.producer;
 
 import io.pomelo.client.CancelResult;
 import io.pomelo.client.Message;
-import io.pomelo.client.Producer;
 import io.pomelo.client.ProducerOptions;
 import io.pomelo.client.SendRefusedException;
 import io.pomelo.client.SendResult;
@@ -45,7 +44,7 @@ public final class SendService {
   private final Gateway gateway;
   private final BrokerDirectory brokers;
   private final SessionRegistry sessions;
-  private final Producer producer;
+  private final BatchingProducer producer;
   private final TransactionRelay transactions;
   private final RetryService retries;
   private final SendScheduler scheduler;
@@ -90,7 +89,8 @@ public final class SendService {
     scheduler.refuseFurtherSends();
   }
 
-  private CompletableFuture<RemotingResponse> storeSend(RemotingRequest request, SendRequest send) {
+  private CompletableFuture<RemotingResponse> storeSend(
+      RemotingRequest request, SendRequest send, long deadlineNanos) {
     request.getConnection().chargeSend(send.messages().size(), send.bodyBytes());
     CompletableFuture<List<SendResult>> results;
     if (TopicNames.isRetryTopic(send.topic())) {
@@ -102,7 +102,10 @@ public final class SendService {
         request.getPrincipal().checkPermission(Privilege.PRODUCER_GROUP, send.producerGroup());
         sessions.addProducer(request, send.producerGroup());
       }
-      results = gateway.loadMetadataWithTopic(send.topic()).thenCompose(_ -> storeMessages(send));
+      results =
+          gateway
+              .loadMetadataWithTopic(send.topic())
+              .thenCompose(_ -> storeMessages(send, deadlineNanos));
     }
     return results.thenCompose(stored -> createResponse(send, stored));
   }
@@ -118,19 +121,20 @@ public final class SendService {
     }
   }
 
-  private CompletableFuture<List<SendResult>> storeMessages(SendRequest send) {
+  private CompletableFuture<List<SendResult>> storeMessages(SendRequest send, long deadlineNanos) {
     RocketMqMessage first = send.messages().getFirst();
     if (first.isTransactional()) {
-      return transactions.prepareMessage(send.producerGroup(), convertMessage(send, first));
+      return transactions.prepareMessage(
+          send.producerGroup(), convertMessage(send, first), deadlineNanos);
     }
     if (send.messages().size() == 1) {
-      return producer.sendAsync(convertMessage(send, first)).thenApply(List::of);
+      return producer.sendBefore(convertMessage(send, first), deadlineNanos).thenApply(List::of);
     }
     // Converting checks the limits, so an invalid message refuses its batch before any is sent.
     List<Message> converted =
         send.messages().stream().map(message -> convertMessage(send, message)).toList();
     List<CompletableFuture<SendResult>> results =
-        converted.stream().map(producer::sendAsync).toList();
+        converted.stream().map(message -> producer.sendBefore(message, deadlineNanos)).toList();
     return ClientFuture.afterAll(gateway.getRuntime(), results)
         .thenApply(_ -> collectResults(results));
   }

@@ -6,7 +6,6 @@ import io.pomelo.client.ProducerOptions;
 import io.pomelo.client.SendResult;
 import io.pomelo.client.Transaction;
 import io.pomelo.client.TransactionConflictException;
-import io.pomelo.client.TransactionProducer;
 import io.pomelo.client.TransactionState;
 import io.pomelo.client.cluster.MessageId;
 import io.pomelo.client.producer.BatchingTransactionProducer;
@@ -60,7 +59,7 @@ final class TransactionRelay {
   private final MessageReader reader;
   private final ProducerOptions options;
   private final TransactionDecider decider;
-  private final Map<String, TransactionProducer> producersByGroup = new HashMap<>();
+  private final Map<String, BatchingTransactionProducer> producersByGroup = new HashMap<>();
   private final Map<String, TransactionDecider> restrictedDecidersByGroup = new HashMap<>();
   private final Map<String, CompletableFuture<Boolean>> answersByTransactionId = new HashMap<>();
 
@@ -74,13 +73,14 @@ final class TransactionRelay {
     sessions.setProducerListener(this::updateProducer);
   }
 
-  CompletableFuture<List<SendResult>> prepareMessage(String group, Message message) {
-    TransactionProducer producer = producersByGroup.get(group);
+  CompletableFuture<List<SendResult>> prepareMessage(
+      String group, Message message, long deadlineNanos) {
+    BatchingTransactionProducer producer = producersByGroup.get(group);
     if (producer == null) {
       throw new RemotingException(
           ResponseCode.SERVICE_NOT_AVAILABLE, "the sender has left producer group '" + group + "'");
     }
-    return producer.prepareAsync(message).thenApply(Transaction::getSendResults);
+    return producer.prepareBefore(message, deadlineNanos).thenApply(Transaction::getSendResults);
   }
 
   CompletableFuture<RemotingResponse> handleDecision(RemotingRequest request) {

@@ -44,7 +44,7 @@ class SendSchedulerTest {
             runtime,
             new PauseDetector(runtime.getClock()),
             BODY_BYTES,
-            (_, send) -> {
+            (_, send, _) -> {
               startedSends.add(new StartedSend(send.topic(), new CompletableFuture<>()));
               return startedSends.getLast().response();
             });
