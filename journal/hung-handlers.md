@@ -20,6 +20,19 @@ returns. That has a cost: after calls of length T, one later pause of that queue
 Closing cannot keep the queue. It interrupts the calls after `closeTimeout` and ignores their outcomes, since a handler that swallows the
 interrupt returns normally without having done its work.
 
+## Closing
+
+At first all of a closing member's queues idled until the last call returned, for up to 10 s, which makes their timers late.
+
+| Option | Outcome |
+|---|---|
+| Keep serving the other keys while closing | Not built. `close()` promises that no further call starts |
+| A default timeout of 4 s, as long as a lease | Not built. More calls would be interrupted, and one that ignores the interrupt overlaps with the next owner's |
+| Count the time that a call has already run | Chosen. A call that has hung for `closeTimeout` delays closing by 1 s |
+| Release the drained queues first, with `BEGIN_LEAVE` | Chosen. It needs a replicated flag, or the assigner would grant them to the same member again |
+
+The other keys in the queue of a call that hangs just before closing still wait for up to `closeTimeout`.
+
 ## The key's backlog
 
 Dropping the successors of every slow call was the first design. If all calls are slow, that reads each message many times. They are
@@ -42,4 +55,5 @@ prefetch limit was 128 KiB, and a member joined or closed every 3 s. No key ran 
 | Batches | 7 | 3 | 0 |
 | With a flush | 43 | 99 | 0 |
 
-The duplicates probably come from a close with more than 1,024 acknowledged ranges in a queue; that was not confirmed.
+In a later run of this kind, every duplicate was beyond the 1,024 acknowledged ranges that a commit holds ([review-client.md](review-client.md)).
+A queue that keeps running during a slow call reaches that limit sooner.

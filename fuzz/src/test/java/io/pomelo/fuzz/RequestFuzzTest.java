@@ -7,6 +7,7 @@ import io.pomelo.broker.TestProducer;
 import io.pomelo.broker.consumer.TestMember;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.consumer.BeginLeaveRequest;
 import io.pomelo.protocol.consumer.CloseStreamRequest;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest;
 import io.pomelo.protocol.consumer.CommitProgressRequest;
@@ -190,6 +191,7 @@ class RequestFuzzTest {
                     new QueueCommit(
                         0, 1, new QueueProgress(0, List.of(new OffsetRange(1, 2))), true)))),
         createStep(RequestScript.ADVANCE_SECOND),
+        createStep(FrameType.BEGIN_LEAVE, new BeginLeaveRequest(membershipId, List.of(0))),
         createStep(FrameType.LEAVE_GROUP, new LeaveGroupRequest(membershipId)));
   }
 

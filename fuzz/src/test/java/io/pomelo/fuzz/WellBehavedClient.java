@@ -49,7 +49,8 @@ final class WellBehavedClient {
       case PRODUCE -> containsId(body, producer.getSessionId()) || containsName(body);
       case DECIDE_TRANSACTIONS -> containsId(body, transactionPosition);
       case CANCEL_TIMERS -> containsId(body, timerPosition);
-      case COMMIT_PROGRESS, LEAVE_GROUP, OPEN_STREAM -> containsId(body, member.getMembershipId());
+      case COMMIT_PROGRESS, BEGIN_LEAVE, LEAVE_GROUP, OPEN_STREAM ->
+          containsId(body, member.getMembershipId());
       default -> containsName(body);
     };
   }

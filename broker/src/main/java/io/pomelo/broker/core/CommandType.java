@@ -64,6 +64,9 @@ public final class CommandType {
   /** The body is a ReserveQueuesRequest. */
   public static final int RESERVE_QUEUES = 161;
 
+  /** The body is a BeginLeaveRequest. */
+  public static final int BEGIN_LEAVE = 208;
+
   private static final int FIRST_V2_TYPE = 96;
 
   private CommandType() {}

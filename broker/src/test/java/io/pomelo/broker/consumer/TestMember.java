@@ -8,6 +8,7 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.AssignmentUpdate;
+import io.pomelo.protocol.consumer.BeginLeaveRequest;
 import io.pomelo.protocol.consumer.CommitProgressRequest;
 import io.pomelo.protocol.consumer.CommitProgressResponse;
 import io.pomelo.protocol.consumer.HeartbeatRequest;
@@ -149,6 +150,14 @@ public final class TestMember {
     assertThat(sendCommits(commits)).isEmpty();
     grantsByQueueId.keySet().removeAll(revokedQueueIds);
     revokedQueueIds.clear();
+  }
+
+  /** Releases all queues except {@code retainedQueueIds}. */
+  public void beginLeave(Integer... retainedQueueIds) {
+    BeginLeaveRequest request = new BeginLeaveRequest(membershipId, List.of(retainedQueueIds));
+    assertThat(fixture.executeRequest(connection, FrameType.BEGIN_LEAVE, request).errorCode())
+        .isEqualTo(ErrorCode.NONE);
+    grantsByQueueId.keySet().retainAll(request.retainedQueueIds());
   }
 
   public void leaveGroup() {

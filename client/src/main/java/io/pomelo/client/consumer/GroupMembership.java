@@ -33,6 +33,7 @@ final class GroupMembership {
   private final QueueReleaser releaser;
   private final MembershipHandovers handovers;
   private final FailureReporter failureReporter;
+  private @Nullable EarlyRelease earlyRelease;
   private int version;
 
   GroupMembership(
@@ -75,6 +76,9 @@ final class GroupMembership {
     stream.poll();
     handovers.poll(membershipId, version);
     releaser.poll();
+    if (earlyRelease != null) {
+      earlyRelease.poll();
+    }
     committer.poll();
     failureReporter.poll();
     List<OwnedQueue> repositionedQueues = queues.takeRepositionedQueues();
@@ -130,6 +134,10 @@ final class GroupMembership {
   void stopDelivery() {
     stream.close();
     dispatcher.stopQueues(queues.listQueues());
+    // A consumer that leaves only this broker group may join it again, and get the same membership.
+    if (earlyRelease == null && context.handlerPool().isStopped()) {
+      earlyRelease = new EarlyRelease(context, queues, committer, membershipId);
+    }
   }
 
   /** Returns whether all progress is known, after {@link #stopDelivery}. */

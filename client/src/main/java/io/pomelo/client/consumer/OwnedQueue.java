@@ -156,6 +156,10 @@ final class OwnedQueue {
     return true;
   }
 
+  boolean isAcknowledgedByGrant(long offset) {
+    return grant.progress().containsOffset(offset);
+  }
+
   boolean isPending(long offset) {
     return pendingOffsets.contains(offset);
   }

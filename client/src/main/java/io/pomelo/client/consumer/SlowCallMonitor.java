@@ -89,11 +89,12 @@ final class SlowCallMonitor {
       return;
     }
     long startMs = context.getClock().getWallTimeMs() - duration.toMillis();
-    if (dispatcher
-        .getBlockedKeys()
-        .recordFailure(queue, message, description, startMs)
-        .isSkipped()) {
-      // An operator has dead-lettered the message.
+    if (queue.isAcknowledgedByGrant(message.getOffset())
+        || dispatcher
+            .getBlockedKeys()
+            .recordFailure(queue, message, description, startMs)
+            .isSkipped()) {
+      // An operator has dead-lettered or skipped the message, or another owner has handled it.
       if (queue.isPending(message.getOffset())) {
         queue.acknowledgeOffset(message.getOffset());
       }

@@ -28,6 +28,10 @@ final class StoppingGrants {
     return grantsByQueueId.isEmpty();
   }
 
+  List<Integer> listQueueIds() {
+    return List.copyOf(grantsByQueueId.keySet());
+  }
+
   boolean containsQueue(int queueId) {
     return grantsByQueueId.containsKey(queueId);
   }

@@ -123,6 +123,19 @@ class HungHandlerTest {
   }
 
   @Test
+  void keyContinuesAfterAResetPastTheMessage() {
+    runDuringHungCall(
+        () -> {
+          fixture.appendMessages("a2");
+          fixture.advanceMs(7000);
+          brokers.resetQueue(0, 2);
+          fixture.advanceMs(2000);
+          assertThat(fixture.listHandledBodies()).containsExactly("a1", "a2");
+          assertThat(brokers.getProgress(0).watermark()).isEqualTo(3);
+        });
+  }
+
+  @Test
   void closeLeavesTheGroupAfterItsTimeoutAndCommitsOnlyReturnedCalls() {
     runDuringHungCall(
         () -> {

@@ -177,6 +177,12 @@ final class ScriptedBrokerGroup {
     queue.epoch = ++version;
   }
 
+  /** Acts as an operator who resets the subscription in one queue. */
+  void resetQueue(int queueId, long offset) {
+    queues.get(queueId).progress = new QueueProgress(offset, List.of());
+    grantQueue(queueId);
+  }
+
   void revokeQueue(int queueId) {
     queues.get(queueId).revoked = true;
     version++;
@@ -358,6 +364,9 @@ final class ScriptedBrokerGroup {
     private void handleCommand(Request request, ByteBuf body) {
       switch (request.type()) {
         case LEAVE_GROUP -> endMembership();
+        case BEGIN_LEAVE ->
+            throw new PomeloException(
+                ErrorCode.UNSUPPORTED_REQUEST, "the group is at format version 1");
         case OPEN_STREAM ->
             streamsByNodeId.put(
                 nodeId,

@@ -14,6 +14,7 @@ import io.pomelo.broker.Broker;
 import io.pomelo.client.DeadLetterAdmin;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.consumer.BeginLeaveRequest;
 import io.pomelo.protocol.consumer.CommitProgressRequest;
 import io.pomelo.protocol.consumer.DescribeQueuesRequest;
 import io.pomelo.protocol.consumer.FetchRequest;
@@ -139,6 +140,8 @@ public final class RequestAuthorizer {
       case JOIN_GROUP -> checkBody(JoinGroupRequest::decode, this::checkJoin);
       case HEARTBEAT -> checkMembership(source -> HeartbeatRequest.decode(source).membershipId());
       case COMMIT_PROGRESS -> checkMembership(CommitProgressRequest::getMembershipId);
+      case BEGIN_LEAVE ->
+          checkMembership(source -> BeginLeaveRequest.decode(source).membershipId());
       case LEAVE_GROUP ->
           checkMembership(source -> LeaveGroupRequest.decode(source).membershipId());
       case REPORT_FAILURES ->

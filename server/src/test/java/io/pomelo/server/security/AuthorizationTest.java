@@ -27,6 +27,7 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.consumer.AssignmentUpdate;
+import io.pomelo.protocol.consumer.BeginLeaveRequest;
 import io.pomelo.protocol.consumer.CommitProgressRequest;
 import io.pomelo.protocol.consumer.DescribeQueuesRequest;
 import io.pomelo.protocol.consumer.DescribeQueuesResponse;
@@ -425,6 +426,7 @@ class AuthorizationTest {
     bodies.put(FrameType.JOIN_GROUP, createJoin("owner"));
     bodies.put(FrameType.HEARTBEAT, new HeartbeatRequest(membershipId, 0));
     bodies.put(FrameType.COMMIT_PROGRESS, new CommitProgressRequest(membershipId, List.of()));
+    bodies.put(FrameType.BEGIN_LEAVE, new BeginLeaveRequest(membershipId, List.of()));
     bodies.put(FrameType.LEAVE_GROUP, new LeaveGroupRequest(membershipId));
     bodies.put(FrameType.REPORT_FAILURES, new ReportFailuresRequest(membershipId, List.of()));
     bodies.put(

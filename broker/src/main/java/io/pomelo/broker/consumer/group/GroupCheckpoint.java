@@ -20,6 +20,7 @@ import java.util.function.LongFunction;
 final class GroupCheckpoint {
   private static final String SECTION_NAME = "consumer-groups";
   private static final String VERSIONS_SECTION_NAME = "subscription-versions";
+  private static final String LEAVING_SECTION_NAME = "leaving-members";
   private static final int FORMAT_VERSION = 1;
 
   private GroupCheckpoint() {}
@@ -58,6 +59,19 @@ final class GroupCheckpoint {
                 (buffer, entry) -> buffer.writeInt(entry.getKey()).writeLong(entry.getValue())));
   }
 
+  static void captureLeavingMembers(GroupDirectory directory, CheckpointBuilder builder) {
+    List<Long> membershipIds =
+        directory.getMembers().stream()
+            .filter(Member::isLeaving)
+            .map(Member::getMembershipId)
+            .toList();
+    if (!membershipIds.isEmpty()) {
+      builder.addSnapshotSection(
+          LEAVING_SECTION_NAME,
+          target -> Wire.writeList(target, membershipIds, Wire::writeVarLong));
+    }
+  }
+
   /** Restores the directory; {@code queueTable} must come from the same checkpoint. */
   static GroupDirectory restoreDirectory(
       Checkpoint checkpoint, QueueTable queueTable, int brokerGroupId) {
@@ -85,6 +99,12 @@ final class GroupCheckpoint {
     if (versions != null) {
       for (int remaining = Wire.readCount(versions); remaining > 0; remaining--) {
         directory.getVersionsByTopicId().put(versions.readInt(), versions.readLong());
+      }
+    }
+    ByteBuf leavingMembers = checkpoint.getSection(LEAVING_SECTION_NAME);
+    if (leavingMembers != null) {
+      for (long membershipId : Wire.readList(leavingMembers, Wire::readVarLong)) {
+        Objects.requireNonNull(directory.findMember(membershipId)).markLeaving();
       }
     }
     return directory;

@@ -11,6 +11,7 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.consumer.BeginLeaveRequest;
 import io.pomelo.protocol.consumer.CommitProgressRequest;
 import io.pomelo.protocol.consumer.HeartbeatRequest;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
@@ -88,6 +89,9 @@ public final class GroupCoordinator {
         FrameType.COMMIT_PROGRESS, CommitProgressRequest::validate, this::handleCommit);
     dispatcher.registerRequestHandler(
         FrameType.LEAVE_GROUP, LeaveGroupRequest::decode, this::handleLeave);
+    dispatcher.registerRequestHandler(
+        FrameType.BEGIN_LEAVE, BeginLeaveRequest::decode, this::handleBeginLeave);
+    dispatcher.registerCommandHandler(CommandType.BEGIN_LEAVE, this::applyBeginLeave);
     dispatcher.registerCommandHandler(CommandType.JOIN_GROUP, this::applyJoin);
     dispatcher.registerCommandHandler(CommandType.COMMIT_PROGRESS, this::applyCommit);
     dispatcher.registerCommandHandler(CommandType.REMOVE_MEMBER, this::applyRemoval);
@@ -246,6 +250,14 @@ public final class GroupCoordinator {
     proposer.proposeRequest(request, CommandType.COMMIT_PROGRESS, body);
   }
 
+  private void handleBeginLeave(Request request, BeginLeaveRequest leave) {
+    if (log.isLeader() && log.getFormatVersion() < FormatVersion.V2) {
+      throw new PomeloException(
+          ErrorCode.UNSUPPORTED_REQUEST, "BEGIN_LEAVE needs format version 2");
+    }
+    proposer.proposeRequest(request, CommandType.BEGIN_LEAVE, leave);
+  }
+
   private void handleLeave(Request request, LeaveGroupRequest leave) {
     proposer.proposeRequest(request, CommandType.REMOVE_MEMBER, leave);
   }
@@ -300,6 +312,12 @@ public final class GroupCoordinator {
     } else {
       command.sendResponse(state.commitProgress(member, command.body()));
     }
+    return true;
+  }
+
+  private boolean applyBeginLeave(Command command) {
+    state.beginLeave(BeginLeaveRequest.decode(command.body()));
+    command.sendResponse(Encodable.EMPTY);
     return true;
   }
 

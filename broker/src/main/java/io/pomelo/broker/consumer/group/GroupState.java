@@ -5,6 +5,7 @@ import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.consumer.BeginLeaveRequest;
 import io.pomelo.protocol.consumer.CommitProgressRequest;
 import io.pomelo.protocol.consumer.CommitProgressResponse;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
@@ -27,6 +28,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +75,7 @@ public final class GroupState {
     if (registry.isEnabled()) {
       registry.captureCheckpoint(builder);
       GroupCheckpoint.captureTopicVersions(directory, builder);
+      GroupCheckpoint.captureLeavingMembers(directory, builder);
     }
   }
 
@@ -416,6 +419,27 @@ public final class GroupState {
     directory.removeMember(member);
     listeners.forEach(listener -> listener.onMembershipEnded(membershipId));
     member.getSubscriptions().forEach(assigner::rebalanceQueues);
+    publishChanges();
+  }
+
+  /** Applies a {@link BeginLeaveRequest}, unless the membership has ended. */
+  void beginLeave(BeginLeaveRequest request) {
+    Member member = directory.findMember(request.membershipId());
+    if (member == null) {
+      return;
+    }
+    member.markLeaving();
+    Set<Integer> retainedQueueIds = new HashSet<>(request.retainedQueueIds());
+    for (Subscription subscription : member.getSubscriptions()) {
+      TopicQueues queues = subscription.getQueues();
+      for (int slot = 0; slot < queues.getSlotCount(); slot++) {
+        if (subscription.getOwnership().isOwnedBy(slot, member)
+            && !retainedQueueIds.contains(queues.getQueueId(slot))) {
+          endGrant(subscription, slot);
+        }
+      }
+      assigner.rebalanceQueues(subscription);
+    }
     publishChanges();
   }
 

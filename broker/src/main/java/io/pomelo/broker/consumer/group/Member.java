@@ -15,6 +15,7 @@ final class Member {
   private final List<Integer> deletedTopicIds = new ArrayList<>();
   private int version;
   private boolean isSuspended;
+  private boolean isLeaving;
 
   Member(long membershipId, long memberId, ConsumerGroup group, int version) {
     this.membershipId = membershipId;
@@ -64,6 +65,15 @@ final class Member {
 
   void setSuspended(boolean isSuspended) {
     this.isSuspended = isSuspended;
+  }
+
+  /** Returns whether the member is closing, and so has a quota of no queues. */
+  boolean isLeaving() {
+    return isLeaving;
+  }
+
+  void markLeaving() {
+    isLeaving = true;
   }
 
   AssignmentUpdate getAssignmentSince(int knownVersion, long metadataVersion) {

@@ -1,9 +1,9 @@
 package io.pomelo.broker.consumer.group;
 
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Divides each subscription's queues among its members. It runs during apply, so its decisions are
@@ -32,25 +32,32 @@ final class QueueAssigner {
   }
 
   void rebalanceQueues(Subscription subscription) {
-    int memberCount = subscription.getMembers().size();
-    if (memberCount == 0) {
+    List<Member> members = subscription.getMembers();
+    int[] stayingRanks =
+        IntStream.range(0, members.size()).filter(rank -> !members.get(rank).isLeaving()).toArray();
+    if (stayingRanks.length == 0) {
       return;
     }
     for (TopicQueues.SlotSet slotSet : subscription.getQueues().listSlotSets()) {
-      int[] freeQuotas = computeQuotas(subscription.getQueues().getTopicId(), slotSet, memberCount);
+      int[] freeQuotas =
+          computeQuotas(
+              subscription.getQueues().getTopicId(), slotSet, members.size(), stayingRanks);
       revokeExcessQueues(subscription, slotSet.getSlots(), freeQuotas);
       grantUnownedQueues(subscription, slotSet.getSlots(), freeQuotas);
     }
   }
 
-  private static int[] computeQuotas(int topicId, TopicQueues.SlotSet slotSet, int memberCount) {
+  private static int[] computeQuotas(
+      int topicId, TopicQueues.SlotSet slotSet, int memberCount, int[] stayingRanks) {
     int slotCount = slotSet.getSlots().length;
     int[] quotas = new int[memberCount];
-    Arrays.fill(quotas, slotCount / memberCount);
+    for (int rank : stayingRanks) {
+      quotas[rank] = slotCount / stayingRanks.length;
+    }
     // Adding the topic id gives the remainders of different topics to different members.
     long firstRank = (long) topicId + slotSet.getPrecedingQueueCount();
-    for (int i = 0; i < slotCount % memberCount; i++) {
-      quotas[Math.floorMod(firstRank + i, memberCount)]++;
+    for (int i = 0; i < slotCount % stayingRanks.length; i++) {
+      quotas[stayingRanks[Math.floorMod(firstRank + i, stayingRanks.length)]]++;
     }
     return quotas;
   }

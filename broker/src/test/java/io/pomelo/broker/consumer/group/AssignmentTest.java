@@ -59,6 +59,29 @@ class AssignmentTest {
   }
 
   @Test
+  void leavingMemberKeepsOnlyItsRetainedQueuesAlsoAfterARestart() {
+    TestMember leaving = joinOrders(1);
+    leaving.beginLeave(1, 4);
+    fixture.publishCheckpoint();
+    fixture.restart();
+
+    TestMember staying = joinOrders(2);
+    assertThat(staying.getQueueIds()).containsExactly(0, 2, 3, 5);
+    assertThat(leaving.commitProgress(1, 0)).isEmpty();
+
+    leaving.beginLeave(4);
+    leaving.beginLeave(1, 4);
+    staying.sendHeartbeat();
+    assertThat(staying.getQueueIds()).containsExactly(0, 1, 2, 3, 5);
+
+    staying.leaveGroup();
+    assertThat(leaving.sendHeartbeat().grants()).isEmpty();
+    leaving.leaveGroup();
+    leaving.beginLeave();
+    assertThat(joinOrders(3).getQueueIds()).hasSize(6);
+  }
+
+  @Test
   void leaveMovesOnlyTheLeavingMembersQueuesAndWaitsForNoLease() {
     List<TestMember> members = List.of(joinOrders(1), joinOrders(2), joinOrders(3));
     completeRebalance(members);
