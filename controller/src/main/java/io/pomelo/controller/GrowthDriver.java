@@ -137,7 +137,7 @@ final class GrowthDriver {
         proposeStep(Action.PUBLISH_MOVE, List.of());
       } else if (changeRefusalNanos.isPresent()
           && nowNanos - changeRefusalNanos.getAsLong() >= SEAL_TIMEOUT_NANOS
-          && doOtherGroupsObeySeal(move.groupId())) {
+          && doAllGroupsSupportSeal()) {
         LOGGER.warn(
             "Group {} has not confirmed its seal; sends of the moving keys are refused until it does",
             move.groupId());
@@ -224,13 +224,13 @@ final class GrowthDriver {
     return waits;
   }
 
-  /** Only a group of format version 2 reports a budget, and only to such a controller. */
-  private boolean doOtherGroupsObeySeal(int sourceGroupId) {
+  /**
+   * The source needs format version 2 too, because the seal enters the checkpoints that its
+   * replicas exchange. Only such a group reports a budget, and only to such a controller.
+   */
+  private boolean doAllGroupsSupportSeal() {
     return catalog.getMetadata().getGroups().stream()
-        .allMatch(
-            group ->
-                group.groupId() == sourceGroupId
-                    || catalog.getBudgets().hasBudget(group.groupId()));
+        .allMatch(group -> catalog.getBudgets().hasBudget(group.groupId()));
   }
 
   /**

@@ -76,6 +76,25 @@ class GrowthTest {
   }
 
   @Test
+  void unconfirmedSealWaitsUntilItsSourceCanReadIt() {
+    createTopic("orders", 8);
+    addGroup(1);
+    long version = rebalanceGroups();
+    synchronizeGroup(0, version);
+    synchronizeGroup(1, version);
+    synchronizeGroup(1, version, 1L << 30);
+    assertThatThrownBy(() -> createTopic("stock", 2)).hasMessageContaining("to seal");
+
+    clock.advanceMs(3000);
+    synchronizeGroup(1, version, 1L << 30);
+    assertThat(controller.getMetadata().getUnconfirmedSeal()).isNull();
+
+    synchronizeGroup(0, version, 1L << 30);
+    synchronizeGroup(1, version, 1L << 30);
+    assertThat(controller.getMetadata().getUnconfirmedSeal()).isNotNull();
+  }
+
+  @Test
   void topicsStayColocatedInEveryVersionAndKeepFewRanges() {
     createTopic("orders", 240);
     createTopic("single", 1);
@@ -209,12 +228,16 @@ class GrowthTest {
   }
 
   private MetadataUpdate synchronizeGroup(int groupId, long appliedVersion) {
+    return synchronizeGroup(groupId, appliedVersion, MemoryUse.UNKNOWN_BUDGET);
+  }
+
+  /** Only a group of format version 2 reports a budget. */
+  private MetadataUpdate synchronizeGroup(int groupId, long appliedVersion, long budgetBytes) {
     return sendRequest(
         FrameType.SYNCHRONIZE_GROUP,
         new SynchronizeGroupRequest(
             new WatchMetadataRequest(CLUSTER_ID, appliedVersion, 0),
-            new GroupReport(
-                groupId, appliedVersion, List.of(), List.of(), MemoryUse.UNKNOWN_BUDGET)),
+            new GroupReport(groupId, appliedVersion, List.of(), List.of(), budgetBytes)),
         MetadataUpdate::decode);
   }
 
