@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.storage.file.Blocks;
 import io.pomelo.storage.log.LogEntry;
+import io.pomelo.storage.log.LogRangeException;
 import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.log.RecordReader;
 import java.io.IOException;
@@ -35,7 +36,7 @@ public final class LogTimeSearch {
   /**
    * Passes {@code resultHandler}, possibly before this returns, the visible position below which
    * the messages have a command timestamp before {@code timeMs}. Where the log is compacted or
-   * unreadable, the result is too low by up to one span.
+   * unreadable, or a body imitates a header, the result is too low by up to one span.
    */
   public void findPosition(long timeMs, LongConsumer resultHandler) {
     Query query =
@@ -54,65 +55,109 @@ public final class LogTimeSearch {
   private final class Search implements ReadCallback {
     private final Query query;
     private final LongConsumer resultHandler;
+    private final long spanPosition;
+
+    /** No entry with a timestamp from the query's time on starts below this. */
+    private final long minEntryPosition;
+
     private long lowPosition;
     private long highPosition;
-    private long middlePosition;
+    private boolean isVerifying;
 
-    /** Moves down from the middle to the block in which its entry starts. */
+    /** The position whose entry is looked for. */
+    private long probePosition;
+
+    /** Moves down from the probe to the block in which its entry starts. */
     private long blockPosition;
 
     Search(Query query, LongConsumer resultHandler) {
       this.query = query;
       this.resultHandler = resultHandler;
-      lowPosition = Math.max(query.startPosition(), timeline.getStartPosition(0));
+      spanPosition = Math.max(query.startPosition(), timeline.getStartPosition(0));
+      minEntryPosition = timeline.findPositionBeforeTime(query.timeMs());
+      lowPosition = spanPosition;
       highPosition = query.endPosition();
     }
 
     void probeMiddle() {
-      if (lowPosition >= highPosition) {
-        finishSearch();
-        return;
+      if (lowPosition < highPosition) {
+        startProbe((lowPosition + highPosition) >>> 1);
+      } else {
+        verifyResult();
       }
-      middlePosition = (lowPosition + highPosition) >>> 1;
-      blockPosition = middlePosition - middlePosition % Blocks.SIZE;
-      reader.readHeader(blockPosition + SKIPPED_BYTES, this);
     }
 
     @Override
     public void onRead(ByteBuf header) {
       long endPosition = blockPosition + Blocks.alignUp(LogEntry.getSize(header, -SKIPPED_BYTES));
-      boolean isEntryHeader =
+      boolean coversProbe =
           LogEntry.getPosition(header, -SKIPPED_BYTES) == blockPosition
-              && endPosition > middlePosition;
-      long timestampMs = LogEntry.getTimestampMs(header, -SKIPPED_BYTES);
+              && endPosition > probePosition;
+      boolean isEarlier = LogEntry.getTimestampMs(header, -SKIPPED_BYTES) < query.timeMs();
       header.release();
-      if (isEntryHeader) {
-        if (timestampMs < query.timeMs()) {
+      if (isVerifying) {
+        if (coversProbe && !isEarlier) {
+          finishSearch(spanPosition);
+        } else if (blockPosition <= minEntryPosition || !readPreviousBlock()) {
+          finishSearch(lowPosition);
+        }
+      } else if (coversProbe) {
+        if (isEarlier) {
           lowPosition = Math.min(endPosition, highPosition);
         } else {
           highPosition = blockPosition;
         }
         probeMiddle();
-      } else if (blockPosition > Math.max(0, middlePosition - LogEntry.MAX_SIZE)) {
-        blockPosition -= Blocks.SIZE;
-        reader.readHeader(blockPosition + SKIPPED_BYTES, this);
-      } else {
-        finishSearch();
+      } else if (!readPreviousBlock()) {
+        verifyResult();
       }
     }
 
     @Override
     public void onFailure(IOException failure) {
-
-      finishSearch();
+      if (!isVerifying) {
+        verifyResult();
+      } else {
+        // Segments are deleted whole, so no entry starts in a missing one and ends after it.
+        finishSearch(failure instanceof LogRangeException ? lowPosition : spanPosition);
+      }
     }
 
-    private void finishSearch() {
-      cachedPositions.put(query, lowPosition);
+    /**
+     * A body can imitate an earlier header. The real header of the last skipped byte is among those
+     * that claim to cover it, so all of them must be earlier.
+     */
+    private void verifyResult() {
+      if (lowPosition == spanPosition) {
+        finishSearch(lowPosition);
+      } else {
+        isVerifying = true;
+        startProbe(lowPosition - 1);
+      }
+    }
+
+    private void startProbe(long position) {
+      probePosition = position;
+      blockPosition = position - position % Blocks.SIZE;
+      reader.readHeader(blockPosition + SKIPPED_BYTES, this);
+    }
+
+    /** Returns false if no entry that starts there can reach the probe. */
+    private boolean readPreviousBlock() {
+      if (blockPosition <= Math.max(0, probePosition - LogEntry.MAX_SIZE)) {
+        return false;
+      }
+      blockPosition -= Blocks.SIZE;
+      reader.readHeader(blockPosition + SKIPPED_BYTES, this);
+      return true;
+    }
+
+    private void finishSearch(long position) {
+      cachedPositions.put(query, position);
       if (cachedPositions.size() > MAX_CACHED_RESULTS) {
         cachedPositions.pollFirstEntry();
       }
-      resultHandler.accept(lowPosition);
+      resultHandler.accept(position);
     }
   }
 }

@@ -107,6 +107,12 @@ public final class VisibilityTimeline implements Encodable {
     return index == 0 ? 0 : getStartPosition(index);
   }
 
+  /** Returns the position of a recent command with a timestamp before {@code timeMs}, or 0. */
+  long findPositionBeforeTime(long timeMs) {
+    int index = countSpansBefore(timeMs);
+    return index == 0 ? 0 : getStartPosition(index - 1);
+  }
+
   /**
    * Returns a log position from which every command has a timestamp of at least {@code timeMs}, or
    * Long.MAX_VALUE.
