@@ -104,10 +104,13 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
     return deadLetters.countUnresolved();
   }
 
-  /** Returns the progress for one message in each subscription that {@code principal} may see. */
+  /**
+   * Returns the progress for one message in each subscription that {@code principal} may see, up to
+   * a limit and starting with that of {@code firstGroup}.
+   */
   public List<GroupDelivery> listDeliveries(
-      int queueId, long offset, long position, Principal principal) {
-    return coordinator.listDeliveries(queueId, offset, position, principal);
+      int queueId, long offset, long position, Principal principal, String firstGroup) {
+    return coordinator.listDeliveries(queueId, offset, position, principal, firstGroup);
   }
 
   /** Returns a page of all subscriptions, as LIST_SUBSCRIPTIONS does. */

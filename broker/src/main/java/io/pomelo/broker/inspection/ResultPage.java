@@ -168,7 +168,11 @@ final class ResultPage {
         recordIds.toId(candidate.transactionPosition()),
         candidate.state() == MessageState.VISIBLE
             ? consumers.listDeliveries(
-                find.queueId(), candidate.offset(), id, request.connection().getPrincipal())
+                find.queueId(),
+                candidate.offset(),
+                id,
+                request.connection().getPrincipal(),
+                find.consumerGroup())
             : List.of(),
         ByteBufUtil.getBytes(records, index, candidate.size() - omittedBytes));
   }

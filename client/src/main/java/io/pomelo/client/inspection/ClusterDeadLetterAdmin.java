@@ -29,7 +29,7 @@ public final class ClusterDeadLetterAdmin implements DeadLetterAdmin {
   public ClusterDeadLetterAdmin(ClusterClient cluster) {
     this.cluster = cluster;
     requests = new LeaderRequests(cluster);
-    messages = new ClusterMessageAdmin(cluster);
+    messages = new ClusterMessageAdmin(cluster, RESOLVING_GROUP);
   }
 
   @Override

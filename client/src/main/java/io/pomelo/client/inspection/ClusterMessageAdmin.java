@@ -43,8 +43,15 @@ import java.util.function.UnaryOperator;
 /** Translates searches by name, key and id into searches of the broker groups' sources. */
 public final class ClusterMessageAdmin implements MessageAdmin {
   private final LeaderRequests requests;
+  private final String consumerGroup;
 
   public ClusterMessageAdmin(ClusterClient cluster) {
+    this(cluster, "");
+  }
+
+  /** The results include the delivery to {@code consumerGroup}, however many others there are. */
+  ClusterMessageAdmin(ClusterClient cluster, String consumerGroup) {
+    this.consumerGroup = consumerGroup;
     requests = new LeaderRequests(cluster);
   }
 
@@ -364,7 +371,8 @@ public final class ClusterMessageAdmin implements MessageAdmin {
         requests,
         view,
         groupId,
-        new FindMessagesRequest(source, queueId, filter, Cursor.START, 0, maxBodyBytes));
+        new FindMessagesRequest(source, queueId, filter, Cursor.START, 0, maxBodyBytes)
+            .withConsumerGroup(consumerGroup));
   }
 
   /**

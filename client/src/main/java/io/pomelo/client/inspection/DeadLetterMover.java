@@ -56,7 +56,7 @@ final class DeadLetterMover {
     this.producer = producer;
     this.consumerGroup = consumerGroup;
     requests = new LeaderRequests(cluster);
-    messages = new ClusterMessageAdmin(cluster);
+    messages = new ClusterMessageAdmin(cluster, consumerGroup);
   }
 
   /** Returns the id of the new dead letter. */

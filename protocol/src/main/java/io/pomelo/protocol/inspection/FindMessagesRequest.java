@@ -14,6 +14,8 @@ import io.pomelo.protocol.Wire;
  * @param includesLateMessages whether a QUEUE search also returns the messages whose time is before
  *     the filter's range, but which became visible since its start
  * @param omitsCancelledTimers whether a TIMERS search skips them. An older broker ignores this
+ * @param consumerGroup a group whose delivery is listed even if a message has more than {@link
+ *     FoundMessage#MAX_DELIVERIES}, or empty. An older broker ignores this
  */
 public record FindMessagesRequest(
     Source source,
@@ -23,7 +25,8 @@ public record FindMessagesRequest(
     int maxCount,
     int maxBodyBytes,
     boolean includesLateMessages,
-    boolean omitsCancelledTimers)
+    boolean omitsCancelledTimers,
+    String consumerGroup)
     implements Encodable {
   /** Where a message is referenced. It moves through the sources in this order only. */
   public enum Source {
@@ -50,7 +53,8 @@ public record FindMessagesRequest(
         maxCount,
         maxBodyBytes,
         /* includesLateMessages= */ false,
-        /* omitsCancelledTimers= */ false);
+        /* omitsCancelledTimers= */ false,
+        "");
   }
 
   /** Asks for the first message that a consumer must read to miss none since {@code timeMs}. */
@@ -64,7 +68,8 @@ public record FindMessagesRequest(
         1,
         0,
         /* includesLateMessages= */ true,
-        /* omitsCancelledTimers= */ false);
+        /* omitsCancelledTimers= */ false,
+        "");
   }
 
   /** Returns this search for another page. */
@@ -77,7 +82,8 @@ public record FindMessagesRequest(
         pageSize,
         maxBodyBytes,
         includesLateMessages,
-        omitsCancelledTimers);
+        omitsCancelledTimers,
+        consumerGroup);
   }
 
   public FindMessagesRequest withoutCancelledTimers() {
@@ -89,7 +95,8 @@ public record FindMessagesRequest(
         maxCount,
         maxBodyBytes,
         includesLateMessages,
-        /* omitsCancelledTimers= */ true);
+        /* omitsCancelledTimers= */ true,
+        consumerGroup);
   }
 
   public FindMessagesRequest withFilter(MessageFilter newFilter) {
@@ -101,7 +108,21 @@ public record FindMessagesRequest(
         maxCount,
         maxBodyBytes,
         includesLateMessages,
-        omitsCancelledTimers);
+        omitsCancelledTimers,
+        consumerGroup);
+  }
+
+  public FindMessagesRequest withConsumerGroup(String newGroup) {
+    return new FindMessagesRequest(
+        source,
+        queueId,
+        filter,
+        cursor,
+        maxCount,
+        maxBodyBytes,
+        includesLateMessages,
+        omitsCancelledTimers,
+        newGroup);
   }
 
   public static FindMessagesRequest decode(ByteBuf buffer) {
@@ -113,7 +134,8 @@ public record FindMessagesRequest(
         Wire.readVarInt(buffer),
         Wire.readVarInt(buffer),
         buffer.isReadable() && buffer.readBoolean(),
-        buffer.isReadable() && buffer.readBoolean());
+        buffer.isReadable() && buffer.readBoolean(),
+        buffer.isReadable() ? Wire.readString(buffer) : "");
   }
 
   @Override
@@ -125,5 +147,6 @@ public record FindMessagesRequest(
     Wire.writeVarInt(target, maxCount);
     Wire.writeVarInt(target, maxBodyBytes);
     target.writeBoolean(includesLateMessages).writeBoolean(omitsCancelledTimers);
+    Wire.writeString(target, consumerGroup);
   }
 }

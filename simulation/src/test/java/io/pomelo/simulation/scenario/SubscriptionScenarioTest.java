@@ -21,6 +21,7 @@ import io.pomelo.client.TopicSettings;
 import io.pomelo.client.Transaction;
 import io.pomelo.client.TransactionProducer;
 import io.pomelo.client.TransactionState;
+import io.pomelo.protocol.inspection.FoundMessage;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -84,6 +85,29 @@ class SubscriptionScenarioTest {
     sendToEachQueue(List.of("new"));
     assertThat(consumer.awaitBodies(2)).containsExactly("new", "new");
     scenario.checkPromises();
+  }
+
+  @Test
+  void groupBeyondTheListedDeliveriesCanDeadLetterAMessage() {
+    for (int index = 0; index <= FoundMessage.MAX_DELIVERIES; index++) {
+      scenario.awaitResult(
+          topic
+              .sender
+              .client
+              .newConsumer("group-" + index)
+              .topics(NAME)
+              .startAsync(_ -> {})
+              .thenCompose(Consumer::closeAsync));
+    }
+    String lastGroup = "group-" + FoundMessage.MAX_DELIVERIES;
+    String messageId = scenario.awaitResult(topic.startSend("invalid")).getMessageId();
+
+    scenario.awaitResult(deadLetters.addDeadLetterAsync(lastGroup, messageId));
+
+    assertThat(
+            scenario.awaitResult(deadLetters.listDeadLettersAsync(lastGroup, MessageQuery.ALL, 2)))
+        .extracting(DeadLetter::originalMessageId)
+        .containsExactly(messageId);
   }
 
   @Test

@@ -103,8 +103,8 @@ public final class GroupCoordinator {
   }
 
   public List<GroupDelivery> listDeliveries(
-      int queueId, long offset, long position, Principal principal) {
-    return inspector.listDeliveries(queueId, offset, position, principal);
+      int queueId, long offset, long position, Principal principal, String firstGroup) {
+    return inspector.listDeliveries(queueId, offset, position, principal, firstGroup);
   }
 
   public Page<SubscriptionStatus> listSubscriptions(Cursor cursor) {

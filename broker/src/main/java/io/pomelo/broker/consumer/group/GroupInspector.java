@@ -24,6 +24,7 @@ import io.pomelo.protocol.security.Privilege;
 import io.pomelo.storage.index.QueueIndexStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Answers operators' questions about subscriptions, and collects the members' blocked keys. */
 final class GroupInspector {
@@ -67,13 +68,17 @@ final class GroupInspector {
     registerListing(dispatcher, FrameType.LIST_MEMBERS, this::listMembers);
   }
 
-  List<GroupDelivery> listDeliveries(int queueId, long offset, long position, Principal principal) {
+  List<GroupDelivery> listDeliveries(
+      int queueId, long offset, long position, Principal principal, String firstGroup) {
     TopicQueues topic = directory.findTopicOfQueue(queueId);
     if (topic == null) {
       return List.of();
     }
     int slot = directory.getSlot(queueId);
-    return topic.getSubscriptions().stream()
+    ConsumerGroup group = directory.findGroup(firstGroup);
+    Subscription first = group == null ? null : group.findSubscription(topic.getTopicId());
+    return Stream.concat(Stream.ofNullable(first), topic.getSubscriptions().stream())
+        .distinct()
         .filter(subscription -> isVisible(subscription, principal))
         .limit(FoundMessage.MAX_DELIVERIES)
         .map(
