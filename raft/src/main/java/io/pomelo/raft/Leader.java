@@ -21,6 +21,7 @@ final class Leader implements RoleState {
   private final ClockSkewMonitor clockSkewMonitor;
   private final CommitLatency commitLatency;
   private final DiskLagMonitor diskLag;
+  private final CommitPacer pacer;
   private final VersionNegotiation versionNegotiation;
 
   /** The end of this term's first entry. Earlier entries commit only together with it. */
@@ -41,6 +42,7 @@ final class Leader implements RoleState {
     clockSkewMonitor = new ClockSkewMonitor(node);
     commitLatency = new CommitLatency(node);
     diskLag = new DiskLagMonitor(node);
+    pacer = new CommitPacer(readMonotonicNanos());
     versionNegotiation = new VersionNegotiation(node, this);
     openEntry = node.environment.allocator().buffer();
     appendMembershipEntry();
@@ -101,7 +103,21 @@ final class Leader implements RoleState {
       LogEntry.seal(openEntry, log.getLast(), EntryPayload.ENTRY_TYPE, node.getTerm(), timestampMs);
       log.append(openEntry, 0);
       openEntry.clear();
+      pacer.recordEntry(readMonotonicNanos());
     }
+  }
+
+  CommitPacer getPacer() {
+    return pacer;
+  }
+
+  /** Returns how long the open entry still waits for the pacer; 0 if it does not. */
+  long getPacingDelayNanos() {
+    return openEntry.isReadable() ? Math.max(0, pacer.getRemainingNanos(readMonotonicNanos())) : 0;
+  }
+
+  private long readMonotonicNanos() {
+    return node.environment.clock().getMonotonicNanos();
   }
 
   void handleResponse(MessageHeader sender, AppendResponse response) {
@@ -124,10 +140,17 @@ final class Leader implements RoleState {
   public void replicateLog() {
     // Proposals accumulate until the previous entry is written here, or committed without this
     // disk.
-    if (!log.isWriting() || node.getCommitPosition() == log.getEndPosition()) {
+    boolean isPaced = getPacingDelayNanos() > 0;
+    if (!isPaced && (!log.isWriting() || node.getCommitPosition() == log.getEndPosition())) {
       sealOpenEntry();
     }
-    quorum.getReplicators().forEach(Replicator::sendRequests);
+    for (Replicator replicator : quorum.getReplicators()) {
+      replicator.sendRequests();
+      // A paced entry follows soon, and carries the commit position.
+      if (!isPaced) {
+        replicator.announceCommit();
+      }
+    }
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.pomelo.raft;
 
+import java.util.concurrent.TimeUnit;
+
 /**
  * Decides how long a replica may go without a poll. Thread wake-ups are most of an idle node's CPU
  * time, so a settled replica whose log does not grow wakes only for heartbeats.
@@ -26,6 +28,11 @@ final class PollSchedule {
   }
 
   long getMaxDelayMs() {
+    long pacingDelayNanos =
+        node.getRoleState() instanceof Leader leader ? leader.getPacingDelayNanos() : 0;
+    if (pacingDelayNanos > 0) {
+      return Math.ceilDiv(pacingDelayNanos, TimeUnit.MILLISECONDS.toNanos(1));
+    }
     if (node.getTimeMs() - activityTimeMs < IDLE_AFTER_MS) {
       return Replica.POLL_INTERVAL_MS;
     }

@@ -464,6 +464,20 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   }
 
   @Override
+  public void recordProposedMessages(int messageCount) {
+    Leader leader = findLeader();
+    if (leader != null) {
+      leader.getPacer().recordMessages(messageCount);
+    }
+  }
+
+  /** Returns the minimum time between two entries; 0 unless this replica leads a busy group. */
+  public long getCommitIntervalNanos() {
+    Leader leader = findLeader();
+    return leader == null ? 0 : leader.getPacer().getIntervalNanos();
+  }
+
+  @Override
   public long getUnappliedBytes() {
     Leader leader = findLeader();
     return leader == null ? 0 : leader.getProposedPosition() - getAppliedPosition();

@@ -140,9 +140,15 @@ final class Replicator {
       }
       sendRequest(entries);
     }
+    if (node.getTimeMs() >= nextHeartbeatTimeMs) {
+      sendRequest(Unpooled.EMPTY_BUFFER);
+    }
+  }
+
+  /** Sends the commit position if it lets the follower apply more. */
+  void announceCommit() {
     long usableCommitPosition = Math.min(node.getCommitPosition(), sent.endPosition());
-    if (node.getTimeMs() >= nextHeartbeatTimeMs
-        || (!isProbing && usableCommitPosition > announcedCommitPosition)) {
+    if (!isProbing && usableCommitPosition > announcedCommitPosition) {
       sendRequest(Unpooled.EMPTY_BUFFER);
     }
   }

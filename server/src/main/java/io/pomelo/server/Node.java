@@ -152,6 +152,7 @@ public final class Node implements AutoCloseable {
     if (replicas != null) {
       pollReplicas(replicas);
       replicaThread.setMaxPollDelayMs(replicas.getMaxPollDelayMs());
+      clientListener.setCommitIntervalNanos(replicas.getBrokerReplica().getCommitIntervalNanos());
     }
     router.poll();
     clientListener.flushResponses();

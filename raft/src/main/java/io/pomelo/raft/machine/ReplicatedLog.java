@@ -39,6 +39,9 @@ public interface ReplicatedLog {
    */
   int getFormatVersion();
 
+  /** Reports the application messages in a proposal, by whose rate the leader paces its commits. */
+  default void recordProposedMessages(int messageCount) {}
+
   /** Returns the bytes proposed and not yet applied, for admission control on the leader. */
   long getUnappliedBytes();
 

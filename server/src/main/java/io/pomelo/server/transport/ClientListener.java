@@ -3,6 +3,7 @@ package io.pomelo.server.transport;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.pomelo.protocol.ByteBudget;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class ClientListener implements AutoCloseable {
   static final Duration UNACKNOWLEDGED_TIMEOUT = Duration.ofSeconds(30);
 
+  /** Bounds the latency that paced reads add to a paced commit. */
+  private static final int READS_PER_COMMIT = 4;
+
   private final EventLoopGroup networkThreads;
   private final ReplicaThread replicaThread;
   private final RequestHandler handler;
@@ -43,6 +47,7 @@ public final class ClientListener implements AutoCloseable {
   private final Map<EventLoop, List<ClientChannel>> unflushedChannels = new LinkedHashMap<>();
 
   private @Nullable RelayOpener relayOpener;
+  private volatile long readIntervalNanos;
 
   public ClientListener(
       Budgets budgets,
@@ -51,11 +56,14 @@ public final class ClientListener implements AutoCloseable {
       RequestHandler handler,
       ConnectionLimits limits,
       @Nullable NodeSecurity security) {
+    IoHandlerFactory ioHandlers = Sockets.createIoHandlerFactory(options, ThreadRole.NETWORK);
     this.networkThreads =
         new MultiThreadIoEventLoopGroup(
             budgets.getNetworkThreadCount(),
             new DefaultThreadFactory("network"),
-            Sockets.createIoHandlerFactory(options, ThreadRole.NETWORK));
+            executor ->
+                new NetworkIoHandler(
+                    ioHandlers.newHandler(executor), replicaThread, () -> readIntervalNanos));
     this.replicaThread = replicaThread;
     this.handler = handler;
     this.limits = limits;
@@ -119,7 +127,12 @@ public final class ClientListener implements AutoCloseable {
     ClientChannel connection =
         new ClientChannel(channel, login, responseBudget, replicaThread, this::scheduleFlush);
     RequestQueue queue =
-        new RequestQueue(channel, connection, requestBudget, replicaThread, handler);
+        new RequestQueue(
+            channel,
+            connection,
+            requestBudget,
+            task -> NetworkIoHandler.submitTask(replicaThread, task),
+            handler);
     channel.pipeline().addLast(new RequestDecoder(queue, partialFrameBudget));
   }
 
@@ -127,6 +140,13 @@ public final class ClientListener implements AutoCloseable {
     unflushedChannels
         .computeIfAbsent(connection.getEventLoop(), _ -> new ArrayList<>())
         .add(connection);
+  }
+
+  /** Paces the network threads' reads in proportion to the leader's commits. */
+  public void setCommitIntervalNanos(long commitIntervalNanos) {
+    if (readIntervalNanos != commitIntervalNanos / READS_PER_COMMIT) {
+      readIntervalNanos = commitIntervalNanos / READS_PER_COMMIT;
+    }
   }
 
   /** Hands all frames sent since the last call to the network threads, with one task for each. */

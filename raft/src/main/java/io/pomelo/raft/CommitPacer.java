@@ -1,0 +1,126 @@
+package io.pomelo.raft;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Sets the minimum time between two entries. A commit costs six syncs and a dozen wake-ups whatever
+ * it holds, so a busy group saves most of its CPU time by committing less often.
+ *
+ * <p>Waiting would slow down senders that wait for their acknowledgements. The pacer therefore
+ * waits only while that does not lower the message rate, which it establishes by short trials with
+ * another interval. See journal/pacing.md.
+ */
+final class CommitPacer {
+  static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+  /** Below this rate, an interval gathers too few messages to be worth its latency. */
+  private static final double MIN_MESSAGES_PER_SECOND = 4000;
+
+  /** Two rates are considered equal unless the lower one is below this share of the higher. */
+  private static final double EQUAL_RATE_SHARE = 0.85;
+
+  private static final int PACED_PERIODS_PER_TRIAL = 5;
+
+  /** A failed trial costs a closed loop up to its duration, which is then 1.4% of the time. */
+  private static final int MAX_UNPACED_PERIODS_PER_TRIAL = 20;
+
+  private enum Phase {
+    STEADY(100),
+
+    /** Clients fill or drain their buffers after the interval has changed. */
+    SETTLING(8),
+
+    TRIAL(20);
+
+    final long durationNanos;
+
+    Phase(long durationMs) {
+      durationNanos = TimeUnit.MILLISECONDS.toNanos(durationMs);
+    }
+  }
+
+  private Phase phase = Phase.STEADY;
+  private boolean isPaced;
+  private long entryNanos;
+  private long phaseStartNanos;
+  private long phaseMessageCount;
+  private double steadyRate;
+  private int periodCount;
+  private int periodsPerTrial = 1;
+
+  /** One stall can distort a trial, so it takes two in a row to end the pacing. */
+  private boolean hasTrialShownLoss;
+
+  CommitPacer(long nowNanos) {
+    entryNanos = nowNanos;
+    phaseStartNanos = nowNanos;
+  }
+
+  long getIntervalNanos() {
+    if (phase == Phase.STEADY) {
+      return isPaced ? INTERVAL_NANOS : 0;
+    }
+    return isPaced ? INTERVAL_NANOS / 2 : INTERVAL_NANOS;
+  }
+
+  /** Returns how long the next entry must still wait; 0 or less if it may be written. */
+  long getRemainingNanos(long nowNanos) {
+    return entryNanos + getIntervalNanos() - nowNanos;
+  }
+
+  void recordMessages(int messageCount) {
+    phaseMessageCount += messageCount;
+  }
+
+  /**
+   * Phases end at entries only, so that a rate does not depend on where in an interval they end.
+   */
+  void recordEntry(long nowNanos) {
+    entryNanos = nowNanos;
+    long elapsedNanos = nowNanos - phaseStartNanos;
+    if (elapsedNanos >= phase.durationNanos) {
+      double rate = phaseMessageCount * 1e9 / elapsedNanos;
+      phaseStartNanos = nowNanos;
+      phaseMessageCount = 0;
+      phase =
+          switch (phase) {
+            case STEADY -> endPeriod(rate);
+            case SETTLING -> Phase.TRIAL;
+            case TRIAL -> endTrial(rate);
+          };
+    }
+  }
+
+  private Phase endPeriod(double rate) {
+    steadyRate = rate;
+    if (rate < MIN_MESSAGES_PER_SECOND) {
+      setPaced(false);
+      return Phase.STEADY;
+    }
+    return ++periodCount < periodsPerTrial ? Phase.STEADY : Phase.SETTLING;
+  }
+
+  private Phase endTrial(double rate) {
+    boolean showsLoss =
+        isPaced ? steadyRate < EQUAL_RATE_SHARE * rate : rate < EQUAL_RATE_SHARE * steadyRate;
+    periodCount = 0;
+    if (!showsLoss) {
+      setPaced(true);
+    } else if (!isPaced) {
+      periodsPerTrial = Math.min(2 * periodsPerTrial, MAX_UNPACED_PERIODS_PER_TRIAL);
+    } else if (hasTrialShownLoss) {
+      setPaced(false);
+    } else {
+      hasTrialShownLoss = true;
+      periodsPerTrial = 1;
+    }
+    return Phase.STEADY;
+  }
+
+  private void setPaced(boolean isPaced) {
+    this.isPaced = isPaced;
+    hasTrialShownLoss = false;
+    periodCount = 0;
+    periodsPerTrial = isPaced ? PACED_PERIODS_PER_TRIAL : 1;
+  }
+}

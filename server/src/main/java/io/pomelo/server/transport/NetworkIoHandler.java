@@ -1,0 +1,92 @@
+package io.pomelo.server.transport;
+
+import io.netty.channel.IoHandler;
+import io.netty.channel.IoHandlerContext;
+import io.netty.util.concurrent.FastThreadLocal;
+import io.pomelo.server.spin.ForwardingIoHandler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a network thread's sockets in rounds, and wakes the replica thread once for each round.
+ * While the leader paces its commits, a request would wait in the open entry anyway, so rounds keep
+ * a minimum interval too. Writes never wait.
+ */
+final class NetworkIoHandler extends ForwardingIoHandler {
+  /** The handler of the current thread, during a round. */
+  private static final FastThreadLocal<@Nullable NetworkIoHandler> READING =
+      new FastThreadLocal<>();
+
+  private final Executor replicaThread;
+  private final LongSupplier readIntervalNanos;
+  private List<Runnable> replicaTasks = new ArrayList<>();
+
+  /** The time of the first request of the latest round that had any. */
+  private long roundStartNanos = System.nanoTime();
+
+  private volatile @Nullable Thread parkedThread;
+
+  NetworkIoHandler(IoHandler delegate, Executor replicaThread, LongSupplier readIntervalNanos) {
+    super(delegate);
+    this.replicaThread = replicaThread;
+    this.readIntervalNanos = readIntervalNanos;
+  }
+
+  /**
+   * Passes {@code task} to the replica thread, in order. During a round, that happens at its end.
+   */
+  static void submitTask(Executor replicaThread, Runnable task) {
+    NetworkIoHandler handler = READING.get();
+    if (handler == null) {
+      replicaThread.execute(task);
+    } else {
+      if (handler.replicaTasks.isEmpty()) {
+        handler.roundStartNanos = System.nanoTime();
+      }
+      handler.replicaTasks.add(task);
+    }
+  }
+
+  @Override
+  public int run(IoHandlerContext context) {
+    long remainingNanos = roundStartNanos + readIntervalNanos.getAsLong() - System.nanoTime();
+    if (remainingNanos > 0) {
+      // Set before the task queue is checked, so that a later task finds it.
+      parkedThread = Thread.currentThread();
+      if (context.canBlock()) {
+        LockSupport.parkNanos(remainingNanos);
+      }
+      parkedThread = null;
+      return 0;
+    }
+    READING.set(this);
+    try {
+      return super.run(context);
+    } finally {
+      READING.set(null);
+      submitTasks();
+    }
+  }
+
+  private void submitTasks() {
+    if (!replicaTasks.isEmpty()) {
+      List<Runnable> tasks = replicaTasks;
+      replicaTasks = new ArrayList<>();
+      replicaThread.execute(() -> tasks.forEach(Runnable::run));
+    }
+  }
+
+  @Override
+  public void wakeup() {
+    Thread thread = parkedThread;
+    if (thread == null) {
+      super.wakeup();
+    } else {
+      LockSupport.unpark(thread);
+    }
+  }
+}
