@@ -82,7 +82,7 @@ public final class AdmissionScheduler<F extends Flow> {
     } else if (queue.hasSpace(flow, body.readableBytes())) {
       // A slice would keep the connection's whole read buffer in memory.
       ByteBuf copy = context.allocator().buffer(body.readableBytes()).writeBytes(body);
-      queue.addBatch(flow, new WaitingBatch(request, copy, nowNanos));
+      queue.addBatch(flow, new WaitingBatch(request, copy, computeCost(copy), nowNanos));
     } else {
       refuseForOverload(request, body, queue.getWaitingBytes() + " bytes of sends are waiting");
     }

@@ -8,8 +8,9 @@ import java.util.PriorityQueue;
 import java.util.function.Consumer;
 
 /**
- * The batches that wait for admission, in start-time fair queueing order. Each flow has a virtual
- * time that advances by the cost of its admitted batches, and the flow with the lowest goes first.
+ * The batches that wait for admission, in fair queueing order. Each flow has a virtual time that
+ * advances by the cost of its admitted batches. The batch that would end at the lowest virtual time
+ * goes first, so a small one does not wait for a large one of an equally served flow.
  */
 public final class FairQueue {
   /** Approximates the heap of a waiting batch, so that tiny batches are bounded too. */
@@ -20,8 +21,10 @@ public final class FairQueue {
     private final ArrayDeque<WaitingBatch> batches = new ArrayDeque<>(0);
     private long waitingBytes;
 
-    /** Constant while the flow is in {@code waitingFlows}. */
     private long virtualTime = Long.MIN_VALUE;
+
+    /** The virtual time after the first batch. Constant while the flow is in the queue. */
+    private long finishTime;
 
     private boolean isQueued;
 
@@ -31,14 +34,14 @@ public final class FairQueue {
   }
 
   /** Whoever removes it from the queue releases {@code body}. */
-  record WaitingBatch(Request request, ByteBuf body, long arrivalNanos) {}
+  record WaitingBatch(Request request, ByteBuf body, long cost, long arrivalNanos) {}
 
   private final long limitBytes;
   private final long burstCost;
 
   /** May include flows whose batches have been removed. */
   private final PriorityQueue<Flow> waitingFlows =
-      new PriorityQueue<>(Comparator.comparingLong(flow -> flow.virtualTime));
+      new PriorityQueue<>(Comparator.comparingLong(flow -> flow.finishTime));
 
   /** The highest virtual time at which a batch was admitted. */
   private long virtualTime;
@@ -69,6 +72,10 @@ public final class FairQueue {
   }
 
   void addBatch(Flow flow, WaitingBatch batch) {
+    if (flow.batches.isEmpty()) {
+      // Its priority is that of a removed batch.
+      dequeueFlow(flow);
+    }
     flow.batches.add(batch);
     addWaitingBytes(flow, batch, 1);
     enqueueFlow(flow);
@@ -82,9 +89,9 @@ public final class FairQueue {
     return waitingFlows.element();
   }
 
-  /** Returns whether {@code flow} has saved at least half of its burst. */
+  /** Returns whether {@code flow} keeps half of its saved share after its first batch. */
   boolean isBelowShare(Flow flow) {
-    return flow.virtualTime <= virtualTime - burstCost / 2;
+    return flow.finishTime <= virtualTime - burstCost / 2;
   }
 
   /** Removes the first batch of {@link #getNextFlow}. Call {@link #chargeFlow} afterwards. */
@@ -97,10 +104,7 @@ public final class FairQueue {
   }
 
   void chargeFlow(Flow flow, long cost) {
-    if (flow.isQueued) {
-      waitingFlows.remove(flow);
-      flow.isQueued = false;
-    }
+    dequeueFlow(flow);
     long startTime = getStartTime(flow);
     virtualTime = Math.max(virtualTime, startTime);
     flow.virtualTime = startTime + cost;
@@ -128,10 +132,18 @@ public final class FairQueue {
     return Math.max(flow.virtualTime, virtualTime - burstCost);
   }
 
+  private void dequeueFlow(Flow flow) {
+    if (flow.isQueued) {
+      waitingFlows.remove(flow);
+      flow.isQueued = false;
+    }
+  }
+
   private void enqueueFlow(Flow flow) {
     if (!flow.isQueued && !flow.batches.isEmpty()) {
       flow.isQueued = true;
       flow.virtualTime = getStartTime(flow);
+      flow.finishTime = flow.virtualTime + flow.batches.element().cost();
       waitingFlows.add(flow);
     }
   }

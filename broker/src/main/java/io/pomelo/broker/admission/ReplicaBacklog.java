@@ -2,8 +2,11 @@ package io.pomelo.broker.admission;
 
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.protocol.metrics.Metric;
+import io.pomelo.protocol.metrics.MetricSample;
 import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.raft.machine.StateMachine;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -55,6 +58,11 @@ public final class ReplicaBacklog implements BrokerComponent {
     }
     commitPositions.recordValue(nowMs, appliedPosition + log.getApplyLagBytes());
     appliedPositions.recordValue(nowMs, appliedPosition);
+  }
+
+  @Override
+  public void collectMetrics(List<MetricSample> samples) {
+    samples.add(MetricSample.ofDuration(Metric.BACKLOG_DELAY_SECONDS, Math.max(0, getDelayMs())));
   }
 
   /** Returns the time since {@code position} was applied, up to about ten seconds. */

@@ -18,6 +18,7 @@ import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
+import io.pomelo.protocol.metrics.Metric;
 import io.pomelo.protocol.metrics.MetricSample;
 import io.pomelo.protocol.producer.ProduceBatch;
 import io.pomelo.protocol.producer.ProduceResponse;
@@ -113,6 +114,9 @@ public final class ProducerService implements BrokerComponent {
   @Override
   public void collectMetrics(List<MetricSample> samples) {
     metrics.collectMetrics(samples);
+    if (scheduler != null) {
+      samples.add(MetricSample.ofCount(Metric.WAITING_SEND_BYTES, scheduler.getWaitingBytes()));
+    }
   }
 
   @Override
@@ -146,6 +150,7 @@ public final class ProducerService implements BrokerComponent {
       reserveSequence(sender, session, batch);
     }
     context.proposer().proposeRequest(request, CommandType.PRODUCE, body);
+    context.log().recordProposedMessages(ProduceBatch.getRecordCount(body));
     metrics.recordAdmission(arrivalNanos);
   }
 

@@ -89,6 +89,19 @@ class AdmissionSchedulerTest {
   }
 
   @Test
+  void largeBatchesOfNewClientsDoNotTakeTheReserveOfALightOne() {
+    List<Client> newClients = List.of(new Client(), new Client(), new Client());
+    blockHeavyClient();
+    newClients.forEach(client -> client.startSends(1, "n", LARGE_BYTES));
+    fixture.advanceMs(10);
+
+    light.startSends(1, "l", 1);
+    fixture.advanceMs(1);
+
+    assertThat(light.takeResults()).containsExactly(ErrorCode.NONE);
+  }
+
+  @Test
   void otherRequestsOfAConnectionOvertakeItsWaitingBatches() {
     blockHeavyClient();
 

@@ -22,7 +22,7 @@ public enum Metric {
   REFUSED_MESSAGES_TOTAL(Type.COUNTER, "Refused send attempts, in messages.", "reason"),
   DELIVERED_MESSAGES_TOTAL(Type.COUNTER, "Messages that the node has sent to consumers."),
   ACKNOWLEDGEMENT_LATENCY_SECONDS(
-      Type.HISTOGRAM, "Time from the leader's admission of a message to its acknowledgement."),
+      Type.HISTOGRAM, "Time from a message's arrival at the leader to its acknowledgement."),
   FSYNC_LATENCY_SECONDS(Type.HISTOGRAM, "Time to write and sync one group of log entries."),
   CONSUMER_LAG_MESSAGES(
       Type.GAUGE, "Visible messages whose acknowledgement is not committed.", "consumer_group"),
@@ -43,7 +43,10 @@ public enum Metric {
       Type.GAUGE, "Dead letters that were neither redelivered nor discarded.", "consumer_group"),
   STATE_MEMORY_BYTES(Type.GAUGE, "Accounted memory of one kind of replicated state.", "use"),
   STATE_MEMORY_LIMIT_BYTES(
-      Type.GAUGE, "The share of the group's smallest memory budget for that kind.", "use");
+      Type.GAUGE, "The share of the group's smallest memory budget for that kind.", "use"),
+  BACKLOG_DELAY_SECONDS(
+      Type.GAUGE, "How long committed work waits for the node's own CPU, disk or network."),
+  WAITING_SEND_BYTES(Type.GAUGE, "Size of the batches that wait for admission.");
 
   /** The Prometheus type. */
   public enum Type {

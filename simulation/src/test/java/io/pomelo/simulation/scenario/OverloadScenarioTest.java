@@ -2,6 +2,7 @@ package io.pomelo.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pomelo.bench.checker.Outage;
 import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.client.ReceivedMessage;
 import io.pomelo.protocol.record.MessageRecord;
@@ -9,6 +10,7 @@ import io.pomelo.raft.ReplicaOptions;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.storage.log.LogOptions;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -72,10 +74,7 @@ class OverloadScenarioTest {
 
   @Test
   void overloadedDisksKeepGoodputAndPunctuality() {
-    List<Runnable> restorations =
-        scenario.cluster.getMachines().stream()
-            .map(machine -> machine.getDisk().limitThroughput(20_000, DISK_BYTES_PER_SECOND))
-            .toList();
+    List<Runnable> restorations = limitDisks(20_000);
 
     runPhase(3 * SATURATION_RATE, 5);
 
@@ -108,6 +107,25 @@ class OverloadScenarioTest {
   }
 
   @Test
+  void timersStayPunctualAfterAllNodesCrashUnderOverload() {
+    List<Runnable> restorations = limitDisks(3000);
+    runPhase(2 * SATURATION_RATE, 3);
+    long outageMs;
+    try (Outage _ = scenario.beginMajorityOutage()) {
+      long crashMs = scenario.kernel.getWallTimeMs();
+      scenario.cluster.getMachines().forEach(Machine::killProcess);
+      scenario.awaitLeader();
+      outageMs = scenario.kernel.getWallTimeMs() - crashMs;
+    }
+
+    runPhase(2 * SATURATION_RATE, 5);
+    assertThat(Collections.max(timerLatenessesMs)).isLessThanOrEqualTo(outageMs + 5000);
+
+    restorations.forEach(Runnable::run);
+    assertRecovery();
+  }
+
+  @Test
   void stoppedConsumerGroupSlowsNoProducerAndNoOtherGroup() {
     limitProcessors();
     consumers.getFirst().machine.pauseProcess();
@@ -115,6 +133,14 @@ class OverloadScenarioTest {
     runPhase(SATURATION_RATE * 3 / 5, 5);
 
     assertWithinLimits();
+  }
+
+  private List<Runnable> limitDisks(long operationsPerSecond) {
+    return scenario.cluster.getMachines().stream()
+        .map(
+            machine ->
+                machine.getDisk().limitThroughput(operationsPerSecond, DISK_BYTES_PER_SECOND))
+        .toList();
   }
 
   private void limitProcessors() {
