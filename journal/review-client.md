@@ -15,7 +15,7 @@ both modules only the changes since fe53309.
 | A `startAtLatest()` member joins a recreated retry topic at its end | Confirmed: the retry was skipped. The first version of the test passed, because the member joined before the send | `RetryTopicScenarioTest.memberThatStartsAtLatest...` |
 | Release 0.1.0 rejects a health response with a newer cause or metric | By reading its decoder. The request now carries the sender's version, and that release's `cluster health` was run against new nodes | `NodeMessagesTest.healthForAnEmptyRequest...` |
 | Closing with a running call idles all of the member's queues for 10 s | Confirmed; see [hung-handlers.md](hung-handlers.md) | `HungHandlerTest.closeWaitsOneSecond...`, `ConsumerCloseTest` |
-| `deleteSubscription` reports a missing topic from a broker's outdated metadata | By reading; it now needs the controller's confirmation, like a reset | None |
+| Without the controller, `deleteSubscription` reports a missing topic and `dead-letter list` no letters, from a broker's outdated metadata | By reading; both now fail with `TIMEOUT` unless the broker knows the topic | `UnreachableControllerTest.reportsNeither...` |
 | Old nodes close a connection on `EXCHANGE_COMMIT`, `RELAY` or trailing fields | Not so, by reading fe53309: they refuse that frame only, and ignore trailing bytes | |
 | A send that expires in the buffer is reported before an earlier send of its key | No case found for one thread: the earlier send has the earlier deadline | |
 
@@ -37,12 +37,12 @@ The same four runs with `BEGIN_LEAVE`, which they sent 29 times, skipped nothing
 This pass found no lost message. It confirmed one stopped key: after a reset past a hung call's message, the key waited for that call, and the
 message could no longer be dead-lettered. The call is now interrupted (`HungHandlerTest.keyContinuesAfterAResetPastTheMessage`).
 
+A reader without a group kept its offsets across a restore, and skipped the new messages below them without an error. Continuing from the start would
+repeat the whole topic, and no node knows the backup's end offsets, so it now terminates (`RestoreScenarioTest.readerTerminates...`).
+
 ## Not fixed
 
-All by reading.
-
-- `message find --key` decides from samples whether a topic has RocketMQ's `KEYS`, and misses a key if none of the sampled messages has that property.
-- Without the controller, `dead-letter list` is empty if the answering broker has not learned of the dead-letter topic.
+By reading: `message find --key` decides from samples whether a topic has RocketMQ's `KEYS`, and misses a key if none of the sampled messages has that property.
 
 ## Changed tests
 

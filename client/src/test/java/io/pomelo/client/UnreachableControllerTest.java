@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,19 @@ class UnreachableControllerTest {
 
     assertThat(cluster.awaitResult(admin.describeTopicAsync("orders")).name()).isEqualTo("orders");
     cluster.awaitFailure(admin.describeTopicAsync("new"), PomeloException.class, ErrorCode.TIMEOUT);
+  }
+
+  @Test
+  void reportsNeitherAnEmptyDeadLetterListNorAMissingTopic() {
+    AdminClient admin = cluster.client.newAdminClient();
+
+    for (CompletableFuture<?> call :
+        List.of(
+            admin.getDeadLetters().listDeadLettersAsync("stock", MessageQuery.ALL, 10),
+            admin.getConsumerGroups().deleteSubscriptionAsync("stock", "new"))) {
+      assertThat(cluster.awaitFailure(call, PomeloException.class, ErrorCode.TIMEOUT))
+          .hasMessageContaining("the controller is unreachable");
+    }
   }
 
   @Test

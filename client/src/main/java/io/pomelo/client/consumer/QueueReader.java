@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.Callback;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.consumer.DescribeQueuesRequest;
 import io.pomelo.protocol.consumer.DescribeQueuesResponse;
 import io.pomelo.protocol.consumer.FetchRequest;
@@ -44,6 +46,10 @@ final class QueueReader implements MessageSource {
 
   private final ArrayDeque<OwnedQueue> unreadQueues = new ArrayDeque<>();
   private final Set<Integer> describedTopicIds = new HashSet<>();
+
+  /** The {@link RestoreGeneration} of the history to which the offsets refer. */
+  private long generation;
+
   private int describeCount;
   private int fetchCount;
   private boolean closing;
@@ -119,6 +125,7 @@ final class QueueReader implements MessageSource {
         Callback.of(
             response -> {
               describeCount--;
+              checkGeneration(RestoreGeneration.getGeneration(response.metadataVersion()));
               describedTopicIds.add(request.topicId());
               sourceSet.requireVersion(response.metadataVersion(), replicas.getRequestNodeId());
               SubscribedTopic current = topics.findTopic(request.topicId());
@@ -134,6 +141,22 @@ final class QueueReader implements MessageSource {
                 describeCount--;
               }
             }));
+  }
+
+  /** A restore reuses offsets, and nothing records from which one on the messages are new. */
+  private void checkGeneration(long reportedGeneration) {
+    if (describedTopicIds.isEmpty()) {
+      generation = reportedGeneration;
+    } else if (reportedGeneration > generation) {
+      context
+          .stopListener()
+          .onStopRequested(
+              new PomeloException(
+                  ErrorCode.CLUSTER_MISMATCH,
+                  "the cluster was restored from a backup, so the reader's offsets in broker group "
+                      + queues.getGroupId()
+                      + " may skip messages; start a new reader"));
+    }
   }
 
   private void updateQueue(SubscribedTopic topic, QueueDescription description) {

@@ -49,7 +49,7 @@ public final class ClusterDeadLetterAdmin implements DeadLetterAdmin {
                 && (query.topic().isEmpty()
                     || query.topic().equals(DeadLetters.toDeadLetter(copy).topic()));
     return requests
-        .loadView()
+        .loadView(topic)
         .thenCompose(
             view ->
                 view.getMetadata().findTopic(topic) == null

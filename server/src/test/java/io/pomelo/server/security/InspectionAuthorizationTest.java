@@ -18,6 +18,7 @@ import io.pomelo.client.Message;
 import io.pomelo.client.MessageQuery;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.TopicSettings;
+import io.pomelo.client.cluster.MessageId;
 import io.pomelo.client.consumer.MessageOrigin;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.metadata.TopicNames;
@@ -26,6 +27,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -109,7 +111,8 @@ class InspectionAuthorizationTest {
     String ownId = owner.newProducer().send(createMessage(topic)).getMessageId();
     String otherId = owner.newProducer().send(createMessage(otherTopic)).getMessageId();
     DeadLetterAdmin operator = cluster.admin.getDeadLetters();
-    List<String> withoutOriginal = forgeDeadLetter(topic, ownId + "000000");
+    MessageId unissuedId = Objects.requireNonNull(MessageId.tryParse(ownId)).addOffset(1 << 30);
+    List<String> withoutOriginal = forgeDeadLetter(topic, unissuedId.toString());
 
     assertFailsWith(
         INVALID_ARGUMENT,

@@ -3,6 +3,7 @@ package io.pomelo.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.pomelo.client.Consumer;
 import io.pomelo.client.SendResult;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.frame.FrameType;
@@ -93,9 +94,7 @@ class RestoreScenarioTest {
   @Test
   void clientsOfALostTopicDoNotReachTheTopicThatReusesItsIds() {
     Scenario scenario = createIdleScenario(1);
-    List<Machine> machines = scenario.cluster.getMachines();
-    List<Disk.Image> backup =
-        machines.stream().map(machine -> machine.getDisk().createImage()).toList();
+    List<Disk.Image> backup = createBackup(scenario);
     ScriptedTopic lost = new ScriptedTopic(scenario, "lost", 1);
     RecordingConsumer lostConsumer = lost.startConsumer();
     lost.sendBodies(List.of("lost"));
@@ -103,15 +102,7 @@ class RestoreScenarioTest {
     List<Runnable> resumptions =
         List.of(lost.sender.machine.pauseProcess(), lostConsumer.host.machine.pauseProcess());
 
-    for (Machine machine : machines) {
-      machine.killProcess();
-      machine
-          .getDisk()
-          .restoreImage(backup.get(machine.getConfig().nodeId()), /* isInPlace= */ false);
-    }
-    scenario.cluster.forgetHistory();
-    scenario.awaitRecovery();
-    scenario.runForMs(1500);
+    restoreCluster(scenario, backup);
     ScriptedTopic created = new ScriptedTopic(scenario, "created", 1);
     assertThat(created.metadata.topicId()).isEqualTo(lost.metadata.topicId());
     assertThat(created.getFirstQueueId()).isEqualTo(lost.getFirstQueueId());
@@ -125,6 +116,48 @@ class RestoreScenarioTest {
     scenario.runUntil("the consumer has stopped", lostConsumer.consumer.getTermination()::isDone);
     assertThat(lostConsumer.getBodies()).containsExactly("lost");
     assertThat(created.startConsumer().awaitBodies(1)).containsExactly("created");
+  }
+
+  @Test
+  void readerTerminatesInsteadOfSkippingTheMessagesBelowItsOffset() {
+    Scenario scenario = createIdleScenario(1);
+    ScriptedTopic topic = new ScriptedTopic(scenario, "scripted", 1);
+    topic.sendBodies(List.of("saved"));
+    List<Disk.Image> backup = createBackup(scenario);
+    topic.sendBodies(List.of("lost"));
+    List<String> bodies = new ArrayList<>();
+    Consumer reader =
+        scenario.awaitResult(
+            new ScriptedClient(scenario)
+                .client
+                .newReader()
+                .topics("scripted")
+                .startAsync(message -> bodies.add(message.getBodyAsString())));
+    scenario.runUntil("the reader has both messages", () -> bodies.size() == 2);
+
+    restoreCluster(scenario, backup);
+    topic.sendBodies(List.of("new"));
+
+    assertThatThrownBy(() -> scenario.awaitResult(reader.getTermination()))
+        .hasMessageContaining("was restored");
+  }
+
+  private static List<Disk.Image> createBackup(Scenario scenario) {
+    return scenario.cluster.getMachines().stream()
+        .map(machine -> machine.getDisk().createImage())
+        .toList();
+  }
+
+  private static void restoreCluster(Scenario scenario, List<Disk.Image> backup) {
+    for (Machine machine : scenario.cluster.getMachines()) {
+      machine.killProcess();
+      machine
+          .getDisk()
+          .restoreImage(backup.get(machine.getConfig().nodeId()), /* isInPlace= */ false);
+    }
+    scenario.cluster.forgetHistory();
+    scenario.awaitRecovery();
+    scenario.runForMs(1500);
   }
 
   /** The workload's clients would be witnesses too, and its checker allows no loss. */
