@@ -58,5 +58,7 @@ Three local nodes with `memory-budget` 256MiB:
   released. A recount of the structures cannot find that; `ExtremeOperationsTest`, which measures the process, did.
 - The same test found 145 MB of log on an empty node. Up to 64 MB were free segments that an idle log kept. Timers of deleted topics
   that are due within an hour are not purged, and held the rest, since compaction ran only under pressure.
+- It also found two local caches that outlived deletions: the RocketMQ adapter's object for every queue (26 MB), and, by reading for more of
+  that kind, the retention meter's marks.
 - One more command at start-up shifted the timing of a repair test, and exposed a race: replay appended to a deleted index file, creating
   it with a hole, before the scrub had listed the missing files. That listing now precedes the first append.

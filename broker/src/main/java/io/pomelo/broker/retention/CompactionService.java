@@ -51,6 +51,16 @@ public final class CompactionService implements BrokerComponent {
   /** Multiplies that delay when the only purpose of a pass is to shrink the compacted files. */
   private static final int MAINTENANCE_DELAY_FACTOR = 40;
 
+  /**
+   * Lets a deleted topic's transactions be rolled back, and one pass cover a series of deletions.
+   */
+  private static final long DELETION_PASS_DELAY_MS = 10_000;
+
+  /** Without a shortage, such a pass frees only log and files that are almost entirely dead. */
+  private static final double DELETION_COPY_COST = 64;
+
+  private static final long NO_PASS = Long.MAX_VALUE;
+
   /** A collected reference, and its copy for sorting. */
   private static final int REFERENCE_BYTES = 16;
 
@@ -68,6 +78,8 @@ public final class CompactionService implements BrokerComponent {
   /** The applied position of the latest maintenance pass. */
   private long maintainedPosition = -1;
 
+  private long deletionPassMs = NO_PASS;
+  private boolean followsDeletion;
   private long nextCheckMs;
   private long releasedPosition;
   private long releaseTimeMs;
@@ -83,6 +95,8 @@ public final class CompactionService implements BrokerComponent {
     throttle = new CompactionThrottle(context, diskUsage);
     nextCheckMs = readMonotonicMs();
     passEndMs = nextCheckMs;
+    liveRecords.addDeletionListener(
+        () -> deletionPassMs = readMonotonicMs() + DELETION_PASS_DELAY_MS);
     releaseTimeMs = nextCheckMs - RECENT_RELEASE_MS;
   }
 
@@ -143,6 +157,12 @@ public final class CompactionService implements BrokerComponent {
       startPass(requiredPosition, LEVELS.getFirst().copyCost(), nowMs);
     } else if (store.hasDamagedFiles()) {
       startPass(startPosition, LEVELS.getFirst().copyCost(), nowMs);
+    } else if (nowMs >= deletionPassMs) {
+      // A deleted topic's timers hold the log until they are due. Ending below the indexed records
+      // keeps the pass from reading the indexes.
+      deletionPassMs = NO_PASS;
+      startPass(liveRecords.getLowestIndexedPosition(), DELETION_COPY_COST, nowMs);
+      followsDeletion = true;
     } else if (store.getDiskBytes() > 0
         && appliedPosition != maintainedPosition
         && nowMs - passEndMs >= MAINTENANCE_DELAY_FACTOR * computeDelayMs()) {
@@ -181,6 +201,7 @@ public final class CompactionService implements BrokerComponent {
     pass =
         new CompactionPass(store, goal, policy, liveRecords::scanReferences, context.executors());
     passStartMs = nowMs;
+    followsDeletion = false;
   }
 
   private void finishPass(long nowMs) {
@@ -191,6 +212,9 @@ public final class CompactionService implements BrokerComponent {
     if (hasChanged) {
       // The limits of one pass may have left work for the next.
       maintainedPosition = -1;
+      if (followsDeletion) {
+        deletionPassMs = Math.min(deletionPassMs, nowMs);
+      }
       LOGGER.info(
           "Compaction took {} ms; the log below position {} is reduced to {} bytes",
           passEndMs - passStartMs,

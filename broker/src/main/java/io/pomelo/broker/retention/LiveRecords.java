@@ -56,6 +56,15 @@ public final class LiveRecords {
     return releasedPosition;
   }
 
+  void addDeletionListener(Runnable listener) {
+    queues.addDeletionListener(_ -> listener.run());
+  }
+
+  /** Returns a position below which only timers and held messages can have references. */
+  long getLowestIndexedPosition() {
+    return queues.getLowestRecordPosition();
+  }
+
   /** Scans the sources in the one direction in which references move between them. */
   ReferenceScan scanReferences(long endPosition) {
     return ReferenceScan.concatenateScans(

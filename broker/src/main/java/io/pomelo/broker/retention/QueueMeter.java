@@ -36,6 +36,7 @@ final class QueueMeter implements IndexWalk {
   private final QueueTable queues;
   private final Int2ObjectHashMap<MeasuredQueue> measuredQueues = new Int2ObjectHashMap<>();
   private final IndexCursor cursor;
+  private long metadataVersion;
 
   // The current measurement. The sizes in newMarks count from its first entry.
   private final List<Mark> newMarks = new ArrayList<>();
@@ -49,6 +50,16 @@ final class QueueMeter implements IndexWalk {
   QueueMeter(QueueTable queues) {
     this.queues = queues;
     cursor = queues.getIndexStore().newCursor(MAX_MARK_DISTANCE);
+  }
+
+  /** Drops the marks of queues that no longer exist, which no measurement visits again. */
+  void removeDeletedQueues() {
+    if (metadataVersion != queues.getMetadata().getVersion()) {
+      metadataVersion = queues.getMetadata().getVersion();
+      if (measuredQueues.keySet().removeIfInt(id -> queues.findTopic(id) == null)) {
+        measuredQueues.compact();
+      }
+    }
   }
 
   /** Starts a measurement, or returns false if its result would be 0. */

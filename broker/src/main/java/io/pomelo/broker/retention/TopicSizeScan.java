@@ -73,6 +73,8 @@ final class TopicSizeScan {
     this.consumers = consumers;
     replays = meters.replays();
     replays.removeDeletedTopics(queues);
+    meters.backlog().removeDeletedQueues();
+    meters.retained().removeDeletedQueues();
     for (TopicMetadata topic : queues.getMetadata().listTopics()) {
       TopicMeasurement backlog =
           new TopicMeasurement(

@@ -70,4 +70,28 @@ class DeadTimerSpaceTest {
     }
     return timers;
   }
+
+  @Test
+  void deletingTheTopicFreesTheLogOfNearTimersWithoutAShortage() {
+    long dueMs = brokers.getWallTimeMs() + Duration.ofMinutes(10).toMillis();
+    long endPosition = 0;
+    while (endPosition < BrokerGroup.DISK_BUDGET_BYTES / 3) {
+      brokers.producer.send(TestMessage.of(reminders, "a", body).withDeliverAtMs(dueMs));
+      brokers.group.runFor(10);
+      endPosition = brokers.group.awaitLeader().getStatus().endPosition();
+    }
+
+    ClusterMetadata metadata = brokers.getBroker().getMetadata();
+    brokers
+        .getBroker()
+        .proposeMetadataUpdate(
+            metadata.deleteTopic(reminders.name()).getUpdateSince(metadata.getVersion()));
+    brokers.group.runFor(20_000);
+
+    assertThat(brokers.group.getNodes())
+        .allSatisfy(
+            node ->
+                assertThat(node.getStatus().startPosition())
+                    .isGreaterThan(BrokerGroup.DISK_BUDGET_BYTES / 4));
+  }
 }

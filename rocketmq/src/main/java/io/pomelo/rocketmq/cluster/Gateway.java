@@ -60,7 +60,12 @@ public final class Gateway {
             METADATA_REFRESH_INTERVAL,
             () -> {
               cluster.getMetadataCache().requestRefresh();
-              return hasClients.getAsBoolean();
+              boolean isInUse = hasClients.getAsBoolean();
+              // Otherwise the queues of deleted topics would stay until the next request.
+              if (!isInUse || topicsVersion != metadataCache.getMetadata().getVersion()) {
+                topicsByName.clear();
+              }
+              return isInUse;
             });
   }
 

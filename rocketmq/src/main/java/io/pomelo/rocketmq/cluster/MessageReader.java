@@ -20,15 +20,19 @@ import io.pomelo.protocol.inspection.LocateMessageRequest;
 import io.pomelo.protocol.inspection.MessageFilter;
 import io.pomelo.protocol.inspection.MessageLocation;
 import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.QueueMetadata;
+import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.rocketmq.message.StoreLocation;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reads stored messages of this node's broker group. */
 public final class MessageReader {
@@ -43,7 +47,10 @@ public final class MessageReader {
   private final LeaderRequests requests;
   private final ConcurrencyLimit fetches = new ConcurrencyLimit(MAX_CONCURRENT_FETCHES);
   private final ConcurrencyLimit searches = new ConcurrencyLimit(MAX_CONCURRENT_SEARCHES);
-  private final Map<Integer, LocalQueue> queuesById = new HashMap<>();
+
+  /** By the first id of each of their ranges in this group. */
+  private final NavigableMap<Integer, TopicMetadata> topicsByQueueId = new TreeMap<>();
+
   private long indexedVersion;
 
   public MessageReader(Gateway gateway) {
@@ -224,7 +231,7 @@ public final class MessageReader {
     boolean hasAllQueues =
         messages.stream()
             .map(found -> MessageRecord.getQueueId(Unpooled.wrappedBuffer(found.recordPrefix()), 0))
-            .allMatch(queuesById::containsKey);
+            .allMatch(queueId -> findQueueById(queueId) != null);
     return hasAllQueues ? gateway.loadMetadata() : gateway.loadLatestMetadata();
   }
 
@@ -243,21 +250,27 @@ public final class MessageReader {
     ClusterMetadata metadata = gateway.getCluster().getMetadataCache().getMetadata();
     if (indexedVersion != metadata.getVersion()) {
       indexedVersion = metadata.getVersion();
-      queuesById.clear();
-      metadata
-          .listTopics()
-          .forEach(
-              topic ->
-                  gateway
-                      .getTopic(topic.name())
-                      .getQueues()
-                      .forEach(queue -> queuesById.put(queue.getQueueId(), queue)));
+      topicsByQueueId.clear();
+      for (TopicMetadata topic : metadata.listTopics()) {
+        topic
+            .listRanges(gateway.getGroupId())
+            .forEach(range -> topicsByQueueId.put(range.firstQueueId(), topic));
+      }
     }
+  }
+
+  private @Nullable LocalQueue findQueueById(int queueId) {
+    Map.Entry<Integer, TopicMetadata> range = topicsByQueueId.floorEntry(queueId);
+    if (range == null) {
+      return null;
+    }
+    QueueMetadata queue = range.getValue().findQueue(gateway.getGroupId(), queueId);
+    return queue == null ? null : new LocalQueue(range.getValue(), queue);
   }
 
   private LocalQueue getQueueById(int queueId) {
     indexQueues();
-    LocalQueue queue = queuesById.get(queueId);
+    LocalQueue queue = findQueueById(queueId);
     if (queue == null) {
       throw new PomeloException(
           ErrorCode.METADATA_STALE,
