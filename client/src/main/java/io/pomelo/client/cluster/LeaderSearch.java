@@ -43,6 +43,12 @@ final class LeaderSearch {
   /** A longer time between two rounds begins a new search. */
   private static final long MAX_ROUND_GAP_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /**
+   * A replica that has been down for this long is probed about this rarely while another one
+   * answers, since that one reports any election that it takes part in.
+   */
+  private static final long DOWN_PROBE_INTERVAL_NANOS = Duration.ofSeconds(3).toNanos();
+
   private static final class ReplicaState {
     boolean probeInFlight;
 
@@ -51,6 +57,7 @@ final class LeaderSearch {
 
     boolean silent;
     long silentSinceNanos;
+    long nextDownProbeNanos;
   }
 
   private final ClientRuntime runtime;
@@ -110,10 +117,26 @@ final class LeaderSearch {
           && nowNanos - replica.silentSinceNanos >= SILENCE_BEFORE_RELAY_NANOS + allowanceNanos) {
         requestRelayIfLeader(nodeId);
       }
-      if (!replica.probeInFlight) {
+      if (!replica.probeInFlight && !maySkipProbe(nodeId, replica, nowNanos)) {
         sendProbe(nodeId, replica, nowNanos);
       }
     }
+  }
+
+  private boolean maySkipProbe(int nodeId, ReplicaState replica, long nowNanos) {
+    if (!replica.silent
+        || nowNanos - replica.silentSinceNanos < DOWN_PROBE_INTERVAL_NANOS
+        || nowNanos - replica.nextDownProbeNanos >= 0) {
+      return false;
+    }
+    boolean hasReport = false;
+    for (ReplicaState other : replicas.values()) {
+      if (other.report != null && other.report.leaderId() == nodeId) {
+        return false;
+      }
+      hasReport |= other.report != null;
+    }
+    return hasReport;
   }
 
   private void requestRelayIfLeader(int nodeId) {
@@ -136,6 +159,10 @@ final class LeaderSearch {
 
   private void sendProbe(int nodeId, ReplicaState replica, long nowNanos) {
     replica.probeInFlight = true;
+    replica.nextDownProbeNanos =
+        nowNanos
+            + DOWN_PROBE_INTERVAL_NANOS / 2
+            + runtime.getRandom().nextLong(DOWN_PROBE_INTERVAL_NANOS);
     if (!replica.silent) {
       replica.silent = true;
       replica.silentSinceNanos = nowNanos;
