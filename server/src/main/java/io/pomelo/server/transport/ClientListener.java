@@ -99,6 +99,11 @@ public final class ClientListener implements AutoCloseable {
 
   /** Moves a connection of the peer port to a network thread, and serves its client there. */
   void serveRelayedChannel(Channel channel, AuthenticateRequest credential) {
+    if (SocketTransport.findByEventLoop(channel.eventLoop()) == SocketTransport.IO_URING) {
+      // Such a channel stops responding after a move, so it stays on the replica thread.
+      channel.eventLoop().execute(() -> initializeRelayedChannel(channel, credential));
+      return;
+    }
     channel
         .deregister()
         .addListener(

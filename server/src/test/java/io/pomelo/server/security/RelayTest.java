@@ -23,6 +23,8 @@ import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.protocol.node.NodeStatusRequest;
 import io.pomelo.protocol.node.RelayRequest;
 import io.pomelo.server.config.HostPort;
+import io.pomelo.server.config.Setting;
+import io.pomelo.server.config.Settings;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.net.SocketTimeoutException;
@@ -31,23 +33,29 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass
+@ValueSource(strings = {"epoll", "io_uring"})
 class RelayTest {
-  @TempDir static Path directory;
   private static SecuredCluster cluster;
 
-  @BeforeAll
-  static void startCluster() throws IOException {
-    cluster = new SecuredCluster(directory, 1);
+  @Parameter String transport;
+
+  @BeforeParameterizedClassInvocation
+  static void startCluster(String transport, @TempDir Path directory) throws IOException {
+    cluster =
+        new SecuredCluster(directory, 1, new Settings().set(Setting.SOCKET_TRANSPORT, transport));
   }
 
-  @AfterAll
+  @AfterParameterizedClassInvocation
   static void stopCluster() {
     cluster.close();
   }

@@ -28,6 +28,7 @@ import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.cluster.NodeConnector;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.NodeConfig;
+import io.pomelo.server.config.Settings;
 import io.pomelo.storage.file.MemoryFileSystem;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -61,9 +62,14 @@ final class SecuredCluster implements AutoCloseable {
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
   SecuredCluster(Path path, int groupCount) throws IOException {
+    this(path, groupCount, new Settings());
+  }
+
+  SecuredCluster(Path path, int groupCount, Settings settings) throws IOException {
     LocalCluster files =
         LocalCluster.builder(path)
             .secure()
+            .budgets(settings)
             .groupCount(groupCount)
             .memoryBudget(256L << 20)
             .diskBudget(256L << 20)
