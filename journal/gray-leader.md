@@ -31,6 +31,9 @@ route forever. So a new connection on the present route gets a head start of 200
 
 The leader moves the connection from the replica thread to a network thread. With io_uring it then stopped responding, so there it stays.
 
+A random seed then found the opposite direction: a consumer that a follower could reach, but that could not reach the follower. Its
+stream's keep-alives arrived, and its credits did not, so a timer was 6.4 s late. A request now follows a stream's updates once a second.
+
 ## Measurements
 
 `flash-sale` at 50,000/s on three 4-core virtual machines with two generators, and faults of 10 to 12 s from outside the machines.
@@ -41,6 +44,13 @@ No send failed, and no promise was violated. The latencies are the highest p99 o
 | 100 IOPS | 2 | 868 ms; under 150 ms |
 | 5 MiB/s | 2 | 258 ms; 154 ms |
 | Cut off from the generators | 3 | 1,529, 1,496 and 1,510 ms |
+
+`benchmarks/run` at 36,000/s on one 8-core virtual machine, three runs each, without a failed send:
+
+| Case | Longest send | Longest delivery |
+|---|---|---|
+| `slow-leader-disk` | 358, 442, 446 ms | 836, 441, 587 ms |
+| `unreachable-leader` | 1,592, 1,564, 1,714 ms | 1,643, 1,599, 1,777 ms |
 
 ## Open
 

@@ -108,6 +108,21 @@ class ProducerFailureTest {
   }
 
   @Test
+  void reliesOnTheRemainingReplicaToReportAnElection() {
+    firstLeader.kill();
+    group.electLeader(FakeCluster.NO_LEADER);
+    CompletableFuture<SendResult> send = sendInOwnBatch(KEY, "first");
+    cluster.runtime.advanceMs(4000);
+    int initialCount = firstLeader.getAttemptCount();
+    cluster.runtime.advanceMs(4000);
+
+    assertThat(firstLeader.getAttemptCount() - initialCount).isLessThanOrEqualTo(3);
+    firstLeader.resume();
+    group.electLeader(1);
+    assertThat(cluster.awaitCompletion(send)).isLessThanOrEqualTo(1100);
+  }
+
+  @Test
   void doesNotRetransmitToSlowLeader() {
     firstLeader.pause();
     CompletableFuture<SendResult> send = sendInOwnBatch(KEY, "first");

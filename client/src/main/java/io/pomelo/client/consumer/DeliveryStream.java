@@ -55,6 +55,7 @@ final class DeliveryStream {
 
   private int nodeId = ReplicaSelector.NO_NODE;
   private int streamId;
+  private UpdateConfirmation confirmation;
 
   /** Credit granted and not yet received as records; negative when the broker has overdrawn. */
   private long creditBytes;
@@ -76,12 +77,16 @@ final class DeliveryStream {
     this.budget = budget;
     this.membershipId = membershipId;
     this.nextSelection = new Deadline(context.getClock());
+    this.confirmation = new UpdateConfirmation(context, nodeId);
   }
 
   void poll() {
     if (isOpen() && ++silentPollCount > MAX_SILENT_POLLS * getTimeoutFactor()) {
       silentStreamCount++;
       abandonReplica(nodeId, "no frame arrived in time");
+    }
+    if (isOpen() && !confirmation.poll()) {
+      abandonReplica(nodeId, "it does not receive the stream's updates");
     }
     if (!closed && nextSelection.hasPassed() && (!isOpen() || openingStreamIds.isEmpty())) {
       nextSelection.setAfter(isOpen() ? SELECTION_INTERVAL : HEDGE_DELAY);
@@ -103,6 +108,7 @@ final class DeliveryStream {
   /** Records a DELIVER frame, after its messages have been added to the budget. */
   void onFrameReceived(long recordBytes) {
     creditBytes -= recordBytes;
+    confirmation.onFrameReceived(recordBytes);
     silentPollCount = 0;
     silentStreamCount = 0;
     returnCredit();
@@ -120,6 +126,7 @@ final class DeliveryStream {
     if (isOpen()) {
       int grantedBytes = (int) Math.max(0, budget.getAvailableBytes() - creditBytes);
       creditBytes += grantedBytes;
+      confirmation.onUpdateSent();
       List<StreamQueue> positions =
           addedQueues.stream()
               .filter(OwnedQueue::isReadable)
@@ -186,6 +193,7 @@ final class DeliveryStream {
     closeCurrentStream();
     nodeId = newNodeId;
     streamId = newStreamId;
+    confirmation = new UpdateConfirmation(context, nodeId);
     creditBytes = 0;
     silentPollCount = 0;
     updateQueues(List.of(), queues.listQueues());

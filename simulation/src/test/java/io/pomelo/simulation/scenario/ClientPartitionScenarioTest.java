@@ -13,6 +13,7 @@ import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.fault.UndoList;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.workload.ClientMachine;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -96,6 +97,33 @@ class ClientPartitionScenarioTest {
     int count = latenciesMs.size() + 1;
     assertThat(topic.startConsumer().awaitBodies(count)).isEqualTo(listBodies(0, count));
     healFollowers.run();
+    scenario.checkPromises();
+  }
+
+  @Test
+  void consumerLeavesAReplicaThatDoesNotReceiveItsCredits() {
+    RecordingConsumer consumer = topic.startConsumer();
+    scenario.runForMs(3000);
+    List<Runnable> heals =
+        scenario.listFollowers().stream()
+            .map(follower -> consumer.host.machine.getHost().blockTarget(follower.getHost()))
+            .toList();
+    // Together, these exceed the credit that the replica has.
+    long dueMs = scenario.kernel.getWallTimeMs() + 1000;
+    topic.sendMessages(
+        listBodies(0, 80).stream()
+            .map(
+                key ->
+                    topic
+                        .buildMessage("x".repeat(1 << 19))
+                        .key(key)
+                        .deliverAt(Instant.ofEpochMilli(dueMs))
+                        .build())
+            .toList());
+    scenario.runUntil("all timers have arrived", () -> consumer.getBodies().size() >= 80);
+
+    assertThat(consumer.getLatenessMs().getMax()).isLessThanOrEqualTo(5000);
+    heals.forEach(Runnable::run);
     scenario.checkPromises();
   }
 
