@@ -153,8 +153,8 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   }
 
   @Override
-  public void onMessagePublished(int queueId) {
-    streams.onMessagePublished(queueId);
+  public void onMessagePublished(int queueId, long offset, long position, int size, int tagHash) {
+    streams.onMessagePublished(queueId, offset, position, size, tagHash);
   }
 
   @Override

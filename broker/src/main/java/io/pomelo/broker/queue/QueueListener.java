@@ -6,7 +6,7 @@ import io.pomelo.storage.queue.Prefetch;
 /** Observes the queue table during apply. */
 public interface QueueListener {
   /** Called once per message, after its index entry is appended. */
-  void onMessagePublished(int queueId);
+  void onMessagePublished(int queueId, long offset, long position, int size, int tagHash);
 
   /** Announces likely calls of {@link #onMessagePublished}. */
   default void prefetchQueues(Prefetch prefetch) {}

@@ -230,14 +230,14 @@ public final class QueueTable implements BrokerComponent {
       return;
     }
     long visiblePosition = dispatcher.getCommandPosition();
-    indexStore.append(queueId, position, size, tagHash, keyHash, visiblePosition);
+    long offset = indexStore.append(queueId, position, size, tagHash, keyHash, visiblePosition);
     int row = QueueIds.getRow(queueId);
     visibleEndPositions[row] = visiblePosition + 1;
     publishedBytes[row] += size;
     timeline.addMessage(visiblePosition, position, dispatcher.getCommandTimestampMs());
     lowestRecordPosition = Math.min(lowestRecordPosition, position);
     for (int i = 0; i < listeners.size(); i++) {
-      listeners.get(i).onMessagePublished(queueId);
+      listeners.get(i).onMessagePublished(queueId, offset, position, size, tagHash);
     }
   }
 

@@ -144,7 +144,8 @@ final class BrokerCheck {
           .addListener(
               new QueueListener() {
                 @Override
-                public void onMessagePublished(int queueId) {
+                public void onMessagePublished(
+                    int queueId, long offset, long position, int size, int tagHash) {
                   collectReplayedEntry(queueId, replayed.getQueues().getIndexStore());
                 }
 

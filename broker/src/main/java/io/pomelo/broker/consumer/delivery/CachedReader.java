@@ -95,18 +95,33 @@ final class CachedReader implements QueueCursor.EntryVisitor {
     if (remainingBytes <= 0) {
       return false;
     }
-    StreamOutput target = Objects.requireNonNull(output);
+    hasMissedCache = !copyRecord(offset, position, size, Objects.requireNonNull(output));
+    if (!hasMissedCache) {
+      remainingBytes -= size;
+      processedBytes += size + RECORD_OVERHEAD_BYTES;
+    }
+    return !hasMissedCache;
+  }
+
+  /** Writes the record at the cursor's offset and advances the cursor, unless it is not cached. */
+  boolean copyNewRecord(StreamCursor cursor, long position, int size, StreamOutput target) {
+    if (!copyRecord(cursor.getOffset(), position, size, target)) {
+      return false;
+    }
+    cursor.setOffset(cursor.getOffset() + 1);
+    copiedRecordCount++;
+    return true;
+  }
+
+  private boolean copyRecord(long offset, long position, int size, StreamOutput target) {
     ByteBuf frame = target.reserveFrame(DeliveryEntries.RECORD_PREFIX_SIZE + size);
     int entryIndex = frame.writerIndex();
     DeliveryEntries.writeRecordPrefix(frame, offset, recordIds.toId(position));
     if (!recordReader.copyCached(position, size, frame)) {
       frame.writerIndex(entryIndex);
-      hasMissedCache = true;
       return false;
     }
     target.consumeCredit(size);
-    remainingBytes -= size;
-    processedBytes += size + RECORD_OVERHEAD_BYTES;
     return true;
   }
 

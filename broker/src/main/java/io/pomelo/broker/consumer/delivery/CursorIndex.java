@@ -50,12 +50,8 @@ final class CursorIndex {
     }
   }
 
-  void scheduleCursors(int queueId) {
+  @Nullable StreamCursor findFirstCursor(int queueId) {
     int row = QueueIds.getRow(queueId);
-    StreamCursor cursor = row < headsByRow.length ? headsByRow[row] : null;
-    while (cursor != null) {
-      cursor.getStream().scheduleCursor(cursor);
-      cursor = cursor.nextOfQueue;
-    }
+    return row < headsByRow.length ? headsByRow[row] : null;
   }
 }

@@ -23,6 +23,13 @@ final class DeliveryStream {
   private final ReadScheduler readScheduler;
   private final ReadyCursors readyCursors = new ReadyCursors();
   private final StreamDelay delay = new StreamDelay();
+
+  /**
+   * The bytes of new records that may be written during apply, until the next turn. It is 0 while
+   * the stream has a backlog, which new records must not overtake.
+   */
+  private int newRecordBytes;
+
   private boolean isTurnRequested;
   private boolean isClosed;
 
@@ -87,6 +94,18 @@ final class DeliveryStream {
     }
   }
 
+  boolean acceptsNewRecord(int size) {
+    return size <= Math.min(newRecordBytes, table.getNewRecordBytes())
+        && output.getCreditBytes() > 0;
+  }
+
+  /** Asks for the turn that sends the record's frame, even if it has taken the last credit. */
+  void recordNewRecord(int size) {
+    newRecordBytes -= size;
+    table.recordNewRecord(size);
+    enqueueTurn();
+  }
+
   void scheduleCursor(StreamCursor cursor) {
     if (!cursor.isScheduled) {
       cursor.isScheduled = true;
@@ -99,7 +118,13 @@ final class DeliveryStream {
 
   /** Asks for a call of {@link #runTurn}, which a stream without credit does not need. */
   void requestTurn() {
-    if (!isTurnRequested && !isClosed && output.getCreditBytes() > 0) {
+    if (output.getCreditBytes() > 0) {
+      enqueueTurn();
+    }
+  }
+
+  private void enqueueTurn() {
+    if (!isTurnRequested && !isClosed) {
       isTurnRequested = true;
       table.enqueueStream(this);
     }
@@ -129,6 +154,7 @@ final class DeliveryStream {
     }
     output.flushFrame();
     coldReader.submitReads();
+    newRecordBytes = findHead() == null ? TURN_BYTES : 0;
     if (!readyCursors.isEmpty()) {
       requestTurn();
     }
@@ -144,6 +170,7 @@ final class DeliveryStream {
 
   void close() {
     isClosed = true;
+    output.flushFrame();
     cursorsByQueueId.values().forEach(this::closeCursor);
     coldReader.removeClosedCursors();
     table.removeStream(this);

@@ -96,8 +96,12 @@ sealed class QueueCursor permits StreamCursor {
     return scanEndOffset;
   }
 
+  final boolean matchesTag(int tagHash) {
+    return tagFilter.matchesHash(tagHash);
+  }
+
   private boolean matchesFilter(IndexEntries entries, int index) {
-    return tagFilter.matchesHash(entries.getTagHash(index))
+    return matchesTag(entries.getTagHash(index))
         && (keyHash == KeyHash.NO_KEY || (int) keyHash == entries.getKeyHash(index));
   }
 }

@@ -88,8 +88,24 @@ public final class StreamService implements AssignmentListener {
     streams.getCursorIndex().prefetchCursors(prefetch);
   }
 
-  public void onMessagePublished(int queueId) {
-    streams.getCursorIndex().scheduleCursors(queueId);
+  /**
+   * Copies the record to each cursor that has reached it, while both are in the processor's cache.
+   * The other cursors read it from the index later.
+   */
+  public void onMessagePublished(int queueId, long offset, long position, int size, int tagHash) {
+    StreamCursor cursor = streams.getCursorIndex().findFirstCursor(queueId);
+    for (; cursor != null; cursor = cursor.nextOfQueue) {
+      DeliveryStream stream = cursor.getStream();
+      if (!cursor.isScheduled
+          && cursor.getOffset() == offset
+          && cursor.matchesTag(tagHash)
+          && stream.acceptsNewRecord(size)
+          && cachedReader.copyNewRecord(cursor, position, size, stream.getOutput())) {
+        stream.recordNewRecord(size);
+      } else {
+        stream.scheduleCursor(cursor);
+      }
+    }
   }
 
   /** Removes the topic from readers' streams. Those of members lose it with their grants. */
@@ -105,11 +121,11 @@ public final class StreamService implements AssignmentListener {
   }
 
   public void poll() {
-    if (streams.runTurns(cachedReader, context.log().getApplyLagBytes())) {
+    long nowNanos = context.clock().getMonotonicNanos();
+    if (streams.runTurns(cachedReader, context.log().getApplyLagBytes(), nowNanos)) {
       context.requestPoll();
     }
     monitor.poll();
-    long nowNanos = context.clock().getMonotonicNanos();
     if (nowNanos - lastCheckNanos >= CHECK_INTERVAL_NANOS) {
       lastCheckNanos = nowNanos;
       checkStreams(nowNanos);
@@ -204,6 +220,8 @@ public final class StreamService implements AssignmentListener {
           ErrorCode.STREAM_NOT_FOUND,
           "stream " + update.streamId() + " is not open on this connection");
     }
+    // No record of a removed or repositioned queue may follow the response.
+    stream.getOutput().flushFrame();
     request.sendResponse(Encodable.EMPTY);
     stream.addCredit(update.creditBytes());
     for (int queueId : update.removedQueueIds()) {

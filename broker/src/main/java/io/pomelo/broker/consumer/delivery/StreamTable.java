@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The open streams of a replica, and the round-robin order of those that have work. */
@@ -17,11 +18,31 @@ final class StreamTable {
    */
   private static final int POLL_BYTES = 1 << 20;
 
+  /**
+   * A frame costs both ends several microseconds whatever it holds, so a round over many streams
+   * delays the next one by this much for each. See journal/pacing.md.
+   */
+  private static final long NANOS_PER_TURN = TimeUnit.MICROSECONDS.toNanos(100);
+
+  /** A shorter interval would last until the next poll, which an idle replica delays far longer. */
+  private static final long MIN_ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private static final long MAX_ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
+
+  /**
+   * Bounds the frames that apply fills between two rounds, which no connection accounts for yet.
+   */
+  private static final int NEW_RECORD_BYTES_PER_ROUND = 4 << 20;
+
   private final CursorIndex cursorIndex = new CursorIndex();
   private final Map<Long, DeliveryStream> streamsByMembershipId = new LinkedHashMap<>();
   private final Map<ClientConnection, Map<Integer, DeliveryStream>> streamsByConnection =
       new HashMap<>();
   private final ArrayDeque<DeliveryStream> runnableStreams = new ArrayDeque<>();
+  private long roundStartNanos;
+  private long roundIntervalNanos;
+  private boolean isRoundUnfinished;
+  private int newRecordBytes;
 
   CursorIndex getCursorIndex() {
     return cursorIndex;
@@ -66,12 +87,37 @@ final class StreamTable {
     streamsByConnection.remove(connection);
   }
 
+  int getNewRecordBytes() {
+    return newRecordBytes;
+  }
+
+  void recordNewRecord(int size) {
+    newRecordBytes -= size;
+  }
+
   void enqueueStream(DeliveryStream stream) {
     runnableStreams.add(stream);
   }
 
   /** Runs turns up to the limit for one poll, and returns whether it stopped at that limit. */
-  boolean runTurns(CachedReader cachedReader, long applyLagBytes) {
+  boolean runTurns(CachedReader cachedReader, long applyLagBytes, long nowNanos) {
+    if (!isRoundUnfinished) {
+      if (roundIntervalNanos >= MIN_ROUND_INTERVAL_NANOS
+          && nowNanos - roundStartNanos < roundIntervalNanos) {
+        return false;
+      }
+      roundStartNanos = nowNanos;
+      roundIntervalNanos =
+          Math.min(runnableStreams.size() * NANOS_PER_TURN, MAX_ROUND_INTERVAL_NANOS);
+    }
+    isRoundUnfinished = continueRound(cachedReader, applyLagBytes);
+    if (!isRoundUnfinished) {
+      newRecordBytes = NEW_RECORD_BYTES_PER_ROUND;
+    }
+    return isRoundUnfinished;
+  }
+
+  private boolean continueRound(CachedReader cachedReader, long applyLagBytes) {
     // A replica that is behind applies more in each poll, and delivery must keep up with that.
     long pollEnd =
         cachedReader.getProcessedBytes() + POLL_BYTES + Math.min(applyLagBytes, POLL_BYTES);

@@ -54,8 +54,8 @@ class StreamDeliveryTest {
       assertThat(TestEntry.decodeEntries(frames.getFirst().body().skipBytes(Integer.BYTES)))
           .containsExactly(
               TestEntry.ofRecord(3, 0, "a"),
-              TestEntry.ofRecord(3, 1, "c"),
-              TestEntry.ofRecord(9, 0, "b"));
+              TestEntry.ofRecord(9, 0, "b"),
+              TestEntry.ofRecord(3, 1, "c"));
     }
   }
 
