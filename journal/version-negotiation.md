@@ -1,0 +1,35 @@
+# Version negotiation
+
+## Problem
+
+A node of 0.1.0 stops on an unknown command, so a newer leader would have stopped both older followers. Fixes that change what an
+existing command does are worse: the replicas would diverge silently, and a replay of an old log would give another state.
+
+## Options
+
+| Design | Result |
+|---|---|
+| The version in the controller's metadata | Not built. The controller needs a version too, and groups must work without it |
+| The version in each entry's type byte | Not built. A node of 0.1.0 must stop when it meets the new version, and an unknown command guarantees that |
+| One flag for each feature | Not built. Every combination would need tests, and releases upgrade all features at once |
+| A command of the replica itself, type 255, and a checkpoint section | Chosen. Broker and controller share it, and apply may depend on it |
+
+Followers append their highest version to each append response; 0.1.0 ignores trailing bytes. A checkpoint's envelope has the group's
+version, because 0.1.0 ignores unknown sections and would otherwise install a snapshot that it misreads.
+
+Every log starts at version 1, so that all replicas agree on the start without a change to the bootstrap plan. The first leader of an
+empty log waits up to 800 ms for the reports before it serves, so a new group answers its first request at the current version.
+
+## Tests
+
+`VersionNegotiationTest`; `ReleasedDataTest`, on data that 0.1.0 wrote; a fifth of the simulator's seeds, which start at version 1;
+and `benchmarks/rolling-upgrade`. The simulator runs this build at version 1, not the code of 0.1.0, so only the last compares the two.
+
+A wrong guess: the first fixture had one consumer group, and the test expected a new group to read everything. The disk pressure that
+forces the compaction had reclaimed the acknowledged messages, as designed. The fixture now has a second group that has read nothing.
+
+## Administration in the simulator
+
+Two further topics get random settings, deletions, resets and dead letters. Before the fixes, 9 of 200 seeds stalled on the topic with
+`backlog-policy=drop`, and 5 of 400 without that policy lost a message. After the fixes to expired gaps and to dead-letter redelivery,
+300 of 300 passed. The failed seeds were not traced to those two faults one by one.
