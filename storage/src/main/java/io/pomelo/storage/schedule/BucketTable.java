@@ -284,6 +284,10 @@ final class BucketTable implements Encodable {
     if (purgeOffset < queues.getEndOffset(source.getQueueId())) {
       return false;
     }
+    if (source.needsCensus()) {
+      // A queue may have been deleted after some of its timers were copied.
+      target.requireCensus();
+    }
     deleteBucket(source);
     // Even an empty bucket stays, so that a repeated cancellation gets the same outcome.
     addBucket(target);

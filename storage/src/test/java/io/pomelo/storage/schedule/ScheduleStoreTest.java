@@ -228,6 +228,31 @@ final class ScheduleStoreTest {
     assertThat(store.getPendingCount()).isEqualTo(UNCACHED_COUNT);
   }
 
+  @Test
+  void queueDeletedDuringAPurgeLeavesNoTimers() {
+    scheduleTimers(FAR_MS, 2 * EventStep.MAX_EVENTS);
+    for (long position = EventStep.MAX_EVENTS; position < nextPosition; position++) {
+      store.cancelTimer(FAR_MS, position);
+    }
+    TimerCensus census = store.startCensus();
+
+    for (long monotonicMs = 0; monotonicMs < 5 * MINUTE_MS; monotonicMs += 100) {
+      environment.runUntilIdle(store::poll);
+      census.advanceCensus(monotonicMs, NOW_MS, /* mayPurge= */ true);
+      PurgeStep step = census.takePurgeStep();
+      if (step != null) {
+        applyWhenReady(() -> store.tryPurgeEvents(step));
+        if (deletedQueueId != 0) {
+          deletedQueueId = 0;
+          census.countAllBuckets();
+        }
+      }
+    }
+
+    assertThat(store.countLiveTimers()).isZero();
+    assertThat(store.getPendingCount()).isZero();
+  }
+
   private static List<Long> listPositions(long start, long end) {
     return LongStream.range(start, end).boxed().toList();
   }
