@@ -64,9 +64,7 @@ final class Candidate implements RoleState {
   /** An election that only unanimity wins may follow a loss, so it begins a restore generation. */
   private void winRound() {
     if (!hasMajority() && (isPreVote || !RestoreGeneration.isFirstValue(node.getTerm()))) {
-      node.startElection(
-          RestoreGeneration.computeNextValue(
-              node.getTerm(), node.environment.clock().getWallTimeMs()));
+      node.startElection(node.computeRestoreTerm());
     } else if (isPreVote) {
       node.startElection();
     } else {

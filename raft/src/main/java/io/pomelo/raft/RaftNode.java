@@ -2,6 +2,7 @@ package io.pomelo.raft;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.raft.message.AppendRequest;
 import io.pomelo.raft.message.AppendResponse;
@@ -149,6 +150,7 @@ final class RaftNode {
   /** Ends a poll: handles timeouts, and submits the messages and log writes of the whole poll. */
   void endPoll() {
     restoreDetector.poll();
+    witnessedCommits.verifyReports();
     voteHandler.poll();
     role.poll();
     log.poll();
@@ -337,6 +339,11 @@ final class RaftNode {
 
   long getTerm() {
     return persistentState.getTerm();
+  }
+
+  /** Returns the first term of the next restore generation. */
+  long computeRestoreTerm() {
+    return RestoreGeneration.computeNextValue(getTerm(), environment.clock().getWallTimeMs());
   }
 
   long getTimeMs() {

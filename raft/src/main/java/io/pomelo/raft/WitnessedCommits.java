@@ -1,8 +1,12 @@
 package io.pomelo.raft;
 
+import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.node.CommitPoint;
 import io.pomelo.storage.log.LogPoint;
+import java.util.Iterator;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,7 +18,13 @@ import org.slf4j.LoggerFactory;
 final class WitnessedCommits {
   private static final Logger LOGGER = LoggerFactory.getLogger(WitnessedCommits.class);
 
+  private record Report(CommitPoint point, String witnessName) {}
+
   private final RaftNode node;
+
+  /** The newest commit of each term that the local committed log has yet to confirm or refute. */
+  private final Map<Long, Report> unverifiedReportsByTerm = new TreeMap<>();
+
   private CommitPoint newest = CommitPoint.NONE;
   private String witnessName = "";
   private long witnessedPosition;
@@ -29,6 +39,10 @@ final class WitnessedCommits {
       witnessedPosition =
           Math.max(witnessedPosition, Math.min(termEnd.endPosition(), point.endPosition()));
     }
+    unverifiedReportsByTerm.merge(
+        point.term(),
+        new Report(point, name),
+        (known, report) -> point.isNewerThan(known.point()) ? report : known);
     if (!point.isNewerThan(newest)) {
       return;
     }
@@ -61,6 +75,47 @@ final class WitnessedCommits {
       node.persistentState.setRestored(true);
       node.becomeFollower(RaftNode.NO_NODE);
     }
+  }
+
+  /**
+   * Detects a loss whose witness came too late for the election. The group has moved on, so it
+   * keeps serving, but in a new restore generation, which resets the clients that are ahead of it.
+   */
+  void verifyReports() {
+    if (unverifiedReportsByTerm.isEmpty()) {
+      return;
+    }
+    for (Iterator<Report> reports = unverifiedReportsByTerm.values().iterator();
+        reports.hasNext(); ) {
+      if (tryVerifyReport(reports.next())) {
+        reports.remove();
+      }
+    }
+  }
+
+  /** Returns false until the committed log has passed the report's point or its term. */
+  private boolean tryVerifyReport(Report report) {
+    CommitPoint point = report.point();
+    LogPoint termEnd = node.log.findTermEnd(point.term());
+    if (termEnd == null
+        || !point.isNewerThan(toCommitPoint(termEnd))
+        || RestoreGeneration.getGeneration(point.term())
+            < RestoreGeneration.getGeneration(node.getTerm())) {
+      return true;
+    }
+    // Uncommitted entries of a later term prove nothing: the point may still replace them.
+    if (node.getCommitPosition() <= termEnd.endPosition()) {
+      return false;
+    }
+    LOGGER.error(
+        "{} has lost entries, because a data volume of its group was rolled back: {} saw the group commit {}, but later terms follow {}",
+        node.name,
+        report.witnessName(),
+        point,
+        toCommitPoint(termEnd));
+    node.persistentState.setVote(node.computeRestoreTerm(), RaftNode.NO_NODE);
+    node.becomeFollower(RaftNode.NO_NODE);
+    return true;
   }
 
   /** Returns whether a log that ends at {@code last} lacks a witnessed commit. */

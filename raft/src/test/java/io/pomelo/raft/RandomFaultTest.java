@@ -1,10 +1,15 @@
 package io.pomelo.raft;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.protocol.node.CommitPoint;
 import io.pomelo.raft.simulation.SimulatedGroup;
 import io.pomelo.raft.simulation.SimulatedNetwork;
 import io.pomelo.raft.simulation.SimulatedNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,15 +36,38 @@ class RandomFaultTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
   void groupStaysSafeAndRecovers(long seed) {
+    checkSeed(seed, () -> {});
+  }
+
+  /** Before each fault, every replica is told all commits that were witnessed so far. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void witnessesNeverObjectToAGroupThatHasLostNothing(long seed) {
+    Set<CommitPoint> commits = new LinkedHashSet<>();
+    checkSeed(
+        seed,
+        () -> {
+          for (SimulatedNode<CheckedMachine> node : group.getNodes()) {
+            if (node.isRunning()) {
+              Replica<CheckedMachine> replica = node.getReplica();
+              assertThat(replica.getRestoreGeneration()).isZero();
+              commits.add(replica.getStoredCommit());
+              commits.forEach(commit -> replica.recordWitnessedCommit(commit, "the test"));
+            }
+          }
+        });
+  }
+
+  private void checkSeed(long seed, Runnable beforeFault) {
     try {
-      runSeed(seed);
+      runSeed(seed, beforeFault);
     } catch (AssertionError | RuntimeException | IOException e) {
       throw new AssertionError(
           "reproduce with -Dpomelo.firstSeed=" + seed + " -Dpomelo.seedCount=1: " + e, e);
     }
   }
 
-  private void runSeed(long seed) throws IOException {
+  private void runSeed(long seed, Runnable beforeFault) throws IOException {
     fixture = new GroupFixture(seed, seed % 5 == 4 ? 5 : 3);
     group = fixture.group;
     random = group.getRandom();
@@ -48,6 +76,7 @@ class RandomFaultTest {
       SimulatedNode.DiskImage oldDisk = damagedNode.copyDisk();
       for (int fault = 0; fault < FAULTS_PER_ROUND; fault++) {
         group.runFor(random.nextInt(random.nextBoolean() ? 100 : 2000));
+        beforeFault.run();
         injectFault();
       }
       group.clearFaults();

@@ -68,16 +68,7 @@ class VolumeRollbackTest extends ThreeNodeTestBase {
 
   @Test
   void groupRolledBackAsWholeStartsNewGenerationAndThenIgnoresOldWitnesses() throws IOException {
-    settleLog();
-    List<SimulatedNode.DiskImage> images = new ArrayList<>();
-    for (SimulatedNode<CheckedMachine> node : group.getNodes()) {
-      images.add(node.copyDisk());
-    }
-    commitLostCommands(/* beginsTerm= */ true);
-    for (SimulatedNode<CheckedMachine> node : group.getNodes()) {
-      node.restoreDisk(images.get(node.getNodeId()), /* isInPlace= */ true);
-    }
-    forgetLostCommands();
+    rollBackGroup(/* beginsTerm= */ true);
     for (SimulatedNode<CheckedMachine> node : group.getNodes()) {
       node.start();
       node.getReplica().recordWitnessedCommit(lostCommit, "the test");
@@ -88,6 +79,25 @@ class VolumeRollbackTest extends ThreeNodeTestBase {
     leader.kill();
     follower.getReplica().recordWitnessedCommit(lostCommit, "the test");
     fixture.assertConvergence(List.of(follower, otherFollower));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void witnessAfterTheElectionStartsOneNewGeneration(long seed) throws IOException {
+    startGroup(seed);
+    rollBackGroup(/* beginsTerm= */ false);
+    group.getNodes().forEach(SimulatedNode::start);
+    fixture.assertConvergence();
+    assertThat(group.awaitLeader().getReplica().getRestoreGeneration()).isZero();
+
+    Replica<CheckedMachine> informed = group.getNodes().get((int) (seed % 3)).getReplica();
+    informed.recordWitnessedCommit(lostCommit, "the test");
+    group.runFor(2000);
+    fixture.assertConvergence();
+    assertThat(group.awaitLeader().getReplica().getRestoreGeneration()).isPositive();
+
+    informed.recordWitnessedCommit(lostCommit, "the test");
+    fixture.assertLeaderStableFor(group.awaitLeader(), 2000);
   }
 
   @ParameterizedTest
@@ -135,6 +145,19 @@ class VolumeRollbackTest extends ThreeNodeTestBase {
     follower.restoreDisk(image, /* isInPlace= */ true);
     // Drops the messages in flight, which could reveal the rollback.
     group.runFor(100);
+  }
+
+  private void rollBackGroup(boolean beginsTerm) throws IOException {
+    settleLog();
+    List<SimulatedNode.DiskImage> images = new ArrayList<>();
+    for (SimulatedNode<CheckedMachine> node : group.getNodes()) {
+      images.add(node.copyDisk());
+    }
+    commitLostCommands(beginsTerm);
+    for (SimulatedNode<CheckedMachine> node : group.getNodes()) {
+      node.restoreDisk(images.get(node.getNodeId()), /* isInPlace= */ true);
+    }
+    forgetLostCommands();
   }
 
   private void settleLog() {
