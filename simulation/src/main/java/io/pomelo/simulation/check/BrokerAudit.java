@@ -4,6 +4,7 @@ import io.pomelo.broker.Broker;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.raft.Replica;
 import io.pomelo.raft.ReplicaStatus;
+import io.pomelo.raft.Role;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.storage.file.Blocks;
@@ -34,7 +35,9 @@ final class BrokerAudit {
   private final Map<Integer, Long> nextOffsetsByQueueId = new HashMap<>();
   private long sampledPosition = -1;
   private boolean isReading;
-  private boolean hasLed;
+
+  /** From winning an election until the replica follows and has synced all that is committed. */
+  private boolean mayApplyUnsynced;
 
   BrokerAudit(Kernel kernel, Machine machine, Replica<Broker> replica, GroupHistory history) {
     this.kernel = kernel;
@@ -50,11 +53,14 @@ final class BrokerAudit {
   }
 
   void onElectionWon() {
-    hasLed = true;
+    mayApplyUnsynced = true;
   }
 
   void checkSample(ReplicaStatus status) {
     history.checkCommit(machine, status);
+    if (status.role() == Role.FOLLOWER && status.durablePosition() >= status.commitPosition()) {
+      mayApplyUnsynced = false;
+    }
     long position = status.appliedPosition();
     // A replica with more to apply may have stopped in the middle of an entry.
     boolean isBetweenEntries = position >= getApplyLimit(status);
@@ -131,7 +137,7 @@ final class BrokerAudit {
 
   /** Only a leader applies what it has not synced, and none of that may survive its process. */
   private long getApplyLimit(ReplicaStatus status) {
-    return hasLed
+    return mayApplyUnsynced
         ? status.commitPosition()
         : Math.min(status.commitPosition(), status.durablePosition());
   }
