@@ -86,6 +86,9 @@ final class TailCache {
   }
 
   private @Nullable TailChunk findChunk(long position) {
+    if (!chunks.isEmpty() && position >= chunks.getLast().getStartPosition()) {
+      return chunks.getLast();
+    }
     int floor = BinarySearch.findFloorIndex(chunks, TailChunk::getStartPosition, position);
     return floor < 0 ? null : chunks.get(floor);
   }
