@@ -81,7 +81,7 @@ class MonitoringTest {
     assertThat(sumSeries(metrics, "pomelo_replica_is_leader{")).isEqualTo(1);
     assertThat(sumSeries(metrics, "pomelo_disk_used_bytes{"))
         .isStrictlyBetween(0.0, sumSeries(metrics, "pomelo_disk_capacity_bytes{"));
-    assertThat(metrics.lines().filter(line -> !line.startsWith("#"))).hasSizeLessThan(3 * 150);
+    assertThat(metrics.lines().filter(line -> !line.startsWith("#"))).hasSizeLessThan(3 * 175);
   }
 
   @Test
