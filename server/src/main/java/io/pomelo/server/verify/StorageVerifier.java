@@ -128,14 +128,30 @@ public final class StorageVerifier {
             Objects.requireNonNull(plan.topology().findNode(assignment.nodeId())).groupId(),
             initialMetadata);
     if (NodeDirectory.hasController(directory, fileSystem, plan, assignment.nodeId())) {
-      // A replica that has left the controller has no peers to repair it, and needs none.
       if (metadata.getVersion() == initialMetadata.getVersion()
           || metadata.getControllerNodeIds().contains(assignment.nodeId())) {
-        verifyController(initialMetadata);
+        verifyController(initialMetadata, createFindings());
       } else {
-        createFindings()
-            .addWarning("the node has left the controller, so that replica was not verified");
+        verifyUnlistedController(initialMetadata);
       }
+    }
+  }
+
+  /**
+   * The node has either joined the controller after the broker's checkpoint, or left it. In that
+   * case the replica has no peers to repair it, and needs none, so its damage is only a warning.
+   */
+  private void verifyUnlistedController(ClusterMetadata initialMetadata) throws IOException {
+    Findings damage = new Findings();
+    verifyController(initialMetadata, damage);
+    Findings warnings = createFindings();
+    damage.listWarnings().forEach(warnings::addWarning);
+    for (Findings.Finding finding : damage.listFindings()) {
+      warnings.addWarning(
+          finding.file()
+              + ": "
+              + finding.problem()
+              + "; this is harmless if the node has left the controller");
     }
   }
 
@@ -174,8 +190,9 @@ public final class StorageVerifier {
     return metadata;
   }
 
-  private void verifyController(ClusterMetadata initialMetadata) throws IOException {
-    try (OfflineReplica replica = openReplica(ReplicaFactory.CONTROLLER_NAME, createFindings())) {
+  private void verifyController(ClusterMetadata initialMetadata, Findings findings)
+      throws IOException {
+    try (OfflineReplica replica = openReplica(ReplicaFactory.CONTROLLER_NAME, findings)) {
       if (replica != null) {
         replica.verifyFiles(
             fileSystem,
