@@ -10,6 +10,7 @@ import io.pomelo.broker.core.BrokerEnvironment;
 import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.ManualClock;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
@@ -71,6 +72,11 @@ public final class BrokerFixture implements BrokerEndpoint, AutoCloseable {
 
   /** With another {@code bootstrapGroupId}, the broker belongs to a group that was added later. */
   public BrokerFixture(BrokerOptions options, int bootstrapGroupId) {
+    this(options, bootstrapGroupId, FormatVersion.CURRENT);
+  }
+
+  public BrokerFixture(BrokerOptions options, int bootstrapGroupId, int formatVersion) {
+    log.setFormatVersion(formatVersion);
     ClusterMetadata metadata =
         ClusterMetadata.createInitial(
             new UUID(1, 1),

@@ -48,18 +48,16 @@ final class LatestStarts {
    */
   void prepareJoin(JoinGroupRequest join, Runnable continuation) {
     List<StartOffsetSearch> searches = new ArrayList<>();
+    long nowMs =
+        Math.max(
+            context.log().getMajorityWallTimeMs(), context.dispatcher().getCommandTimestampMs());
     for (TopicSubscription requested : join.topics()) {
       SubscriptionId id = new SubscriptionId(join.consumerGroup(), requested.topicId());
       TopicMetadata topic = state.getQueueTable().findTopicById(id.topicId());
       long startMs = topic == null ? SubscriptionHorizon.NO_LIMIT : horizon.getStartLimitMs(topic);
       if (startMs != SubscriptionHorizon.NO_LIMIT) {
         // The history has the real time, so that it makes no other group rewind.
-        SubscriptionHistory used =
-            state
-                .getRegistry()
-                .getEntry(id)
-                .history()
-                .withUse(context.log().getMajorityWallTimeMs());
+        SubscriptionHistory used = state.getRegistry().getEntry(id).history().withUse(nowMs);
         Plan plan = merger.planMerge(used.withStart(Start.LATEST, used.usedMs()));
         if (plan.effect() == Effect.CREATE) {
           searches.add(new StartOffsetSearch(context, state.getQueueTable(), plan, startMs));
