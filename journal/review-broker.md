@@ -36,19 +36,29 @@ compared by reading only.
 ## Second pass, at fac4d28
 
 It covered subscription copying and expiry again, with the fixes. One more candidate was fixed without a test: a start time that was
-taken while the leader had no majority time. These remain, all by reading:
+taken while the leader had no majority time. Two of six other scenario seeds then showed a skip: a RocketMQ subscription was
+copied just before an outage, and its client could still choose the latest offset after it. The first guess, that the new rules
+replayed too much, was wrong. The choice now ends at the next election (`rocketMqGroupWhoseChoiceAnOutageHasPreventedSkipsNothing`).
+
+A third pass, over the start and expiry rules only, added the last item below. These remain, all by reading:
 
 - An outage becomes known along the ring within about 0.5 s for each group. A message that expires sooner is not protected, and
   neither is one that precedes the subscription.
 - If the unknown subscription started at the earliest and the second consumer asks for the latest, the messages from before the
   outage still arrive by a rewind, after newer ones.
 - A leader that resumes from a pause of its whole group trusts its last exchange until the next one fails, up to 1.5 s later.
+- A RocketMQ client that cannot reach a healthy group chooses its start there when it can, and so skips the messages in between.
 
 ## Changed tests
 
 | Test | Finding |
 |---|---|
-| `GrowthScenarioTest.successorAcceptsNoSend...` | Only its description was checked: the fault starts at a later message, with the same assertions |
+| `GrowthScenarioTest.successorAcceptsNoSend...` | The fault starts at a later message and may use another group; same assertions |
 | `StreamDeliveryTest`, turns of cached queues | Replaced with the policy: it asserts an exact oldest-first order instead of an exact round-robin |
+| `GroupHistory.isDiscarded` | At least as strict: the replica must have applied the offset or reused the row |
+| `TimerBodyStoreTest` | Bodies that are due soon are now written, so the test forbids reads instead of the file. The restart tests assert more than the one that they replace |
+| `ScheduleStoreTest`, prefetch | Follows the longer lead. It is looser by those 600 ms, and keeps its deadline and order |
+| `ScheduleCrashTest` | Covers more |
+| `StorageVerifierTest`, timer without a record | Weaker: one finding among all forged files suffices. Kept, because the run decides which bucket has a live timer |
 | `RepairFixture` | Four batches instead of three, to keep three journal blocks |
 | `CompactionScenarioTest`, `LiveRecordsTest`, `TimerFiringTest` | They translate record ids to positions; same assertions |

@@ -246,6 +246,21 @@ class PartialSubscriptionScenarioTest {
   }
 
   @Test
+  void rocketMqGroupWhoseChoiceAnOutageHasPreventedSkipsNothing() {
+    OffsetCommit commit = new OffsetCommit(getQueueId(0), 1, 0, false, false);
+    callLeader(
+        0, FrameType.COMMIT_OFFSETS, new CommitOffsetsRequest(NAME, 0, List.of(commit)), _ -> true);
+    scenario.runUntil("the subscription is copied", () -> hasSubscription(2));
+    Runnable restart = stopNodes(2, 2);
+    scenario.runForMs(5000);
+    restart.run();
+    topic.sendBodies(topic.listKeys().get(2), listBodies(0, 5));
+    scenario.runForMs(2000);
+
+    assertThat(readOffset(2)).isZero();
+  }
+
+  @Test
   void resetCoversAGroupThatLacksTheSubscription() {
     sendToEachQueue(listBodies(0, 5));
     List<Host> otherHosts = Stream.concat(listHosts(0).stream(), listHosts(2).stream()).toList();

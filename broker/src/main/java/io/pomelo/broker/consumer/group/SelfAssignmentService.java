@@ -184,13 +184,11 @@ public final class SelfAssignmentService {
         && subscription.getSelfAssignment().isUnstarted(queueId)) {
       watermark = QueueDescription.NO_SUBSCRIPTION;
     }
-    // The client would choose its start, and may skip what an earlier start elsewhere needs.
     if (watermark == QueueDescription.NO_SUBSCRIPTION
         && !consumerGroup.isEmpty()
         && synchronizer
-                .getHorizon()
-                .getStartLimitMs(Objects.requireNonNull(queueTable.findTopic(queueId)))
-            != SubscriptionHorizon.NO_LIMIT) {
+            .getHorizon()
+            .mayHaveStarted(Objects.requireNonNull(queueTable.findTopic(queueId)), subscription)) {
       watermark = 0;
     }
     QueueIndexStore index = queueTable.getIndexStore();

@@ -4,6 +4,8 @@ import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.queue.VisibilityTimeline;
 import io.pomelo.protocol.inspection.SubscriptionChanges.UnconfirmedGroup;
+import io.pomelo.protocol.inspection.SubscriptionHistory;
+import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The time up to which the leader knows the subscriptions of other broker groups. A subscription
@@ -66,6 +69,23 @@ public final class SubscriptionHorizon {
         coverage ->
             !coverage.isConfirmed()
                 && (coverage.isSilent() || coverage.getConfirmedMs() < leadershipStartMs));
+  }
+
+  /**
+   * Returns whether a RocketMQ client that chooses its start now could skip what an earlier start
+   * in another group needs. An election here may have kept it from choosing at that start.
+   */
+  boolean mayHaveStarted(TopicMetadata topic, @Nullable Subscription subscription) {
+    if (subscription != null && topic.listGroupIds().size() > 1) {
+      SubscriptionHistory history =
+          registry
+              .getEntry(new SubscriptionId(subscription.getGroup().getName(), topic.topicId()))
+              .history();
+      if (history.hasCurrentStart() && history.createdMs() < leadershipStartMs) {
+        return true;
+      }
+    }
+    return getStartLimitMs(topic) != NO_LIMIT;
   }
 
   /** Lists the groups that those who copy from this one must ask themselves. */
