@@ -471,7 +471,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     }
   }
 
-  /** Returns the minimum time between two entries; 0 unless this replica leads a busy group. */
+  @Override
   public long getCommitIntervalNanos() {
     Leader leader = findLeader();
     return leader == null ? 0 : leader.getPacer().getIntervalNanos();

@@ -20,6 +20,7 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.metrics.Metric;
 import io.pomelo.protocol.metrics.MetricSample;
+import io.pomelo.protocol.producer.PacedProduceResponse;
 import io.pomelo.protocol.producer.ProduceBatch;
 import io.pomelo.protocol.producer.ProduceResponse;
 import java.util.HashMap;
@@ -220,8 +221,9 @@ public final class ProducerService implements BrokerComponent {
               command.timestampMs());
       session.endBatch(response);
       sessions.addRejectionCount(session.getRejectionCount() - previousRejectionCount);
-      command.sendResponse(response);
       if (wasAdmittedHere) {
+        command.sendResponse(
+            new PacedProduceResponse(response, context.log().getCommitIntervalNanos()));
         metrics.recordResponse(
             arrivalNanos, batch.recordCount(), command.body().readableBytes(), response);
       }

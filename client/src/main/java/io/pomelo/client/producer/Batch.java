@@ -7,6 +7,7 @@ import io.pomelo.client.cluster.MessageId;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.producer.PacedProduceResponse;
 import io.pomelo.protocol.producer.ProduceBatch;
 import io.pomelo.protocol.producer.ProduceResponse;
 import io.pomelo.protocol.producer.ProduceResponse.Rejection;
@@ -93,7 +94,7 @@ final class Batch {
   }
 
   /** Returns a PRODUCE call, which is valid until the batch is released. */
-  Call<ProduceResponse> createCall(
+  Call<PacedProduceResponse> createCall(
       long sessionId, int epoch, long sequence, long acknowledgedSequence) {
     ProduceBatch header =
         new ProduceBatch(
@@ -104,7 +105,7 @@ final class Batch {
           header.encode(target);
           target.writeBytes(records, 0, getRecordBytes());
         };
-    return new Call<>(FrameType.PRODUCE, body, ProduceResponse::decode);
+    return new Call<>(FrameType.PRODUCE, body, PacedProduceResponse::decode);
   }
 
   /** Completes the stored sends, and adds the rejected ones to {@code failedSends}, unreported. */

@@ -9,7 +9,6 @@ import io.pomelo.client.cluster.LeaderChannel;
 import io.pomelo.client.cluster.MessageId;
 import io.pomelo.client.cluster.MetadataCache;
 import io.pomelo.client.cluster.RequestException;
-import io.pomelo.client.producer.BatchQueue.Demand;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.client.runtime.PeriodicTask;
 import io.pomelo.protocol.ErrorCode;
@@ -20,6 +19,7 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.producer.CloseSessionRequest;
 import io.pomelo.protocol.producer.OpenSessionRequest;
 import io.pomelo.protocol.producer.OpenSessionResponse;
+import io.pomelo.protocol.producer.PacedProduceResponse;
 import io.pomelo.protocol.producer.ProduceResponse;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -47,19 +47,6 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 final class ProducerSession {
-  /**
-   * Beyond this many batches in flight, only full ones are sent. That wait is what batches sends.
-   */
-  private static final int PARTIAL_BATCH_WINDOW = 4;
-
-  /**
-   * The same once batches hold this many sends. A request costs both ends as much as ten messages,
-   * so a busy producer gains more from larger batches than from a shorter wait.
-   */
-  private static final int BUSY_BATCH_WINDOW = 2;
-
-  private static final int BUSY_BATCH_SEND_COUNT = 3;
-
   private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofMillis(25);
 
   /**
@@ -70,7 +57,7 @@ final class ProducerSession {
 
   private static final class SequencedBatch {
     final Batch batch;
-    final Call<ProduceResponse> call;
+    final Call<PacedProduceResponse> call;
     boolean transmitted;
     long transmittedAtNanos;
 
@@ -83,7 +70,7 @@ final class ProducerSession {
     /** A retry can be answered before the retry of an earlier batch. */
     @Nullable ProduceResponse response;
 
-    SequencedBatch(Batch batch, Call<ProduceResponse> call) {
+    SequencedBatch(Batch batch, Call<PacedProduceResponse> call) {
       this.batch = batch;
       this.call = call;
     }
@@ -101,6 +88,7 @@ final class ProducerSession {
   private final Duration sendTimeout;
   private final LeaderChannel leader;
   private final PeriodicTask timeoutCheck;
+  private final BatchPacer batchPacer;
   private final ArrayDeque<SequencedBatch> window = new ArrayDeque<>();
   private final SendWindow windowLimit = new SendWindow();
   private final List<PendingSend> failedSends = new ArrayList<>();
@@ -137,6 +125,7 @@ final class ProducerSession {
     this.sendTimeout = sendTimeout;
     runtime = cluster.getRuntime();
     leader = cluster.getGroupLeader(groupId);
+    batchPacer = new BatchPacer(runtime, this::sendBatches);
     timeoutCheck = new PeriodicTask(runtime, TIMEOUT_CHECK_INTERVAL, this::checkTimeouts);
   }
 
@@ -182,9 +171,7 @@ final class ProducerSession {
     }
     while (failedSends.isEmpty() && mayTransmitAfter(window.size(), byteCount)) {
       Optional<Batch> batch =
-          buffer.takeBatch(
-              groupId,
-              window.size() < getPartialBatchWindow() ? Demand.ANY_BATCH : Demand.FULL_BATCH);
+          buffer.takeBatch(groupId, batchPacer.selectDemand(window.size(), nowNanos));
       if (batch.isEmpty()) {
         return;
       }
@@ -217,12 +204,6 @@ final class ProducerSession {
           .sendOneWay(
               leader.getLeaderId(), FrameType.CLOSE_SESSION, new CloseSessionRequest(sessionId));
     }
-  }
-
-  private int getPartialBatchWindow() {
-    return !window.isEmpty() && window.getLast().batch.getSends().size() >= BUSY_BATCH_SEND_COUNT
-        ? BUSY_BATCH_WINDOW
-        : PARTIAL_BATCH_WINDOW;
   }
 
   private void openSession() {
@@ -262,6 +243,7 @@ final class ProducerSession {
   private void transmitBatch(SequencedBatch entry, long nowNanos) {
     entry.transmitted = true;
     entry.transmittedAtNanos = nowNanos;
+    batchPacer.recordTransmission(entry.batch.getSends().size(), nowNanos);
     entry.hasTarget = leader.getLeaderId() != ErrorResponse.NO_LEADER;
     sendRequest(
         entry.call,
@@ -295,8 +277,9 @@ final class ProducerSession {
     }
   }
 
-  private void handleResponse(SequencedBatch entry, ProduceResponse response) {
-    entry.response = response;
+  private void handleResponse(SequencedBatch entry, PacedProduceResponse response) {
+    entry.response = response.outcome();
+    batchPacer.recordResponse(entry.transmittedAtNanos, response.commitIntervalNanos());
     lastActiveNanos = entry.transmittedAtNanos;
     while (!window.isEmpty() && window.element().response != null) {
       completeBatch(window.remove());

@@ -42,6 +42,14 @@ public interface ReplicatedLog {
   /** Reports the application messages in a proposal, by whose rate the leader paces its commits. */
   default void recordProposedMessages(int messageCount) {}
 
+  /**
+   * Returns the minimum time between two entries; 0 unless this replica leads a busy group. It is
+   * not replicated, so no replicated state may depend on it.
+   */
+  default long getCommitIntervalNanos() {
+    return 0;
+  }
+
   /** Returns the bytes proposed and not yet applied, for admission control on the leader. */
   long getUnappliedBytes();
 

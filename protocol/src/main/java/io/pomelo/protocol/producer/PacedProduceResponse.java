@@ -1,0 +1,27 @@
+package io.pomelo.protocol.producer;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+
+/**
+ * The response to PRODUCE: the replicated outcome of the batch, and the leader's current pacing.
+ *
+ * @param commitIntervalNanos the minimum time between the leader's commits. It is 0, and not
+ *     encoded, if the leader does not pace them. Release 0.1.0 neither sends nor reads it.
+ */
+public record PacedProduceResponse(ProduceResponse outcome, long commitIntervalNanos)
+    implements Encodable {
+  public static PacedProduceResponse decode(ByteBuf source) {
+    return new PacedProduceResponse(
+        ProduceResponse.decode(source), source.isReadable() ? Wire.readVarLong(source) : 0);
+  }
+
+  @Override
+  public void encode(ByteBuf target) {
+    outcome.encode(target);
+    if (commitIntervalNanos > 0) {
+      Wire.writeVarLong(target, commitIntervalNanos);
+    }
+  }
+}
