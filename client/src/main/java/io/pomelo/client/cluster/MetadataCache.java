@@ -58,7 +58,7 @@ public final class MetadataCache {
   private final PeriodicTask refreshTask;
   private final Backoff roundBackoff;
   private List<Lookup> lookups = new ArrayList<>();
-  private volatile ClusterMetadata metadata = ClusterMetadata.EMPTY;
+  private volatile ClusterMetadata metadata = ClusterMetadata.EMPTY_FOR_CLIENT;
   private long round;
   private long lastAnsweredRound;
   private boolean roundRunning;

@@ -58,12 +58,12 @@ final class RoutingLayout {
    */
   Set<Integer> switchTo(ClusterMetadata latest, Set<Integer> usedGroupIds) {
     Map<Integer, Set<HashRange>> sealedByGroup = new TreeMap<>();
-    for (TopicMetadata topic :
-        usedGroupIds.isEmpty()
-            ? List.<TopicMetadata>of()
-            : latest.listTopicsChangedAfter(metadata.getVersion())) {
-      TopicMetadata previous = metadata.findTopic(topic.name());
-      if (previous != null && previous.topicId() == topic.topicId()) {
+    // Only a used topic can have unresolved sends. Looking it up makes it used in latest too.
+    for (TopicMetadata previous : metadata.streamUsedTopics().toList()) {
+      TopicMetadata topic = latest.findTopic(previous.name());
+      if (topic != null
+          && topic.topicId() == previous.topicId()
+          && topic.layoutVersion() != previous.layoutVersion()) {
         Set<QueueRange> openRanges = Set.copyOf(topic.queueRanges());
         previous.queueRanges().stream()
             .filter(range -> usedGroupIds.contains(range.groupId()) && !openRanges.contains(range))

@@ -26,16 +26,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterMetadata implements Encodable {
   /** Version 0: the state before any metadata is known. It accepts an image of any cluster. */
-  public static final ClusterMetadata EMPTY =
-      new ClusterMetadata(
-          new UUID(0, 0),
-          0,
-          0,
-          new Topology(0, List.of(), List.of(), List.of()),
-          CredentialTable.EMPTY,
-          List.of(),
-          Map.of(),
-          null);
+  public static final ClusterMetadata EMPTY = createEmpty(DecodedTopicTable.EMPTY);
+
+  /** Like {@link #EMPTY}, but its successors decode only the topics that are used. */
+  public static final ClusterMetadata EMPTY_FOR_CLIENT = createEmpty(EncodedTopicTable.EMPTY);
 
   /** A copy that has missed more deletions than this receives a full image. */
   static final int MAX_TOMBSTONES = 128;
@@ -46,7 +40,7 @@ public final class ClusterMetadata implements Encodable {
   private final Topology topology;
   private final CredentialTable credentials;
   private final List<TopicTombstone> tombstones;
-  private final Map<String, TopicMetadata> topicsByName;
+  private final TopicTable topics;
   private final @Nullable UnconfirmedSeal unconfirmedSeal;
 
   private ClusterMetadata(
@@ -56,7 +50,7 @@ public final class ClusterMetadata implements Encodable {
       Topology topology,
       CredentialTable credentials,
       List<TopicTombstone> tombstones,
-      Map<String, TopicMetadata> topicsByName,
+      TopicTable topics,
       @Nullable UnconfirmedSeal unconfirmedSeal) {
     int excessCount = Math.max(0, tombstones.size() - MAX_TOMBSTONES);
     this.clusterId = clusterId;
@@ -66,8 +60,20 @@ public final class ClusterMetadata implements Encodable {
     this.topology = topology;
     this.credentials = credentials;
     this.tombstones = List.copyOf(tombstones.subList(excessCount, tombstones.size()));
-    this.topicsByName = topicsByName;
+    this.topics = topics;
     this.unconfirmedSeal = unconfirmedSeal;
+  }
+
+  private static ClusterMetadata createEmpty(TopicTable topics) {
+    return new ClusterMetadata(
+        new UUID(0, 0),
+        0,
+        0,
+        new Topology(0, List.of(), List.of(), List.of()),
+        CredentialTable.EMPTY,
+        List.of(),
+        topics,
+        null);
   }
 
   /** Returns version 1: no topics, and the routing hashes divided equally among the groups. */
@@ -81,7 +87,7 @@ public final class ClusterMetadata implements Encodable {
         Topology.createInitial(nodes, controllerNodeIds),
         CredentialTable.EMPTY,
         List.of(),
-        Map.of(),
+        DecodedTopicTable.EMPTY,
         null);
   }
 
@@ -139,12 +145,12 @@ public final class ClusterMetadata implements Encodable {
   }
 
   public @Nullable TopicMetadata findTopic(String name) {
-    return topicsByName.get(name);
+    return topics.findTopic(name);
   }
 
   /** Returns the topic {@code name}, or throws {@link ErrorCode#TOPIC_NOT_FOUND}. */
   public TopicMetadata getTopic(String name) {
-    TopicMetadata topic = topicsByName.get(name);
+    TopicMetadata topic = topics.findTopic(name);
     if (topic == null) {
       throw new PomeloException(ErrorCode.TOPIC_NOT_FOUND, "topic '" + name + "' does not exist");
     }
@@ -152,12 +158,19 @@ public final class ClusterMetadata implements Encodable {
   }
 
   public int getTopicCount() {
-    return topicsByName.size();
+    return topics.getTopicCount();
   }
 
   /** Returns the topics in no particular order. */
   public Stream<TopicMetadata> streamTopics() {
-    return topicsByName.values().stream();
+    return topics.getAllTopics().stream();
+  }
+
+  /**
+   * Returns at least the topics that have been looked up in this instance, in no particular order.
+   */
+  public Stream<TopicMetadata> streamUsedTopics() {
+    return topics.getUsedTopics().stream();
   }
 
   /** Returns a new list of all topics, by name. */
@@ -167,7 +180,7 @@ public final class ClusterMetadata implements Encodable {
 
   /** Returns a new list of the topics whose settings or ranges have changed, by name. */
   public List<TopicMetadata> listTopicsChangedAfter(long baseVersion) {
-    return topicsByName.values().stream()
+    return topics.getAllTopics().stream()
         .filter(topic -> Math.max(topic.version(), topic.layoutVersion()) > baseVersion)
         .sorted(Comparator.comparing(TopicMetadata::name))
         .toList();
@@ -212,18 +225,23 @@ public final class ClusterMetadata implements Encodable {
       return this;
     }
     ClusterMetadata base = update.isFullImage() ? EMPTY : this;
-    Map<String, TopicMetadata> newTopics = new HashMap<>(base.topicsByName);
+    TopicTable baseTopics = update.isFullImage() ? topics.createEmpty() : topics;
+    Map<String, @Nullable TopicMetadata> changes = new HashMap<>();
     List<TopicTombstone> newTombstones = new ArrayList<>(base.tombstones);
     for (TopicTombstone tombstone : update.tombstones()) {
       if (tombstone.version() > base.version) {
-        newTopics.remove(tombstone.name());
+        changes.put(tombstone.name(), null);
         newTombstones.add(tombstone);
       }
     }
-    update.topics().forEach(topic -> newTopics.put(topic.name(), topic));
+    update.topics().forEach(topic -> changes.put(topic.name(), topic));
     for (LayoutChange change : update.layoutChanges()) {
-      newTopics.computeIfPresent(
-          change.topicName(), (name, topic) -> topic.applyLayoutChange(change));
+      String name = change.topicName();
+      TopicMetadata topic =
+          changes.containsKey(name) ? changes.get(name) : baseTopics.peekTopic(name);
+      if (topic != null) {
+        changes.put(name, topic.applyLayoutChange(change));
+      }
     }
     return new ClusterMetadata(
         update.clusterId(),
@@ -232,7 +250,7 @@ public final class ClusterMetadata implements Encodable {
         Objects.requireNonNullElse(update.topology(), topology),
         Objects.requireNonNullElse(update.credentials(), credentials),
         newTombstones,
-        newTopics,
+        baseTopics.applyChanges(changes),
         update.unconfirmedSeal());
   }
 
@@ -299,7 +317,7 @@ public final class ClusterMetadata implements Encodable {
         new Topology(version + 1, nodes, groups, controllerNodeIds),
         credentials,
         tombstones,
-        topicsByName,
+        topics,
         unconfirmedSeal);
   }
 
@@ -312,7 +330,7 @@ public final class ClusterMetadata implements Encodable {
         topology,
         new CredentialTable(version + 1, newCredentials),
         tombstones,
-        topicsByName,
+        topics,
         unconfirmedSeal);
   }
 
@@ -332,7 +350,7 @@ public final class ClusterMetadata implements Encodable {
         topology,
         credentials,
         List.of(),
-        topicsByName,
+        topics,
         unconfirmedSeal);
   }
 
