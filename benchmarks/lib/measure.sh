@@ -89,6 +89,8 @@ begin_measurement() {
     --memory-budget "${MEMORY_BUDGET:-4GiB}" --disk-budget "${DISK_BUDGET:-8GiB}" ${CLUSTER_OPTIONS:-})
   "${generator_prefix[@]}" "$benchmark_directory/sample-nodes" "$work_directory" >"$result.csv" &
   background_pids=($!)
+  "${generator_prefix[@]}" "$benchmark_directory/sample-machine" "$work_directory" >"$result.machine.csv" &
+  background_pids+=($!)
   shard_pids=()
 }
 
@@ -156,6 +158,7 @@ start_generator() {
   POMELO_SERVER=127.0.0.1:$BASE_PORT POMELO_CREDENTIALS=$credentials_file "${generator_prefix[@]}" "$pomelo" bench "${@:2}" \
     --report "$1.json" --html "$1.html" >"$1.txt" 2>>"$1.log" &
   background_pids+=($!)
+  echo $! >>"$work_directory/generator.pids"
 }
 
 # Usage: start_shards RESULT COUNT WORKLOAD [OPTION...]
@@ -185,6 +188,12 @@ summarize_report() {
   awk -f "$benchmark_directory/lib/read-report.awk" -f "$benchmark_directory/lib/summarize-$1.awk" "${@:2}"
 }
 
+# Usage: summarize_samples NAME RESULT CSV_FILE
+summarize_samples() {
+  awk -F, -f "$benchmark_directory/lib/summarize-$1.awk" -v from_ms="$(read_field "$2" measured_from_ms)" \
+    -v duration_s="$(read_field "$2" duration_s)" -v messages_per_s="$(read_field "$2" acknowledged_per_s)" "$3"
+}
+
 # Usage: print_summary LABEL RESULT EXIT_CODE
 print_summary() {
   local figures verdict="NOT within limits"
@@ -202,7 +211,6 @@ print_summary() {
     tail -n 3 "$2.log" >&2
     return
   fi
-  echo "$1: $figures; $(awk -F, -f "$benchmark_directory/lib/summarize-nodes.awk" \
-    -v from_ms="$(read_field "$2" measured_from_ms)" -v duration_s="$(read_field "$2" duration_s)" \
-    "$result.csv"); $(summarize_observer)$("$extra_figures_command" "$2")$verdict"
+  figures+="; $(summarize_samples nodes "$2" "$result.csv"); $(summarize_samples machine "$2" "$result.machine.csv")"
+  echo "$1: $figures$(summarize_observer)$("$extra_figures_command" "$2")$verdict"
 }

@@ -1,5 +1,6 @@
 # Summarizes the output of sample-nodes: each node's mean CPU use in the duration_s seconds after
-# from_ms, and the highest memory, descriptor and disk use of any node at any time.
+# from_ms, their sum per message at messages_per_s, and the highest memory, descriptor and disk use
+# of any node at any time.
 function max(first, second) { return first > second ? first : second }
 
 NR > 1 {
@@ -20,7 +21,10 @@ NR > 1 {
 
 END {
   for (node = 0; node < node_count; node++) {
-    cores = cores sprintf("%s%.1f", node ? "/" : "", cpu_ms[node] / max(elapsed_ms[node], 1))
+    node_cores = cpu_ms[node] / max(elapsed_ms[node], 1)
+    total_cores += node_cores
+    cores = cores sprintf("%s%.1f", node ? "/" : "", node_cores)
   }
+  if (messages_per_s > 0) cores = cores sprintf(", %.1f us/message", 1e6 * total_cores / messages_per_s)
   printf "node cores %s; peak %d MiB resident, %d descriptors, %d MiB disk", cores, resident_mib, descriptor_count, disk_mib
 }
