@@ -12,7 +12,8 @@ END {
   elapsed_s = get_increase(1) / 1000
   message_count = messages_per_s * elapsed_s
   if (message_count > 0) {
-    printf "generator %.1f us/message; ", 1000 * get_increase(2) / message_count
+    printf "generator %.1f us/message, ", 1000 * get_increase(2) / message_count
+    printf "%.1f in event loops; ", 1000 * get_increase(7) / message_count
     printf "%.2f TCP segments/message; ", get_increase(5) / message_count
   }
   printf "steal %.1f%%; ", 100 * get_increase(4) / get_increase(3)
