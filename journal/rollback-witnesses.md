@@ -20,6 +20,15 @@ that turns up later is older than the new log.
 
 The host's file is written once a second, and not with each commit: a second sync on another device would bound the log's latency.
 
+## Late witnesses
+
+A starting node waits for no witness once both peers have answered, so a group that is rolled back as a whole can elect its leader before a
+producer reconnects. Comparing the witness with the log's end then shows nothing, since the new term is higher. Each replica therefore also
+checks that its committed log contains the witnessed point, and otherwise moves to a new restore generation.
+
+That election needs only a majority. The logs have diverged by then, so waiting for every node would save nothing. Only committed entries
+count as evidence: an entry can be committed by a later leader while another replica still holds uncommitted entries of a term in between.
+
 ## Divergence
 
 The leader probed with the follower's own conflict hint, so that probe always matched. It now looks up its own point at that index. Reading
