@@ -46,6 +46,7 @@ public final class CommandType {
   public static final int SET_QUOTA_VIOLATIONS = 81;
 
   public static final int PURGE_TIMERS = 128;
+  public static final int CLEAR_BUCKETS = 129;
 
   /** The body is the i64 metadata version of the scan, and an ExpireCommand. */
   public static final int EXPIRE_UNCHANGED_TOPICS = 176;

@@ -5,24 +5,31 @@ import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.metadata.MetadataUpdate;
+import io.pomelo.storage.schedule.ClearCommand;
+import io.pomelo.storage.schedule.OrphanSweep;
 import io.pomelo.storage.schedule.PurgeStep;
+import io.pomelo.storage.schedule.ScheduleStore;
 import io.pomelo.storage.schedule.TimerCensus;
+import java.util.concurrent.TimeUnit;
 
-/** Runs the census for one term of leadership, and proposes its purges one step at a time. */
+/** Runs the census and the sweep for one term of leadership, and proposes one step at a time. */
 final class PurgeProposer {
   private static final long METADATA_CHECK_INTERVAL_MS = 100;
 
   private final BrokerContext context;
   private final QueueTable queues;
   private final TimerCensus census;
+  private final OrphanSweep sweep;
   private long countedVersion;
   private long nextMetadataCheckMs = Long.MIN_VALUE;
   private boolean hasUnappliedStep;
 
-  PurgeProposer(BrokerContext context, QueueTable queues, TimerCensus census) {
+  PurgeProposer(BrokerContext context, QueueTable queues, ScheduleStore store) {
     this.context = context;
     this.queues = queues;
-    this.census = census;
+    census = store.startCensus();
+    sweep = store.startSweep();
+    sweep.schedulePass(TimeUnit.NANOSECONDS.toMillis(context.clock().getMonotonicNanos()));
     countedVersion = queues.getMetadata().getVersion();
   }
 
@@ -32,16 +39,22 @@ final class PurgeProposer {
       MetadataUpdate changes = queues.getMetadata().getUpdateSince(countedVersion);
       if (changes.isFullImage() || !changes.tombstones().isEmpty()) {
         census.countAllBuckets();
+        sweep.schedulePass(monotonicMs);
       }
       countedVersion = queues.getMetadata().getVersion();
     }
     if (hasUnappliedStep) {
       return;
     }
-    census.advanceCensus(
-        monotonicMs,
-        context.clock().getWallTimeMs(),
-        /* mayPurge= */ context.log().getFormatVersion() >= FormatVersion.V2);
+    long wallTimeMs = context.clock().getWallTimeMs();
+    boolean mayPurge = context.log().getFormatVersion() >= FormatVersion.V2;
+    ClearCommand clear = mayPurge ? sweep.advanceSweep(monotonicMs, wallTimeMs) : null;
+    if (clear != null) {
+      context.proposer().proposeCommand(CommandType.CLEAR_BUCKETS, clear);
+      hasUnappliedStep = true;
+      return;
+    }
+    census.advanceCensus(monotonicMs, wallTimeMs, mayPurge);
     PurgeStep step = census.takePurgeStep();
     if (step != null) {
       context.proposer().proposeCommand(CommandType.PURGE_TIMERS, step);

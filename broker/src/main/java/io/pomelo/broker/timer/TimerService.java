@@ -14,6 +14,7 @@ import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.compaction.ReferenceScan;
 import io.pomelo.storage.queue.QueueStoreContext;
 import io.pomelo.storage.repair.RepairableStore;
+import io.pomelo.storage.schedule.ClearCommand;
 import io.pomelo.storage.schedule.PurgeStep;
 import io.pomelo.storage.schedule.ScheduleContext;
 import io.pomelo.storage.schedule.ScheduleStore;
@@ -67,6 +68,7 @@ public final class TimerService implements BrokerComponent {
     context.dispatcher().registerCommandHandler(CommandType.FIRE_TIMERS, this::applyFire);
     context.dispatcher().registerCommandHandler(CommandType.SPLIT_BUCKET, this::applySplit);
     context.dispatcher().registerCommandHandler(CommandType.PURGE_TIMERS, this::applyPurge);
+    context.dispatcher().registerCommandHandler(CommandType.CLEAR_BUCKETS, this::applyClear);
   }
 
   /** Returns false while a command that schedules timers must wait for schedule queue writes. */
@@ -214,7 +216,7 @@ public final class TimerService implements BrokerComponent {
   @Override
   public void onLeadershipGained() {
     timerProposer = new TimerProposer(context, store, heldTimers, readMonotonicMs());
-    purgeProposer = new PurgeProposer(context, queueTable, store.startCensus());
+    purgeProposer = new PurgeProposer(context, queueTable, store);
   }
 
   @Override
@@ -265,6 +267,15 @@ public final class TimerService implements BrokerComponent {
         || !store.tryPurgeEvents(PurgeStep.decode(command.body().duplicate()))) {
       return false;
     }
+    if (purgeProposer != null) {
+      purgeProposer.onStepApplied();
+    }
+    return true;
+  }
+
+  private boolean applyClear(Command command) {
+    store.clearBuckets(
+        ClearCommand.decode(command.body()), context.dispatcher().getCommandTimestampMs());
     if (purgeProposer != null) {
       purgeProposer.onStepApplied();
     }

@@ -3,11 +3,13 @@ package io.pomelo.broker.timer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.broker.BrokerFixture;
+import io.pomelo.broker.TestMessage;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.inspection.TimerCount;
+import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.metrics.Metric;
 import io.pomelo.protocol.metrics.MetricSample;
 import io.pomelo.protocol.timer.CancelTimersRequest;
@@ -96,6 +98,43 @@ final class DeadTimerTest {
   }
 
   @Test
+  void deletedTopicsNearAndFiredTimersReleaseTheJournal() {
+    timers.sendDelayed(4000, index -> 1 + index * 1000L);
+    timers.advanceTo(3000);
+    for (int batch = 0; batch < 50; batch++) {
+      timers.sendDelayed(4000, _ -> MONTH_MS);
+    }
+    node.publishCheckpoint();
+    long fullBytes = getService().getDiskBytes();
+
+    node.deleteTopic(TimerFixture.TOPIC);
+    advanceInSteps(15_000);
+
+    assertThat(getService().getPendingCount()).isZero();
+    assertThat(node.getBroker().needsCheckpoint()).isTrue();
+    node.publishCheckpoint();
+    assertThat(getService().getDiskBytes()).isLessThan(fullBytes / 4);
+  }
+
+  @Test
+  void sweepKeepsBucketsThatHaveOneTimerOfAnotherTopic() {
+    TopicMetadata keptTopic = node.createTopic("kept", 1);
+    timers.sendDelayed(4000, index -> 600_000 + index % 2 * 1000L);
+    timers.producer.send(
+        TestMessage.of(keptTopic, "order", "live").withDeliverAtMs(timers.startMs + 600_000));
+    node.deleteTopic(TimerFixture.TOPIC);
+    advanceInSteps(15_000);
+    assertThat(getService().getPendingCount()).isEqualTo(2001);
+
+    timers.producer.send(
+        TestMessage.of(keptTopic, "order", "later").withDeliverAtMs(timers.startMs + 601_000));
+    node.publishCheckpoint();
+    node.restart();
+    timers.advanceTo(602_000);
+    assertThat(node.readBodies("kept")).containsExactly("live", "later");
+  }
+
+  @Test
   void version1KeepsDeadTimersButDoesNotCountThem() throws IOException {
     node.log.setFormatVersion(FormatVersion.V1);
     cancelTimers(timers.sendDelayed(10, _ -> MONTH_MS));
@@ -103,6 +142,12 @@ final class DeadTimerTest {
 
     assertThat(scanReferences()).hasSize(10);
     assertCount(0);
+  }
+
+  private void advanceInSteps(long durationMs) {
+    for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 10) {
+      node.advanceMs(10);
+    }
   }
 
   private void cancelTimers(List<Timer> handles) {

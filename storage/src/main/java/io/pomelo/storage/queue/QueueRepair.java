@@ -78,6 +78,11 @@ final class QueueRepair implements RepairableStore {
     return requiredCheckpointCount > 0 && !cache.isReplacingJournal();
   }
 
+  /** Asks for the replacement of all retained checkpoints. */
+  void requireCheckpoints() {
+    requiredCheckpointCount = CheckpointStore.RETAINED_COUNT;
+  }
+
   /** Called before the store is captured. */
   void countCheckpoint() {
     isCheckpointedSinceLastPass = true;
@@ -136,7 +141,7 @@ final class QueueRepair implements RepairableStore {
 
   void onBlocksRepaired() {
     // A checkpoint that lists a prefix of the file may disagree with the new block boundaries.
-    requiredCheckpointCount = CheckpointStore.RETAINED_COUNT;
+    requireCheckpoints();
     resumeReaders();
   }
 
@@ -151,11 +156,11 @@ final class QueueRepair implements RepairableStore {
       return;
     }
     if (!isLive(file)) {
-      requiredCheckpointCount = CheckpointStore.RETAINED_COUNT;
+      requireCheckpoints();
     } else if (file.isJournal() && isRecovered) {
       // The tails are in memory, so no peer is needed.
       cache.replaceJournalFile(file);
-      requiredCheckpointCount = CheckpointStore.RETAINED_COUNT;
+      requireCheckpoints();
     } else {
       for (DamagedRange range : ranges) {
         damageQueue.addDamage(
@@ -199,7 +204,7 @@ final class QueueRepair implements RepairableStore {
   private void releaseRetiredFiles() {
     if (!isCheckpointedSinceLastPass
         && !(deleter.getProtectedFiles().isEmpty() && catalog.getRetiredFiles().isEmpty())) {
-      requiredCheckpointCount = CheckpointStore.RETAINED_COUNT;
+      requireCheckpoints();
     }
     isCheckpointedSinceLastPass = false;
   }

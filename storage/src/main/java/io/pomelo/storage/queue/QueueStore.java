@@ -200,6 +200,16 @@ public final class QueueStore {
     cache.discardBefore(queueId, getEndOffset(queueId));
   }
 
+  /**
+   * Requests the checkpoints that delete the files of cleared queues, if these amount to a full
+   * file. An idle replica would not take them otherwise.
+   */
+  public void releaseObsoleteFiles() {
+    if (cache.hasObsoleteFiles()) {
+      repair.requireCheckpoints();
+    }
+  }
+
   /** Frees the cache's per-queue state from {@code queueIdLimit}, where all queues are cleared. */
   public void releaseQueues(int queueIdLimit) {
     cache.releaseQueues(queueIdLimit);

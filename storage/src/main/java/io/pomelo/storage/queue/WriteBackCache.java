@@ -143,6 +143,15 @@ final class WriteBackCache {
     return scheduler.hasForcedWrites();
   }
 
+  /** Returns whether the next checkpoint will stop referencing about a full file or more. */
+  boolean hasObsoleteFiles() {
+    List<QueueFile> journalFiles = catalog.getFiles(QueueFile.JOURNAL_QUEUE_ID);
+    return (journalFiles.size() > 1
+            && journalFiles.getFirst().endOffset() <= scheduler.getOldestJournalOffset())
+        || catalog.getRetiredFiles().stream().mapToLong(QueueFile::blockCount).sum()
+            >= limits.getMaxFileBlocks();
+  }
+
   /** Submits everything that the next catalog snapshot needs, and shortens the journal. */
   void prepareCheckpoint() {
     journal.flushBuffer();

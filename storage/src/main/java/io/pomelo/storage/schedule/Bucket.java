@@ -79,6 +79,10 @@ final class Bucket implements Encodable {
     return kind.needsSplit();
   }
 
+  boolean isDrained() {
+    return pendingCount == 0 && !needsSplit();
+  }
+
   /** Returns the id of the bucket's schedule queue. */
   int getQueueId() {
     return queueId;

@@ -89,9 +89,13 @@ final class BucketCache {
   }
 
   void evictBucket(Bucket evicted) {
+    unloadBucket(evicted);
+    bodies.onSecondFired(evicted.getStartMs());
+  }
+
+  void unloadBucket(Bucket evicted) {
     retainBuckets(loadedBuckets, bucket -> !bucket.equals(evicted), LoadedBucket::close);
     retainBuckets(prefetchers, bucket -> !bucket.equals(evicted), BodyPrefetcher::close);
-    bodies.onSecondFired(evicted.getStartMs());
   }
 
   void close() {

@@ -54,6 +54,7 @@ final class BucketRewriter {
       nextPurgeStep = null;
       // A second without timers never fires, so nothing else would release its copies.
       bodies.discardSeconds(bucket.getStartMs(), bucket.getEndMs());
+      queues.releaseObsoleteFiles();
     } else {
       nextPurgeStep = loadStep(null, bucket, table.getPurgeOffset(bucket));
     }

@@ -77,9 +77,7 @@ final class BucketTable implements Encodable {
         .writeByte(context.isVersion2() ? 2 : 1)
         .writeLong(pendingCount)
         .writeLong(highestFiredMs);
-    List<Bucket> buckets = layout.listPendingBuckets();
-    buckets.addAll(drainedBuckets.getBuckets());
-    Wire.writeList(target, buckets);
+    Wire.writeList(target, listAllBuckets());
     if (context.isVersion2()) {
       target.writeLong(latestFireMs).writeBoolean(replacement != null);
       if (replacement != null) {
@@ -92,6 +90,12 @@ final class BucketTable implements Encodable {
   /** Returns the buckets, for reading. */
   BucketLayout getLayout() {
     return layout;
+  }
+
+  List<Bucket> listAllBuckets() {
+    List<Bucket> buckets = layout.listPendingBuckets();
+    buckets.addAll(drainedBuckets.getBuckets());
+    return buckets;
   }
 
   long getPendingCount() {
@@ -227,7 +231,7 @@ final class BucketTable implements Encodable {
 
   /** Moves the next {@code events} of a bucket to its parts, and deletes it after the last. */
   void splitEvents(Bucket source, EntryBatch events) {
-    if (replacement != null && replacement.getStartMs() == source.getStartMs()) {
+    if (getPurgeOffset(source) >= 0) {
       abandonPurge();
     }
     BucketKind partKind = source.getKind() == BucketKind.WIDE ? BucketKind.COARSE : BucketKind.FINE;
@@ -271,9 +275,7 @@ final class BucketTable implements Encodable {
   boolean purgeEvents(Bucket source, EntryBatch events, BitSet dropped) {
     if (events.getFirstOffset() == source.getReplayOffset()) {
       abandonPurge();
-      replacement =
-          createBucket(
-              new BucketLayout.Range(source.getKind(), source.getStartMs(), source.getEndMs()));
+      replacement = createReplacement(source);
     }
     Bucket target = Objects.requireNonNull(replacement);
     for (int i = dropped.nextClearBit(0); i < events.getCount(); i = dropped.nextClearBit(i + 1)) {
@@ -295,6 +297,41 @@ final class BucketTable implements Encodable {
     pendingCount -= source.getPendingCount() - target.getPendingCount();
     isLowestPositionStale = true;
     return true;
+  }
+
+  /**
+   * Returns whether {@code bucket} exists, and neither it nor a bucket around it is being split.
+   */
+  boolean isClearable(Bucket bucket) {
+    return bucket.needsSplit()
+        ? isPurgeable(bucket)
+        : bucket.equals(findBucket(bucket.getStartMs()));
+  }
+
+  /** Removes all events of a clearable bucket. */
+  void clearBucket(Bucket bucket, long nowMs) {
+    if (bucket.isDrained()) {
+      drainedBuckets.removeBucket(bucket);
+      deleteBucket(bucket);
+      return;
+    }
+    if (!bucket.needsSplit()) {
+      pendingFirableBuckets.removeBucket(bucket);
+    } else if (getPurgeOffset(bucket) >= 0) {
+      abandonPurge();
+    }
+    deleteBucket(bucket);
+    pendingCount -= bucket.getPendingCount();
+    isLowestPositionStale = true;
+    // As after a purge, an empty bucket keeps the outcome of a repeated cancellation.
+    Bucket emptyBucket = createReplacement(bucket);
+    emptyBucket.markDrained(emptyBucket.getReplayOffset(), nowMs);
+    addBucket(emptyBucket);
+  }
+
+  private Bucket createReplacement(Bucket source) {
+    return createBucket(
+        new BucketLayout.Range(source.getKind(), source.getStartMs(), source.getEndMs()));
   }
 
   private void abandonPurge() {
@@ -328,7 +365,7 @@ final class BucketTable implements Encodable {
       int size,
       int tagHash,
       int keyHash) {
-    if (bucket.getPendingCount() == 0 && !bucket.needsSplit()) {
+    if (bucket.isDrained()) {
       drainedBuckets.removeBucket(bucket);
       pendingFirableBuckets.addBucket(bucket);
     }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * kept for a limited time, to answer cancellations. This is replicated state.
  */
 final class DrainedBuckets {
-  private static final long MIN_HISTORY_MS = Duration.ofMinutes(1).toMillis();
+  static final long MIN_HISTORY_MS = Duration.ofMinutes(1).toMillis();
   private static final long MAX_HISTORY_MS = Duration.ofHours(1).toMillis();
   private static final long MAX_HISTORY_EVENTS = 2_000_000;
   private static final int MAX_BUCKETS = 8192;

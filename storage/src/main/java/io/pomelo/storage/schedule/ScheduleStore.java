@@ -129,6 +129,11 @@ public final class ScheduleStore {
     return new TimerCensus(table, scans);
   }
 
+  /** Starts a sweep, which the caller advances. */
+  public OrphanSweep startSweep() {
+    return new OrphanSweep(queues, table, context.isQueuePresent());
+  }
+
   /** Starts a search that changes no state. {@code listener} may run before this call returns. */
   public void searchTimers(TimerQuery query, TimerQuery.Listener listener) {
     new TimerSearch(queues, table, query, listener).searchFrom(query.fromMs());
@@ -309,6 +314,24 @@ public final class ScheduleStore {
   /** Applies {@code step}. Returns false, with nothing changed, while its events are loading. */
   public boolean tryPurgeEvents(PurgeStep step) {
     return rewriter.tryPurgeEvents(step);
+  }
+
+  /** Applies {@code command}. It reads nothing. */
+  public void clearBuckets(ClearCommand command, long commandTimestampMs) {
+    for (ClearCommand.Target target : command.targets()) {
+      Bucket bucket = table.findBucket(target.startMs());
+      if (bucket != null
+          && bucket.getQueueId() == target.queueId()
+          && queues.getEndOffset(target.queueId()) == target.endOffset()
+          && table.isClearable(bucket)) {
+        if (!bucket.isDrained()) {
+          cache.unloadBucket(bucket);
+          bodies.discardSeconds(bucket.getStartMs(), bucket.getEndMs());
+        }
+        table.clearBucket(bucket, commandTimestampMs);
+      }
+    }
+    queues.releaseObsoleteFiles();
   }
 
   /** Returns a scan of all live timers. */

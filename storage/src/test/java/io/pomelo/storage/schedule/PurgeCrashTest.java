@@ -19,9 +19,10 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Interleaves purges with sends, cancellations, splits, reference scans and crashes. */
+/** Interleaves purges and sweeps with sends, cancellations, splits, reference scans and crashes. */
 final class PurgeCrashTest {
   private static final long FIRST_DUE_MS = Duration.ofDays(30).toMillis();
+  private static final int DELETED_QUEUE_ID = 1;
 
   @Test
   void exactlyTheLiveTimersSurvive() throws IOException {
@@ -46,6 +47,8 @@ final class PurgeCrashTest {
     private long purgedCount;
     private ScheduleStore store;
     private TimerCensus census;
+    private OrphanSweep sweep;
+    private ClearCommand unproposedClear;
 
     // A scan that started when the whole log was applied.
     private ReferenceScan scan;
@@ -63,12 +66,13 @@ final class PurgeCrashTest {
       store =
           ScheduleStore.open(
               environment.getContext(),
-              new ScheduleContext(() -> FormatVersion.V2, _ -> true),
+              new ScheduleContext(() -> FormatVersion.V2, queueId -> queueId != DELETED_QUEUE_ID),
               8 * memoryBudgetBytes,
               checkpoint,
               new PrefetchRecorder(environment.executors.replica)
                   .createBodyStore(environment.getContext()));
       census = store.startCensus();
+      sweep = store.startSweep();
       scan = null;
       appliedCount = commandCount;
     }
@@ -94,6 +98,10 @@ final class PurgeCrashTest {
       store.poll();
       monotonicMs += 1000;
       census.advanceCensus(monotonicMs, 0, /* mayPurge= */ true);
+      if (unproposedClear == null) {
+        sweep.schedulePass(monotonicMs);
+        unproposedClear = sweep.advanceSweep(monotonicMs, 0);
+      }
     }
 
     @Override
@@ -135,7 +143,13 @@ final class PurgeCrashTest {
       while (store.getPendingCount() > 0) {
         store.trySplitBucket(store.getFirstCoarseStartMs());
         store.tryFireTimers(
-            Long.MAX_VALUE / 2, 5000, (_, position, _, _, _) -> firedPositions.add(position));
+            Long.MAX_VALUE / 2,
+            5000,
+            (queueId, position, _, _, _) -> {
+              if (queueId != DELETED_QUEUE_ID) {
+                firedPositions.add(position);
+              }
+            });
         environment.runUntilIdle(store::poll);
       }
       liveTimers.sort(Comparator.comparingLong(Timer::dueMs).thenComparingLong(Timer::position));
@@ -147,12 +161,32 @@ final class PurgeCrashTest {
       if (step != null) {
         return () -> store.tryPurgeEvents(step);
       }
+      // The delay lets live timers enter a bucket between its scan and the command.
+      if (unproposedClear != null && random.nextInt(8) == 0) {
+        ClearCommand clear = unproposedClear;
+        unproposedClear = null;
+        return () -> {
+          store.clearBuckets(clear, 0);
+          return true;
+        };
+      }
+      if (random.nextInt(10) == 0) {
+        return generateOrphanedSend();
+      }
       if (random.nextInt(200) == 0) {
         long startMs = store.getFirstCoarseStartMs();
         return () -> store.trySplitBucket(startMs);
       }
       int count = random.nextInt(100) == 0 ? 5000 : 1 + random.nextInt(8);
       return random.nextBoolean() ? generateSend(count) : generateCancellation(count);
+    }
+
+    private BooleanSupplier generateOrphanedSend() {
+      Timer timer = new Timer(FIRST_DUE_MS + random.nextLong(2 * spreadMs), nextPosition++);
+      return () -> {
+        store.scheduleTimer(timer.dueMs(), 0, DELETED_QUEUE_ID, timer.position(), 1, 0, 0);
+        return true;
+      };
     }
 
     private BooleanSupplier generateSend(int count) {
