@@ -9,11 +9,9 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
 import io.pomelo.storage.ShardedLongMap;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.TreeSet;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayQueue;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One FIFO per order key that has an open half message. Later messages of the key join it, so they
@@ -35,10 +33,6 @@ final class KeyFifos implements Encodable {
   private final HeldMessages messages;
   private final RowPool fifos;
   private final ShardedLongMap fifosByKey;
-
-  /** Null in a snapshot. */
-  private final @Nullable OrderKeyFilter filter;
-
   private final LongArrayQueue releasableKeys = new LongArrayQueue();
 
   /**
@@ -51,7 +45,6 @@ final class KeyFifos implements Encodable {
     this.messages = messages;
     fifos = new RowPool(LENGTH + 1);
     fifosByKey = new ShardedLongMap();
-    filter = new OrderKeyFilter();
   }
 
   /** Creates a read-only snapshot of {@code original}, given one of its {@code messages}. */
@@ -59,7 +52,6 @@ final class KeyFifos implements Encodable {
     this.messages = messages;
     fifos = original.fifos.takeSnapshot();
     fifosByKey = original.fifosByKey.takeSnapshot();
-    filter = null;
     releasableKeys.addAll(original.releasableKeys);
   }
 
@@ -68,7 +60,7 @@ final class KeyFifos implements Encodable {
   }
 
   int getLength(long orderKey) {
-    int fifo = filter == null || filter.mayContainKey(orderKey) ? findFifo(orderKey) : NO_ROW;
+    int fifo = findFifo(orderKey);
     return fifo == NO_ROW ? 0 : fifos.getInt(fifo, LENGTH);
   }
 
@@ -91,7 +83,6 @@ final class KeyFifos implements Encodable {
     if (fifo == NO_ROW) {
       fifo = fifos.allocateRow();
       fifosByKey.put(orderKey, fifo);
-      Objects.requireNonNull(filter).addKey(orderKey);
       fifos.set(fifo, HEAD, message);
       fifos.set(fifo, LENGTH, 1);
     } else {
@@ -138,7 +129,6 @@ final class KeyFifos implements Encodable {
     int next = messages.getNextInFifo(message);
     if (next == NO_ROW) {
       fifosByKey.remove(orderKey);
-      Objects.requireNonNull(filter).removeKey(orderKey);
       fifos.freeRow(fifo);
     } else {
       fifos.set(fifo, HEAD, next);

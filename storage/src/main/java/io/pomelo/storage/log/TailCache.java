@@ -86,9 +86,6 @@ final class TailCache {
   }
 
   private @Nullable TailChunk findChunk(long position) {
-    if (!chunks.isEmpty() && position >= chunks.getLast().getStartPosition()) {
-      return chunks.getLast();
-    }
     int floor = BinarySearch.findFloorIndex(chunks, TailChunk::getStartPosition, position);
     return floor < 0 ? null : chunks.get(floor);
   }
