@@ -7,8 +7,8 @@ import java.util.concurrent.TimeUnit;
  * it holds, so a busy group saves most of its CPU time by committing less often.
  *
  * <p>Waiting would slow down senders that wait for their acknowledgements. The pacer therefore
- * waits only while that does not lower the message rate, which it establishes by short trials with
- * another interval. See journal/pacing.md.
+ * waits only while that does not lower the message rate, which it establishes by short trials of
+ * the other mode. See journal/pacing.md.
  */
 final class CommitPacer {
   static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
@@ -17,9 +17,9 @@ final class CommitPacer {
   private static final double MIN_MESSAGES_PER_SECOND = 4000;
 
   /** Two rates are considered equal unless the lower one is below this share of the higher. */
-  private static final double EQUAL_RATE_SHARE = 0.85;
+  private static final double EQUAL_RATE_SHARE = 0.9;
 
-  private static final int PACED_PERIODS_PER_TRIAL = 5;
+  private static final int PACED_PERIODS_PER_TRIAL = 10;
 
   /** A failed trial costs a closed loop up to its duration, which is then 1.4% of the time. */
   private static final int MAX_UNPACED_PERIODS_PER_TRIAL = 20;
@@ -45,11 +45,13 @@ final class CommitPacer {
   private long phaseStartNanos;
   private long phaseMessageCount;
   private double steadyRate;
+  private double previousPeriodRate;
   private int periodCount;
+  private int failedTrialCount;
   private int periodsPerTrial = 1;
 
-  /** One stall can distort a trial, so it takes two in a row to end the pacing. */
-  private boolean hasTrialShownLoss;
+  /** One stall can distort a comparison, so it takes two in a row to change the mode. */
+  private boolean hasTrialFavoredChange;
 
   CommitPacer(long nowNanos) {
     entryNanos = nowNanos;
@@ -57,10 +59,7 @@ final class CommitPacer {
   }
 
   long getIntervalNanos() {
-    if (phase == Phase.STEADY) {
-      return isPaced ? INTERVAL_NANOS : 0;
-    }
-    return isPaced ? INTERVAL_NANOS / 2 : INTERVAL_NANOS;
+    return isPaced == (phase == Phase.STEADY) ? INTERVAL_NANOS : 0;
   }
 
   /** Returns how long the next entry must still wait; 0 or less if it may be written. */
@@ -92,7 +91,9 @@ final class CommitPacer {
   }
 
   private Phase endPeriod(double rate) {
-    steadyRate = rate;
+    // A stall only lowers a rate, and would make a trial with pacing look harmless.
+    steadyRate = isPaced ? rate : Math.max(rate, previousPeriodRate);
+    previousPeriodRate = rate;
     if (rate < MIN_MESSAGES_PER_SECOND) {
       setPaced(false);
       return Phase.STEADY;
@@ -104,14 +105,17 @@ final class CommitPacer {
     boolean showsLoss =
         isPaced ? steadyRate < EQUAL_RATE_SHARE * rate : rate < EQUAL_RATE_SHARE * steadyRate;
     periodCount = 0;
-    if (!showsLoss) {
-      setPaced(true);
-    } else if (!isPaced) {
-      periodsPerTrial = Math.min(2 * periodsPerTrial, MAX_UNPACED_PERIODS_PER_TRIAL);
-    } else if (hasTrialShownLoss) {
-      setPaced(false);
+    if (showsLoss != isPaced) {
+      hasTrialFavoredChange = false;
+      failedTrialCount++;
+      periodsPerTrial =
+          isPaced
+              ? PACED_PERIODS_PER_TRIAL
+              : Math.min(1 << Math.min(failedTrialCount, 5), MAX_UNPACED_PERIODS_PER_TRIAL);
+    } else if (hasTrialFavoredChange) {
+      setPaced(!isPaced);
     } else {
-      hasTrialShownLoss = true;
+      hasTrialFavoredChange = true;
       periodsPerTrial = 1;
     }
     return Phase.STEADY;
@@ -119,7 +123,8 @@ final class CommitPacer {
 
   private void setPaced(boolean isPaced) {
     this.isPaced = isPaced;
-    hasTrialShownLoss = false;
+    hasTrialFavoredChange = false;
+    failedTrialCount = 0;
     periodCount = 0;
     periodsPerTrial = isPaced ? PACED_PERIODS_PER_TRIAL : 1;
   }

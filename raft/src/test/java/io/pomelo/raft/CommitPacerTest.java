@@ -20,7 +20,7 @@ class CommitPacerTest {
   void busyOpenLoopCommitsOncePerInterval() {
     runOpenLoop(1, 30_000);
     runOpenLoop(10, 30_000);
-    assertThat(commitCount).isBetween(2500L, 2700L);
+    assertThat(commitCount).isBetween(2500L, 3000L);
   }
 
   @Test
@@ -37,6 +37,15 @@ class CommitPacerTest {
     runLoad(3, _ -> senderCount);
     runLoad(20, _ -> senderCount);
     assertThat(commitCount).isGreaterThan(20 * SECOND_NANOS / commitNanos * 98 / 100);
+  }
+
+  @Test
+  void stallsOfAClosedLoopDoNotStartThePacing() {
+    commitNanos = 2_500_000;
+    runLoad(3, _ -> 32);
+    // Every third period has a quarter of the rate of the others.
+    runLoad(30, _ -> nowNanos / (SECOND_NANOS / 10) % 3 == 0 ? 12 : 48);
+    assertThat(commitCount).isGreaterThan(30 * SECOND_NANOS / commitNanos * 98 / 100);
   }
 
   private void runOpenLoop(int seconds, long messagesPerSecond) {
