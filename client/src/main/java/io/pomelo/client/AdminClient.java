@@ -72,6 +72,9 @@ public interface AdminClient {
   /** Returns the searches for messages and timers. */
   MessageAdmin getMessages();
 
+  /** Probes the broker groups now, and returns queries that omit those without a leader. */
+  CompletableFuture<ReachableGroups> findReachableGroupsAsync();
+
   DeadLetterAdmin getDeadLetters();
 
   /** Returns the operations that split queues, and move them between broker groups. */

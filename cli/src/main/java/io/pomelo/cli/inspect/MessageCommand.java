@@ -1,11 +1,14 @@
 package io.pomelo.cli.inspect;
 
 import io.pomelo.cli.ClientOptions;
+import io.pomelo.cli.CommandFailedException;
 import io.pomelo.cli.LimitOption;
 import io.pomelo.cli.OutputOption;
 import io.pomelo.client.MessageDetails;
+import io.pomelo.client.MessageQuery;
 import io.pomelo.client.MessageSearch;
 import io.pomelo.client.PomeloClient;
+import io.pomelo.client.ReachableGroups;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,10 +46,24 @@ public final class MessageCommand {
       @Mixin OutputOption output)
       throws InterruptedException {
     try (PomeloClient client = clientOptions.openClient()) {
-      MessageSearch search = client.newAdminClient().getMessages().findMessages(query.toQuery());
+      MessageQuery messageQuery = query.toQuery();
+      ReachableGroups groups =
+          output.awaitResult("Searching", client.newAdminClient().findReachableGroupsAsync());
+      MessageSearch search = groups.findMessages(messageQuery);
       List<MessageDetails> messages =
           limit.truncateRows(
               output.awaitResult("Searching", search.readPageAsync(limit.getFetchCount())));
+      if (!groups.listMissingGroupIds().isEmpty()) {
+        String omission =
+            "the broker groups "
+                + groups.listMissingGroupIds()
+                + " have no reachable leader, and were not searched";
+        // An empty list would read as proof that the messages do not exist.
+        if (messages.isEmpty()) {
+          throw new CommandFailedException("no message was found, but " + omission);
+        }
+        output.getErr().println("The list may be incomplete: " + omission + ".");
+      }
       output.printRows("messages", messages, MessageViews::toJson, MessageViews::toRow);
     }
   }

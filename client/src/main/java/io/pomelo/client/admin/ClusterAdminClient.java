@@ -7,6 +7,7 @@ import io.pomelo.client.DeadLetterAdmin;
 import io.pomelo.client.GrowthAdmin;
 import io.pomelo.client.MessageAdmin;
 import io.pomelo.client.OpenTransaction;
+import io.pomelo.client.ReachableGroups;
 import io.pomelo.client.TopicSettings;
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.Callback;
@@ -14,6 +15,7 @@ import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.inspection.ClusterConsumerGroupAdmin;
 import io.pomelo.client.inspection.ClusterDeadLetterAdmin;
 import io.pomelo.client.inspection.ClusterMessageAdmin;
+import io.pomelo.client.inspection.ClusterReachableGroups;
 import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.client.transaction.TransactionDecider;
 import io.pomelo.client.transaction.TransactionListing;
@@ -150,6 +152,11 @@ public final class ClusterAdminClient implements AdminClient {
   @Override
   public MessageAdmin getMessages() {
     return new ClusterMessageAdmin(cluster);
+  }
+
+  @Override
+  public CompletableFuture<ReachableGroups> findReachableGroupsAsync() {
+    return ClusterReachableGroups.probeGroups(cluster);
   }
 
   @Override

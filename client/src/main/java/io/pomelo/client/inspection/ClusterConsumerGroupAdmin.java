@@ -35,8 +35,12 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
   private final ClusterMessageAdmin messages;
 
   public ClusterConsumerGroupAdmin(ClusterClient cluster) {
-    requests = new LeaderRequests(cluster);
-    messages = new ClusterMessageAdmin(cluster);
+    this(new LeaderRequests(cluster));
+  }
+
+  ClusterConsumerGroupAdmin(LeaderRequests requests) {
+    this.requests = requests;
+    messages = new ClusterMessageAdmin(requests, "");
   }
 
   @Override

@@ -51,8 +51,12 @@ public final class ClusterMessageAdmin implements MessageAdmin {
 
   /** The results include the delivery to {@code consumerGroup}, however many others there are. */
   ClusterMessageAdmin(ClusterClient cluster, String consumerGroup) {
+    this(new LeaderRequests(cluster), consumerGroup);
+  }
+
+  ClusterMessageAdmin(LeaderRequests requests, String consumerGroup) {
     this.consumerGroup = consumerGroup;
-    requests = new LeaderRequests(cluster);
+    this.requests = requests;
   }
 
   @Override

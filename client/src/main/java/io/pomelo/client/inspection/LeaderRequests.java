@@ -4,8 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.client.DeadLetterAdmin;
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.client.cluster.MetadataCache;
 import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.DescribeQueuesRequest;
 import io.pomelo.protocol.consumer.DescribeQueuesResponse;
@@ -22,6 +24,7 @@ import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -38,9 +41,42 @@ public final class LeaderRequests {
   private static final int MAX_CONCURRENCY = 12;
 
   private final ClusterClient cluster;
+  private final @Nullable Outage outage;
 
   public LeaderRequests(ClusterClient cluster) {
+    this(cluster, null);
+  }
+
+  /** With an {@code outage}, reads omit unreachable groups instead of failing. */
+  LeaderRequests(ClusterClient cluster, @Nullable Outage outage) {
     this.cluster = cluster;
+    this.outage = outage;
+  }
+
+  /** Sends a read, whose result is {@code emptyResult} if the group is omitted. */
+  <T> CompletableFuture<T> sendRead(int groupId, Call<T> call, T emptyResult) {
+    if (outage == null) {
+      return sendRequest(groupId, call);
+    }
+    Set<Integer> omittedGroupIds = outage.groupIds();
+    if (omittedGroupIds.contains(groupId)) {
+      return CompletableFuture.completedFuture(emptyResult);
+    }
+    return sendRequest(groupId, call)
+        .exceptionallyCompose(
+            failure -> {
+              if (!hasErrorCode(failure, ErrorCode.TIMEOUT)) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              omittedGroupIds.add(groupId);
+              return CompletableFuture.completedFuture(emptyResult);
+            });
+  }
+
+  static boolean hasErrorCode(@Nullable Throwable failure, ErrorCode errorCode) {
+    return failure != null
+        && unwrapFailure(failure) instanceof PomeloException e
+        && e.getErrorCode() == errorCode;
   }
 
   <T extends @Nullable Object> T runBlocking(Supplier<CompletableFuture<T>> operation) {
@@ -51,10 +87,14 @@ public final class LeaderRequests {
   CompletableFuture<ClusterView> loadView(String... topics) {
     return cluster
         .<ClusterMetadata>submitOperation(
-            callback ->
-                cluster
-                    .getMetadataCache()
-                    .loadLatest(List.of(topics), cluster.getRequestTimeout(), callback))
+            callback -> {
+              MetadataCache cache = cluster.getMetadataCache();
+              if (outage != null && outage.includesController()) {
+                cache.loadTopics(List.of(topics), cluster.getRequestTimeout(), callback);
+              } else {
+                cache.loadLatest(List.of(topics), cluster.getRequestTimeout(), callback);
+              }
+            })
         .thenApply(ClusterView::new);
   }
 
@@ -78,13 +118,13 @@ public final class LeaderRequests {
 
   public CompletableFuture<List<QueueDescription>> describeQueues(
       int groupId, TopicMetadata topic, String consumerGroup) {
-    return sendRequest(
-            groupId,
-            new Call<>(
-                FrameType.DESCRIBE_QUEUES,
-                new DescribeQueuesRequest(topic.topicId(), topic.layoutVersion(), consumerGroup),
-                DescribeQueuesResponse::decode))
-        .thenApply(DescribeQueuesResponse::queues);
+    return sendRead(
+        groupId,
+        new Call<>(
+            FrameType.DESCRIBE_QUEUES,
+            new DescribeQueuesRequest(topic.topicId(), topic.layoutVersion(), consumerGroup),
+            response -> DescribeQueuesResponse.decode(response).queues()),
+        List.of());
   }
 
   /** Applies {@code action} at the given offsets, in as many requests as their number needs. */

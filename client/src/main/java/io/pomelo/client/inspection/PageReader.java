@@ -44,7 +44,10 @@ public final class PageReader<T extends Encodable> {
     return AsyncLoop.repeatStep(
             () ->
                 requests
-                    .sendRequest(groupId, callFactory.apply(Objects.requireNonNull(cursor)))
+                    .sendRead(
+                        groupId,
+                        callFactory.apply(Objects.requireNonNull(cursor)),
+                        new Page<>(List.of(), null))
                     .thenApply(
                         page -> {
                           items.addAll(page.items());

@@ -6,16 +6,20 @@ import io.pomelo.client.cluster.Callback;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.cluster.MessageId;
 import io.pomelo.client.cluster.RequestException;
+import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.transaction.ListTransactionsRequest;
 import io.pomelo.protocol.transaction.TransactionDescription;
 import io.pomelo.protocol.transaction.TransactionList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the oldest open transactions from the broker groups, in parallel, on the event loop. */
 public final class TransactionListing {
@@ -26,6 +30,7 @@ public final class TransactionListing {
   private final List<OpenTransaction> transactions = new ArrayList<>();
   private int remainingGroupCount;
   private boolean failed;
+  private @Nullable Set<Integer> omittedGroupIds;
 
   public TransactionListing(
       ClusterClient cluster,
@@ -36,6 +41,12 @@ public final class TransactionListing {
     this.maxCount = Math.max(0, maxCount);
     this.cluster = cluster;
     this.callback = callback;
+  }
+
+  /** Omits the groups in {@code groupIds}, and adds those that time out instead of failing. */
+  public void startOmitting(Set<Integer> groupIds) {
+    omittedGroupIds = groupIds;
+    start();
   }
 
   public void start() {
@@ -59,7 +70,22 @@ public final class TransactionListing {
 
   private void readGroups(ClusterMetadata metadata) {
     remainingGroupCount = metadata.getGroups().size();
-    metadata.getGroups().forEach(group -> readPage(group.groupId(), 0, maxCount));
+    for (GroupMetadata group : metadata.getGroups()) {
+      if (omittedGroupIds != null && omittedGroupIds.contains(group.groupId())) {
+        handlePage(group.groupId(), List.of(), 0);
+      } else {
+        readPage(group.groupId(), 0, maxCount);
+      }
+    }
+  }
+
+  private void handleGroupFailure(int groupId, RequestException failure) {
+    if (omittedGroupIds != null && failure.getErrorCode() == ErrorCode.TIMEOUT) {
+      omittedGroupIds.add(groupId);
+      handlePage(groupId, List.of(), 0);
+    } else {
+      reportFailure(failure);
+    }
   }
 
   private void readPage(int groupId, long afterPosition, int remainingCount) {
@@ -75,7 +101,7 @@ public final class TransactionListing {
             cluster.getRequestTimeout(),
             Callback.of(
                 page -> handlePage(groupId, page.transactions(), remainingCount),
-                this::reportFailure));
+                failure -> handleGroupFailure(groupId, failure)));
   }
 
   private void handlePage(int groupId, List<TransactionDescription> page, int remainingCount) {

@@ -25,6 +25,9 @@ final class ConsoleApi {
 
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
+  /** A JSON array of the broker groups whose data a result lacks. */
+  private static final String MISSING_GROUPS_HEADER = "pomelo-missing-groups";
+
   private final NodeConfig config;
   private final Semaphore queryPermits = new Semaphore(MAX_CONCURRENT_QUERIES);
 
@@ -58,8 +61,10 @@ final class ConsoleApi {
             .credentials(credentials)
             .requestTimeout(REQUEST_TIMEOUT)
             .build()) {
-      return HttpResponses.createJson(
-          new ConsoleQuery(client.newAdminClient(), parameters).fetchResult(name));
+      ConsoleQuery query = new ConsoleQuery(client.newAdminClient(), parameters);
+      FullHttpResponse response = HttpResponses.createJson(query.fetchResult(name));
+      response.headers().set(MISSING_GROUPS_HEADER, query.listMissingGroupIds().toString());
+      return response;
     } finally {
       queryPermits.release();
     }

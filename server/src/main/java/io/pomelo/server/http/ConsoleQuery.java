@@ -10,6 +10,7 @@ import io.pomelo.client.MessageDetails;
 import io.pomelo.client.MessageQuery;
 import io.pomelo.client.MessageSearch;
 import io.pomelo.client.OpenTransaction;
+import io.pomelo.client.ReachableGroups;
 import io.pomelo.client.SubscriptionTotals;
 import io.pomelo.protocol.inspection.TimerCount;
 import io.pomelo.protocol.metadata.TopicConfig;
@@ -60,12 +61,17 @@ final class ConsoleQuery {
 
   record Timers(long fromMs, long toMs, long intervalMs, List<TimerCount> counts) {}
 
-  private final AdminClient admin;
+  private final ReachableGroups groups;
   private final QueryParameters parameters;
 
-  ConsoleQuery(AdminClient admin, QueryParameters parameters) {
-    this.admin = admin;
+  ConsoleQuery(AdminClient admin, QueryParameters parameters) throws IOException {
+    groups = awaitResult(admin.findReachableGroupsAsync());
     this.parameters = parameters;
+  }
+
+  /** Returns the broker groups whose data the result lacks. */
+  List<Integer> listMissingGroupIds() {
+    return groups.listMissingGroupIds();
   }
 
   Object fetchResult(String name) throws IOException {
@@ -76,9 +82,7 @@ final class ConsoleQuery {
       case "transactions" -> listTransactions();
       case "timer-counts" -> countTimers();
       case "timers" ->
-          readRows(
-              admin.getMessages().findScheduledTimers(MessageQuery.ALL.withMaxBodyBytes(0)),
-              SUMMARY_ROWS);
+          readRows(groups.findScheduledTimers(MessageQuery.ALL.withMaxBodyBytes(0)), SUMMARY_ROWS);
       case "timeline" -> findTimeline();
       default ->
           throw new HttpException(
@@ -94,7 +98,7 @@ final class ConsoleQuery {
                     SubscriptionTotals::topic,
                     Collectors.summarizingLong(SubscriptionTotals::lag)));
     List<TopicRow> rows = new ArrayList<>();
-    for (TopicMetadata topic : awaitResult(admin.listTopicsAsync())) {
+    for (TopicMetadata topic : awaitResult(groups.listTopicsAsync())) {
       if (topic.name().contains(parameters.getText("name"))) {
         LongSummaryStatistics lags =
             lagsByTopic.getOrDefault(topic.name(), new LongSummaryStatistics());
@@ -115,7 +119,7 @@ final class ConsoleQuery {
   }
 
   private List<SubscriptionTotals> listSubscriptions() throws IOException {
-    return awaitResult(admin.getConsumerGroups().listSubscriptionsAsync());
+    return awaitResult(groups.listSubscriptionsAsync());
   }
 
   private static List<ConsumerGroupTotals> sumByGroup(List<SubscriptionTotals> subscriptions) {
@@ -134,10 +138,7 @@ final class ConsoleQuery {
 
   private GroupDetails describeGroup() throws IOException {
     ConsumerGroupDescription group =
-        awaitResult(
-            admin
-                .getConsumerGroups()
-                .describeGroupAsync(parameters.getText("name"), SUMMARY_ROWS + 1));
+        awaitResult(groups.describeGroupAsync(parameters.getText("name"), SUMMARY_ROWS + 1));
     List<SubscriptionTotals> subscriptions =
         group.subscriptions().stream()
             .sorted(Comparator.comparingLong(SubscriptionTotals::lag).reversed())
@@ -158,7 +159,7 @@ final class ConsoleQuery {
     int minWaitingCount = parameters.getText("show").equals("blocking") ? 1 : 0;
     return Rows.limitRows(
         awaitResult(
-            admin.listTransactionsAsync(
+            groups.listTransactionsAsync(
                 open -> open.waitingCount() >= minWaitingCount, MAX_ROWS + 1)),
         MAX_ROWS);
   }
@@ -171,14 +172,11 @@ final class ConsoleQuery {
     long fromMs = System.currentTimeMillis() / intervalMs * intervalMs;
     long toMs = fromMs + range.toMillis() + intervalMs;
     return new Timers(
-        fromMs,
-        toMs,
-        intervalMs,
-        awaitResult(admin.getMessages().countTimersAsync(0, toMs, interval)));
+        fromMs, toMs, intervalMs, awaitResult(groups.countTimersAsync(0, toMs, interval)));
   }
 
   private Rows<MessageDetails> findTimeline() throws IOException {
-    String key = parameters.getText("key");
+    String key = parameters.getExactText("key");
     if (key.isEmpty()) {
       throw new HttpException(HttpResponseStatus.BAD_REQUEST, "parameter 'key' is required");
     }
@@ -189,10 +187,13 @@ final class ConsoleQuery {
             .orElse(0L);
     MessageQuery query =
         MessageQuery.ALL
-            .withKey(key)
             .withTopic(parameters.getText("topic"))
             .withTimeRange(fromMs, Long.MAX_VALUE);
-    return readRows(admin.getMessages().findMessages(query), MAX_ROWS);
+    Rows<MessageDetails> exactMatches = readRows(groups.findMessages(query.withKey(key)), MAX_ROWS);
+    // A key may contain surrounding whitespace, but more often that was pasted with it.
+    return exactMatches.rows().isEmpty() && !key.isBlank() && !key.equals(key.strip())
+        ? readRows(groups.findMessages(query.withKey(key.strip())), MAX_ROWS)
+        : exactMatches;
   }
 
   private static Rows<MessageDetails> readRows(MessageSearch search, int maxCount)

@@ -10,8 +10,12 @@ import java.util.Optional;
 
 /** The decoded query of a URL. An empty parameter counts as missing. */
 record QueryParameters(Map<String, List<String>> valuesByName) {
-  /** Returns an empty string if the parameter is missing. */
+  /** Returns the value without surrounding whitespace, or an empty string if it is missing. */
   String getText(String name) {
+    return getExactText(name).strip();
+  }
+
+  String getExactText(String name) {
     return valuesByName.getOrDefault(name, List.of("")).getFirst();
   }
 

@@ -1,8 +1,11 @@
 // Longer than the node's own limit on a query, whose error is more specific.
 const TIMEOUT_MS = 30_000;
 
-/** Returns the result of a query, or throws an Error with the node's message. */
-export async function fetchQuery(name, parameters = {}) {
+/**
+ * Returns the result of a query, or throws an Error with the node's message.
+ * Adds the broker groups whose data the result lacks to the set `missingGroupIds`.
+ */
+export async function fetchQuery(name, parameters = {}, missingGroupIds = new Set()) {
   // The origin omits a user name and password in the page's URL, which fetch would refuse.
   const url = new URL(`api/${name}?${new URLSearchParams(parameters)}`, location.origin + location.pathname);
   let response;
@@ -14,6 +17,7 @@ export async function fetchQuery(name, parameters = {}) {
   if (!response.ok) {
     throw new Error(await response.text());
   }
+  JSON.parse(response.headers.get('pomelo-missing-groups'))?.forEach((groupId) => missingGroupIds.add(groupId));
   return response.json();
 }
 

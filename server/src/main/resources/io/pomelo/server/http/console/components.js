@@ -48,7 +48,12 @@ export function createTable({ rows, truncated = false }, emptyText, columns) {
   }
   const headings = columns.map(([heading, , className = '']) => createElement('th', { className }, heading));
   const renderRow = (row) => createElement('tr', {},
-    columns.map(([, renderCell, className = '']) => createElement('td', { className }, renderCell(row))));
+    columns.map(([heading, renderCell, className = '']) => {
+      const cell = createElement('td', { className }, renderCell(row));
+      // A narrow screen shows the heading beside each value.
+      cell.dataset.heading = heading;
+      return cell;
+    }));
   return [
     createElement('table', {},
       createElement('thead', {}, createElement('tr', {}, headings)),

@@ -27,7 +27,7 @@ export const formatDayAndMinute = (epochMs) => formatTime(epochMs).slice(5, 16);
 const quoteArgument = (text) => (/^[\w.:%-]+$/.test(text) ? text : `'${text.replaceAll("'", "'\\''")}'`);
 
 /** Returns a command line in which a POSIX shell and `pomelo` read each of `values` as one positional argument. */
-export function formatCommand(subcommand, ...values) {
+export function formatCommand(server, subcommand, ...values) {
   const separator = values.some((value) => value.startsWith('-')) ? ['--'] : [];
-  return ['pomelo', subcommand, ...separator, ...values.map(quoteArgument)].join(' ');
+  return ['pomelo', subcommand, '--server', quoteArgument(server), ...separator, ...values.map(quoteArgument)].join(' ');
 }

@@ -1,6 +1,6 @@
 // Routes `#page?parameters` to a page: { title, createControls?, loadContent, refreshMs? }.
 import { waitForRefresh } from './api.js';
-import { createBadge, createElement, createNotice, formatLocation, setChildren } from './components.js';
+import { createBadge, createElement, formatLocation, setChildren } from './components.js';
 import { startMonitor } from './monitor.js';
 import { consumerGroupPage, consumersPage } from './pages/consumers.js';
 import { overviewPage } from './pages/overview.js';
@@ -8,6 +8,7 @@ import { timelinePage } from './pages/timeline.js';
 import { timersPage } from './pages/timers.js';
 import { topicsPage } from './pages/topics.js';
 import { transactionsPage } from './pages/transactions.js';
+import { PageView } from './view.js';
 
 const PAGES = new Map([
   ['overview', overviewPage],
@@ -19,8 +20,7 @@ const PAGES = new Map([
   ['timeline', timelinePage],
 ]);
 
-// A slow query repeats less often, so that it runs for at most this share of the time.
-const MAX_QUERY_TIME_SHARE = 0.05;
+const AGE_INTERVAL_MS = 1000;
 
 function createForm(pageName, controls, parameters) {
   const form = createElement('form', {}, controls);
@@ -35,22 +35,7 @@ function createForm(pageName, controls, parameters) {
   return form;
 }
 
-/** Loads the page into `content`, and returns the delay until the next refresh. */
-async function refreshContent(content, page, parameters) {
-  const startMs = performance.now();
-  try {
-    setChildren(content, await page.loadContent(parameters));
-    return Math.max(page.refreshMs, (performance.now() - startMs) / MAX_QUERY_TIME_SHARE);
-  } catch (error) {
-    setChildren(content, createNotice('error', `Cannot load this page: ${error.message}`));
-    return page.refreshMs;
-  } finally {
-    content.ariaBusy = 'false';
-  }
-}
-
-const hasSelectedText = (content) => !getSelection().isCollapsed && content.contains(getSelection().anchorNode);
-
+let currentView;
 // Redraws the current page after a poll, if the page shows only the monitor's data.
 let redrawPage = () => {};
 
@@ -59,7 +44,8 @@ async function showPage() {
   const pageName = PAGES.has(requestedName) ? requestedName : 'overview';
   const page = PAGES.get(pageName);
   const parameters = Object.fromEntries(new URLSearchParams(query));
-  const content = createElement('div', { className: 'content', ariaBusy: 'true' });
+  const view = new PageView(page, parameters);
+  currentView = view;
 
   document.title = `${page.title} · Pomelo`;
   for (const link of document.querySelectorAll('nav a')) {
@@ -68,19 +54,18 @@ async function showPage() {
   setChildren(document.querySelector('main'),
     createElement('div', { className: 'toolbar' },
       createElement('h1', {}, page.title),
+      view.ageIndicator,
       page.createControls && createForm(pageName, page.createControls(), parameters)),
-    content);
+    view.content);
 
-  // Replacing the content would clear a selection that the operator is about to copy.
-  const refreshPage = () => (hasSelectedText(content) ? page.refreshMs : refreshContent(content, page, parameters));
-  redrawPage = page === overviewPage ? refreshPage : () => {};
-  let delayMs = await refreshPage();
-  while (page.refreshMs) {
+  redrawPage = page === overviewPage ? () => view.refreshContent() : () => {};
+  let delayMs = await view.refreshContent();
+  while (page.refreshMs && page !== overviewPage) {
     await waitForRefresh(delayMs);
-    if (!content.isConnected) {
+    if (view !== currentView) {
       return;
     }
-    delayMs = await refreshPage();
+    delayMs = await view.refreshContent();
   }
 }
 
@@ -100,3 +85,4 @@ startMonitor((overview) => {
 });
 addEventListener('hashchange', showPage);
 showPage();
+setInterval(() => currentView.showAge(), AGE_INTERVAL_MS);

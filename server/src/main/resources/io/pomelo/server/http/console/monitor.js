@@ -2,7 +2,7 @@
 import { fetchQuery, waitForRefresh } from './api.js';
 import { MISSING, formatCount, formatDuration } from './format.js';
 
-const POLL_INTERVAL_MS = 2000;
+export const POLL_INTERVAL_MS = 2000;
 // Rates need two overviews, so the second follows the first quickly.
 const FIRST_INTERVAL_MS = 300;
 const MIN_HISTORY_MS = 20_000;

@@ -24,8 +24,8 @@ function renderState(group) {
 export const consumersPage = {
   title: 'Consumers',
   refreshMs: 5000,
-  async loadContent() {
-    const rows = await fetchQuery('consumer-groups');
+  async loadContent(parameters, missingGroupIds) {
+    const rows = await fetchQuery('consumer-groups', {}, missingGroupIds);
     return createCard('Consumer groups, by blocked keys and lag', createTable({ rows }, 'No consumer group has a subscription.', [
       ['Group', ({ name }) => createLink('consumers/group', { name }, name)],
       ['State', renderState],
@@ -37,8 +37,8 @@ export const consumersPage = {
 export const consumerGroupPage = {
   title: 'Consumer group',
   refreshMs: 10_000,
-  async loadContent(parameters) {
-    const { totals, ...group } = await fetchQuery('consumer-group', parameters);
+  async loadContent(parameters, missingGroupIds) {
+    const { totals, ...group } = await fetchQuery('consumer-group', parameters, missingGroupIds);
     return [
       createStatistics(
         ['Name', totals.name],

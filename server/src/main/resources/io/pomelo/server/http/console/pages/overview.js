@@ -3,7 +3,7 @@ import {
   createBadge, createCard, createCode, createColumns, createElement, createNotice, createStatistics, createTable,
 } from '../components.js';
 import { MISSING, formatCompact, formatCount, formatDuration, formatSize } from '../format.js';
-import { findSample, formatTotalCount, formatTotalRate, getHistory, getOverview } from '../monitor.js';
+import { POLL_INTERVAL_MS, findSample, formatTotalCount, formatTotalRate, getHistory, getOverview } from '../monitor.js';
 
 const ROLE_TONES = { leader: 'success', follower: 'neutral', candidate: 'warning', learner: 'warning', down: 'error' };
 
@@ -52,6 +52,7 @@ function renderCharts(history) {
 
 export const overviewPage = {
   title: 'Overview',
+  refreshMs: POLL_INTERVAL_MS,
   async loadContent() {
     const overview = await getOverview();
     const history = getHistory();

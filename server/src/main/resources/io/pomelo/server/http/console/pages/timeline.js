@@ -3,6 +3,7 @@ import {
   createBadge, createCode, createElement, createInput, createLink, createNote, createNotice, createSelect,
 } from '../components.js';
 import { formatCommand, formatCount, formatSize, formatTime } from '../format.js';
+import { getOverview } from '../monitor.js';
 
 const STATE_TONES = { half: 'warning', waiting: 'warning', scheduled: 'info', cancelled: 'neutral', visible: 'success' };
 const PERIODS = [['', 'Any time'], ['10m', '10 minutes ago'], ['1h', '1 hour ago'], ['1d', '1 day ago']];
@@ -29,22 +30,23 @@ function renderDelivery({ consumer_group: name, acknowledged, failure }) {
 }
 
 function renderRemedy(tone, explanation, ...commands) {
-  return createNotice(tone, createElement('p', {}, explanation), createElement('pre', {}, commands.join('\n')));
+  return createNotice(tone, createElement('p', {}, explanation), createElement('pre', {}, commands.join('\n')),
+    location.protocol === 'https:' && createNote('Set ', createCode('POMELO_CREDENTIALS'), ' to your credentials file first.'));
 }
 
-function renderCauses({ state, message_id: messageId, transaction_id: transactionId, deliveries }) {
+function renderCauses({ state, message_id: messageId, transaction_id: transactionId, deliveries }, server) {
   return [
     state === 'half' && renderRemedy('warning',
       'The transaction is open. If its producer will not decide it, make the same decision as the producer\'s database:',
-      formatCommand('transaction commit', transactionId), formatCommand('transaction rollback', transactionId)),
+      formatCommand(server, 'transaction commit', transactionId), formatCommand(server, 'transaction rollback', transactionId)),
     state === 'waiting' && transactionId && createNote('Waits behind transaction ', createCode(transactionId)),
     deliveries.map(({ consumer_group: name, failure }) => failure && renderRemedy('error',
       [`Attempt ${failure.attempt_count} in ${name} threw `, createCode(failure.error), '. If it can never succeed:'],
-      formatCommand('dead-letter add', name, messageId))),
+      formatCommand(server, 'dead-letter add', name, messageId))),
   ];
 }
 
-function renderMessage(message) {
+function renderMessage(message, server) {
   const tone = message.deliveries.some(({ failure }) => failure) ? 'error' : STATE_TONES[message.state];
   const fields = [...(message.tag ? [['tag', message.tag]] : []), ...Object.entries(message.properties)];
   const offset = message.offset === null ? '' : `, offset ${formatCount(message.offset)}`;
@@ -58,7 +60,7 @@ function renderMessage(message) {
         message.deliver_at_ms !== 0 && `, due ${formatTime(message.deliver_at_ms)}`, ' UTC')),
     message.body_size > 0 && createElement('pre', {}, decodeBody(message)),
     fields.map(([name, value]) => createCode(`${name}: ${value}`)),
-    renderCauses(message),
+    renderCauses(message, server),
     createNote(createCode(message.message_id), ` · queue ${message.queue}${offset}`)));
 }
 
@@ -70,16 +72,20 @@ export const timelinePage = {
     createSelect('Since', 'since', PERIODS),
     createElement('button', {}, 'Search'),
   ],
-  async loadContent(parameters) {
+  async loadContent(parameters, missingGroupIds) {
     if (!parameters.key) {
       return createNote('Enter an order\'s key to see its messages in all topics, and what each one waits for.');
     }
-    const { rows, truncated } = await fetchQuery('timeline', parameters);
+    const { rows, truncated } = await fetchQuery('timeline', parameters, missingGroupIds);
     if (rows.length === 0) {
-      return createNote('No message found. It was never stored, was rolled back, or has expired.');
+      return createNote(missingGroupIds.size > 0
+        ? 'No message found in the reachable groups.'
+        : 'No message found. It was never stored, was rolled back, or has expired.');
     }
+    const overview = await getOverview();
+    const server = overview.nodes.find((node) => node.node_id === overview.node_id).address;
     return [
-      createElement('ol', { className: 'timeline' }, rows.map(renderMessage)),
+      createElement('ol', { className: 'timeline' }, rows.map((message) => renderMessage(message, server))),
       truncated && createNote(`Only the first ${rows.length} messages are shown. Select a topic or a later start.`),
     ];
   },

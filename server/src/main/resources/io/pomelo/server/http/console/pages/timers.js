@@ -34,11 +34,11 @@ export const timersPage = {
   title: 'Upcoming timers',
   refreshMs: 5000,
   createControls: () => createSelect('Next', 'range', RANGES),
-  async loadContent(parameters) {
+  async loadContent(parameters, missingGroupIds) {
     const [histogram, timerTable, overview] = await Promise.all([
-      fetchQuery('timer-counts', parameters),
+      fetchQuery('timer-counts', parameters, missingGroupIds),
       // The list reads messages, so it can be refused where the counts are not.
-      fetchQuery('timers').then(renderTimers, (error) => createNote(error.message)),
+      fetchQuery('timers', {}, missingGroupIds).then(renderTimers, (error) => createNote(error.message)),
       getOverview(),
     ]);
     return [

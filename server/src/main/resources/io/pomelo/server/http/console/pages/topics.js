@@ -10,13 +10,15 @@ export const topicsPage = {
   title: 'Topics',
   refreshMs: 10_000,
   createControls: () => [createInput('Name contains', 'name'), createElement('button', {}, 'Filter')],
-  async loadContent(parameters) {
-    const result = await fetchQuery('topics', parameters);
+  async loadContent(parameters, missingGroupIds) {
+    const result = await fetchQuery('topics', parameters, missingGroupIds);
     return [
       createStatistics(['Topics', formatCount(result.topic_count)], ['Queues', formatCount(result.queue_count)]),
       createCard('By name', createTable(result.topics, 'No topics found.', [
         ['Topic', (topic) => topic.name],
         ['Broker groups', (topic) => topic.group_ids.join(', ')],
+        ['Transaction order', ({ config }) => config.transaction_order],
+        ['Transaction timeout', ({ config }) => (config.transaction_timeout_ms ? formatDuration(config.transaction_timeout_ms) : 'never')],
         ['Backlog policy', ({ config }) => config.backlog_policy],
         ['Backlog quota', ({ config }) => (config.backlog_quota_bytes ? formatSize(config.backlog_quota_bytes) : 'automatic'), 'number'],
         ['Retention', ({ config }) => describeRetention(config), 'number'],

@@ -9,8 +9,8 @@ export const transactionsPage = {
   title: 'Open transactions',
   refreshMs: 5000,
   createControls: () => createSelect('Show', 'show', [['all', 'All'], ['blocking', 'Those that block messages']]),
-  async loadContent(parameters) {
-    const [transactions, overview] = await Promise.all([fetchQuery('transactions', parameters), getOverview()]);
+  async loadContent(parameters, missingGroupIds) {
+    const [transactions, overview] = await Promise.all([fetchQuery('transactions', parameters, missingGroupIds), getOverview()]);
     return [
       createStatistics(
         ['Open', formatTotalCount(overview, 'open_transactions')],

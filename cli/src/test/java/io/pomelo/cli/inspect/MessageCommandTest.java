@@ -1,0 +1,54 @@
+package io.pomelo.cli.inspect;
+
+import static io.pomelo.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.cli.CommandResult;
+import io.pomelo.client.Message;
+import io.pomelo.client.PomeloClient;
+import io.pomelo.client.Producer;
+import io.pomelo.client.cluster.MessageId;
+import io.pomelo.server.cluster.LocalCluster;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MessageCommandTest {
+  @Test
+  void findSearchesTheReachableGroupAndNamesTheOther(@TempDir Path directory) throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.builder(directory)
+            .groupCount(2)
+            .memoryBudget(256L << 20)
+            .diskBudget(512L << 20)
+            .start()) {
+      Map<Integer, String> keysByGroupId = new HashMap<>();
+      try (PomeloClient client = PomeloClient.builder().servers(cluster.getServers()).build()) {
+        client.newAdminClient().createTopic("orders", 4);
+        Producer producer = client.newProducer();
+        for (int index = 0; keysByGroupId.size() < 2; index++) {
+          String key = "order-" + index;
+          String messageId =
+              producer.send(Message.builder("orders").key(key).build()).getMessageId();
+          keysByGroupId.put(MessageId.tryParse(messageId).groupId(), key);
+        }
+      }
+      cluster.killNodes(List.of(4, 5));
+
+      CommandResult found = findKey(cluster, keysByGroupId.get(0));
+
+      assertThat(found.parseJson().findValuesAsString("key")).containsExactly(keysByGroupId.get(0));
+      assertThat(found.errorOutput()).contains("may be incomplete", "groups [1]");
+      findKey(cluster, keysByGroupId.get(1)).assertError(1, "no message was found", "groups [1]");
+      cluster.killNodes(cluster.listNodeIds());
+    }
+  }
+
+  private static CommandResult findKey(LocalCluster cluster, String key) {
+    return runCommand(
+        "message", "find", "--key", key, "--server", cluster.getServers(), "--output=json");
+  }
+}
