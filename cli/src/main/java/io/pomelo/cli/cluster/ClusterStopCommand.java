@@ -2,7 +2,9 @@ package io.pomelo.cli.cluster;
 
 import io.pomelo.cli.OutputOption;
 import io.pomelo.server.cluster.LocalCluster;
+import io.pomelo.server.config.ConfigurationException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -34,8 +36,25 @@ final class ClusterStopCommand implements Callable<Integer> {
 
   private int stopNodes() throws IOException {
     if (nodeId == null) {
-      return LocalCluster.stopCluster(directory);
+      int stoppedCount = LocalCluster.stopCluster(directory);
+      checkLocalNodesStopped();
+      return stoppedCount;
     }
     return LocalCluster.open(directory).stopNode(nodeId) ? 1 : 0;
+  }
+
+  /** The nodes of other hosts have no data directory on this machine, and may keep running. */
+  private void checkLocalNodesStopped() throws IOException {
+    LocalCluster cluster;
+    try {
+      cluster = LocalCluster.open(directory);
+    } catch (ConfigurationException | IOException e) {
+      output.getErr().println("Cannot check for nodes that still run: " + e.getMessage());
+      return;
+    }
+    cluster.checkNodesAreManaged(
+        cluster.listNodeIds().stream()
+            .filter(id -> !Files.notExists(cluster.getDataDirectory(id)))
+            .toList());
   }
 }

@@ -152,6 +152,7 @@ public final class LocalCluster implements AutoCloseable {
       // Checked first: beside another cluster, a node on the ports of one that is down would join
       // it.
       checkNoOtherCluster();
+      checkNodesAreManaged(listNodeIds());
       startProcesses(listNodeIds());
       bootstrapCluster();
       int controllerLeaderId =
@@ -171,7 +172,8 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts one node unless it is running, and returns when it answers; it may have no leader. */
   public void startNode(int nodeId) throws IOException, InterruptedException {
-    Collection<NodeStatus> statuses = startProcesses(List.of(checkNodeId(nodeId)));
+    checkNodesAreManaged(List.of(checkNodeId(nodeId)));
+    Collection<NodeStatus> statuses = startProcesses(List.of(nodeId));
     // A new local cluster whose nodes are started one by one is complete with the last of them.
     if (statuses.stream().anyMatch(status -> status.clusterId() == null)
         && listNodeIds().stream().allMatch(id -> findPid(id).isPresent())
@@ -282,6 +284,7 @@ public final class LocalCluster implements AutoCloseable {
       throw new IllegalArgumentException(
           "no node in " + directory.path() + " has the advertised-host '" + host + "'");
     }
+    checkNodesAreManaged(nodeIds);
     return startProcesses(nodeIds).stream()
         .map(NodeState::fromStatus)
         .sorted(Comparator.comparingInt(NodeState::nodeId))
@@ -290,7 +293,26 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Stops a node gracefully and waits for its exit. Returns whether it was running. */
   public boolean stopNode(int nodeId) throws IOException {
-    return stopProcesses(List.of(nodes.get(checkNodeId(nodeId)))) > 0;
+    checkNodesAreManaged(List.of(checkNodeId(nodeId)));
+    return stopProcesses(List.of(nodes.get(nodeId))) > 0;
+  }
+
+  /**
+   * Fails if one of the nodes answers, but has no process of this directory: starting or stopping
+   * it would have no effect.
+   */
+  public void checkNodesAreManaged(List<Integer> nodeIds) throws IOException {
+    List<Integer> unmanagedIds = nodeIds.stream().filter(id -> findPid(id).isEmpty()).toList();
+    for (NodeStatus status : fetchStatuses(unmanagedIds).values()) {
+      int nodeId = status.node().nodeId();
+      // A concurrent command may have started it.
+      if (unmanagedIds.contains(nodeId) && findPid(nodeId).isEmpty()) {
+        throw new IOException(
+            "node %d runs at %s with pid %d, but 'cluster start' did not start it from %s on this machine; use its supervisor on its host, as in 'systemctl restart pomelo'"
+                .formatted(
+                    nodeId, configs.get(nodeId).clientAddress(), status.pid(), directory.path()));
+      }
+    }
   }
 
   /** Sends SIGKILL to a node, and returns when it has exited. */
