@@ -59,7 +59,7 @@ public final class Node implements AutoCloseable {
     security = NodeSecurity.loadIfConfigured(config);
     if (security != null) {
       // The log and the checkpoints contain the credentials' secrets.
-      PrivateFiles.restrictDirectory(config.dataDirectory());
+      PrivateFiles.restrictDataDirectory(config.dataDirectory());
     }
     ConnectionLimits connectionLimits = new ConnectionLimits(config.security());
     directory = NodeDirectory.open(config, fileSystem, new SecureRandom());
