@@ -291,3 +291,18 @@ tests:
               summary: Consumer group stock has unresolved dead letters.
               runbook: docs/runbooks.md#pomelodeadlettersunresolved
       - {alertname: PomeloDeadLettersUnresolved, eval_time: 11m}
+
+  - interval: 1m
+    input_series:
+      - {series: 'pomelo_certificate_validity_seconds{job="pomelo", node_id="0"}', values: 2592030-60x2 31536000}
+      - {series: 'pomelo_certificate_validity_seconds{job="pomelo", node_id="1"}', values: Inf Inf Inf Inf}
+    alert_rule_test:
+      - {alertname: PomeloCertificateExpiring, eval_time: 0m}
+      - alertname: PomeloCertificateExpiring
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: "pomelo", node_id: "0"}
+            exp_annotations:
+              summary: The certificate of node 0 expires within 30 days.
+              runbook: docs/runbooks.md#pomelocertificateexpiring
+      - {alertname: PomeloCertificateExpiring, eval_time: 3m}

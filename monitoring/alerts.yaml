@@ -158,3 +158,10 @@ groups:
         annotations:
           summary: Timers of group {{ $labels.group_id }} fire over 5 s late.
           runbook: docs/runbooks.md#pomelotimerslate
+
+      - alert: PomeloCertificateExpiring
+        expr: min by (job, node_id) (pomelo_certificate_validity_seconds) < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate of node {{ $labels.node_id }} expires within 30 days.
+          runbook: docs/runbooks.md#pomelocertificateexpiring

@@ -13,6 +13,7 @@ import io.pomelo.protocol.PomeloException;
 import io.pomelo.server.Failures;
 import io.pomelo.server.NodeInspector;
 import io.pomelo.server.config.NodeConfig;
+import io.pomelo.server.security.NodeSecurity;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -25,11 +26,11 @@ final class HttpRouter {
   private final ConsoleApi consoleApi;
   private final PrometheusExporter exporter;
 
-  HttpRouter(NodeConfig config, NodeInspector inspector, AccessGuard guard) {
+  HttpRouter(NodeConfig config, NodeInspector inspector, @Nullable NodeSecurity security) {
     this.inspector = inspector;
-    this.guard = guard;
+    guard = new AccessGuard(config, security);
     consoleApi = new ConsoleApi(config);
-    exporter = new PrometheusExporter(inspector);
+    exporter = new PrometheusExporter(inspector, security);
   }
 
   FullHttpResponse handleRequest(HttpRequest request) {

@@ -41,7 +41,7 @@ public final class HttpService {
 
   public HttpService(NodeConfig config, NodeInspector inspector, @Nullable NodeSecurity security) {
     this.security = security;
-    router = new HttpRouter(config, inspector, new AccessGuard(config, security));
+    router = new HttpRouter(config, inspector, security);
   }
 
   public void serveChannel(Channel channel) {

@@ -9,6 +9,7 @@ import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.protocol.node.NodeHealth;
 import io.pomelo.server.NodeInspector;
+import io.pomelo.server.security.NodeSecurity;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
@@ -27,11 +28,13 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.prometheus.metrics.model.snapshots.PrometheusNaming;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a scrape from this node's state alone, so that it works without a majority. No label
@@ -52,8 +55,10 @@ final class PrometheusExporter {
   }
 
   private final NodeInspector inspector;
+  private final @Nullable NodeSecurity security;
 
-  PrometheusExporter(NodeInspector inspector) {
+  PrometheusExporter(NodeInspector inspector, @Nullable NodeSecurity security) {
+    this.security = security;
     this.inspector = inspector;
   }
 
@@ -62,6 +67,7 @@ final class PrometheusExporter {
     List<MetricSample> samples = new ArrayList<>(health.metrics());
     collectHealthMetrics(health, samples);
     collectConsumerMetrics(samples);
+    samples.add(new MetricSample(Metric.CERTIFICATE_VALIDITY_SECONDS, "", getValiditySeconds()));
 
     NodeDescriptor node = health.status().node();
     Labels nodeLabels =
@@ -82,6 +88,12 @@ final class PrometheusExporter {
     PrometheusTextFormatWriter.create().write(text, snapshots.build());
     return HttpResponses.createResponse(
         PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+  }
+
+  private double getValiditySeconds() {
+    return security == null
+        ? Double.POSITIVE_INFINITY
+        : (double) Instant.now().until(security.getCertificateExpiryTime()).toSeconds();
   }
 
   private static void collectHealthMetrics(NodeHealth health, List<MetricSample> samples) {

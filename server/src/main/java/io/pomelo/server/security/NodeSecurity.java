@@ -16,6 +16,7 @@ import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /** Secures the connections of one node. A node without security has no instance. Thread-safe. */
@@ -54,6 +55,10 @@ public final class NodeSecurity implements AutoCloseable {
   /** Returns a value that all nodes share, and that no client but the administrator can compute. */
   public String getNodeSecret() {
     return adminSecretHash;
+  }
+
+  public Instant getCertificateExpiryTime() {
+    return tls.getCurrent().files().getExpiryTime();
   }
 
   /** Applies changes of the security directory from now until {@link #close}. */

@@ -17,6 +17,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -86,6 +87,28 @@ class HttpAccessTest {
     HttpResponse<String> denial = sendRequest("https", path, formatAuthorization(consumer));
     assertThat(denial.statusCode()).isEqualTo(403);
     assertThat(denial.body()).contains("lacks the permission monitor");
+  }
+
+  @Test
+  void metricsReportTheRemainingValidityOfTheCertificate() throws IOException {
+    Instant expiryTime =
+        SecurityFiles.readDirectory(cluster.configs.getFirst().security().directory())
+            .getExpiryTime();
+    long maxSeconds = Instant.now().until(expiryTime).toSeconds();
+
+    String metrics =
+        awaitStatus("/metrics", formatAuthorization(cluster.adminCredentials), 200).body();
+
+    assertThat(
+            metrics
+                .lines()
+                .filter(line -> line.startsWith("pomelo_certificate_validity_seconds"))
+                .map(line -> Double.valueOf(line.substring(line.lastIndexOf(' '))).longValue()))
+        .singleElement()
+        .satisfies(
+            seconds ->
+                assertThat(seconds)
+                    .isBetween(Instant.now().until(expiryTime).toSeconds(), maxSeconds));
   }
 
   @Test
