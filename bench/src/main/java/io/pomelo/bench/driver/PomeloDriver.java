@@ -34,9 +34,7 @@ public class PomeloDriver implements BrokerDriver {
    */
   private record ClientThreads(EventLoops producers, EventLoops consumers) {
     ClientThreads(int coreCount) {
-      this(
-          new EventLoops(Math.ceilDiv(coreCount, 5)),
-          new EventLoops(Integer.getInteger("cl", Math.ceilDiv(coreCount, 5))));
+      this(new EventLoops(Math.ceilDiv(coreCount, 5)), new EventLoops(Math.ceilDiv(coreCount, 5)));
     }
   }
 

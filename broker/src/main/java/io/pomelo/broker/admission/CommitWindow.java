@@ -10,7 +10,7 @@ package io.pomelo.broker.admission;
  * <i>probe</i> drains the window to measure one.
  */
 final class CommitWindow {
-  private static final long QUEUEING_MS = 15;
+  private static final long QUEUEING_MS = 25;
   private static final long MAX_BASE_LATENCY_MS = 1000;
   private static final long MIN_RATE_PERIOD_MS = 500;
   private static final int PROBE_LIMIT_DIVISOR = 4;

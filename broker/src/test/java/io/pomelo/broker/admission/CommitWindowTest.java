@@ -33,7 +33,7 @@ class CommitWindowTest {
 
     assertThat(appliedCount).isGreaterThan(10_000 * BATCHES_PER_MS * 85 / 100);
     // The window refills at once after a probe, which queues up to one more base latency.
-    assertThat(maxLatencyMs).isLessThan(2 * baseLatencyMs + 30);
+    assertThat(maxLatencyMs).isLessThan(2 * baseLatencyMs + 40);
   }
 
   @Test
@@ -46,7 +46,7 @@ class CommitWindowTest {
 
     runPipe(3000, 1);
     runPipe(2000, 1);
-    assertThat(maxLatencyMs).isLessThan(40);
+    assertThat(maxLatencyMs).isLessThan(50);
   }
 
   private void runPipe(long durationMs, long baseLatencyMs) {
