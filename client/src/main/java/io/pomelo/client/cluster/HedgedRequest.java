@@ -10,13 +10,14 @@ import java.util.function.Consumer;
  * Asks equivalent sources in turn and reports the first response. The next source is asked as soon
  * as the previous one fails or is slow, so a paused node costs little time.
  */
-final class HedgedRequest<T> implements Callback<T> {
-  private static final long HEDGE_DELAY_NANOS = Duration.ofMillis(200).toNanos();
+public final class HedgedRequest<T> implements Callback<T> {
+  private static final Duration DEFAULT_DELAY = Duration.ofMillis(200);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(25);
 
   private final ClientRuntime runtime;
   private final List<Consumer<Callback<T>>> sources;
   private final Callback<T> callback;
+  private final long delayNanos;
   private final PeriodicTask delayCheck;
   private long lastStartNanos;
   private int startedCount;
@@ -25,13 +26,23 @@ final class HedgedRequest<T> implements Callback<T> {
 
   /** Each of {@code sources}, of which there is at least one, sends the request to one node. */
   HedgedRequest(ClientRuntime runtime, List<Consumer<Callback<T>>> sources, Callback<T> callback) {
+    this(runtime, sources, DEFAULT_DELAY, callback);
+  }
+
+  /** As the other constructor, for a source that counts as slow after {@code delay}. */
+  public HedgedRequest(
+      ClientRuntime runtime,
+      List<Consumer<Callback<T>>> sources,
+      Duration delay,
+      Callback<T> callback) {
+    this.delayNanos = delay.toNanos();
     this.runtime = runtime;
     this.sources = sources;
     this.callback = callback;
     delayCheck = new PeriodicTask(runtime, CHECK_INTERVAL, this::checkDelay);
   }
 
-  void start() {
+  public void start() {
     queryNextSource();
   }
 
@@ -55,7 +66,7 @@ final class HedgedRequest<T> implements Callback<T> {
 
   private boolean checkDelay() {
     if (runtime.getClock().getMonotonicNanos() - lastStartNanos
-        >= HEDGE_DELAY_NANOS + delayCheck.getLagAllowanceNanos()) {
+        >= delayNanos + delayCheck.getLagAllowanceNanos()) {
       queryNextSource();
     }
     return hasNextSource();

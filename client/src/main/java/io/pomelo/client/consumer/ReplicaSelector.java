@@ -5,11 +5,13 @@ import io.netty.buffer.Unpooled;
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.Callback;
 import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.client.cluster.HedgedRequest;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.NodeMetadata;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,7 @@ import java.util.function.Consumer;
 final class ReplicaSelector {
   static final int NO_NODE = -1;
   private static final long AVOIDANCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final Duration HEDGE_DELAY = Duration.ofSeconds(1);
 
   private final ClusterClient cluster;
   private final StopListener stopListener;
@@ -102,12 +105,26 @@ final class ReplicaSelector {
     }
   }
 
-  /** Sends {@code call} to the replica that served the last one, until that replica fails. */
+  /**
+   * Sends {@code call}, which only reads, to the replica that served the last one. If that fails or
+   * is slow, another one is asked too, because a key and its timers may wait for the response.
+   */
   <T> void sendRequest(Call<T> call, Callback<T> callback) {
     if (requestNodeId == NO_NODE) {
       requestNodeId = selectNode(Set.of());
     }
-    int nodeId = requestNodeId;
+    int firstNodeId = requestNodeId;
+    List<Consumer<Callback<T>>> sources =
+        List.of(
+            attempt -> sendAttempt(firstNodeId, call, attempt),
+            attempt -> {
+              int otherNodeId = selectNode(Set.of(firstNodeId));
+              sendAttempt(otherNodeId == NO_NODE ? firstNodeId : otherNodeId, call, attempt);
+            });
+    new HedgedRequest<>(cluster.getRuntime(), sources, HEDGE_DELAY, callback).start();
+  }
+
+  private <T> void sendAttempt(int nodeId, Call<T> call, Callback<T> callback) {
     cluster
         .getConnections()
         .sendRequest(
@@ -115,7 +132,10 @@ final class ReplicaSelector {
             call,
             cluster.getRequestTimeout(),
             Callback.of(
-                callback::onResponse,
+                response -> {
+                  requestNodeId = nodeId;
+                  callback.onResponse(response);
+                },
                 failure -> {
                   ErrorCode errorCode = failure.getErrorCode();
                   if (errorCode == ErrorCode.PERMISSION_DENIED
