@@ -3,6 +3,7 @@ package io.pomelo.broker;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.admission.ReplicaBacklog;
 import io.pomelo.broker.consumer.ConsumerService;
+import io.pomelo.broker.consumer.group.NewConsumerMarks;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.BrokerEnvironment;
@@ -11,6 +12,7 @@ import io.pomelo.broker.core.MemoryLedger;
 import io.pomelo.broker.core.RecordIds;
 import io.pomelo.broker.growth.GrowthService;
 import io.pomelo.broker.inspection.InspectionService;
+import io.pomelo.broker.inspection.KeyUsageTracker;
 import io.pomelo.broker.memory.MemoryBudgets;
 import io.pomelo.broker.producer.ProducerService;
 import io.pomelo.broker.producer.SessionTable;
@@ -121,12 +123,14 @@ public final class Broker implements StateMachine, RequestHandler {
     transactions = new TransactionService(context, checkpoint, queues, timers);
     backlog = new ReplicaBacklog(context, timers::getFiringLagMs);
     consumers = new ConsumerService(context, checkpoint, queues, backlog);
+    new NewConsumerMarks().registerHandlers(dispatcher);
     growth = new GrowthService(context, queues, transactions, timers, consumers);
     sessions = new SessionTable(context, checkpoint, transactions);
     liveRecords = new LiveRecords(dispatcher, transactions, timers, queues, compacted);
     diskUsage = new DiskUsage(context, queues, timers, compacted, liveRecords);
     compaction = new CompactionService(context, compacted, liveRecords, diskUsage);
     BacklogQuotas quotas = new BacklogQuotas(context, checkpoint);
+    KeyUsageTracker keyUsage = new KeyUsageTracker(context, checkpoint, queues);
     stores =
         List.of(
             queues.getIndexStore().getRepairableStore(),
@@ -143,7 +147,16 @@ public final class Broker implements StateMachine, RequestHandler {
             sessions,
             backlog,
             new ProducerService(
-                context, sessions, queues, timers, transactions, diskUsage, quotas, backlog),
+                context,
+                sessions,
+                queues,
+                timers,
+                transactions,
+                diskUsage,
+                quotas,
+                backlog,
+                keyUsage),
+            keyUsage,
             consumers,
             new InspectionService(context, queues, timers, transactions, consumers),
             growth,
@@ -223,7 +236,7 @@ public final class Broker implements StateMachine, RequestHandler {
     return consumers;
   }
 
-  /** Handles a request. A PRODUCE body must have passed {@code ProduceBatch.validate}. */
+  /** Handles a request. Its body must have passed {@code ProduceBatch.validateFrame}. */
   @Override
   public void handleRequest(Request request, ByteBuf body) {
     dispatcher.handleRequest(request, body);

@@ -8,7 +8,6 @@ import io.pomelo.broker.BrokerFixture;
 import io.pomelo.client.runtime.ManualRuntime;
 import io.pomelo.client.runtime.ServerAddress;
 import io.pomelo.protocol.frame.ClientConnection;
-import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.frame.RequestHandler;
 import io.pomelo.protocol.producer.ProduceBatch;
@@ -113,9 +112,7 @@ final class FuzzedAdapter implements RequestHandler, AutoCloseable {
   @Override
   public void handleRequest(Request request, ByteBuf body) {
     hasNewRequests = true;
-    if (request.type() == FrameType.PRODUCE) {
-      ProduceBatch.validate(body);
-    }
+    ProduceBatch.validateFrame(request.type(), body);
     state.node.getHandler(request.type()).handleRequest(request, body);
   }
 

@@ -17,6 +17,7 @@ import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.producer.LeaderTime;
 import io.pomelo.raft.machine.LocalReplicatedLog;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import java.util.ArrayList;
@@ -44,7 +45,16 @@ final class FuzzedNode implements AutoCloseable {
   }
 
   void dispatchRequest(FrameType type, ByteBuf body) {
-    if (type != FrameType.PRODUCE || ProduceBodies.repairAndValidate(body)) {
+    boolean isAdmitted =
+        switch (type) {
+          case PRODUCE -> ProduceBodies.repairAndValidate(body);
+          case PRODUCE_BEFORE ->
+              body.readableBytes() > LeaderTime.SIZE
+                  && ProduceBodies.repairAndValidate(
+                      body.slice().skipBytes(LeaderTime.SIZE).slice());
+          default -> true;
+        };
+    if (isAdmitted) {
       requests.add(connection.newRequest(type));
       getHandler(type).dispatchRequest(requests.getLast(), body);
     }

@@ -46,7 +46,8 @@ final class WellBehavedClient {
   boolean isNamedBy(FrameType type, ByteBuf body) {
     return switch (type) {
       case OPEN_SESSION, CLOSE_SESSION -> containsId(body, producer.getSessionId());
-      case PRODUCE -> containsId(body, producer.getSessionId()) || containsName(body);
+      case PRODUCE, PRODUCE_BEFORE ->
+          containsId(body, producer.getSessionId()) || containsName(body);
       case DECIDE_TRANSACTIONS -> containsId(body, transactionPosition);
       case CANCEL_TIMERS -> containsId(body, timerPosition);
       case COMMIT_PROGRESS, BEGIN_LEAVE, LEAVE_GROUP, OPEN_STREAM ->

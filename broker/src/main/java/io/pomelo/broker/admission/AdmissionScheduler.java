@@ -26,6 +26,9 @@ public final class AdmissionScheduler<F extends Flow> {
     void proposeBatch(F flow, Request request, ByteBuf body, long arrivalNanos);
   }
 
+  /** The timeout of a batch that may enter the log at any time. */
+  public static final long NO_TIMEOUT = Long.MAX_VALUE;
+
   /** Indexing and delivering a record take about as long as handling this many of its bytes. */
   private static final int RECORD_COST = 512;
 
@@ -74,15 +77,18 @@ public final class AdmissionScheduler<F extends Flow> {
     return queue.getWaitingBytes();
   }
 
-  /** Admits, queues or refuses a PRODUCE request, whose {@code body} is borrowed. */
-  public void submitBatch(F flow, Request request, ByteBuf body) {
-    long nowNanos = context.clock().getMonotonicNanos();
+  /**
+   * Admits, queues or refuses a batch, whose {@code body} is borrowed. It is not proposed once
+   * {@code timeoutNanos} have passed since {@code nowNanos}.
+   */
+  public void submitBatch(F flow, Request request, ByteBuf body, long nowNanos, long timeoutNanos) {
     if (queue.isEmpty() && hasLogMemory() && hasWindowCapacity()) {
-      admitBatch(flow, request, body, nowNanos);
+      admitBatch(flow, request, body, nowNanos, timeoutNanos);
     } else if (queue.hasSpace(flow, body.readableBytes())) {
       // A slice would keep the connection's whole read buffer in memory.
       ByteBuf copy = context.allocator().buffer(body.readableBytes()).writeBytes(body);
-      queue.addBatch(flow, new WaitingBatch(request, copy, computeCost(copy), nowNanos));
+      queue.addBatch(
+          flow, new WaitingBatch(request, copy, computeCost(copy), nowNanos, timeoutNanos));
     } else {
       refuseForOverload(request, body, queue.getWaitingBytes() + " bytes of sends are waiting");
     }
@@ -154,16 +160,24 @@ public final class AdmissionScheduler<F extends Flow> {
         return;
       }
       WaitingBatch batch = queue.takeBatch();
-      long cost = admitBatch(flow, batch.request(), batch.body(), batch.arrivalNanos());
+      long cost =
+          admitBatch(
+              flow, batch.request(), batch.body(), batch.arrivalNanos(), batch.timeoutNanos());
       batch.body().release();
       reserveCost -= usesReserve ? cost : 0;
     }
   }
 
   /** Returns the cost of the batch, or 0 if the proposer has refused it. */
-  private long admitBatch(F flow, Request request, ByteBuf body, long arrivalNanos) {
+  private long admitBatch(
+      F flow, Request request, ByteBuf body, long arrivalNanos, long timeoutNanos) {
     long cost = computeCost(body);
     try {
+      if (timeoutNanos != NO_TIMEOUT
+          && context.clock().getMonotonicNanos() - arrivalNanos >= timeoutNanos) {
+        throw new PomeloException(
+            ErrorCode.OVERLOADED, "the send's deadline passed before the leader could admit it");
+      }
       proposer.proposeBatch(flow, request, body, arrivalNanos);
       commitWindow.recordAdmission(readMonotonicMs(), cost);
     } catch (PomeloException refusal) {

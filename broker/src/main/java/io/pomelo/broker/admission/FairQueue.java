@@ -34,7 +34,8 @@ public final class FairQueue {
   }
 
   /** Whoever removes it from the queue releases {@code body}. */
-  record WaitingBatch(Request request, ByteBuf body, long cost, long arrivalNanos) {}
+  record WaitingBatch(
+      Request request, ByteBuf body, long cost, long arrivalNanos, long timeoutNanos) {}
 
   private final long limitBytes;
   private final long burstCost;

@@ -8,6 +8,7 @@ import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
 import io.pomelo.broker.core.CommandType;
+import io.pomelo.broker.inspection.KeyUsageTracker;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.retention.BacklogQuotas;
 import io.pomelo.broker.retention.DiskUsage;
@@ -20,6 +21,7 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.metrics.Metric;
 import io.pomelo.protocol.metrics.MetricSample;
+import io.pomelo.protocol.producer.LeaderTime;
 import io.pomelo.protocol.producer.PacedProduceResponse;
 import io.pomelo.protocol.producer.ProduceBatch;
 import io.pomelo.protocol.producer.ProduceResponse;
@@ -49,6 +51,12 @@ public final class ProducerService implements BrokerComponent {
     long lastProposedSequence;
   }
 
+  private record BatchWithDeadline(LeaderTime deadline, ByteBuf body) {
+    static BatchWithDeadline decode(ByteBuf source) {
+      return new BatchWithDeadline(LeaderTime.decode(source), source.slice());
+    }
+  }
+
   private final BrokerContext context;
   private final SessionTable sessions;
   private final QueueTable queues;
@@ -63,6 +71,9 @@ public final class ProducerService implements BrokerComponent {
   /** Present while this replica leads. */
   private @Nullable AdmissionScheduler<Sender> scheduler;
 
+  /** The monotonic time at which this replica last gained leadership. */
+  private long clockId;
+
   public ProducerService(
       BrokerContext context,
       SessionTable sessions,
@@ -71,7 +82,8 @@ public final class ProducerService implements BrokerComponent {
       TransactionService transactions,
       DiskUsage diskUsage,
       BacklogQuotas quotas,
-      ReplicaBacklog backlog) {
+      ReplicaBacklog backlog,
+      KeyUsageTracker keyUsage) {
     this.context = context;
     this.sessions = sessions;
     this.queues = queues;
@@ -81,10 +93,27 @@ public final class ProducerService implements BrokerComponent {
     metrics = new SendMetrics(context.clock());
     router =
         new RecordRouter(
-            context.recordIds(), new LayoutGuard(context), queues, timers, transactions, quotas);
+            context.recordIds(),
+            new LayoutGuard(context),
+            queues,
+            timers,
+            transactions,
+            quotas,
+            keyUsage);
     context
         .dispatcher()
         .registerRequestHandler(FrameType.PRODUCE, Function.identity(), this::handleProduce);
+    context
+        .dispatcher()
+        .registerLeaderHandler(
+            FrameType.PRODUCE_BEFORE, BatchWithDeadline::decode, this::handleProduceBefore);
+    context
+        .dispatcher()
+        .registerLeaderHandler(
+            FrameType.READ_CLOCK,
+            Function.identity(),
+            (request, _) ->
+                request.sendResponse(new LeaderTime(clockId, context.clock().getMonotonicNanos())));
 
     context.dispatcher().registerCommandHandler(CommandType.PRODUCE, this::applyProduce);
   }
@@ -98,6 +127,7 @@ public final class ProducerService implements BrokerComponent {
 
   @Override
   public void onLeadershipGained() {
+    clockId = context.clock().getMonotonicNanos();
     scheduler =
         new AdmissionScheduler<>(context, backlog, this::proposeBatch, metrics::recordRefusal);
   }
@@ -136,11 +166,28 @@ public final class ProducerService implements BrokerComponent {
 
   /** Handles a body that has passed {@link ProduceBatch#validate}. */
   private void handleProduce(Request request, ByteBuf body) {
-    if (!context.proposer().checkLeadership(request)) {
-      return;
+    if (context.proposer().checkLeadership(request)) {
+      submitBatch(
+          request, body, context.clock().getMonotonicNanos(), AdmissionScheduler.NO_TIMEOUT);
     }
+  }
+
+  /**
+   * A batch that is proposed by its deadline precedes, in the log, every batch that is sent after
+   * it, or is never committed. Its sender's retry through another session thus cannot be overtaken.
+   */
+  private void handleProduceBefore(Request request, BatchWithDeadline batch) {
+    if (batch.deadline().clockId() != clockId) {
+      throw new PomeloException(
+          ErrorCode.OVERLOADED, "the send's deadline refers to the clock of a previous leader");
+    }
+    long nowNanos = context.clock().getMonotonicNanos();
+    submitBatch(request, batch.body(), nowNanos, batch.deadline().nanos() - nowNanos);
+  }
+
+  private void submitBatch(Request request, ByteBuf body, long nowNanos, long timeoutNanos) {
     Sender sender = getOrAddSender(request.connection(), ProduceBatch.getSessionId(body));
-    Objects.requireNonNull(scheduler).submitBatch(sender, request, body);
+    Objects.requireNonNull(scheduler).submitBatch(sender, request, body, nowNanos, timeoutNanos);
   }
 
   private void proposeBatch(Sender sender, Request request, ByteBuf body, long arrivalNanos) {

@@ -2,6 +2,7 @@ package io.pomelo.broker.producer;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.core.RecordIds;
+import io.pomelo.broker.inspection.KeyUsageTracker;
 import io.pomelo.broker.queue.OrderKey;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.retention.BacklogQuotas;
@@ -88,6 +89,7 @@ final class RecordRouter {
   private final TimerService timers;
   private final TransactionService transactions;
   private final BacklogQuotas quotas;
+  private final KeyUsageTracker keyUsage;
   private final Prefetch prefetch = new Prefetch(PREFETCH_RECORD_COUNT);
 
   RecordRouter(
@@ -96,7 +98,9 @@ final class RecordRouter {
       QueueTable queues,
       TimerService timers,
       TransactionService transactions,
-      BacklogQuotas quotas) {
+      BacklogQuotas quotas,
+      KeyUsageTracker keyUsage) {
+    this.keyUsage = keyUsage;
     this.recordIds = recordIds;
     this.layoutGuard = layoutGuard;
     this.queues = queues;
@@ -140,6 +144,7 @@ final class RecordRouter {
 
       if (refusal == null) {
         acceptRecord(session, records, start, position + (start - records.readerIndex()));
+        keyUsage.recordMessages(records, start, end);
       } else {
         rejectKeys(session, records, start, end);
         for (int i = firstRecordIndex; i < recordIndex; i++) {

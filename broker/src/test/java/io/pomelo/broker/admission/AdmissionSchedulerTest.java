@@ -2,14 +2,18 @@ package io.pomelo.broker.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.pomelo.broker.BrokerFixture;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
+import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.producer.LeaderTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -40,6 +44,19 @@ class AdmissionSchedulerTest {
       }
     }
 
+    void startSendBefore(LeaderTime deadline) {
+      ByteBuf batch = Unpooled.buffer();
+      producer.encodeBatch(0, 1, 0, TestMessage.of(orders, "k", "limited")).encode(batch);
+      requests.add(
+          fixture.sendRequest(
+              producer.connection,
+              FrameType.PRODUCE_BEFORE,
+              target -> {
+                deadline.encode(target);
+                target.writeBytes(batch);
+              }));
+    }
+
     List<ErrorCode> takeResults() {
       return requests.stream()
           .map(producer.connection::takeResponse)
@@ -58,6 +75,39 @@ class AdmissionSchedulerTest {
 
     assertThat(heavy.takeResults()).hasSize(12).containsOnly(ErrorCode.NONE);
     assertThat(fixture.readBodies("orders").indexOf("l")).isEqualTo(3);
+  }
+
+  @Test
+  void batchIsRefusedIfItsDeadlinePassesWhileItWaits() {
+    LeaderTime now = readLeaderClock();
+    heavy.startSends(12, "h", LARGE_BYTES);
+    light.startSendBefore(new LeaderTime(now.clockId(), now.nanos() + 1_000_000));
+
+    fixture.advanceMs(100);
+
+    assertThat(light.takeResults()).containsExactly(ErrorCode.OVERLOADED);
+    assertThat(fixture.readBodies("orders")).hasSize(12).doesNotContain("limited");
+  }
+
+  @Test
+  void deadlineHoldsOnlyInTheTermOfItsClock() {
+    LeaderTime now = readLeaderClock();
+    LeaderTime deadline = new LeaderTime(now.clockId(), now.nanos() + 1_000_000_000);
+    heavy.startSendBefore(deadline);
+    fixture.advanceMs(10);
+    fixture.setLeader(false);
+    fixture.setLeader(true);
+    light.startSendBefore(deadline);
+    fixture.advanceMs(10);
+
+    assertThat(heavy.takeResults()).containsExactly(ErrorCode.NONE);
+    assertThat(light.takeResults()).containsExactly(ErrorCode.OVERLOADED);
+  }
+
+  private LeaderTime readLeaderClock() {
+    return fixture
+        .executeRequest(new RecordingConnection(), FrameType.READ_CLOCK, Encodable.EMPTY)
+        .decodeBody(LeaderTime::decode);
   }
 
   @Test

@@ -1,39 +1,49 @@
 package io.pomelo.client.inspection;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.client.MessageDetails;
+import io.pomelo.client.cluster.Call;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.inspection.Cursor;
 import io.pomelo.protocol.inspection.FindMessagesRequest;
 import io.pomelo.protocol.inspection.FindMessagesRequest.Source;
 import io.pomelo.protocol.inspection.FoundMessage;
+import io.pomelo.protocol.inspection.KeyUsage;
 import io.pomelo.protocol.inspection.MessageFilter;
 import io.pomelo.protocol.metadata.TopicMetadata;
-import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.protocol.record.LookupKeys;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
- * The property in which RocketMQ producers list a message's lookup keys. Only order keys are
- * indexed, so a search for such a key reads every record of its time range. Samples confine that
- * cost to the sources that have the property.
+ * Decides where a search by key must scan for {@link LookupKeys}, since only order keys are
+ * indexed. Broker groups track the topics that receive them. Only messages that release 0.1 stored
+ * are sampled instead.
  */
 final class KeysProperty {
-  private static final String NAME = "KEYS";
-
   /** The sampled queues of one search. Each topic has at least one. */
   static final int SAMPLED_QUEUE_COUNT = 64;
 
   /** The messages that are sampled at each end of a queue, and at the start of another source. */
   private static final int SAMPLE_SIZE = 128;
 
+  /** Stands for the response of a leader of release 0.1. */
+  private static final KeyUsage ALL_UNTRACKED = new KeyUsage(List.of(), List.of(MessageFilter.ANY));
+
   private final LeaderRequests requests;
   private final MessageFilter filter;
+  private final Map<Integer, CompletableFuture<KeyUsage>> usagesByGroupId =
+      new ConcurrentHashMap<>();
 
-  /** Samples the messages that pass {@code filter}, which must name no key. */
+  /** {@code filter} must name no key. */
   KeysProperty(LeaderRequests requests, MessageFilter filter) {
     this.requests = requests;
     this.filter = filter;
@@ -42,32 +52,72 @@ final class KeysProperty {
   /** Returns whether {@code key} is the message's order key or one of its lookup keys. */
   static boolean hasKey(MessageDetails message, String key) {
     return key.equals(message.key())
-        || List.of(message.properties().getOrDefault(NAME, "").split(" ", -1)).contains(key);
+        || List.of(message.properties().getOrDefault(LookupKeys.PROPERTY_NAME, "").split(" ", -1))
+            .contains(key);
   }
 
-  /** Returns whether the topic's oldest or newest messages have a key that is not indexed. */
+  /** Returns whether the topic's queues may have a key that is not indexed. */
   CompletableFuture<Boolean> isUsedInTopic(TopicMetadata topic, int maxQueueCount) {
     List<Integer> groupIds = ClusterView.listGroupIds(topic);
     return anyMatch(
         groupIds,
         groupId ->
-            requests
-                .describeQueues(groupId, topic, "")
-                .thenCompose(
-                    queues ->
-                        anyMatch(
-                            queues.stream()
-                                .filter(queue -> queue.startOffset() < queue.endOffset())
-                                .limit(Math.max(1, maxQueueCount / groupIds.size()))
-                                .toList(),
-                            queue -> isUsedInQueue(groupId, queue))));
+            checkUsage(
+                groupId,
+                ids -> ids.contains(topic.topicId()) || ids.contains(MessageFilter.ANY),
+                () ->
+                    isUsedInQueues(groupId, topic, Math.max(1, maxQueueCount / groupIds.size()))));
   }
 
-  /**
-   * Returns whether the first timers or held messages of a group have a key that is not indexed.
-   */
+  /** Returns whether a group's timers or held messages may have a key that is not indexed. */
   CompletableFuture<Boolean> isUsedInSource(int groupId, Source source) {
-    return isUsedInPage(groupId, source, 0, Cursor.START);
+    return checkUsage(
+        groupId, ids -> !ids.isEmpty(), () -> isUsedInPage(groupId, source, 0, Cursor.START));
+  }
+
+  private CompletableFuture<Boolean> checkUsage(
+      int groupId,
+      Predicate<List<Integer>> hasSearchedTopic,
+      Supplier<CompletableFuture<Boolean>> sample) {
+    return usagesByGroupId
+        .computeIfAbsent(groupId, this::readUsage)
+        .thenCompose(
+            usage -> {
+              boolean isUsed = hasSearchedTopic.test(usage.usingTopicIds());
+              return !isUsed && hasSearchedTopic.test(usage.untrackedTopicIds())
+                  ? sample.get()
+                  : CompletableFuture.completedFuture(isUsed);
+            });
+  }
+
+  private CompletableFuture<KeyUsage> readUsage(int groupId) {
+    return requests
+        .sendRequest(
+            groupId,
+            new Call<>(
+                FrameType.GET_KEY_USAGE,
+                target -> target.writeInt(filter.topicId()),
+                KeyUsage::decode))
+        .exceptionallyCompose(
+            failure ->
+                LeaderRequests.unwrapFailure(failure) instanceof PomeloException e
+                        && e.getErrorCode() == ErrorCode.UNSUPPORTED_REQUEST
+                    ? CompletableFuture.completedFuture(ALL_UNTRACKED)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<Boolean> isUsedInQueues(
+      int groupId, TopicMetadata topic, int maxQueueCount) {
+    return requests
+        .describeQueues(groupId, topic, "")
+        .thenCompose(
+            queues ->
+                anyMatch(
+                    queues.stream()
+                        .filter(queue -> queue.startOffset() < queue.endOffset())
+                        .limit(maxQueueCount)
+                        .toList(),
+                    queue -> isUsedInQueue(groupId, queue)));
   }
 
   private CompletableFuture<Boolean> isUsedInQueue(int groupId, QueueDescription queue) {
@@ -99,9 +149,7 @@ final class KeysProperty {
   }
 
   private static boolean hasUnindexedKey(FoundMessage found) {
-    ByteBuf record = Unpooled.wrappedBuffer(found.recordPrefix());
-    String keys = MessageRecord.getProperties(record, 0).get(NAME);
-    return keys != null && !keys.equals(MessageRecord.getKey(record, 0));
+    return LookupKeys.hasUnindexedKey(Unpooled.wrappedBuffer(found.recordPrefix()), 0);
   }
 
   /** Tests one element at a time, until the first match. */

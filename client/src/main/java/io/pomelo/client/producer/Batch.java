@@ -52,6 +52,10 @@ final class Batch {
     return getRecordBytes() >= FULL_BYTES;
   }
 
+  long getDeadlineNanos() {
+    return deadlineNanos;
+  }
+
   boolean hasExpired(long nowNanos) {
     return nowNanos - deadlineNanos >= 0;
   }

@@ -34,6 +34,9 @@ public sealed class BatchingProducer implements Producer permits BatchingTransac
   /** By group id. Owned by the event loop. */
   private final Map<Integer, ProducerSession> sessions = new HashMap<>();
 
+  /** Set by the first send with a deadline of its own. */
+  private volatile boolean leaderChecksDeadlines;
+
   /** Creates a producer that is closed with {@code cluster} at the latest. */
   public BatchingProducer(ClusterClient cluster, ProducerOptions options) {
     this(cluster, options, "", () -> {});
@@ -107,12 +110,15 @@ public sealed class BatchingProducer implements Producer permits BatchingTransac
 
   /**
    * Like {@link #sendAsync}, but it also times out at {@code deadlineNanos} of the monotonic clock.
+   * The leader checks that deadline too, so the message is never stored behind one that any
+   * producer sends after it. Only a node's own clients may call this.
    */
   public final CompletableFuture<SendResult> sendBefore(Message message, long deadlineNanos) {
     return submitSendBefore(message, false, deadlineNanos);
   }
 
   final PendingSend submitSendBefore(Message message, boolean transactional, long deadlineNanos) {
+    leaderChecksDeadlines = true;
     long remainingNanos = deadlineNanos - runtime.getClock().getMonotonicNanos();
     return submitSend(
         List.of(message), transactional, Math.min(sendTimeout.toNanos(), remainingNanos));
@@ -135,7 +141,10 @@ public sealed class BatchingProducer implements Producer permits BatchingTransac
   private void notifySession(int groupId) {
     sessions
         .computeIfAbsent(
-            groupId, id -> new ProducerSession(cluster, buffer, id, producerGroup, sendTimeout))
+            groupId,
+            id ->
+                new ProducerSession(
+                    cluster, buffer, id, producerGroup, sendTimeout, () -> leaderChecksDeadlines))
         .sendBatches();
   }
 

@@ -17,6 +17,7 @@ import io.pomelo.protocol.Units;
 import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.producer.CloseSessionRequest;
+import io.pomelo.protocol.producer.LeaderTime;
 import io.pomelo.protocol.producer.OpenSessionRequest;
 import io.pomelo.protocol.producer.OpenSessionResponse;
 import io.pomelo.protocol.producer.PacedProduceResponse;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +88,7 @@ final class ProducerSession {
   private final int groupId;
   private final String producerGroup;
   private final Duration sendTimeout;
+  private final BooleanSupplier leaderChecksDeadlines;
   private final LeaderChannel leader;
   private final PeriodicTask timeoutCheck;
   private final BatchPacer batchPacer;
@@ -112,12 +115,17 @@ final class ProducerSession {
   /** Set while rejected sends wait for the metadata that names their queues' successors. */
   private boolean loadingSuccessors;
 
+  /** Null unless the leader checks deadlines, and after each failed attempt. */
+  private @Nullable LeaderClock leaderClock;
+
   ProducerSession(
       ClusterClient cluster,
       SendBuffer buffer,
       int groupId,
       String producerGroup,
-      Duration sendTimeout) {
+      Duration sendTimeout,
+      BooleanSupplier leaderChecksDeadlines) {
+    this.leaderChecksDeadlines = leaderChecksDeadlines;
     this.cluster = cluster;
     this.buffer = buffer;
     this.groupId = groupId;
@@ -149,6 +157,13 @@ final class ProducerSession {
     if (!epochConfirmed) {
       if (requestsInFlight == 0 && buffer.hasBatch(groupId)) {
         openSession();
+      }
+      return;
+    }
+    if (leaderChecksDeadlines.getAsBoolean()
+        && (leaderClock == null || !leaderClock.isValidFor(leader.getLeaderId(), nowNanos))) {
+      if (requestsInFlight == 0 && (!window.isEmpty() || buffer.hasBatch(groupId))) {
+        readLeaderClock();
       }
       return;
     }
@@ -231,6 +246,23 @@ final class ProducerSession {
         });
   }
 
+  private void readLeaderClock() {
+    int leaderId = leader.getLeaderId();
+    Consumer<@Nullable LeaderTime> timeHandler =
+        time ->
+            leaderClock = new LeaderClock(leaderId, time, runtime.getClock().getMonotonicNanos());
+    sendRequest(
+        LeaderClock.READ_CALL,
+        timeHandler::accept,
+        failure -> {
+          if (failure.getErrorCode() == ErrorCode.UNSUPPORTED_REQUEST) {
+            timeHandler.accept(null);
+          } else {
+            requestRetry(failure);
+          }
+        });
+  }
+
   private SequencedBatch assignSequence(Batch batch) {
     long acknowledgedSequence = lastSequence - window.size();
     SequencedBatch entry =
@@ -246,7 +278,9 @@ final class ProducerSession {
     batchPacer.recordTransmission(entry.batch.getSends().size(), nowNanos);
     entry.hasTarget = leader.getLeaderId() != ErrorResponse.NO_LEADER;
     sendRequest(
-        entry.call,
+        leaderClock == null
+            ? entry.call
+            : leaderClock.addDeadline(entry.call, entry.batch.getDeadlineNanos()),
         response -> handleResponse(entry, response),
         failure -> handleFailure(entry, failure));
   }
@@ -340,6 +374,7 @@ final class ProducerSession {
 
   /** Keeps the first failure, because the following ones are its consequences. */
   private void requestRetry(RequestException failure) {
+    leaderClock = null;
     if (!retryPending) {
       retryPending = true;
       lastFailure = failure;

@@ -42,6 +42,8 @@ public enum FrameType {
   OPEN_SESSION(33, Target.BROKER),
   CLOSE_SESSION(34, Target.BROKER),
   PRODUCE(35, Target.BROKER),
+  READ_CLOCK(193, Target.BROKER),
+  PRODUCE_BEFORE(194, Target.BROKER),
 
   DECIDE_TRANSACTIONS(48, Target.BROKER),
   GRANT_CHECK_CREDITS(49, Target.BROKER),
@@ -53,6 +55,7 @@ public enum FrameType {
 
   FIND_MESSAGES(72, Target.BROKER),
   LOCATE_MESSAGE(73, Target.BROKER),
+  GET_KEY_USAGE(195, Target.BROKER),
 
   JOIN_GROUP(80, Target.BROKER),
   HEARTBEAT(81, Target.BROKER),
@@ -79,6 +82,8 @@ public enum FrameType {
   GET_OFFSETS(120, Target.BROKER),
   COMMIT_OFFSETS(121, Target.BROKER),
   LOCK_QUEUES(122, Target.BROKER),
+  MARK_NEW_CONSUMER(196, Target.BROKER),
+  CHECK_NEW_CONSUMER(197, Target.BROKER),
   REPORT_MEMBERS(192, Target.BROKER);
 
   /** The part of the system that handles a request or push. */

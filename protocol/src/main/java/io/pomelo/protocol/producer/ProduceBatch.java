@@ -6,6 +6,7 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.record.MessageRecord;
 
 /**
@@ -103,6 +104,15 @@ public record ProduceBatch(
     if (recordCount != declaredCount) {
       throw Wire.newMalformedException(
           "recordCount is " + declaredCount + ", but the batch has " + recordCount);
+    }
+  }
+
+  /** Applies {@link #validate} to the batch in {@code body}, if frames of {@code type} have one. */
+  public static void validateFrame(FrameType type, ByteBuf body) {
+    if (type == FrameType.PRODUCE) {
+      validate(body);
+    } else if (type == FrameType.PRODUCE_BEFORE) {
+      validate(body.slice().skipBytes(Math.min(LeaderTime.SIZE, body.readableBytes())));
     }
   }
 

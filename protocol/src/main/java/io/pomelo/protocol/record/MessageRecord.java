@@ -242,11 +242,11 @@ public final class MessageRecord {
     }
   }
 
-  private static ByteBuf sliceProperties(ByteBuf buffer, int index) {
+  static ByteBuf sliceProperties(ByteBuf buffer, int index) {
     return buffer.slice(getPropertiesIndex(buffer, index), getPropertiesLength(buffer, index));
   }
 
-  private static int getKeyLength(ByteBuf buffer, int index) {
+  static int getKeyLength(ByteBuf buffer, int index) {
     return buffer.getUnsignedShort(index + KEY_LENGTH_OFFSET);
   }
 
@@ -254,7 +254,7 @@ public final class MessageRecord {
     return buffer.getUnsignedByte(index + TAG_LENGTH_OFFSET);
   }
 
-  private static int getPropertiesLength(ByteBuf buffer, int index) {
+  static int getPropertiesLength(ByteBuf buffer, int index) {
     return buffer.getInt(index + PROPERTIES_LENGTH_OFFSET);
   }
 

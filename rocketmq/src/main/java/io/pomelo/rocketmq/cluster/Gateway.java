@@ -193,10 +193,14 @@ public final class Gateway {
 
   /** Repeats an idempotent call until this group's leader answers or the request timeout ends. */
   public <T> CompletableFuture<T> callLeader(Call<T> call) {
+    return callLeader(groupId, call);
+  }
+
+  public <T> CompletableFuture<T> callLeader(int targetGroupId, Call<T> call) {
     return startOperation(
         callback ->
             cluster
-                .getGroupLeader(groupId)
+                .getGroupLeader(targetGroupId)
                 .sendWithRetries(call, cluster.getRequestTimeout(), callback));
   }
 

@@ -12,13 +12,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalTopic {
   private final String name;
+  private final int topicId;
+  private final TopicAges ages;
+  private final boolean hasSuccessors;
   private final List<LocalQueue> queues;
   private final List<LocalQueue> openQueues;
   private final @Nullable LocalQueue[] queuesByNumber;
 
   LocalTopic(TopicMetadata topic, int groupId) {
     name = topic.name();
+    topicId = topic.topicId();
+    ages = TopicAges.of(topic, groupId);
     queues = topic.listQueues(groupId).stream().map(queue -> new LocalQueue(topic, queue)).toList();
+    hasSuccessors = !queues.isEmpty() && queues.getLast().isSuccessor();
     openQueues = queues.stream().filter(queue -> !queue.metadata().isSealed()).toList();
     queuesByNumber = new LocalQueue[queues.isEmpty() ? 0 : queues.getLast().getNumber() + 1];
     for (LocalQueue queue : queues) {
@@ -33,7 +39,15 @@ public final class LocalTopic {
 
   /** Returns whether any of the queues {@linkplain LocalQueue#isSuccessor is a successor}. */
   public boolean hasSuccessors() {
-    return !queues.isEmpty() && queues.getLast().isSuccessor();
+    return hasSuccessors;
+  }
+
+  public int getTopicId() {
+    return topicId;
+  }
+
+  public TopicAges getAges() {
+    return ages;
   }
 
   public int getOpenQueueCount() {

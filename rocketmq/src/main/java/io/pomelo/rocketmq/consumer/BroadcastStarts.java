@@ -1,5 +1,10 @@
 package io.pomelo.rocketmq.consumer;
 
+import io.netty.buffer.ByteBuf;
+import io.pomelo.client.cluster.Call;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.cluster.LocalQueue;
 import io.pomelo.rocketmq.cluster.LocalTopic;
@@ -8,10 +13,14 @@ import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.session.ClientSession;
 import io.pomelo.rocketmq.session.ConsumerData;
 import io.pomelo.rocketmq.session.SubscriptionData;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -24,14 +33,22 @@ import org.jspecify.annotations.Nullable;
  * the messages since the split or move.
  *
  * <p>The query for the end names no group, and tools send it too, so it is answered truthfully. The
- * correction is made to the first pull at that offset, unless the consumer is new to the whole
- * topic.
+ * correction is made to the first pull at that offset, unless the consumer has proved to be new to
+ * the whole topic by starting its older queues at their ends too. If those are in another broker
+ * group, that group passes the proof on.
  */
 final class BroadcastStarts {
   /**
-   * A new consumer asks for the ends of all queues in one burst, without a pause of this length.
+   * A new push consumer asks for the ends of all queues in one burst, without a pause of this
+   * length.
    */
   private static final long MAX_BURST_GAP_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** The time in which a starting consumer pulls from the older queues of this broker group. */
+  private static final Duration OBSERVATION_TIME = Duration.ofSeconds(1);
+
+  /** The same for another group, including the transfer of its proof. */
+  private static final Duration REMOTE_OBSERVATION_TIME = Duration.ofSeconds(3);
 
   /** Covers the age of a client's route, and a client's clock that is ahead. */
   private static final long SUBSCRIPTION_TIME_MARGIN_MS = 60_000;
@@ -39,22 +56,37 @@ final class BroadcastStarts {
   /** The queue numbers of a burst of queries, in one topic and layout. */
   private static final class Burst {
     final BitSet numbers = new BitSet();
-    long openedVersion;
+    long layoutVersion;
     long lastQueryNanos;
   }
 
   /** {@code subscribedAtMs} is 0 if no heartbeat had declared a broadcast consumer. */
   private record EndQuery(long offset, Burst burst, long subscribedAtMs) {}
 
-  private static final class ClientHistory {
-    final Map<String, Burst> burstsByTopic = new HashMap<>();
-    final Map<Integer, EndQuery> queriesByQueueId = new HashMap<>();
+  /** The first pull of each queue number by one consumer, in one topic and layout. */
+  private static final class FirstPulls {
+    final BitSet numbers = new BitSet();
+    long layoutVersion;
+
+    /** Whether any of them did not follow a query for the end. */
+    boolean hasOwnOffset;
+
+    boolean provesNewConsumer(int olderNumberCount) {
+      return !hasOwnOffset && numbers.previousSetBit(olderNumberCount - 1) >= 0;
+    }
+  }
+
+  /** One connection's requests for one topic. */
+  private static final class History {
+    final Map<Integer, EndQuery> queriesByNumber = new HashMap<>();
+    final Map<String, FirstPulls> pullsByGroup = new HashMap<>();
     final Set<GroupQueue> startedQueues = new HashSet<>();
+    Burst burst = new Burst();
   }
 
   private final Gateway gateway;
   private final MessageReader reader;
-  private final Map<ClientSession, ClientHistory> histories = new HashMap<>();
+  private final Map<ClientSession, Map<Integer, History>> historiesBySession = new HashMap<>();
 
   BroadcastStarts(Gateway gateway, MessageReader reader) {
     this.gateway = gateway;
@@ -66,84 +98,173 @@ final class BroadcastStarts {
    */
   void recordEndQuery(ClientSession session, RemotingRequest request, long offset) {
     LocalTopic topic = gateway.getTopic(request.getTopic());
-    if (!topic.hasSuccessors() || !session.getConnection().isOpen()) {
+    History history = findHistory(session, topic);
+    if (history == null) {
       return;
     }
-    ClientHistory history = getHistory(session);
     long nowNanos = gateway.getMonotonicNanos();
-    long openedVersion = topic.getQueues().getLast().metadata().openedVersion();
-    Burst burst = history.burstsByTopic.get(request.getTopic());
-    if (burst == null
-        || burst.openedVersion != openedVersion
-        || nowNanos - burst.lastQueryNanos > MAX_BURST_GAP_NANOS) {
-      burst = new Burst();
-      burst.openedVersion = openedVersion;
-      history.burstsByTopic.put(request.getTopic(), burst);
+    long layoutVersion = topic.getAges().newestVersion();
+    if (history.burst.layoutVersion != layoutVersion
+        || nowNanos - history.burst.lastQueryNanos > MAX_BURST_GAP_NANOS) {
+      history.burst = new Burst();
+      history.burst.layoutVersion = layoutVersion;
     }
-    burst.lastQueryNanos = nowNanos;
-    LocalQueue queue = gateway.findQueue(request);
-    burst.numbers.set(request.getInt("queueId", 0));
-    if (queue != null && queue.isSuccessor()) {
-      history.queriesByQueueId.put(
-          queue.getQueueId(),
-          new EndQuery(offset, burst, findSubscriptionTimeMs(session, request.getTopic())));
+    int number = request.getInt("queueId", 0);
+    history.burst.lastQueryNanos = nowNanos;
+    history.burst.numbers.set(number);
+    history.queriesByNumber.put(
+        number,
+        new EndQuery(offset, history.burst, findSubscriptionTimeMs(session, request.getTopic())));
+  }
+
+  /** Notes a pull of a present or removed queue. */
+  void recordPull(ClientSession session, RemotingRequest request) {
+    if (!isBroadcast(session, request)) {
+      return;
+    }
+    LocalTopic topic = gateway.getTopic(request.getTopic());
+    History history = findHistory(session, topic);
+    if (history == null) {
+      return;
+    }
+    FirstPulls pulls = history.pullsByGroup.get(request.getGroup());
+    if (pulls == null || pulls.layoutVersion != topic.getAges().newestVersion()) {
+      pulls = new FirstPulls();
+      pulls.layoutVersion = topic.getAges().newestVersion();
+      history.pullsByGroup.put(request.getGroup(), pulls);
+      scheduleProof(session, request.getGroup(), topic, pulls);
+    }
+    int number = request.getInt("queueId", 0);
+    if (!pulls.numbers.get(number)) {
+      pulls.numbers.set(number);
+      EndQuery query = history.queriesByNumber.get(number);
+      pulls.hasOwnOffset |=
+          query == null
+              || query.burst().layoutVersion != pulls.layoutVersion
+              || query.offset() != request.getLong("queueOffset");
     }
   }
 
   /**
-   * Returns null if {@code pull} needs no correction, or else a future that succeeds once it has
-   * any.
+   * Returns null if {@code pull}, which has been {@linkplain #recordPull recorded}, needs no
+   * correction, or else a future that succeeds once it has any.
    */
   @Nullable CompletableFuture<Void> correctFirstPull(RemotingRequest request, Pull pull) {
-    ClientHistory history = histories.get(pull.getSession());
-    LocalQueue queue = pull.getQueue();
-    if (history == null || !isBroadcast(request, pull)) {
+    if (!isBroadcast(pull.getSession(), request)) {
       return null;
     }
-    EndQuery query = history.queriesByQueueId.get(queue.getQueueId());
+    LocalQueue queue = pull.getQueue();
+    LocalTopic topic = gateway.getTopic(request.getTopic());
+    History history = findHistory(pull.getSession(), topic);
+    EndQuery query = history == null ? null : history.queriesByNumber.get(queue.getNumber());
     GroupQueue key = new GroupQueue(pull.getGroup(), queue);
-    if (query == null || history.startedQueues.contains(key)) {
+    if (history == null || query == null || history.startedQueues.contains(key)) {
       return null;
     }
     // After an error, the client repeats the pull.
     var _ = pull.thenRun(() -> history.startedQueues.add(key));
-    return query.offset() != pull.getOffset()
-        ? null
-        : checkKnowsTopic(
-                query, queue, !PullFilters.hasExpression(request) || pull.isFromPushConsumer())
-            .thenAccept(
-                knowsTopic -> {
-                  if (knowsTopic) {
-                    pull.rewindToStart();
-                  }
-                });
+    if (query.offset() != pull.getOffset() || query.offset() == 0 || !queue.isSuccessor()) {
+      return null;
+    }
+    int olderNumberCount = queue.countOlderNumbers();
+    CompletableFuture<Boolean> isNew;
+    if (olderNumberCount == 0) {
+      isNew = checkNewInOtherGroups(query, pull, topic);
+    } else if (pull.isFromPushConsumer() || !PullFilters.hasExpression(request)) {
+      // Only a push consumer finishes its burst before its first pull.
+      isNew =
+          CompletableFuture.completedFuture(
+              query.burst().numbers.nextClearBit(0) >= olderNumberCount);
+    } else {
+      FirstPulls pulls = Objects.requireNonNull(history.pullsByGroup.get(pull.getGroup()));
+      isNew =
+          startDelay(OBSERVATION_TIME).thenApply(_ -> pulls.provesNewConsumer(olderNumberCount));
+    }
+    return isNew
+        .exceptionally(_ -> false)
+        .thenAccept(
+            isNewConsumer -> {
+              if (!isNewConsumer) {
+                pull.rewindToStart();
+              }
+            });
   }
 
   /**
-   * Returns whether the consumer read the topic before {@code queue} existed; true if that is
-   * unknown.
+   * Returns whether the consumer is new to a topic that has no older queue in this broker group.
    */
-  private CompletableFuture<Boolean> checkKnowsTopic(
-      EndQuery query, LocalQueue queue, boolean isPushConsumer) {
-    int olderQueueCount = queue.countOlderNumbers();
-    // Only a push consumer finishes its burst before its first pull.
-    if (isPushConsumer && olderQueueCount > 0) {
-      return CompletableFuture.completedFuture(
-          query.burst().numbers.nextClearBit(0) < olderQueueCount);
-    }
+  private CompletableFuture<Boolean> checkNewInOtherGroups(
+      EndQuery query, Pull pull, LocalTopic topic) {
     return reader
-        .findFirstSince(queue, 0)
-        .thenApply(
-            first ->
-                first.isEmpty()
-                    || first.get().storedAtMs() + SUBSCRIPTION_TIME_MARGIN_MS
-                        >= query.subscribedAtMs())
-        .exceptionally(_ -> true);
+        .findFirstSince(pull.getQueue(), 0)
+        .thenCompose(
+            first -> {
+              if (first.isEmpty()
+                  || first.get().storedAtMs() + SUBSCRIPTION_TIME_MARGIN_MS
+                      >= query.subscribedAtMs()) {
+                return CompletableFuture.completedFuture(false);
+              }
+              if (!topic.getAges().hasOlderGroup()) {
+                // A topic that has moved as a whole allows no proof, so every consumer gets the
+                // messages since the move until they begin to expire.
+                return CompletableFuture.completedFuture(
+                    !topic.getAges().isUniform() || first.get().offset() > 0);
+              }
+              return startDelay(REMOTE_OBSERVATION_TIME)
+                  .thenCompose(
+                      _ ->
+                          gateway.callLeader(
+                              new Call<>(
+                                  FrameType.CHECK_NEW_CONSUMER,
+                                  encodeMark(pull.getSession(), pull.getGroup(), topic),
+                                  ByteBuf::readBoolean)));
+            });
+  }
+
+  /** Tells the younger broker groups if the consumer's first pulls show that it is new. */
+  private void scheduleProof(
+      ClientSession session, String group, LocalTopic topic, FirstPulls pulls) {
+    List<Integer> groupIds = topic.getAges().youngerGroupIds();
+    if (groupIds.isEmpty()) {
+      return;
+    }
+    gateway
+        .getRuntime()
+        .schedule(
+            OBSERVATION_TIME,
+            () -> {
+              if (!pulls.hasOwnOffset && !session.getClientId().isEmpty()) {
+                Call<Encodable> mark =
+                    Call.withEmptyResponse(
+                        FrameType.MARK_NEW_CONSUMER, encodeMark(session, group, topic));
+                groupIds.forEach(
+                    groupId -> {
+                      var _ = gateway.callLeader(groupId, mark);
+                    });
+              }
+            });
+  }
+
+  /**
+   * The client id and the group name a consumer's offset file. A mark holds for one layout only.
+   */
+  private static Encodable encodeMark(ClientSession session, String group, LocalTopic topic) {
+    String text =
+        "%d %d %s %s"
+            .formatted(
+                topic.getTopicId(), topic.getAges().newestVersion(), group, session.getClientId());
+    return body -> body.writeLong(KeyHash.hashKey(text.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  private CompletableFuture<Boolean> startDelay(Duration delay) {
+    CompletableFuture<Boolean> end = new CompletableFuture<>();
+    gateway.getRuntime().schedule(delay, () -> end.complete(true));
+    return end;
   }
 
   /** A 4.x push consumer pulls from a broker that is new to it before its first heartbeat there. */
-  private static boolean isBroadcast(RemotingRequest request, Pull pull) {
-    ConsumerData consumer = pull.getSession().findConsumer(pull.getGroup());
+  private static boolean isBroadcast(ClientSession session, RemotingRequest request) {
+    ConsumerData consumer = session.findConsumer(request.getGroup());
     return consumer == null ? !PullFilters.hasExpression(request) : !consumer.isClustering();
   }
 
@@ -159,12 +280,19 @@ final class BroadcastStarts {
         .orElse(0);
   }
 
-  private ClientHistory getHistory(ClientSession session) {
-    return histories.computeIfAbsent(
-        session,
-        _ -> {
-          session.getConnection().addCloseListener(() -> histories.remove(session));
-          return new ClientHistory();
-        });
+  /** Returns null if the connection is closed, or no queue of the topic depends on its requests. */
+  private @Nullable History findHistory(ClientSession session, LocalTopic topic) {
+    if (!session.getConnection().isOpen()
+        || (!topic.hasSuccessors() && topic.getAges().youngerGroupIds().isEmpty())) {
+      return null;
+    }
+    return historiesBySession
+        .computeIfAbsent(
+            session,
+            _ -> {
+              session.getConnection().addCloseListener(() -> historiesBySession.remove(session));
+              return new HashMap<>();
+            })
+        .computeIfAbsent(topic.getTopicId(), _ -> new History());
   }
 }

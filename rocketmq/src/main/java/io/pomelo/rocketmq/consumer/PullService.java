@@ -120,6 +120,7 @@ final class PullService {
   private CompletableFuture<RemotingResponse> startPull(
       RemotingRequest request, ClientSession session) {
     LocalQueue queue = gateway.findQueue(request);
+    broadcastStarts.recordPull(session, request);
     if (queue == null) {
       return countWhilePending(Pull.answerForRemovedQueue(request, gateway.getRuntime()));
     }

@@ -99,6 +99,10 @@ public final class RequestAuthorizer {
           GET_OFFSETS,
           COMMIT_OFFSETS,
           LOCK_QUEUES,
+          READ_CLOCK,
+          MARK_NEW_CONSUMER,
+          CHECK_NEW_CONSUMER,
+          PRODUCE_BEFORE,
           REPORT_MEMBERS ->
           this::denyRequest;
       case REPORT_BUDGET, RESERVE_QUEUES -> this::denyRequest;
@@ -155,6 +159,7 @@ public final class RequestAuthorizer {
 
       // The handler checks the topic of the record that it finds.
       case LOCATE_MESSAGE -> () -> principal.checkAnyPermission(CONSUME);
+      case GET_KEY_USAGE -> checkBody(ByteBuf::readInt, this::checkTopicSearch);
       case FIND_MESSAGES -> checkBody(FindMessagesRequest::decode, this::checkSearch);
       case LIST_SUBSCRIPTIONS ->
           checkBody(
@@ -292,10 +297,16 @@ public final class RequestAuthorizer {
   private void checkSearch(FindMessagesRequest find) {
     if (find.source() == FindMessagesRequest.Source.QUEUE) {
       checkQueueReadable(find.queueId());
-    } else if (find.filter().topicId() == MessageFilter.ANY) {
+    } else {
+      checkTopicSearch(find.filter().topicId());
+    }
+  }
+
+  private void checkTopicSearch(int topicId) {
+    if (topicId == MessageFilter.ANY) {
       principal.checkPermission(CONSUME);
     } else {
-      checkTopicReadable(find.filter().topicId());
+      checkTopicReadable(topicId);
     }
   }
 

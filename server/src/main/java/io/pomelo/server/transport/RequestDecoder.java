@@ -119,9 +119,7 @@ final class RequestDecoder extends ByteToMessageDecoder {
 
   private void submitFrame(FrameType type, ByteBuf frame) {
     ByteBuf body = Frames.getBody(frame);
-    if (type == FrameType.PRODUCE) {
-      ProduceBatch.validate(body);
-    }
+    ProduceBatch.validateFrame(type, body);
     queue.addRequest(type, Frames.getRequestId(frame), body);
   }
 

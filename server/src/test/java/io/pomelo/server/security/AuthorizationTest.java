@@ -65,6 +65,7 @@ import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.node.NodeStatusRequest;
 import io.pomelo.protocol.producer.CloseSessionRequest;
+import io.pomelo.protocol.producer.LeaderTime;
 import io.pomelo.protocol.producer.OpenSessionRequest;
 import io.pomelo.protocol.producer.OpenSessionResponse;
 import io.pomelo.protocol.producer.ProduceBatch;
@@ -422,6 +423,13 @@ class AuthorizationTest {
     bodies.put(FrameType.OPEN_SESSION, new OpenSessionRequest(sessionId, 1, ""));
     bodies.put(FrameType.CLOSE_SESSION, new CloseSessionRequest(sessionId));
     bodies.put(FrameType.PRODUCE, createBatch(sessionId));
+    bodies.put(FrameType.GET_KEY_USAGE, target -> target.writeInt(MessageFilter.ANY));
+    bodies.put(
+        FrameType.PRODUCE_BEFORE,
+        target -> {
+          new LeaderTime(0, 0).encode(target);
+          createBatch(sessionId).encode(target);
+        });
     bodies.put(FrameType.GRANT_CHECK_CREDITS, new GrantCheckCreditsRequest("owner", 1));
     bodies.put(FrameType.JOIN_GROUP, createJoin("owner"));
     bodies.put(FrameType.HEARTBEAT, new HeartbeatRequest(membershipId, 0));

@@ -53,9 +53,7 @@ final class AcceptedClient implements Socket.Listener, ClientConnection {
       relayTarget.sendMessage(frame.retainedSlice());
       return;
     }
-    if (type == FrameType.PRODUCE) {
-      ProduceBatch.validate(Frames.getBody(frame));
-    }
+    ProduceBatch.validateFrame(type, Frames.getBody(frame));
     cluster
         .getObservers()
         .forEach(observer -> observer.onRequest(machine, type, Frames.getBody(frame)));

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 
 /** One process of an application, with its own client. */
 public final class ClientProcess {
+  private final Clock clock;
   private final Kernel kernel;
   private final String name;
   private final SimulatedProcess process;
@@ -22,6 +23,7 @@ public final class ClientProcess {
   private boolean isClosing;
 
   ClientProcess(Kernel kernel, Host host, Clock clock, SimulatedCluster cluster) {
+    this.clock = clock;
     this.kernel = kernel;
     name = host.getName();
     process = new SimulatedProcess(kernel, name, this::reportUnexpected);
@@ -34,6 +36,10 @@ public final class ClientProcess {
             .requestTimeout(Duration.ofMillis(kernel.getRandom().nextLogUniform(1_000, 10_000)))
             .runtime(new SimulatedRuntime(process, host, clock, cluster))
             .build();
+  }
+
+  public Clock getClock() {
+    return clock;
   }
 
   public PomeloClient getClient() {

@@ -1,0 +1,186 @@
+package io.pomelo.compatibility;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.client.Message;
+import io.pomelo.client.MessageQuery;
+import io.pomelo.client.PomeloClient;
+import io.pomelo.client.Producer;
+import io.pomelo.client.TopicSettings;
+import io.pomelo.server.cluster.LocalCluster;
+import io.pomelo.server.config.Setting;
+import io.pomelo.server.config.Settings;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.rocketmq.client.consumer.DefaultLitePullConsumer;
+import org.apache.rocketmq.client.consumer.DefaultMQPushConsumer;
+import org.apache.rocketmq.client.impl.MQClientManager;
+import org.apache.rocketmq.client.producer.DefaultMQProducer;
+import org.apache.rocketmq.common.message.MessageExt;
+import org.apache.rocketmq.common.message.MessageQueue;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
+
+/** Broadcast consumers that restart with their offset file after the topic has gained queues. */
+@Isolated
+@SuppressWarnings("deprecation")
+class StoppedBroadcastTest extends Scenario {
+  private static final int MESSAGE_COUNT = 40;
+
+  private String nameServer;
+  private PomeloClient client;
+
+  /** A started consumer, whose instance name selects its offset file. */
+  private record Reader(List<MessageExt> received, Runnable shutdown) {}
+
+  @BeforeEach
+  void requirePomelo() {
+    Assumptions.assumeTrue(TestCluster.isPomelo(), "RocketMQ skips these messages");
+  }
+
+  @Test
+  void litePullConsumerSkipsNothingAcrossASplit() throws Exception {
+    nameServer = TestCluster.getNameServers();
+    client = openNativeClient();
+    client.newAdminClient().createTopic(topic, 2, TopicSettings.NONE);
+
+    checkRestart(
+        this::startLitePullConsumer,
+        () -> client.newAdminClient().getGrowth().raiseQueueCount(topic, 4));
+  }
+
+  @Test
+  void pushConsumerSkipsNothingInANewBrokerGroup(@TempDir Path directory) throws Exception {
+    LocalCluster cluster =
+        addResource(
+            LocalCluster.builder(directory.resolve("cluster"))
+                .memoryBudget(256L << 20)
+                .diskBudget(512L << 20)
+                .budgets(new Settings().set(Setting.ROCKETMQ_DRAIN_TIME, "0s"))
+                .start());
+    nameServer = cluster.getConfigs().getFirst().rocketMqAddress().toString();
+    client = addResource(PomeloClient.builder().servers(cluster.getServers()).build());
+    client.newAdminClient().createTopic(topic, 2, TopicSettings.NONE);
+
+    checkRestart(
+        this::startPushConsumer,
+        () -> {
+          cluster.addGroups(1);
+          client.newAdminClient().getGrowth().startRebalance();
+          DefaultMQProducer observer = startProducer(new DefaultMQProducer(createName("observer")));
+          observer
+              .getDefaultMQProducerImpl()
+              .getmQClientFactory()
+              .getMQClientAPIImpl()
+              .updateNameServerAddressList(nameServer);
+          awaitAssertion(
+              () ->
+                  assertThat(observer.fetchPublishMessageQueues(topic))
+                      .extracting(MessageQueue::getBrokerName)
+                      .contains("group-1"));
+        });
+  }
+
+  private interface Starter {
+    Reader startReader(String instanceName) throws Exception;
+  }
+
+  private void checkRestart(Starter starter, Executable growth) throws Exception {
+    String instanceName = createName("instance");
+    Reader first = starter.startReader(instanceName);
+    awaitAllQueues(first, "before");
+    first.shutdown().run();
+    Assertions.assertDoesNotThrow(growth);
+    // Nodes refresh their metadata every second.
+    Thread.sleep(2000);
+    List<String> missed = sendOldMessages("missed");
+
+    awaitBodies(starter.startReader(instanceName).received(), missed);
+
+    Reader added = starter.startReader(createName("instance"));
+    awaitAllQueues(added, "later");
+    assertThat(getBodies(added.received())).allMatch(body -> body.startsWith("later"));
+  }
+
+  /** Sends to all queues until the reader has received a whole round. */
+  private void awaitAllQueues(Reader reader, String prefix) {
+    awaitAssertion(
+        () -> {
+          List<String> bodies = sendOldMessages(createName(prefix));
+          Thread.sleep(1500);
+          assertThat(getBodies(reader.received())).containsAll(bodies);
+        });
+  }
+
+  /** The store time of a timer is its due time, so these seem to be 50 minutes old at once. */
+  private List<String> sendOldMessages(String prefix) {
+    List<String> bodies = createBodies(MESSAGE_COUNT).stream().map(body -> prefix + body).toList();
+    try (Producer producer = client.newProducer()) {
+      for (int i = 0; i < MESSAGE_COUNT; i++) {
+        producer.send(
+            Message.builder(topic)
+                .key("key-" + i)
+                .body(bodies.get(i))
+                .deliverAt(Instant.now().minusSeconds(3000))
+                .build());
+      }
+    }
+    // A consumer that starts next must find them in their queues.
+    awaitAssertion(
+        () ->
+            assertThat(
+                    client
+                        .newAdminClient()
+                        .getMessages()
+                        .findTimers(MessageQuery.ALL.withTopic(topic))
+                        .readPage(1))
+                .isEmpty());
+    return bodies;
+  }
+
+  private Reader startPushConsumer(String instanceName) throws Exception {
+    DefaultMQPushConsumer consumer = createBroadcastConsumer();
+    consumer.setNamesrvAddr(nameServer);
+    consumer.setInstanceName(instanceName);
+    return new Reader(consumeConcurrently(consumer), consumer::shutdown);
+  }
+
+  private Reader startLitePullConsumer(String instanceName) throws Exception {
+    DefaultLitePullConsumer consumer = new DefaultLitePullConsumer(group);
+    configureClient(consumer);
+    consumer.setInstanceName(instanceName);
+    consumer.setMessageModel(
+        Enum.valueOf(consumer.getMessageModel().getDeclaringClass(), "BROADCASTING"));
+    consumer.subscribe(topic, "*");
+    consumer.start();
+    MQClientManager.getInstance().getOrCreateMQClientInstance(consumer).rebalanceImmediately();
+    List<MessageExt> received = new CopyOnWriteArrayList<>();
+    AtomicBoolean isStopped = new AtomicBoolean();
+    CompletableFuture<Void> polling =
+        CompletableFuture.runAsync(
+            () -> {
+              while (!isStopped.get()) {
+                received.addAll(consumer.poll(100));
+              }
+              consumer.commitSync();
+              consumer.shutdown();
+            },
+            Thread::startVirtualThread);
+    Runnable shutdown =
+        () -> {
+          isStopped.set(true);
+          polling.join();
+        };
+    addResource(shutdown::run);
+    return new Reader(received, shutdown);
+  }
+}
