@@ -22,7 +22,8 @@ compared with the wall clock. The forwarding sockets close with a reset, so that
 The test still failed once on a busy machine, with one late copy. A send that the node has read just before its pause passes the age
 check, and the native producer then retransmitted its batch before the timeout check, which yields for 20 ms after a pause. A unit
 test confirmed that path. An expired batch is no longer transmitted, and each send's deadline is 3 s from its born time, not from
-its submission. A batch that has reached the leader in time but waits there past that deadline is still not fenced against other nodes.
+its submission. A batch that has reached the leader in time but waits there past that deadline was still not fenced against other nodes; see
+[review-rocketmq.md](review-rocketmq.md), also for stopped broadcast consumers and `KEYS`.
 
 ## Decoded sends
 
@@ -78,7 +79,7 @@ does not prove that a slow producer has moved, so it does not end the wait early
 
 Making `KEYS` the order key would change routing and make messages wait behind transactions. The index has no other field. The
 search therefore scans, and samples decide where, so that native topics keep their indexed search. A topic in which only a few
-messages, far from both ends, have `KEYS` is still missed.
+messages, far from both ends, have `KEYS` was still missed.
 
 ## Locks in the simulator
 

@@ -3,12 +3,14 @@ package io.pomelo.compatibility;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.pomelo.client.ConsumerGroupAdmin;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import io.pomelo.server.cluster.LocalCluster;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.rocketmq.client.consumer.DefaultMQPullConsumer;
+import org.apache.rocketmq.client.consumer.DefaultMQPushConsumer;
 import org.apache.rocketmq.client.consumer.store.ReadOffsetType;
 import org.apache.rocketmq.client.exception.MQBrokerException;
 import org.apache.rocketmq.client.producer.DefaultMQProducer;
@@ -76,5 +78,37 @@ class MajorityLossTest extends Scenario {
                 .startsWith("before")
                 .endsWith("after")
                 .doesNotContain("refused"));
+  }
+
+  @Test
+  void consumerGroupThatStartedWithoutOneBrokerGroupGetsItsLaterMessages() throws Exception {
+    LocalCluster cluster = TestCluster.getCluster();
+    DefaultMQProducer producer = createTopic(1);
+    List<MessageQueue> queues = producer.fetchPublishMessageQueues(topic);
+    producer.send(createMessage("before"), queues.getFirst());
+    cluster.killNodes(List.of(3, 4, 5));
+    try {
+      DefaultMQPushConsumer first = createPushConsumer(group);
+      first.setNamesrvAddr(TestCluster.getAddress(0));
+      awaitBodies(consumeConcurrently(first), List.of("before"));
+      first.shutdown();
+    } finally {
+      cluster.startNodes();
+    }
+    cluster.awaitLeader(1);
+    List<String> bodies = createBodies(50);
+    for (String body : bodies) {
+      awaitAssertion(() -> producer.send(createMessage(body), queues.getLast()));
+    }
+
+    // The lag shows that the subscription holds back retention there.
+    ConsumerGroupAdmin groups = openNativeClient().newAdminClient().getConsumerGroups();
+    awaitAssertion(
+        () ->
+            assertThat(groups.listSubscriptions(group))
+                .anyMatch(
+                    subscription ->
+                        subscription.topic().equals(topic) && subscription.lag() >= bodies.size()));
+    awaitBodies(consumeConcurrently(createPushConsumer(group)), bodies);
   }
 }

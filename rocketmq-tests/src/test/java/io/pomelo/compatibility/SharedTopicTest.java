@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.ConsumerGroupAdmin;
+import io.pomelo.client.DeadLetter;
 import io.pomelo.client.DeadLetterAdmin;
 import io.pomelo.client.MessageDetails;
 import io.pomelo.client.MessageQuery;
@@ -196,6 +197,37 @@ class SharedTopicTest extends Scenario {
         });
 
     awaitAssertion(() -> assertThat(attemptedTopics).containsExactly(topic, topic));
+  }
+
+  @Test
+  void deadLetterOfARocketMqConsumerIsListedByTopicAndRepublishedWithAllItsAttempts()
+      throws Exception {
+    createTopic(1).send(createMessage("failing once"));
+    List<Integer> reconsumeCounts = new CopyOnWriteArrayList<>();
+    DefaultMQPushConsumer consumer = createPushConsumer(group);
+    consumer.setMaxReconsumeTimes(0);
+    consumer.registerMessageListener(
+        (MessageListenerConcurrently)
+            (messages, _) -> {
+              reconsumeCounts.add(messages.getFirst().getReconsumeTimes());
+              return reconsumeCounts.size() == 1
+                  ? ConsumeConcurrentlyStatus.RECONSUME_LATER
+                  : ConsumeConcurrentlyStatus.CONSUME_SUCCESS;
+            });
+    consumer.start();
+    DeadLetterAdmin deadLetters = client.newAdminClient().getDeadLetters();
+    awaitAssertion(
+        () -> assertThat(deadLetters.listDeadLetters(group, MessageQuery.ALL, 1)).hasSize(1));
+
+    List<DeadLetter> letters =
+        deadLetters.listDeadLetters(group, MessageQuery.ALL.withTopic(topic), 1);
+    assertThat(letters).extracting(DeadLetter::attemptCount).containsExactly(1);
+    deadLetters.resolveDeadLetters(
+        group,
+        List.of(letters.getFirst().copy().messageId()),
+        DeadLetterAdmin.Resolution.REPUBLISH);
+
+    awaitAssertion(() -> assertThat(reconsumeCounts).containsExactly(0, 0));
   }
 
   @Test

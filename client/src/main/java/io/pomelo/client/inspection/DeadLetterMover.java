@@ -269,7 +269,7 @@ final class DeadLetterMover {
 
   private CompletableFuture<MessageDetails> readOriginal(DeadLetter letter, int maxBodyBytes) {
     return messages.readMessage(
-        view, DeadLetters.checkOrigin(letter).originalMessageId(), maxBodyBytes);
+        view, DeadLetters.checkOrigin(letter, letter.originalMessageId()), maxBodyBytes);
   }
 
   private CompletableFuture<List<SubscriptionTotals>> listSubscriptions() {

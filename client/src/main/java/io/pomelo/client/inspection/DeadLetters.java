@@ -83,7 +83,7 @@ final class DeadLetters {
   static DeadLetter toDeadLetter(MessageDetails copy) {
     MessageOrigin origin = MessageOrigin.fromProperties(copy.properties());
     return origin == null
-        ? new DeadLetter(copy, "", "", 0, "")
+        ? RocketMqLetters.toDeadLetter(copy)
         : new DeadLetter(
             copy, origin.topic(), origin.messageId(), origin.failureCount(), origin.failure());
   }
@@ -115,13 +115,14 @@ final class DeadLetters {
   static Message createRepublishedCopy(DeadLetter letter) {
     return copyMessage(
         letter.copy(),
-        checkOrigin(letter).topic(),
-        MessageOrigin.removeOriginProperties(letter.copy().properties()));
+        checkOrigin(letter, letter.topic()),
+        RocketMqLetters.resetAttempts(
+            MessageOrigin.removeOriginProperties(letter.copy().properties())));
   }
 
   /** The handler sees the original's topic and id, and has all its attempts again. */
   static Message createRetryCopy(String consumerGroup, DeadLetter letter) {
-    Map<String, String> properties = letter.copy().properties();
+    Map<String, String> properties = RocketMqLetters.resetAttempts(letter.copy().properties());
     MessageOrigin origin = MessageOrigin.fromProperties(properties);
     return copyMessage(
         letter.copy(),
@@ -129,12 +130,13 @@ final class DeadLetters {
         origin == null ? properties : origin.withFailure(0, "").addToProperties(properties));
   }
 
-  static DeadLetter checkOrigin(DeadLetter letter) {
-    if (letter.topic().isEmpty()) {
+  /** Returns {@code field}, which describes the original of {@code letter}, unless it is empty. */
+  static String checkOrigin(DeadLetter letter, String field) {
+    if (field.isEmpty()) {
       throw new PomeloException(
           ErrorCode.INVALID_ARGUMENT,
           "dead letter " + letter.copy().messageId() + " does not name its original");
     }
-    return letter;
+    return field;
   }
 }
