@@ -4,7 +4,6 @@ import io.netty.buffer.Unpooled;
 import io.pomelo.client.MessageDetails;
 import io.pomelo.client.cluster.Call;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.inspection.Cursor;
@@ -92,16 +91,16 @@ final class KeysProperty {
 
   private CompletableFuture<KeyUsage> readUsage(int groupId) {
     return requests
-        .sendRequest(
+        .sendRead(
             groupId,
             new Call<>(
                 FrameType.GET_KEY_USAGE,
                 target -> target.writeInt(filter.topicId()),
-                KeyUsage::decode))
+                KeyUsage::decode),
+            new KeyUsage(List.of(), List.of()))
         .exceptionallyCompose(
             failure ->
-                LeaderRequests.unwrapFailure(failure) instanceof PomeloException e
-                        && e.getErrorCode() == ErrorCode.UNSUPPORTED_REQUEST
+                LeaderRequests.hasErrorCode(failure, ErrorCode.UNSUPPORTED_REQUEST)
                     ? CompletableFuture.completedFuture(ALL_UNTRACKED)
                     : CompletableFuture.failedFuture(failure));
   }

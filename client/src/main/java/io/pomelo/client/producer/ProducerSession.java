@@ -248,19 +248,20 @@ final class ProducerSession {
 
   private void readLeaderClock() {
     int leaderId = leader.getLeaderId();
-    Consumer<@Nullable LeaderTime> timeHandler =
-        time ->
-            leaderClock = new LeaderClock(leaderId, time, runtime.getClock().getMonotonicNanos());
     sendRequest(
         LeaderClock.READ_CALL,
-        timeHandler::accept,
+        time -> setLeaderClock(leaderId, time),
         failure -> {
           if (failure.getErrorCode() == ErrorCode.UNSUPPORTED_REQUEST) {
-            timeHandler.accept(null);
+            setLeaderClock(leaderId, null);
           } else {
             requestRetry(failure);
           }
         });
+  }
+
+  private void setLeaderClock(int leaderId, @Nullable LeaderTime time) {
+    leaderClock = new LeaderClock(leaderId, time, runtime.getClock().getMonotonicNanos());
   }
 
   private SequencedBatch assignSequence(Batch batch) {
