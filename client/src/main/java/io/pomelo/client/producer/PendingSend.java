@@ -31,6 +31,9 @@ final class PendingSend extends ClientFuture<SendResult> {
   private final long deadlineNanos;
   private final long recordBytes;
 
+  /** Increases in the order in which the producer's sends enter its buffer. */
+  private long callIndex;
+
   /** Set before the future fails, while the key's later sends are being removed. */
   private @Nullable PomeloException failure;
 
@@ -50,6 +53,14 @@ final class PendingSend extends ClientFuture<SendResult> {
 
   List<Message> getMessages() {
     return messages;
+  }
+
+  long getCallIndex() {
+    return callIndex;
+  }
+
+  void setCallIndex(long callIndex) {
+    this.callIndex = callIndex;
   }
 
   long getDeadlineNanos() {

@@ -7,6 +7,7 @@ import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,14 +20,49 @@ import java.util.TreeMap;
  *
  * <p>Invariant: all unresolved sends of one topic and key are with one group, in call order. New
  * sends of a moved key therefore stay behind the earlier ones, untransmitted, until the outdated
- * group has no batch in flight and all its sends are routed again. The buffer's lock guards this.
+ * group has no batch in flight and all its sends are routed again. A transaction that waits so
+ * takes the later sends of all its keys with it; only their earlier sends may be with another
+ * group. The buffer's lock guards this.
  */
 final class RoutingLayout {
-  private record Seal(int groupId, Set<HashRange> hashRanges, ClusterMetadata previous) {
+  private record PlacementKey(String topic, long hash) {
+    PlacementKey(Message message) {
+      this(message.getTopic(), message.getPlacementHash());
+    }
+  }
+
+  /**
+   * @param transactionIndexes for each key of a transaction that waits with the group, the call
+   *     index of the first such transaction. The key itself need not have moved.
+   */
+  private record Seal(
+      int groupId,
+      Set<HashRange> hashRanges,
+      ClusterMetadata previous,
+      Map<PlacementKey, Long> transactionIndexes) {
+    boolean coversSend(PendingSend send) {
+      return send.getMessages().stream()
+          .anyMatch(
+              message ->
+                  coversMessage(message)
+                      || send.getCallIndex()
+                          > transactionIndexes.getOrDefault(
+                              new PlacementKey(message), Long.MAX_VALUE));
+    }
+
+    void addTransaction(PendingSend send) {
+      send.getMessages().stream()
+          .filter(message -> message.getPlacementHash() != KeyHash.NO_KEY)
+          .forEach(
+              message ->
+                  transactionIndexes.merge(
+                      new PlacementKey(message), send.getCallIndex(), Math::min));
+    }
+
     /**
      * A topic that was created since may share a transaction with the others, so it follows them.
      */
-    boolean coversMessage(Message message) {
+    private boolean coversMessage(Message message) {
       long keyHash = message.getPlacementHash();
       TopicMetadata topic = previous.findTopic(message.getTopic());
       return keyHash != KeyHash.NO_KEY
@@ -75,7 +111,8 @@ final class RoutingLayout {
       }
     }
     sealedByGroup.forEach(
-        (groupId, hashRanges) -> seals.add(new Seal(groupId, hashRanges, metadata)));
+        (groupId, hashRanges) ->
+            seals.add(new Seal(groupId, hashRanges, metadata, new HashMap<>())));
     metadata = latest;
     updateSettledVersion();
     return sealedByGroup.keySet();
@@ -91,13 +128,16 @@ final class RoutingLayout {
   }
 
   /**
-   * Returns the outdated group with which {@code messages} must wait, or else {@code
-   * routedGroupId}.
+   * Returns the outdated group with which {@code send} must wait, or else {@code routedGroupId}.
    */
-  int selectGroup(List<Message> messages, int routedGroupId) {
+  int selectGroup(PendingSend send, int routedGroupId) {
     for (int index = 0; index < seals.size(); index++) {
-      if (messages.stream().anyMatch(seals.get(index)::coversMessage)) {
-        return seals.get(index).groupId();
+      Seal seal = seals.get(index);
+      if (seal.coversSend(send)) {
+        if (send.getMessages().size() > 1) {
+          seal.addTransaction(send);
+        }
+        return seal.groupId();
       }
     }
     return routedGroupId;

@@ -46,6 +46,7 @@ final class SendBuffer {
   private final Route route;
   private final RoutingLayout layout = new RoutingLayout();
   private @Nullable FailureSet unreportedFailures;
+  private long callCount;
   private boolean lookupRunning;
   private boolean closed;
 
@@ -208,8 +209,17 @@ final class SendBuffer {
     }
   }
 
-  /** A blocked send may still wait for the group that its key has just left. */
+  /**
+   * A blocked send may still wait for the group that its key has just left, and a transaction with
+   * an outdated group that only another of its keys has used.
+   */
   private void failWaitingSuccessors(FailureSet failures) {
+    queues.forEach(
+        (groupId, queue) -> {
+          if (layout.isOutdated(groupId)) {
+            queue.removeSends(failures::addIfSuccessor);
+          }
+        });
     queues.values().forEach(queue -> queue.failBlockedSuccessors(failures));
     unroutedQueue.failSuccessors(failures);
   }
@@ -228,7 +238,7 @@ final class SendBuffer {
   /** Sets {@link #route}, and returns the group whose queue must take {@code send}. */
   private int routeSend(PendingSend send) {
     route.routeMessages(layout.getMetadata(), send.getMessages());
-    return layout.selectGroup(send.getMessages(), route.getGroupId());
+    return layout.selectGroup(send, route.getGroupId());
   }
 
   /** Returns the task that the event loop must run for the admitted send, if any. */
@@ -243,6 +253,7 @@ final class SendBuffer {
       if (refusal != null) {
         throw refusal;
       }
+      send.setCallIndex(callCount++);
       ClusterMetadata metadata = updateLayout();
       if (unroutedQueue.sharesTopicWith(send)
           || UnroutedQueue.findMissingTopic(send, metadata) != null) {
