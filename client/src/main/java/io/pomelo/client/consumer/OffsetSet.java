@@ -31,6 +31,9 @@ final class OffsetSet {
 
   private long recentStart;
 
+  /** False only if the blocks are empty, which then need not be read for a commit. */
+  private boolean mayHaveBlocks;
+
   /** Adds {@code offset}, which is greater than every offset added before. */
   void add(long offset) {
     if (recentBits == 0 || offset - recentStart >= Long.SIZE) {
@@ -50,6 +53,7 @@ final class OffsetSet {
   }
 
   private void addToBlocks(long offset) {
+    mayHaveBlocks = true;
     if (newestBlock.isEmpty()) {
       newestBlockStart = offset;
     } else if (offset - newestBlockStart >= BLOCK_SIZE) {
@@ -109,9 +113,13 @@ final class OffsetSet {
   /** Returns the progress that acknowledges the offsets below {@code endOffset} not in this set. */
   QueueProgress getComplement(long endOffset) {
     moveRecentToBlocks();
+    if (!mayHaveBlocks) {
+      return new QueueProgress(endOffset, List.of());
+    }
     List<OffsetRange> memberRanges = new ArrayList<>();
     olderBlocks.forEach((start, block) -> appendRanges(memberRanges, start, block));
     appendRanges(memberRanges, newestBlockStart, newestBlock);
+    mayHaveBlocks = !memberRanges.isEmpty();
     memberRanges.add(new OffsetRange(endOffset, Long.MAX_VALUE));
     List<OffsetRange> complement = new ArrayList<>();
     for (int i = 1; i < memberRanges.size() && i <= QueueProgress.MAX_RANGE_COUNT; i++) {

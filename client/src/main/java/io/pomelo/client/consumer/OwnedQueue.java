@@ -24,7 +24,13 @@ final class OwnedQueue {
   private final OwnedQueues owner;
   private final SubscribedTopic topic;
   private final QueueMetadata metadata;
-  private final QueueGrant grant;
+  private final QueueProgress grantProgress;
+
+  // Copied from the grant and the metadata, which would each cost a message a cache miss.
+  private final int queueId;
+  private final int queueIndex;
+  private final int epoch;
+  private final boolean hasGrantRanges;
 
   /** The offsets below {@link #nextOffset} that still need a successful handler call. */
   private final OffsetSet pendingOffsets = new OffsetSet();
@@ -57,7 +63,11 @@ final class OwnedQueue {
     this.topic = topic;
     this.metadata =
         Objects.requireNonNull(topic.metadata().findQueue(owner.getGroupId(), grant.queueId()));
-    this.grant = grant;
+    this.grantProgress = grant.progress();
+    this.queueId = grant.queueId();
+    this.queueIndex = metadata.index();
+    this.epoch = grant.epoch();
+    this.hasGrantRanges = !grantProgress.ranges().isEmpty();
     this.nextOffset = grant.progress().watermark();
   }
 
@@ -66,7 +76,7 @@ final class OwnedQueue {
   }
 
   int getQueueIndex() {
-    return metadata.index();
+    return queueIndex;
   }
 
   /** Returns the queue's metadata as of the grant. */
@@ -104,11 +114,11 @@ final class OwnedQueue {
   }
 
   int getQueueId() {
-    return grant.queueId();
+    return queueId;
   }
 
   int getEpoch() {
-    return grant.epoch();
+    return epoch;
   }
 
   /** Returns the first offset that has not been received. */
@@ -131,7 +141,7 @@ final class OwnedQueue {
     }
     nextOffset = entries.getEndOffset();
     if (!entries.isRecord()
-        || trySkipAcknowledged(offset)
+        || (hasGrantRanges && trySkipAcknowledged(offset))
         || !topic.selector().matchesRecord(buffer, entries.getRecordIndex())) {
       markProgressChanged();
       return false;
@@ -142,7 +152,7 @@ final class OwnedQueue {
 
   /** Returns whether an earlier owner acknowledged {@code offset}. Offsets must not decrease. */
   private boolean trySkipAcknowledged(long offset) {
-    List<OffsetRange> ranges = grant.progress().ranges();
+    List<OffsetRange> ranges = grantProgress.ranges();
     while (grantRangeIndex < ranges.size() && ranges.get(grantRangeIndex).endOffset() <= offset) {
       grantRangeIndex++;
     }
@@ -157,7 +167,7 @@ final class OwnedQueue {
   }
 
   boolean isAcknowledgedByGrant(long offset) {
-    return grant.progress().containsOffset(offset);
+    return grantProgress.containsOffset(offset);
   }
 
   boolean isPending(long offset) {
@@ -210,10 +220,10 @@ final class OwnedQueue {
     acknowledgeExpiredOffsets();
     progressChanged = false;
     QueueProgress progress = pendingOffsets.getComplement(nextOffset);
-    if (!grant.progress().ranges().isEmpty()) {
-      progress = progress.mergeWith(grant.progress());
+    if (hasGrantRanges) {
+      progress = progress.mergeWith(grantProgress);
     }
-    return new QueueCommit(grant.queueId(), grant.epoch(), progress, isReleasable());
+    return new QueueCommit(queueId, epoch, progress, isReleasable());
   }
 
   /** Returns whether the progress is final: no handler call is running or can start. */
