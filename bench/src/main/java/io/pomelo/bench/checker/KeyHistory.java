@@ -27,6 +27,11 @@ public final class KeyHistory {
 
   long lastDeliveredId = TrackedMessage.NO_ID;
 
+  /** The queue of the last delivered message and its offsets, which saves the next one a lookup. */
+  int latestQueue;
+
+  @Nullable OffsetSet latestOffsets;
+
   /** For each consumer group, the highest {@link TrackedMessage#indexInKey} that it received. */
   final long[] highestIndexByGroup;
 

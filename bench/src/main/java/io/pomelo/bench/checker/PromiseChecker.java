@@ -391,7 +391,11 @@ public final class PromiseChecker {
           delivery,
           message + " after message " + message.overtakenById);
     }
-    if (!getOffsets(delivery).addOffset(delivery.offset())) {
+    if (key.latestOffsets == null || key.latestQueue != delivery.queue()) {
+      key.latestOffsets = getOffsets(delivery);
+      key.latestQueue = delivery.queue();
+    }
+    if (!key.latestOffsets.addOffset(delivery.offset())) {
       reportDelivery(ViolationType.OFFSET_REUSED, group, delivery, message.toString());
     }
     if (message.transaction != null) {
