@@ -30,7 +30,7 @@ final class Pacer implements Runnable {
    * Above this rate, the pacer sleeps at least {@link #TICK_NANOS}. One wake-up then starts many
    * steps; their wait counts as latency.
    */
-  private static final double MIN_TICKED_RATE = 40_000;
+  private static final double MIN_TICKED_RATE = 10_000;
 
   private static final long TICK_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
