@@ -45,7 +45,9 @@ class ConsoleOutageTest {
         assertThat(browser.readTexts("tbody a")).hasSameElementsAs(keysByGroupId);
         assertThat(browser.readTexts(".notice")).isEmpty();
 
-        cluster.killNodes(List.of(0, 1));
+        // A surviving leader would answer until it notices the loss of its majority.
+        int leaderId = cluster.awaitLeader(0);
+        cluster.killNodes(List.of(leaderId, leaderId == 0 ? 1 : 0));
 
         assertPartialPage(browser, "topics", "tbody td:first-child", "orders");
         assertPartialPage(browser, "consumers", "tbody tr", "stock no members 0 0 1");

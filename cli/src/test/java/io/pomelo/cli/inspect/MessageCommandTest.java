@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.cli.CommandResult;
 import io.pomelo.client.Message;
+import io.pomelo.client.MessageQuery;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
+import io.pomelo.client.ReachableGroups;
 import io.pomelo.client.cluster.MessageId;
 import io.pomelo.server.cluster.LocalCluster;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +39,26 @@ class MessageCommandTest {
           keysByGroupId.put(MessageId.tryParse(messageId).groupId(), key);
         }
       }
-      cluster.killNodes(List.of(4, 5));
+      try (PomeloClient client =
+          PomeloClient.builder()
+              .servers(cluster.getServers())
+              .requestTimeout(Duration.ofSeconds(3))
+              .build()) {
+        ReachableGroups probedBeforeOutage =
+            client.newAdminClient().findReachableGroupsAsync().get();
+        assertThat(probedBeforeOutage.listMissingGroupIds()).isEmpty();
+
+        // A surviving leader would answer until it notices the loss of its majority.
+        int leaderId = cluster.awaitLeader(1);
+        cluster.killNodes(List.of(leaderId, leaderId == 5 ? 4 : 5));
+
+        assertThat(
+                probedBeforeOutage
+                    .findMessages(MessageQuery.ALL.withKey(keysByGroupId.get(0)))
+                    .readPage(10))
+            .hasSize(1);
+        assertThat(probedBeforeOutage.listMissingGroupIds()).containsExactly(1);
+      }
 
       CommandResult found = findKey(cluster, keysByGroupId.get(0));
 
