@@ -8,8 +8,7 @@ import java.util.Locale;
  * Unix milliseconds. A timer that was stored or committed after its due time counts as due at that
  * later time.
  *
- * @param excused whether a declared outage overlaps the 5 s of each timer; if not, each is a
- *     violation
+ * @param excused whether declared outages account for the lateness; if not, each is a violation
  */
 public record LateTimers(
     String consumerGroup,

@@ -1,6 +1,8 @@
 package io.pomelo.bench.checker;
 
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
@@ -43,11 +45,13 @@ final class TimerChecker {
   /** Adds an interval that may lie in the past, and withdraws the violations that it excuses. */
   synchronized void declareOutage(OutageInterval interval) {
     outages.add(new Outage(clock, interval));
-    // A bucket with an unexcused timer at either end remains a violation as a whole.
+    // A bucket remains a violation as a whole unless its last arrival is excused at both ends.
     if (lateTimers.excuseBuckets(
         timers ->
-            excusesTimer(interval, timers.consumerGroup(), timers.firstDueAtMs())
-                && excusesTimer(interval, timers.consumerGroup(), timers.lastDueAtMs()))) {
+            timers.lastReceivedAtMs()
+                <= Math.min(
+                    computeDeadlineMs(timers.consumerGroup(), timers.firstDueAtMs()),
+                    computeDeadlineMs(timers.consumerGroup(), timers.lastDueAtMs())))) {
       List<LateTimers> remaining =
           lateTimers.listRanges().stream().filter(timers -> !timers.excused()).toList();
       violations.replaceViolations(
@@ -97,9 +101,8 @@ final class TimerChecker {
 
   private synchronized void recordLateArrival(
       String group, Object message, long deliverableAtMs, long nowMs) {
-    boolean excused =
-        outages.stream()
-            .anyMatch(outage -> excusesTimer(outage.getInterval(), group, deliverableAtMs));
+    long deadlineMs = computeDeadlineMs(group, deliverableAtMs);
+    boolean excused = nowMs <= deadlineMs;
     lateTimers.addTimers(
         new LateTimers(
             group,
@@ -113,11 +116,37 @@ final class TimerChecker {
     if (!excused) {
       violations.addViolation(
           ViolationType.LATE,
-          "group " + group + " received " + message + " " + (nowMs - deliverableAtMs) + " ms late");
+          "group "
+              + group
+              + " received "
+              + message
+              + " "
+              + (nowMs - deliverableAtMs)
+              + " ms late"
+              + (deadlineMs > deliverableAtMs + MAX_LATENESS_MS
+                  ? ", "
+                      + (nowMs - deadlineMs + MAX_LATENESS_MS)
+                      + " ms after the majority's return"
+                  : ""));
     }
   }
 
-  private static boolean excusesTimer(OutageInterval outage, String group, long deliverableAtMs) {
-    return outage.overlapsInterval(group, deliverableAtMs, deliverableAtMs + MAX_LATENESS_MS);
+  /**
+   * Returns the latest legal arrival, or Long.MAX_VALUE. Each majority outage that begins by the
+   * deadline restarts the 5 s at its end. P4 sets no bound for the backlog of an offline consumer.
+   */
+  private long computeDeadlineMs(String group, long deliverableAtMs) {
+    List<OutageInterval> intervals = new ArrayList<>(listOutages());
+    intervals.sort(Comparator.comparingLong(OutageInterval::startMs));
+    long deadlineMs = deliverableAtMs + MAX_LATENESS_MS;
+    for (OutageInterval outage : intervals) {
+      if (outage.overlapsInterval(group, deliverableAtMs, deadlineMs)) {
+        if (outage.consumerGroup() != null || outage.endMs() == Long.MAX_VALUE) {
+          return Long.MAX_VALUE;
+        }
+        deadlineMs = Math.max(deadlineMs, outage.endMs() + MAX_LATENESS_MS);
+      }
+    }
+    return deadlineMs;
   }
 }

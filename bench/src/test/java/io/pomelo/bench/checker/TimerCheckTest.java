@@ -24,8 +24,16 @@ class TimerCheckTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"-9000,-1,LATE", "-9000,0,", "1000,2000,", "5000,6000,", "5001,9000,LATE"})
-  void excusesLatenessOnlyIfAnOutageOverlapsTheFiveSeconds(
+  @CsvSource({
+    "-9000,-1,LATE",
+    "-9000,0,LATE",
+    "1000,2000,LATE",
+    "-9000,4999,LATE",
+    "-9000,5000,",
+    "5000,6000,",
+    "5001,9000,LATE"
+  })
+  void allowsFiveSecondsAfterAnOutageThatBeginsByTheDeadline(
       long startMs, long endMs, ViolationType expected) {
     TrackedMessage timer = history.sendTimer(DELAY_MS);
     history.nowMs = timer.dueAtMs + startMs;
@@ -37,14 +45,43 @@ class TimerCheckTest {
     assertThat(history.finishHistory()).isEqualTo(expected == null ? Set.of() : Set.of(expected));
   }
 
+  @ParameterizedTest
+  @CsvSource({"15000,25000,", "15000,25001,LATE", "15001,25000,LATE"})
+  void restartsTheFiveSecondsAfterEachConsecutiveOutage(
+      long secondStartMs, long latenessMs, ViolationType expected) {
+    TrackedMessage timer = history.sendTimer(DELAY_MS);
+    long dueAtMs = timer.dueAtMs;
+    checker.declareOutage(new OutageInterval(null, dueAtMs + secondStartMs, dueAtMs + 20_000));
+    checker.declareOutage(new OutageInterval(null, dueAtMs, dueAtMs + 10_000));
+    history.nowMs = dueAtMs + latenessMs;
+    history.deliverToAll(timer);
+    assertThat(history.finishHistory()).isEqualTo(expected == null ? Set.of() : Set.of(expected));
+  }
+
+  @Test
+  void namesTheDelayAfterTheReturnOfTheMajority() {
+    TrackedMessage timer = history.sendTimer(DELAY_MS);
+    try (Outage _ = checker.beginMajorityOutage()) {
+      history.nowMs = timer.dueAtMs + 30_000;
+    }
+    history.nowMs += 7_000;
+    history.deliverTo(0, timer);
+    assertThat(checker.getViolations().getExamples())
+        .singleElement()
+        .asString()
+        .contains("37000 ms late, 7000 ms after the majority's return");
+  }
+
   @Test
   void withdrawsOnlyTheViolationsThatALaterDeclarationExcuses() {
     TrackedMessage first = history.sendTimer(DELAY_MS);
     TrackedMessage second = history.sendTimer(DELAY_MS + 500);
     TrackedMessage third = history.sendTimer(DELAY_MS + 700);
-    long receivedAtMs = first.dueAtMs + 9_000;
+    long receivedAtMs = first.dueAtMs + 5_600;
     history.nowMs = receivedAtMs;
-    history.deliverTo(0, first, second, third);
+    history.deliverTo(0, first, second);
+    history.nowMs = first.dueAtMs + 9_000;
+    history.deliverTo(0, third);
     assertThat(checker.getViolations().getTotalCount()).isEqualTo(3);
 
     checker.declareOutage(new OutageInterval(null, first.dueAtMs - 1_000, third.dueAtMs - 1));
@@ -57,18 +94,21 @@ class TimerCheckTest {
     assertThat(checker.listLateTimers())
         .containsExactly(
             new LateTimers(
-                "stock", true, 2, first.dueAtMs, second.dueAtMs, receivedAtMs, receivedAtMs, 9_000),
+                "stock", true, 2, first.dueAtMs, second.dueAtMs, receivedAtMs, receivedAtMs, 5_600),
             new LateTimers(
                 "stock",
                 false,
                 1,
                 third.dueAtMs,
                 third.dueAtMs,
-                receivedAtMs,
-                receivedAtMs,
+                history.nowMs,
+                history.nowMs,
                 8_300));
 
-    checker.declareOutage(new OutageInterval(null, third.dueAtMs, third.dueAtMs));
+    checker.declareOutage(new OutageInterval(null, third.dueAtMs, history.nowMs - 5_001));
+    assertThat(checker.getViolations().getTotalCount()).isEqualTo(1);
+
+    checker.declareOutage(new OutageInterval(null, third.dueAtMs, history.nowMs - 5_000));
 
     assertThat(checker.getViolations().getCounts()).isEmpty();
     assertThat(checker.getViolations().getExamples()).isEmpty();
