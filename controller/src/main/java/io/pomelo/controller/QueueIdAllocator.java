@@ -34,11 +34,16 @@ final class QueueIdAllocator implements Encodable {
   /** Together with {@link MetadataCatalog#MAX_TOPICS}, keeps a full metadata image below 10 MiB. */
   private static final int MAX_QUEUE_RANGES = 200_000;
 
+  /**
+   * The totals of one metadata version. It must not reference that metadata, which may be large.
+   */
+  private record Counts(long version, Map<Integer, Integer> openCountsByGroup, int rangeCount) {}
+
   private final Map<Integer, Integer> nextQueueIdsByGroup = new TreeMap<>();
   private final GroupBudgets budgets;
 
-  /** Its counts spare the next change a visit to every range, as when many topics are created. */
-  private @Nullable Allocation lastCommitted;
+  /** Spares the next change a visit to every range, as when many topics are created. */
+  private @Nullable Counts lastCommitted;
 
   QueueIdAllocator(GroupBudgets budgets) {
     this.budgets = budgets;
@@ -81,15 +86,13 @@ final class QueueIdAllocator implements Encodable {
     private final Map<Integer, GroupRows> rowsByGroup = new HashMap<>();
 
     private final ClusterMetadata metadata;
-    private final long resultVersion;
     private int rangeCount;
 
     private Allocation(ClusterMetadata metadata) {
       this.metadata = metadata;
-      resultVersion = metadata.getVersion() + 1;
-      if (lastCommitted != null && lastCommitted.resultVersion == metadata.getVersion()) {
-        openCountsByGroup.putAll(lastCommitted.openCountsByGroup);
-        rangeCount = lastCommitted.rangeCount;
+      if (lastCommitted != null && lastCommitted.version() == metadata.getVersion()) {
+        openCountsByGroup.putAll(lastCommitted.openCountsByGroup());
+        rangeCount = lastCommitted.rangeCount();
         return;
       }
       for (TopicMetadata topic : metadata.listTopics()) {
@@ -147,7 +150,7 @@ final class QueueIdAllocator implements Encodable {
       }
       rowsByGroup.clear();
       nextQueueIdsByGroup.putAll(nextQueueIds);
-      lastCommitted = this;
+      lastCommitted = new Counts(metadata.getVersion() + 1, openCountsByGroup, rangeCount);
     }
 
     private int findFirstQueueId(int groupId, int queueCount) {

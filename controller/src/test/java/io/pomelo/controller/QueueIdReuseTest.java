@@ -20,6 +20,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class QueueIdReuseTest {
@@ -73,6 +74,19 @@ class QueueIdReuseTest {
     deleteTopic("first");
 
     assertThat(createTopic("second", 100_000).firstQueueId()).isEqualTo(QueueIds.of(1, 0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"256,1023", "512,2046"})
+  void generationsAllowTheDocumentedCountOfCreations(long budgetMebibytes, int creationCount) {
+    setBudget(budgetMebibytes << 20);
+    for (int cycle = 0; cycle < creationCount; cycle++) {
+      createTopic("large", 100_000);
+      deleteTopic("large");
+    }
+
+    assertThatThrownBy(() -> createTopic("large", 100_000))
+        .hasMessageContaining("queue id generation of group 0");
   }
 
   @Test

@@ -12,8 +12,7 @@ import java.util.Map;
  * delta, and every new client the same full image. Not thread-safe.
  */
 public final class MetadataUpdateCache {
-  private record EncodedUpdate(long knownVersion, ClusterMetadata metadata, ByteBuf bytes)
-      implements Encodable {
+  private record EncodedUpdate(long knownVersion, ByteBuf bytes) implements Encodable {
     @Override
     public void encode(ByteBuf target) {
       target.writeBytes(bytes, 0, bytes.writerIndex());
@@ -24,21 +23,27 @@ public final class MetadataUpdateCache {
 
   private final Map<Slot, EncodedUpdate> updates = new HashMap<>();
 
+  /** The source of all {@link #updates}. */
+  private ClusterMetadata cachedMetadata = ClusterMetadata.EMPTY;
+
   /**
    * Returns the equivalent of {@link ClusterMetadata#getUpdateFor}, for the versions of one
    * cluster.
    */
   public Encodable getUpdateFor(Principal recipient, ClusterMetadata metadata, long knownVersion) {
+    if (!metadata.equals(cachedMetadata)) {
+      // Otherwise a rarely used slot would retain the topics of an old version.
+      updates.clear();
+      cachedMetadata = metadata;
+    }
     Slot slot = new Slot(recipient.isNode(), knownVersion == 0);
     EncodedUpdate cached = updates.get(slot);
-    if (cached != null
-        && cached.knownVersion() == knownVersion
-        && cached.metadata().equals(metadata)) {
+    if (cached != null && cached.knownVersion() == knownVersion) {
       return cached;
     }
     ByteBuf bytes = Unpooled.buffer();
     metadata.getUpdateFor(recipient, knownVersion).encode(bytes);
-    EncodedUpdate update = new EncodedUpdate(knownVersion, metadata, bytes);
+    EncodedUpdate update = new EncodedUpdate(knownVersion, bytes);
     updates.put(slot, update);
     return update;
   }
