@@ -74,3 +74,10 @@ checker's methods took about 9%.
 
 Not tried: releasing callers in batches or limiting the scheduler's parallelism, to save wake-ups; an
 array indexed by id instead of the map of unfinished messages; checking a body without copying it.
+
+## The bound after an outage
+
+The checker first excused any lateness of a timer whose 5 s overlapped an outage, so a recovery of 35 s passed. Now an outage without a
+majority restarts the 5 s at its end, and so does each further one that begins before they have passed. An offline consumer group still has no
+bound, since it may have a backlog of any size. The simulator needed no exception for its time skips, because its outages end only after the
+cluster has recovered: seeds 1 to 150, and 3000 to 3149 with `--growth`, pass with the stricter rule.
