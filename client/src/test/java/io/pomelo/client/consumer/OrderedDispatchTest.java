@@ -58,6 +58,20 @@ class OrderedDispatchTest {
   }
 
   @Test
+  void blockedKeyIsRefetchedFromAnotherReplicaIfTheFirstDoesNotAnswer() {
+    failingKeys.add("a");
+    fixture.startConsumer(this::failSelectedKeys);
+    fixture.appendMessages("a1", "a2");
+    fixture.advanceMs(50);
+    brokers.ignoreFetches(brokers.listStreamingNodes().get(0));
+
+    failingKeys.clear();
+    fixture.advanceMs(2000);
+
+    assertThat(fixture.listHandledBodies()).containsExactly("a1", "a2");
+  }
+
+  @Test
   void nextOwnerSkipsAcknowledgedRanges() {
     failingKeys.add("a");
     Consumer first = fixture.startConsumer(this::failSelectedKeys);

@@ -96,6 +96,8 @@ final class ScriptedBrokerGroup {
   private boolean refusesJoins;
   private int version;
 
+  private int fetchIgnoringNodeId = -1;
+
   ScriptedBrokerGroup(ManualRuntime runtime) {
     this(runtime, 0, 1);
   }
@@ -209,6 +211,11 @@ final class ScriptedBrokerGroup {
   void pauseNode(int nodeId) {
     pausedNodeIds.add(nodeId);
     nodes.get(nodeId).pause();
+  }
+
+  /** Makes the node leave fetches unanswered, while it still answers and pushes everything else. */
+  void ignoreFetches(int nodeId) {
+    fetchIgnoringNodeId = nodeId;
   }
 
   void resumeNode(int nodeId) {
@@ -330,6 +337,9 @@ final class ScriptedBrokerGroup {
 
     @Override
     public void handleRequest(Request request, ByteBuf body) {
+      if (request.type() == FrameType.FETCH && nodeId == fetchIgnoringNodeId) {
+        return;
+      }
       request.sendResponse(
           switch (request.type()) {
             case GET_METADATA, WATCH_METADATA -> metadata.getUpdateSince(0);

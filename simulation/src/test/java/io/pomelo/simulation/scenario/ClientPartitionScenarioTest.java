@@ -128,27 +128,6 @@ class ClientPartitionScenarioTest {
   }
 
   @Test
-  void blockedKeyIsRefetchedFromAReplicaThatReceivesTheRequest() {
-    RecordingConsumer consumer = topic.startConsumer();
-    consumer.setFailing(true);
-    topic.sendBodies(listBodies(0, 3));
-    scenario.runUntil("the handler has failed", consumer::hasFailed);
-    scenario.runForMs(3000);
-    List<Runnable> heals =
-        scenario.listFollowers().stream()
-            .map(follower -> consumer.host.machine.getHost().blockTarget(follower.getHost()))
-            .toList();
-    consumer.setFailing(false);
-    scenario.runUntil("the failing message is handled", () -> !consumer.getBodies().isEmpty());
-
-    scenario.runForMs(2000);
-
-    assertThat(consumer.getBodies()).isEqualTo(listBodies(0, 3));
-    heals.forEach(Runnable::run);
-    scenario.checkPromises();
-  }
-
-  @Test
   void clientsWaitForAnElectionWithoutPolling() {
     topic.sendBodies(List.of("earlier"));
     var outage = scenario.beginMajorityOutage();
