@@ -96,7 +96,10 @@ public final class StreamService implements AssignmentListener {
     StreamCursor cursor = streams.getCursorIndex().findFirstCursor(queueId);
     for (; cursor != null; cursor = cursor.nextOfQueue) {
       DeliveryStream stream = cursor.getStream();
-      if (!cursor.isScheduled
+      if (cursor.getQueueId() != queueId) {
+        // A reader has kept a queue that a move has removed, and whose row is now reused.
+        stream.removeQueue(cursor.getQueueId());
+      } else if (!cursor.isScheduled
           && cursor.getOffset() == offset
           && cursor.matchesTag(tagHash)
           && stream.acceptsNewRecord(size)

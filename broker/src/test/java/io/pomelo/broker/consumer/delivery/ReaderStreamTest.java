@@ -11,6 +11,11 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.consumer.StreamQueue;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.HashRange;
+import io.pomelo.protocol.metadata.LayoutChange;
+import io.pomelo.protocol.metadata.QueueIds;
+import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -40,6 +45,24 @@ class ReaderStreamTest {
 
     assertThat(first.takeBodies()).containsExactly("shipped");
     assertThat(second.takeBodies()).containsExactly("paid");
+  }
+
+  @Test
+  void cursorOfARemovedQueueReceivesNothingFromTheQueueThatReusesItsRow() {
+    TestStream stream = openStream(TestStream.UNLIMITED_CREDIT);
+    stream.addQueues(new StreamQueue(0, 0, 0));
+    ClusterMetadata metadata = fixture.getBroker().getMetadata();
+    QueueRange successor = new QueueRange(BrokerFixture.GROUP_ID, 2, 1, HashRange.ALL);
+    LayoutChange change =
+        orders.createLayoutChange(
+            metadata.getVersion() + 1, orders.queueRanges(), List.of(successor));
+    fixture.updateMetadata(metadata.changeLayouts(List.of(change)));
+    fixture.updateMetadata(fixture.getBroker().getMetadata().removeSealedRanges(_ -> true));
+    fixture.setNextQueueId(QueueIds.of(1, 0));
+
+    producer.send(TestMessage.of(fixture.createTopic("refunds", 1), "a", "refunded"));
+
+    assertThat(stream.takeBodies()).isEmpty();
   }
 
   @Test
