@@ -16,6 +16,9 @@ final class OfferedLoad {
   final List<Long> latenciesMs = new ArrayList<>();
   long failedCount;
 
+  /** The acknowledged timers of the whole run. */
+  final List<String> timerIds = new ArrayList<>();
+
   private final Scenario scenario;
   private final String topic;
   private final byte[] body;
@@ -50,16 +53,20 @@ final class OfferedLoad {
     for (int i = 0; i < messagesPerTick; i++) {
       Message.Builder message =
           Message.builder(topic).key("key-" + kernel.getRandom().nextLogUniform(1, 1000));
-      if (++sentCount % MESSAGES_PER_TIMER == 0) {
+      boolean isTimer = ++sentCount % MESSAGES_PER_TIMER == 0;
+      if (isTimer) {
         message.delay(Duration.ofSeconds(1));
       }
       var _ =
           producer
               .sendAsync(message.body(body).build())
               .whenComplete(
-                  (_, failure) -> {
+                  (result, failure) -> {
                     if (failure == null) {
                       latenciesMs.add((kernel.getTimeNanos() - startNanos) / Kernel.MILLISECOND);
+                      if (isTimer) {
+                        timerIds.add(result.getMessageId());
+                      }
                     } else {
                       failedCount++;
                     }

@@ -10,9 +10,11 @@ import io.pomelo.raft.ReplicaOptions;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.storage.log.LogOptions;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +47,9 @@ class OverloadScenarioTest {
               /* catchUpRetentionBytes= */ 25 << 20,
               /* minFreeDiskBytes= */ 1 << 20));
 
+  /** For each consumer group, the delay of each timer's first delivery, by message id. */
+  private final List<Map<String, Long>> timerDelaysMs = new ArrayList<>();
+
   private final ScriptedTopic topic = new ScriptedTopic(scenario, TOPIC, 32);
   private final List<ScriptedClient> consumers =
       IntStream.range(0, GROUP_COUNT).mapToObj(this::startConsumer).toList();
@@ -56,9 +61,12 @@ class OverloadScenarioTest {
   private final List<Long> deliveryLatenciesMs = new ArrayList<>();
   private final List<Long> timerLatenessesMs = new ArrayList<>();
 
+  /** When the group last regained a majority. A timer's delay counts from no earlier time. */
+  private long majorityReturnMs;
+
   @BeforeEach
   void startLightClient() {
-    lightClient.setRate(100);
+    lightClient.setRate(400);
     scenario.runForMs(1500);
   }
 
@@ -92,6 +100,7 @@ class OverloadScenarioTest {
 
     assertOverloadIsContained(7, SATURATION_RATE * 4 / 5 * 98 / 100);
     assertThat(heavyClients).allMatch(client -> client.failedCount == 0);
+    assertAllTimersArrivePunctually();
   }
 
   @Test
@@ -104,22 +113,16 @@ class OverloadScenarioTest {
 
     // The leader also receives each message, and serves the consumers of the stopped follower.
     assertOverloadIsContained(5, SATURATION_RATE * 3 / 4 * 85 / 100);
+    assertAllTimersArrivePunctually();
   }
 
   @Test
   void timersStayPunctualAfterAllNodesCrashUnderOverload() {
     List<Runnable> restorations = limitDisks(3000);
     runPhase(2 * SATURATION_RATE, 3);
-    long outageMs;
-    try (Outage _ = scenario.beginMajorityOutage()) {
-      long crashMs = scenario.kernel.getWallTimeMs();
-      scenario.cluster.getMachines().forEach(Machine::killProcess);
-      scenario.awaitLeader();
-      outageMs = scenario.kernel.getWallTimeMs() - crashMs;
-    }
+    crashAllNodes();
 
     runPhase(2 * SATURATION_RATE, 5);
-    assertThat(Collections.max(timerLatenessesMs)).isLessThanOrEqualTo(outageMs + 5000);
 
     restorations.forEach(Runnable::run);
     assertRecovery();
@@ -133,6 +136,14 @@ class OverloadScenarioTest {
     runPhase(SATURATION_RATE * 3 / 5, 5);
 
     assertWithinLimits();
+  }
+
+  private void crashAllNodes() {
+    try (Outage _ = scenario.beginMajorityOutage()) {
+      scenario.cluster.getMachines().forEach(Machine::killProcess);
+      scenario.awaitLeader();
+      majorityReturnMs = scenario.kernel.getWallTimeMs();
+    }
   }
 
   private List<Runnable> limitDisks(long operationsPerSecond) {
@@ -187,37 +198,56 @@ class OverloadScenarioTest {
     runPhase(SATURATION_RATE * 3 / 5, 3);
     runPhase(SATURATION_RATE * 3 / 5, 2);
     assertWithinLimits();
-    heavyClients.forEach(client -> client.setRate(0));
-    lightClient.setRate(0);
+    assertAllTimersArrivePunctually();
     scenario.checkPromises();
   }
 
+  /** Stops the load, and checks each acknowledged timer of the whole run. */
+  private void assertAllTimersArrivePunctually() {
+    lightClient.setRate(0);
+    runPhase(0, 6);
+    List<String> timerIds = streamClients().flatMap(client -> client.timerIds.stream()).toList();
+    for (Map<String, Long> delaysMs : timerDelaysMs) {
+      assertThat(timerIds).as("acknowledged timers").isNotEmpty().allMatch(delaysMs::containsKey);
+      assertThat(delaysMs.values()).allMatch(delayMs -> delayMs <= 5000);
+    }
+  }
+
+  private Stream<OfferedLoad> streamClients() {
+    return Stream.concat(heavyClients.stream(), Stream.of(lightClient));
+  }
+
   private void assertWithinLimits() {
-    for (OfferedLoad client : heavyClients) {
+    for (OfferedLoad client : streamClients().toList()) {
       assertThat(client.failedCount).isZero();
       assertThat(computeP99(client.latenciesMs)).as("acknowledgement").isLessThanOrEqualTo(20);
+      assertThat(client.latenciesMs).allMatch(latencyMs -> latencyMs <= 100);
     }
     assertThat(computeP99(deliveryLatenciesMs)).as("delivery").isLessThanOrEqualTo(50);
   }
 
   private ScriptedClient startConsumer(int groupIndex) {
     ScriptedClient host = new ScriptedClient(scenario);
+    Map<String, Long> delaysMs = new HashMap<>();
+    timerDelaysMs.add(delaysMs);
     scenario.awaitResult(
         host.client
             .newConsumer("bulk-" + groupIndex)
             .topics(topic.metadata.name())
             .concurrency(1024)
-            .startAsync(this::recordDelivery));
+            .startAsync(message -> recordDelivery(message, delaysMs)));
     return host;
   }
 
   /** The latency counts from the call, so it includes the wait for the acknowledgement. */
-  private void recordDelivery(ReceivedMessage message) {
+  private void recordDelivery(ReceivedMessage message, Map<String, Long> delaysMs) {
     long nowMs = scenario.kernel.getWallTimeMs();
     if (message.getDeliverAtMs() == MessageRecord.NOT_DELAYED) {
       deliveryLatenciesMs.add(nowMs - message.getCreatedAtMs());
     } else {
       timerLatenessesMs.add(nowMs - message.getDeliverAtMs());
+      delaysMs.putIfAbsent(
+          message.getMessageId(), nowMs - Math.max(message.getDeliverAtMs(), majorityReturnMs));
     }
   }
 

@@ -145,6 +145,25 @@ class PartialSubscriptionScenarioTest {
     assertThat(handledBodies).isEqualTo(listBodies(0, 10));
   }
 
+  /** The cut-off group cannot know of the first start, so its discovery acts as a reset. */
+  @Test
+  void unknownStartAtTheEarliestReplaysTheWholeQueueInOrder() {
+    String key = topic.listKeys().get(1);
+    topic.sendBodies(key, listBodies(0, 5));
+    scenario.runForMs(12_000);
+    Runnable restartOthers = subscribeUnknownToGroupOne(builder -> builder);
+    startConsumer(topic.sender, ConsumerBuilder::startAtLatest);
+    topic.sendBodies(key, listBodies(5, 10));
+    scenario.runForMs(1000);
+    assertThat(handledBodies).isEqualTo(listBodies(5, 10));
+    handledBodies.clear();
+
+    restartOthers.run();
+    scenario.runForMs(10_000);
+
+    assertThat(handledBodies).isEqualTo(listBodies(0, 10));
+  }
+
   @Test
   void rocketMqGroupThatNoOtherGroupCouldReportSkipsNothing() {
     var _ = subscribeUnknownToGroupOne(builder -> builder);
