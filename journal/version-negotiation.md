@@ -25,6 +25,11 @@ empty log waits up to 800 ms for the reports before it serves, so a new group an
 `VersionNegotiationTest`; `ReleasedDataTest`, on data that 0.1.0 wrote; a fifth of the simulator's seeds, which start at version 1;
 and `benchmarks/rolling-upgrade`. The simulator runs this build at version 1, not the code of 0.1.0, so only the last compares the two.
 
+| Run, on a busy machine, `flash-sale` at 3,000 to 6,000/s | Result |
+|---|---|
+| One group, and later two, upgraded node by node under the clients of both releases | No failed send and no violation; the old client works afterward |
+| Two of three nodes upgraded, then all rolled back: two from empty directories through a snapshot, one in place | No failed send and no violation |
+
 A wrong guess: the first fixture had one consumer group, and the test expected a new group to read everything. The disk pressure that
 forces the compaction had reclaimed the acknowledged messages, as designed. The fixture now has a second group that has read nothing.
 
