@@ -29,6 +29,8 @@ final class ReplicaSelector {
   private static final long AVOIDANCE_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final Duration HEDGE_DELAY = Duration.ofSeconds(1);
 
+  private record NodeResponse<T>(int nodeId, T body) {}
+
   private final ClusterClient cluster;
   private final StopListener stopListener;
   private final Clock clock;
@@ -114,17 +116,24 @@ final class ReplicaSelector {
       requestNodeId = selectNode(Set.of());
     }
     int firstNodeId = requestNodeId;
-    List<Consumer<Callback<T>>> sources =
+    List<Consumer<Callback<NodeResponse<T>>>> sources =
         List.of(
             attempt -> sendAttempt(firstNodeId, call, attempt),
             attempt -> {
               int otherNodeId = selectNode(Set.of(firstNodeId));
               sendAttempt(otherNodeId == NO_NODE ? firstNodeId : otherNodeId, call, attempt);
             });
-    new HedgedRequest<>(cluster.getRuntime(), sources, HEDGE_DELAY, callback).start();
+    Callback<NodeResponse<T>> firstResult =
+        Callback.of(
+            response -> {
+              requestNodeId = response.nodeId();
+              callback.onResponse(response.body());
+            },
+            callback::onFailure);
+    new HedgedRequest<>(cluster.getRuntime(), sources, HEDGE_DELAY, firstResult).start();
   }
 
-  private <T> void sendAttempt(int nodeId, Call<T> call, Callback<T> callback) {
+  private <T> void sendAttempt(int nodeId, Call<T> call, Callback<NodeResponse<T>> callback) {
     cluster
         .getConnections()
         .sendRequest(
@@ -132,10 +141,7 @@ final class ReplicaSelector {
             call,
             cluster.getRequestTimeout(),
             Callback.of(
-                response -> {
-                  requestNodeId = nodeId;
-                  callback.onResponse(response);
-                },
+                body -> callback.onResponse(new NodeResponse<>(nodeId, body)),
                 failure -> {
                   ErrorCode errorCode = failure.getErrorCode();
                   if (errorCode == ErrorCode.PERMISSION_DENIED
