@@ -32,6 +32,7 @@ class CodecPropertyTest {
           "NodeHealth",
           "NodeStatus",
           "NodeStatusRequest",
+          "PacedProduceResponse",
           "SynchronizeGroupRequest");
 
   @ParameterizedTest

@@ -17,8 +17,8 @@ public final class DueTimes {
 
   private DueTimes() {}
 
-  /** Returns the due time that {@code properties} request, or NOT_DELAYED if it has passed. */
-  public static long computeDueTimeMs(Map<String, String> properties, long nowMs, long bornAtMs) {
+  /** Returns the due time that {@code properties} request, or NOT_DELAYED. */
+  public static long computeDueTimeMs(Map<String, String> properties, long nowMs) {
     long level = parseNumber(properties, MessageProperties.DELAY_LEVEL);
     if (level > 0) {
       return addLevelDelay(level, nowMs);
@@ -29,11 +29,10 @@ public final class DueTimes {
     if (properties.containsKey(DELAY_MS)) {
       return addDelay(parseNumber(properties, DELAY_MS), nowMs);
     }
+    // A time that seems to have passed is a timer too: only a majority of the group's clocks can
+    // tell.
     long dueTimeMs = parseNumber(properties, DELIVER_AT_MS);
-    // This node's clock alone must not make a message early.
-    return dueTimeMs > Math.max(0, Math.min(nowMs, bornAtMs))
-        ? dueTimeMs
-        : MessageRecord.NOT_DELAYED;
+    return dueTimeMs > 0 ? dueTimeMs : MessageRecord.NOT_DELAYED;
   }
 
   /** Returns the due time of {@code level}, which is clamped to the range from 1 to 18. */

@@ -148,10 +148,7 @@ public final class SendService {
     Message.Builder builder =
         message.toBuilder(
             send.topic(),
-            DueTimes.computeDueTimeMs(
-                message.getProperties(),
-                gateway.getWallTimeMs(),
-                message.getEnvelope().bornAtMs()));
+            DueTimes.computeDueTimeMs(message.getProperties(), gateway.getWallTimeMs()));
     if (send.queueNumber() >= 0 && message.getProperty(MessageProperties.SHARDING_KEY).isEmpty()) {
       builder.queue(gateway.getTopic(send.topic()).selectOpenQueue(send.queueNumber()).metadata());
     }

@@ -20,21 +20,21 @@ class DueTimesTest {
     "DELAY=-1;TIMER_DELAY_SEC=7;TIMER_DELAY_MS=1, 1007000",
     "TIMER_DELAY_MS=1;TIMER_DELIVER_MS=5000000, 1000001",
     "TIMER_DELIVER_MS=1000999, 1000999",
-    "TIMER_DELIVER_MS=1000000, 0",
+    "TIMER_DELIVER_MS=1000000, 1000000",
+    "TIMER_DELIVER_MS=0, 0",
     "TIMER_DELAY_SEC=9223372036854775807, 9223372036854775807"
   })
   void followsRocketMqPrecedenceWithoutRoundingOrOverflow(String properties, long expectedMs) {
     assertThat(
             DueTimes.computeDueTimeMs(
                 MessageProperties.parseProperties(properties.replace('=', '\1').replace(';', '\2')),
-                NOW_MS,
                 NOW_MS))
         .isEqualTo(expectedMs);
   }
 
   @Test
   void nodeClockThatIsAheadKeepsAnAbsoluteDueTime() {
-    assertThat(DueTimes.computeDueTimeMs(Map.of("TIMER_DELIVER_MS", "2000000"), 3 * NOW_MS, NOW_MS))
+    assertThat(DueTimes.computeDueTimeMs(Map.of("TIMER_DELIVER_MS", "2000000"), 3 * NOW_MS))
         .isEqualTo(2 * NOW_MS);
   }
 }
