@@ -186,7 +186,7 @@ final class Checkpointer {
       position = node.getCatchUpPosition();
     }
     node.log.deletePrefix(position);
-    node.log.setRecyclableBytes(isLogBusy() ? machine.getHeadroomBytes() / 2 : 0);
+    node.log.setRecyclableBytes(machine.getHeadroomBytes() / 2, isLogBusy());
   }
 
   /**

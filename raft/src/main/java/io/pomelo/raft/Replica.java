@@ -295,7 +295,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   public void poll() {
     node.beginPoll();
     if (node.isRebuilding()) {
-      node.log.setRecyclableBytes(0);
+      node.log.setRecyclableBytes(0, /* isReuseExpected= */ false);
       snapshotReceiver.poll(generation.machine().getHeadroomBytes());
     } else if (repairer.isRecovered()) {
       generation.applier().applyEntries();

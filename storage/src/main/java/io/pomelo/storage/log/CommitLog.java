@@ -276,10 +276,11 @@ public final class CommitLog implements LogRetention, AutoCloseable {
    * Lets deleted segments occupy {@code byteCount} until they are reused, if that is more than
    * {@link LogOptions#maxRecycledSegments}. Retention frees seconds of log at once, and each
    * segment that is deleted instead must be replaced by writing zeros. Further segments are deleted
-   * at a limited rate, while all take at most twice {@code byteCount}.
+   * at a limited rate, while all take at most twice {@code byteCount}. Unless {@code
+   * isReuseExpected}, all segments above {@code maxRecycledSegments} are deleted in that way.
    */
-  public void setRecyclableBytes(long byteCount) {
-    preallocator.setRecyclableBytes(byteCount);
+  public void setRecyclableBytes(long byteCount, boolean isReuseExpected) {
+    preallocator.setRecyclableBytes(byteCount, isReuseExpected);
   }
 
   /** Starts the I/O for all changes since the previous call. */

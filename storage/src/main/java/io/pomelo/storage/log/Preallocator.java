@@ -48,6 +48,7 @@ final class Preallocator {
   private final Clock clock;
   private final int maxRecycledSegments;
   private long recyclableBytes;
+  private boolean isReuseExpected;
 
   private StepOutcome lastOutcome = StepOutcome.PROGRESS;
   private boolean isStepRunning;
@@ -87,10 +88,11 @@ final class Preallocator {
   }
 
   /** See {@link CommitLog#setRecyclableBytes}. */
-  void setRecyclableBytes(long byteCount) {
+  void setRecyclableBytes(long byteCount, boolean isReuseExpected) {
     int previousLimit = getRecycledSegmentLimit();
     int previousMaximum = getMaxFreeSegments();
     recyclableBytes = byteCount;
+    this.isReuseExpected = isReuseExpected;
     if ((getRecycledSegmentLimit() < previousLimit
             || (hasSurplus && getMaxFreeSegments() < previousMaximum))
         && lastOutcome == StepOutcome.IDLE) {
@@ -101,7 +103,7 @@ final class Preallocator {
 
   private int getRecycledSegmentLimit() {
     return Math.clamp(
-        recyclableBytes / files.segmentSize(),
+        isReuseExpected ? recyclableBytes / files.segmentSize() : 0,
         maxRecycledSegments,
         RECYCLING_FACTOR * maxRecycledSegments);
   }

@@ -71,7 +71,7 @@ class SegmentRecyclingTest {
   void pacesTheDeletionOfSurplusSegmentsUntilSpaceIsShort() throws IOException {
     fixture.writeEntries(1, 160);
     int initialCount = fixture.listSegments().size();
-    log.setRecyclableBytes(12L * SEGMENT_SIZE);
+    log.setRecyclableBytes(12L * SEGMENT_SIZE, /* isReuseExpected= */ true);
 
     log.deletePrefix(Long.MAX_VALUE);
     fixture.runUntilIdle();
@@ -81,9 +81,27 @@ class SegmentRecyclingTest {
     fixture.runUntilIdle();
     assertThat(fixture.listSegments()).hasSize(initialCount - 2);
 
-    log.setRecyclableBytes(0);
+    log.setRecyclableBytes(0, /* isReuseExpected= */ true);
     fixture.runUntilIdle();
     assertThat(fixture.listSegments()).hasSize(5);
+  }
+
+  @Test
+  void pacesTheDeletionOfRecyclableSegmentsWhenTheLogBecomesIdle() throws IOException {
+    fixture.writeEntries(1, 80);
+    int initialCount = fixture.listSegments().size();
+    log.setRecyclableBytes(100L * SEGMENT_SIZE, /* isReuseExpected= */ true);
+    log.deletePrefix(Long.MAX_VALUE);
+    fixture.runUntilIdle();
+    assertThat(fixture.listSegments()).hasSize(initialCount);
+
+    log.setRecyclableBytes(100L * SEGMENT_SIZE, /* isReuseExpected= */ false);
+
+    for (int deletedCount = 1; deletedCount <= initialCount; deletedCount++) {
+      fixture.runUntilIdle();
+      assertThat(fixture.listSegments()).hasSize(Math.max(5, initialCount - deletedCount));
+      fixture.clock.advanceMs(1);
+    }
   }
 
   @Test
