@@ -95,8 +95,13 @@ public final class ReplicaBacklog implements BrokerComponent {
    * down. The leader admits what a majority can serve, so such a follower is the only slow replica.
    */
   public boolean isOutpaced() {
-    long delayMs = getDelayMs();
-    return !log.isLeader()
+    return isOutpaced(getDelayMs());
+  }
+
+  /** Returns the same for a part of the replica's work that has waited for {@code delayMs}. */
+  public boolean isOutpaced(long delayMs) {
+    return isServing
+        && !log.isLeader()
         && delayMs > OUTPACED_DELAY_MS
         && 2 * commitPositions.computeMeanIncrease(delayMs, RECENT_PERIOD_MS)
             > commitPositions.computeMeanIncrease(delayMs, delayMs);

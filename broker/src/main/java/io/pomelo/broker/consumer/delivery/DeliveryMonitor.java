@@ -8,10 +8,16 @@ import io.pomelo.protocol.PomeloException;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reports the longest {@link StreamDelay} to the {@link ReplicaBacklog}, and moves streams off a
  * follower that is slower than the rest of its group.
+ *
+ * <p>A network that is slightly too slow fills only the busiest connections, just as their
+ * consumers' own networks would. That must not throttle sends, but a follower can move those
+ * streams to the leader. There, replication is the largest flow, so a full network delays commits
+ * and admission follows. See journal/late-timers.md.
  */
 final class DeliveryMonitor {
   private static final long SAMPLE_INTERVAL_MS = 10;
@@ -21,6 +27,9 @@ final class DeliveryMonitor {
 
   /** A connection that has accepted no record for this long belongs to a stopped client. */
   private static final long STALL_MS = 200;
+
+  /** A slow network frees the socket buffer in large steps, up to this far apart. */
+  private static final long MAX_DRAIN_INTERVAL_MS = 2000;
 
   private static final String OUTPACED_MESSAGE = "the replica is slower than the rest of its group";
 
@@ -50,16 +59,30 @@ final class DeliveryMonitor {
     boolean isNetworkSaturated = isNetworkSaturated(elapsedMs);
     DeliveryStream slowest = null;
     for (DeliveryStream stream : streams.getStreams()) {
-      measureDelay(stream, elapsedMs, isNetworkSaturated);
+      measureDelays(stream, elapsedMs, isNetworkSaturated);
       if (slowest == null || stream.getDelay().getDelayMs() > slowest.getDelay().getDelayMs()) {
         slowest = stream;
       }
     }
     backlog.setDeliveryDelayMs(slowest == null ? 0 : slowest.getDelay().getDelayMs());
-    if (slowest != null && nowMs >= nextShedMs && backlog.isOutpaced()) {
-      nextShedMs = nowMs + SHED_INTERVAL_MS;
-      slowest.fail(ErrorCode.REPLICA_UNAVAILABLE, OUTPACED_MESSAGE);
+    if (nowMs >= nextShedMs) {
+      DeliveryStream outpaced = backlog.isOutpaced() ? slowest : findStreamWithSlowPath();
+      if (outpaced != null) {
+        nextShedMs = nowMs + SHED_INTERVAL_MS;
+        outpaced.fail(ErrorCode.REPLICA_UNAVAILABLE, OUTPACED_MESSAGE);
+      }
     }
+  }
+
+  /** Skips idle streams, because another replica would not help a stopped client. */
+  private @Nullable DeliveryStream findStreamWithSlowPath() {
+    for (DeliveryStream stream : streams.getStreams()) {
+      if (stream.getOutput().getIdleMs() < STALL_MS
+          && backlog.isOutpaced(stream.getPathDelay().getDelayMs())) {
+        return stream;
+      }
+    }
+    return null;
   }
 
   void checkCapacityForNewStream() {
@@ -68,18 +91,20 @@ final class DeliveryMonitor {
     }
   }
 
-  private void measureDelay(DeliveryStream stream, long elapsedMs, boolean isNetworkSaturated) {
+  private void measureDelays(DeliveryStream stream, long elapsedMs, boolean isNetworkSaturated) {
     BacklogHead head = stream.findHead();
     long lagMs = head == null ? 0 : backlog.computeAppliedAgeMs(head.visiblePosition());
     StreamOutput output = stream.getOutput();
+    boolean isDeferred = head != null && head.isDeferred();
+    boolean lacksCredit = output.takeCreditShortage();
+    boolean isBlocked = output.getBlockedAgeMs() < STALL_MS;
     boolean isBlockedByConsumer =
-        output.getBlockedAgeMs() < STALL_MS
-            && !(isNetworkSaturated && output.getIdleMs() < STALL_MS);
-    if (output.takeCreditShortage() || isBlockedByConsumer) {
-      stream.getDelay().recordConsumerLimit(elapsedMs, lagMs);
-    } else {
-      stream.getDelay().recordBrokerLimit(elapsedMs, lagMs, head != null && head.isDeferred());
-    }
+        isBlocked && !(isNetworkSaturated && output.getIdleMs() < STALL_MS);
+    boolean isStopped = isBlocked && output.getIdleMs() >= MAX_DRAIN_INTERVAL_MS;
+    stream
+        .getDelay()
+        .recordInterval(elapsedMs, lagMs, isDeferred, lacksCredit || isBlockedByConsumer);
+    stream.getPathDelay().recordInterval(elapsedMs, lagMs, isDeferred, lacksCredit || isStopped);
   }
 
   /**

@@ -23,6 +23,7 @@ final class DeliveryStream {
   private final ReadScheduler readScheduler;
   private final ReadyCursors readyCursors = new ReadyCursors();
   private final StreamDelay delay = new StreamDelay();
+  private final StreamDelay pathDelay = new StreamDelay();
 
   /**
    * The bytes of new records that may be written during apply, until the next turn. It is 0 while
@@ -56,6 +57,11 @@ final class DeliveryStream {
 
   StreamDelay getDelay() {
     return delay;
+  }
+
+  /** Returns the delay that also counts a full connection, whichever end's network limits it. */
+  StreamDelay getPathDelay() {
+    return pathDelay;
   }
 
   /** Returns the oldest unsent message, or null if all cursors are idle. */

@@ -29,15 +29,11 @@ final class StreamDelay {
     return (long) (weight * brokerLagMs);
   }
 
-  /** Records an interval in which the consumer has limited the stream. */
-  void recordConsumerLimit(long elapsedMs, long newLagMs) {
-    addBrokerLag((double) -elapsedMs, newLagMs);
-  }
-
-  /** Records an interval in which the consumer could have received more. */
-  void recordBrokerLimit(long elapsedMs, long newLagMs, boolean isDeferred) {
-    if ((double) newLagMs - brokerLagMs > MAX_CONSUMER_LAG_MS) {
-      recordConsumerLimit(elapsedMs, newLagMs);
+  /** Unless {@code isLimitedByConsumer}, the consumer could have received more in the interval. */
+  void recordInterval(
+      long elapsedMs, long newLagMs, boolean isDeferred, boolean isLimitedByConsumer) {
+    if (isLimitedByConsumer || (double) newLagMs - brokerLagMs > MAX_CONSUMER_LAG_MS) {
+      addBrokerLag((double) -elapsedMs, newLagMs);
       return;
     }
     double share = Math.min(1, (double) elapsedMs / WEIGHT_PERIOD_MS);

@@ -8,6 +8,7 @@ import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.broker.consumer.TestMember;
 import io.pomelo.broker.consumer.TestStream;
+import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -80,6 +81,61 @@ class DeliveryBacklogTest {
         List.of(openStream("stock", UNLIMITED_CREDIT), openStream("audit", UNLIMITED_CREDIT)));
 
     assertThat(getDelayMs()).isGreaterThan(150);
+  }
+
+  @Test
+  void followerClosesTheOnlyStreamThatFallsBehindOnAFullConnection() {
+    TestStream slow = openStream("stock", UNLIMITED_CREDIT);
+    TestStream fast = openStream("audit", UNLIMITED_CREDIT);
+
+    growLogPastConnection(slow, /* isLeader= */ false, /* drainIntervalMs= */ 160);
+
+    assertThat(slow.takeCloseCodes()).containsExactly(ErrorCode.REPLICA_UNAVAILABLE);
+    assertThat(fast.takeCloseCodes()).isEmpty();
+  }
+
+  @Test
+  void followerClosesAStreamWhoseConnectionDrainsInLargeSteps() {
+    TestStream slow = openStream("stock", UNLIMITED_CREDIT);
+
+    growLogPastConnection(slow, /* isLeader= */ false, /* drainIntervalMs= */ 800);
+
+    assertThat(slow.takeCloseCodes()).containsExactly(ErrorCode.REPLICA_UNAVAILABLE);
+  }
+
+  @Test
+  void followerKeepsTheStreamsOfAStoppedClientAndOfASlowHandler() {
+    TestStream stopped = openStream("stock", UNLIMITED_CREDIT);
+    TestStream withoutCredit = openStream("audit", 1);
+
+    growLogPastConnection(stopped, /* isLeader= */ false, /* drainIntervalMs= */ 10_000);
+    withoutCredit.addCredit(100_000);
+    fixture.advanceMs(20);
+
+    assertThat(stopped.takeCloseCodes()).isEmpty();
+    assertThat(withoutCredit.takeCloseCodes()).isEmpty();
+  }
+
+  @Test
+  void leaderKeepsAStreamThatFallsBehindOnAFullConnection() {
+    TestStream slow = openStream("stock", UNLIMITED_CREDIT);
+
+    growLogPastConnection(slow, /* isLeader= */ true, /* drainIntervalMs= */ 160);
+
+    assertThat(slow.takeCloseCodes()).isEmpty();
+  }
+
+  /** Appends 5 MB/s for 2 s, while the connection accepts one turn in each interval. */
+  private void growLogPastConnection(TestStream stream, boolean isLeader, int drainIntervalMs) {
+    for (int elapsedMs = 0; elapsedMs < 2000; elapsedMs += 20) {
+      stream.connection.acceptFrames(elapsedMs % drainIntervalMs == 0 ? 1 : 0);
+      // The fixture's log grows only through its own proposals.
+      fixture.setLeader(true);
+      producer.send(TestMessage.of(orders, "k", "x".repeat(100_000)));
+      fixture.setLeader(isLeader);
+      fixture.advanceMs(20);
+      assertThat(getDelayMs()).as("delay that throttles sends").isLessThanOrEqualTo(20);
+    }
   }
 
   /** Lets each connection accept one turn of its stream every 50 ms. */
