@@ -37,7 +37,8 @@ fix, attributed along the shortest path from a root. An idle new node uses about
 | Netty's pools | 1.1 to 2.5 | The thread count and the peak load |
 
 None of these grows with the number of operations beyond its bound. Two runs before the heap fix ended at 38.7 MB and 37.1 MB, against limits of
-36.9 MB and 36.6 MB. The one run after it passed, in 157 s; its margin was not recorded.
+36.9 MB and 36.6 MB. Two runs after it passed, in 157 s and, on 00ca0003, in 132 s; their margin was not recorded. A third, between
+them, was stopped by an outer timeout about 95 s into the test's wait of 180 s, without a verdict.
 
 ## Queue ids
 
