@@ -57,3 +57,8 @@ removed. The samples probably belonged to cache misses that the next access pays
 Apply is 68% of a follower's replica thread at 100,000/s, and a third of that is loading per-queue state. At 2.8 µs a message there, and 3.5 µs
 on the leader, one thread cannot reach 500,000/s on this machine. That needs index appends and delivery on other threads, which is not built.
 At 29,200/s, the leader's network threads are 80% system calls for small requests and acknowledgements.
+
+At 300,000/s on 32 cores, the p50 is 12 ms with pacing, and the worst p99 just above the limit. A variant that stops pacing above 180,000/s
+was run twice beside the paced build, but other load had the machine at a load average above 30. All four runs were overloaded, with
+22,000 to 406,000 violations; in the two that were inspected, those were late timers of the group with the 2 ms handler. They decide nothing,
+so the variant was not kept. It is the next thing to measure.
