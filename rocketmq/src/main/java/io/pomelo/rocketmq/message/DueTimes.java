@@ -15,6 +15,9 @@ public final class DueTimes {
   private static final String DELAY_MS = "TIMER_DELAY_MS";
   private static final String DELIVER_AT_MS = "TIMER_DELIVER_MS";
 
+  /** March 1973. No clock is in doubt about an earlier time, which RocketMQ delivers at once. */
+  private static final long MIN_DUE_TIME_MS = 100_000_000_000L;
+
   private DueTimes() {}
 
   /** Returns the due time that {@code properties} request, or NOT_DELAYED. */
@@ -32,7 +35,7 @@ public final class DueTimes {
     // A time that seems to have passed is a timer too: only a majority of the group's clocks can
     // tell.
     long dueTimeMs = parseNumber(properties, DELIVER_AT_MS);
-    return dueTimeMs > 0 ? dueTimeMs : MessageRecord.NOT_DELAYED;
+    return dueTimeMs >= MIN_DUE_TIME_MS ? dueTimeMs : MessageRecord.NOT_DELAYED;
   }
 
   /** Returns the due time of {@code level}, which is clamped to the range from 1 to 18. */

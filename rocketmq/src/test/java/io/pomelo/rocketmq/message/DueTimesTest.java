@@ -19,8 +19,8 @@ class DueTimesTest {
     "DELAY=1;TIMER_DELAY_SEC=7, 1001000",
     "DELAY=-1;TIMER_DELAY_SEC=7;TIMER_DELAY_MS=1, 1007000",
     "TIMER_DELAY_MS=1;TIMER_DELIVER_MS=5000000, 1000001",
-    "TIMER_DELIVER_MS=1000999, 1000999",
-    "TIMER_DELIVER_MS=1000000, 1000000",
+    "TIMER_DELIVER_MS=1800000000999, 1800000000999",
+    "TIMER_DELIVER_MS=1000000, 0",
     "TIMER_DELIVER_MS=0, 0",
     "TIMER_DELAY_SEC=9223372036854775807, 9223372036854775807"
   })
@@ -34,7 +34,9 @@ class DueTimesTest {
 
   @Test
   void nodeClockThatIsAheadKeepsAnAbsoluteDueTime() {
-    assertThat(DueTimes.computeDueTimeMs(Map.of("TIMER_DELIVER_MS", "2000000"), 3 * NOW_MS))
-        .isEqualTo(2 * NOW_MS);
+    assertThat(
+            DueTimes.computeDueTimeMs(
+                Map.of("TIMER_DELIVER_MS", "1800000000000"), 1_900_000_000_000L))
+        .isEqualTo(1_800_000_000_000L);
   }
 }
