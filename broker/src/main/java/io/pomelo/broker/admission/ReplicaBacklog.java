@@ -70,6 +70,10 @@ public final class ReplicaBacklog implements BrokerComponent {
     return appliedPositions.computeAgeMs(position);
   }
 
+  public boolean isLeader() {
+    return log.isLeader();
+  }
+
   public void setDeliveryDelayMs(long deliveryDelayMs) {
     this.deliveryDelayMs = deliveryDelayMs;
   }

@@ -109,7 +109,8 @@ final class DeliveryMonitor {
 
   /**
    * A full connection may be due to either end's network. It is attributed to this node's if most
-   * active streams have one, and they belong to several consumer groups.
+   * active streams have one, and they belong to several consumer groups. That says nothing on the
+   * leader, which gets the slow streams of the followers and few others.
    */
   private boolean isNetworkSaturated(long elapsedMs) {
     int activeCount = 0;
@@ -126,6 +127,6 @@ final class DeliveryMonitor {
         }
       }
     }
-    return blockedGroups.size() > 1 && 2 * blockedCount > activeCount;
+    return !backlog.isLeader() && blockedGroups.size() > 1 && 2 * blockedCount > activeCount;
   }
 }

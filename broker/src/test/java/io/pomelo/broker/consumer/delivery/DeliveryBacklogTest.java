@@ -11,6 +11,7 @@ import io.pomelo.broker.consumer.TestStream;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -70,15 +71,21 @@ class DeliveryBacklogTest {
 
   @Test
   void slowConnectionOfOneGroupDoesNotCount() {
-    drainSlowly(List.of(openStream("stock", UNLIMITED_CREDIT)));
+    drainSlowly(/* isLeader= */ false, "stock");
 
     assertThat(getDelayMs()).isZero();
   }
 
   @Test
-  void slowConnectionsOfAllGroupsCount() {
-    drainSlowly(
-        List.of(openStream("stock", UNLIMITED_CREDIT), openStream("audit", UNLIMITED_CREDIT)));
+  void slowConnectionsOfAllGroupsDoNotCountOnTheLeader() {
+    drainSlowly(/* isLeader= */ true, "stock", "audit");
+
+    assertThat(getDelayMs()).isZero();
+  }
+
+  @Test
+  void slowConnectionsOfAllGroupsCountOnAFollower() {
+    drainSlowly(/* isLeader= */ false, "stock", "audit");
 
     assertThat(getDelayMs()).isGreaterThan(150);
   }
@@ -139,11 +146,14 @@ class DeliveryBacklogTest {
   }
 
   /** Lets each connection accept one turn of its stream every 50 ms. */
-  private void drainSlowly(List<TestStream> streams) {
+  private void drainSlowly(boolean isLeader, String... groups) {
+    List<TestStream> streams =
+        Stream.of(groups).map(group -> openStream(group, UNLIMITED_CREDIT)).toList();
     streams.forEach(stream -> stream.connection.setWritable(false));
     for (int i = 0; i < 30; i++) {
       producer.send(TestMessage.of(orders, "k", "x".repeat(100_000)));
     }
+    fixture.setLeader(isLeader);
     for (int round = 0; round < 6; round++) {
       streams.forEach(stream -> stream.connection.acceptFrames(1));
       fixture.advanceMs(50);
