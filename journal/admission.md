@@ -46,6 +46,6 @@ The two windows and the oldest-first order were not measured separately.
 
 - With limited disks, a light client's p99 is 240 to 300 ms. The base latency there is up to 100 ms, probably because log writes queue
   behind background writes of 1 MiB.
-- A stream behind a full connection counts only if most streams of its replica are. One follower with a slow network may go unnoticed.
+- A stream behind a full connection counts only if most streams of its replica are: see [late-timers.md](late-timers.md).
 - Ordering by age holds within the cached and within the cold cursors of a stream, not between them.
 - Postponing compaction and pacing deletions are tested, but their effect on sync latency was not measured.
