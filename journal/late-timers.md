@@ -14,8 +14,8 @@ kind have carried 45 to 180 MB/s. With no limit on these, the delivery p99 was 5
 bin/pomelo bench run flash-sale --server HOST:7400 --rate 50000 --warm-up 10s --duration 60s --shard I/2 --start-at UNIX_MS
 ```
 
-*Before* is 7573c2e5 with temporary counters in `DeliveryMonitor`. *Moving* adds the shipped change, and *exempt* also
-[the unshipped one](../experiments/leader-full-connections/README.md). Every figure is one run, so small differences mean nothing.
+*Before* is 7573c2e5 with temporary counters in `DeliveryMonitor`. *Moving* closes a follower's lagging streams.
+*Exempt*, the shipped version, also counts no full connection on the leader. Every figure is one run, so small differences mean nothing.
 
 | Capped link, Mbit/s | Version | Latest timer, s | Acknowledged/s | Note |
 |---|---|---|---|---|
@@ -51,9 +51,9 @@ ignore. The checker reports its timers as late all the same. A generator short o
 ### A wrong guess, and its cost
 
 I expected that moving streams could throttle no send, and measured the capped generator only after the change was merged. The leader
-then serves little but slow streams, so most of its streams are blocked, and it attributes that to its own network. Slow links of two or
-more consumer groups therefore slow all producers, which they did not in the run before. Exempting the leader from the rule removes
-that. It came too late for the release, and has one run with a lower goodput against it.
+then served little but slow streams, so most of its streams were blocked, and it attributed that to its own network. Slow links of two or
+more consumer groups therefore slowed all producers, which they had not before. The leader is now exempt from the rule, which removed
+that. The one run with all nodes' links capped then had 16% less goodput; it was not repeated.
 
 ### What remains
 
