@@ -1,7 +1,9 @@
+import io.pomelo.client.Consumer;
 import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.ReceivedMessage;
 import java.time.Duration;
+import java.util.List;
 
 /** A group member that records every handler call. Arguments: servers, history file, group. */
 final class RecordingConsumer {
@@ -12,33 +14,53 @@ final class RecordingConsumer {
     ConsumerBuilder builder =
         client.newConsumer(group).retryBackoff(Duration.ofMillis(20), Duration.ofMillis(500));
     switch (group) {
-      case "ordered" -> builder.topics("orders", "payments", "timers").ordered();
+      case "ordered", "batched" -> builder.topics("orders", "payments", "timers").ordered();
       case "filtered" -> builder.topic("orders", "red").orderedByQueue();
       case "unordered" -> builder.topics("orders", "payments").unordered().deadLetterAfter(4);
       case "timing" -> builder.topics("timers").orderedByQueue();
       case "dead" -> builder.topics("%DLQ%unordered");
       default -> throw new IllegalArgumentException("unknown consumer group: " + group);
     }
-    builder.start(message -> handleMessage(history, group, message)).getTermination().join();
+    Consumer consumer = group.equals("batched")
+        ? builder.startBatch(messages -> handleMessages(history, group, messages))
+        : builder.start(message -> handleMessages(history, group, List.of(message)));
+    consumer.getTermination().join();
   }
 
-  private static void handleMessage(History history, String group, ReceivedMessage message) {
-    long number = Long.parseLong(message.getProperties().getOrDefault("number", "-1"));
-    boolean isFailure = shouldFail(group, number, message);
-    history.recordEvent(
-        number, message.getTopic(), message.getKey(), message.getTag(),
-        History.computeChecksum(message.getBody()), message.getMessageId(),
-        message.getQueueIndex(), message.getOffset(), isFailure ? "failed" : "handled");
-    if (isFailure) {
-      throw new IllegalStateException("injected handler failure for message " + number);
+  /** Stops at the first failure. The messages before it are "aborted": seen, but not acknowledged. */
+  private static void handleMessages(History history, String group, List<ReceivedMessage> messages) {
+    int failureIndex = 0;
+    while (failureIndex < messages.size() && !shouldFail(group, messages.get(failureIndex))) {
+      failureIndex++;
     }
+    if (failureIndex == messages.size()) {
+      history.recordEvents(messages.stream().map(message -> listFields(message, "handled")).toList());
+      return;
+    }
+    ReceivedMessage failed = messages.get(failureIndex);
+    history.recordEvents(messages.stream().limit(failureIndex + 1)
+        .map(message -> listFields(message, message == failed ? "failed" : "aborted")).toList());
+    throw new IllegalStateException("injected handler failure for message " + getNumber(failed));
   }
 
-  private static boolean shouldFail(String group, long number, ReceivedMessage message) {
+  private static Object[] listFields(ReceivedMessage message, String status) {
+    return new Object[] {
+      getNumber(message), message.getTopic(), message.getKey(), message.getTag(),
+      History.computeChecksum(message.getBody()), message.getMessageId(),
+      message.getQueueIndex(), message.getOffset(), status
+    };
+  }
+
+  private static long getNumber(ReceivedMessage message) {
+    return Long.parseLong(message.getProperties().getOrDefault("number", "-1"));
+  }
+
+  private static boolean shouldFail(String group, ReceivedMessage message) {
+    long number = getNumber(message);
     boolean isTransientFailure = number % 499 == 0 && message.getAttempt() < 3;
     long ageMs = System.currentTimeMillis() - message.getCreatedAtMs();
     return switch (group) {
-      case "ordered" -> isTransientFailure || (number % 5003 == 0 && ageMs < 6000);
+      case "ordered", "batched" -> isTransientFailure || (number % 5003 == 0 && ageMs < 6000);
       case "filtered" -> isTransientFailure;
       // 1009 is DEAD_LETTER_MODULUS in checker.py.
       case "unordered" -> isTransientFailure || number % 1009 == 0;

@@ -26,13 +26,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
-/** One instance per sending thread. Arguments: servers, history file, seed, duration in seconds. */
+/**
+ * One instance per sending thread. Arguments: servers, history file, seed, duration in seconds,
+ * maximum delay between a thread's operations in milliseconds.
+ */
 final class RecordingProducer {
   private static final AtomicLong LAST_NUMBER = new AtomicLong();
   private static final Map<String, TransactionState> LEDGER = new ConcurrentHashMap<>();
   private static History history;
   private static AdminClient admin;
   private static long endTimeMs;
+  private static long maxDelayNs;
 
   private final int senderId;
   private final TransactionProducer producer;
@@ -47,12 +51,10 @@ final class RecordingProducer {
   }
 
   public static void main(String[] arguments) throws Exception {
-    Thread.setDefaultUncaughtExceptionHandler((thread, error) -> {
-      error.printStackTrace();
-      Runtime.getRuntime().halt(1);
-    });
+    History.haltOnUncaughtException();
     history = new History(arguments[1]);
     endTimeMs = System.currentTimeMillis() + 1000 * Long.parseLong(arguments[3]);
+    maxDelayNs = 1_000_000 * Long.parseLong(arguments[4]);
     admin = PomeloClient.builder().servers(arguments[0]).build().newAdminClient();
     // The short timeout produces refused and unknown outcomes; the long one retries through faults.
     List<TransactionProducer> producers =
@@ -76,7 +78,7 @@ final class RecordingProducer {
     try {
       return !admin.listTransactions().isEmpty();
     } catch (PomeloException e) {
-      return true; // The last fault can outlast the load. run.py limits the wait.
+      return true; // The last fault can outlast the load. recorder.py limits the wait.
     }
   }
 
@@ -106,7 +108,7 @@ final class RecordingProducer {
       } else {
         runTransaction();
       }
-      LockSupport.parkNanos(random.nextLong(20_000_000));
+      LockSupport.parkNanos(random.nextLong(maxDelayNs));
     }
   }
 

@@ -8,16 +8,24 @@ from pathlib import Path
 
 DEAD_LETTER_MODULUS = 1009
 MAX_LATENESS_US = 5_000_000
-ORDERED_GROUPS = ("ordered", "filtered", "timing")
+# A route query, then the timeout of a pull that went to a silent host.
+ROCKETMQ_SILENCE_US = 31_000_000
+CLOCK_WINDOW_US = 10_000_000
+ORDERED_GROUPS = ("ordered", "batched", "filtered", "timing", "rocketmq_ordered")
 SUBSCRIPTIONS = {
     "ordered": lambda send: True,
+    "batched": lambda send: True,
+    "rocketmq_ordered": lambda send: True,
+    "rocketmq_filtered": lambda send: send.topic == "orders" and send.tag == "red",
+    "rocketmq_timing": lambda send: send.topic == "timers",
     "filtered": lambda send: send.topic == "orders" and send.tag == "red",
     "unordered": lambda send: send.topic != "timers",
     "timing": lambda send: send.topic == "timers",
     "dead": lambda send: send.topic != "timers" and send.number % DEAD_LETTER_MODULUS == 0,
 }
 
-Delivery = namedtuple("Delivery", "time number topic key tag checksum message_id queue offset is_handled member")
+Delivery = namedtuple("Delivery", "time number topic key tag checksum message_id queue offset status member")
+BulkCount = namedtuple("BulkCount", "topic outcome delivered_group_count is_reordered count")
 
 
 @dataclass(slots=True)
@@ -38,28 +46,55 @@ class Send:
     def get_acknowledgement_time(self):
         return self.result_time if self.outcome == "acknowledged" else inf
 
+    def is_native(self):
+        return self.sender.isdigit()
+
+    def may_be_stored_twice(self):
+        """A RocketMQ client's retry and an application's resend are not deduplicated."""
+        return self.sender.startswith("repeating")
+
 
 def read_events(path):
     with open(path) as file:
         for line in file:
             if line.endswith("\n"):  # SIGKILL can truncate the last line.
                 time, *fields = line.split()
-                yield int(time), fields
+                yield int(time), list(map(sys.intern, fields))
+
+
+def estimate_clock_offsets(directory):
+    """Returns each node's lowest and highest possible clock offset, from the tightest bounds in each window."""
+    windows = defaultdict(lambda: (-inf, inf))
+    for path in directory.glob("clocks"):
+        for response_time, (node, request_time, node_time) in read_events(path):
+            window = int(node), response_time // CLOCK_WINDOW_US
+            lower, upper = windows[window]
+            windows[window] = max(lower, int(node_time) - response_time), min(upper, int(node_time) - int(request_time))
+    bounds = defaultdict(list)
+    for (node, _), (lower, upper) in windows.items():
+        bounds[node] += lower, upper
+    return {node: (min(values), max(values)) for node, values in sorted(bounds.items())}
 
 
 class History:
     def __init__(self, directory):
         self.sends, self.transaction_ids, self.ledger = {}, {}, {}
         self.decisions, self.cancellations = defaultdict(list), defaultdict(set)
-        for time, (kind, *fields) in read_events(directory / "producer"):
-            self.add_producer_event(time, kind, fields)
-        self.faults = list(read_events(directory / "faults"))
+        for path in directory.glob("producer*"):
+            for time, (kind, *fields) in read_events(path):
+                self.add_producer_event(time, kind, fields)
+        self.faults = [event for path in directory.glob("faults*") for event in read_events(path)]
+        self.clock_offsets = estimate_clock_offsets(directory)
+        self.bulk_counts = [BulkCount(*fields[:2], int(fields[2]), fields[3] == "true", int(fields[4]))
+                            for path in directory.glob("bulk*") for _, fields in read_events(path)]
         self.deliveries = {
             group: sorted(
-                (Delivery(time, int(fields[0]), *fields[1:7], int(fields[7]), fields[8] == "handled", path.name)
+                (Delivery(time, int(fields[0]), *fields[1:7], int(fields[7]), fields[8], path.name)
                  for path in directory.glob(f"consumer-{group}-*") for time, fields in read_events(path)),
                 key=lambda delivery: delivery.time)
             for group in SUBSCRIPTIONS}
+        # Only a native consumer sees the broker group of a message that a RocketMQ client sent.
+        self.native_ids = {delivery.number: delivery.message_id for delivery in self.deliveries["ordered"]}
 
     def add_producer_event(self, time, kind, fields):
         if kind == "send":
@@ -81,6 +116,17 @@ class History:
 
     def get_intervals(self, kind):
         return [(fields[1], int(fields[2]), time) for time, fields in self.faults if fields[0] == kind]
+
+    def get_broker_group(self, send):
+        message_id = send.detail if send.is_native() and send.outcome == "acknowledged" else self.native_ids.get(send.number)
+        return message_id and message_id.split("-")[1]
+
+    def list_majority_clock_offsets(self):
+        """Returns, by broker group, the most by which two of its three clocks were ahead of the clients' clock."""
+        offsets = defaultdict(list)
+        for node, (_, upper) in self.clock_offsets.items():
+            offsets[str(node // 3)].append(upper)
+        return {group: sorted(values)[1] for group, values in offsets.items()}
 
     def get_final_states(self, transaction_id):
         """Returns each state that the ledger or a response implies. More than one is a violation."""
@@ -113,10 +159,6 @@ class History:
         return "required" if is_certain else "optional"
 
 
-def get_broker_group(message_id):
-    return message_id.split("-")[1]
-
-
 def check_outcomes(history):
     intervals = history.get_intervals("no_majority")
     for send in history.sends.values():
@@ -124,7 +166,7 @@ def check_outcomes(history):
             yield "unclassified_outcome", send
         elif send.outcome == "acknowledged":
             for group, start, end in intervals:
-                if start < send.time and send.result_time < end and get_broker_group(send.detail) == group:
+                if start < send.time and send.result_time < end and history.get_broker_group(send) == group:
                     yield "acknowledged_without_majority", send
     for transaction_id, decisions in history.decisions.items():
         if len(history.get_final_states(transaction_id)) > 1:
@@ -139,10 +181,10 @@ def check_outcomes(history):
 
 
 def check_availability(history):
-    """Odd senders have the default send timeout, with which the failure of one node fails no send."""
-    outages = history.get_intervals("outage")
+    """Odd native senders have the default send timeout, with which only the loss of a majority fails a send."""
+    outages = history.get_intervals("outage") + history.get_intervals("first_election")
     for send in history.sends.values():
-        if send.outcome != "acknowledged" and int(send.sender) % 2:
+        if send.outcome != "acknowledged" and send.is_native() and int(send.sender) % 2:
             if not any(send.time < end and start < send.result_time for _, start, end in outages):
                 yield "failed_with_majority", send
 
@@ -158,7 +200,8 @@ def check_completeness(history):
             yield f"delivered_{expectations[number]}", history.sends[number]
     for group, is_subscribed in SUBSCRIPTIONS.items():
         completed = {delivery.number for delivery in history.deliveries[group]
-                     if delivery.is_handled or (group == "unordered" and delivery.number % DEAD_LETTER_MODULUS == 0)}
+                     if delivery.status == "handled"
+                     or (group == "unordered" and delivery.number % DEAD_LETTER_MODULUS == 0)}
         for number in expectations.keys() - completed:
             if expectations[number] == "required" and is_subscribed(history.sends[number]):
                 yield "lost", (group, history.sends[number])
@@ -166,7 +209,9 @@ def check_completeness(history):
 
 def check_content(history):
     locations, numbers = {}, {}
+    clock_offsets = history.list_majority_clock_offsets()
     for group, deliveries in history.deliveries.items():
+        is_rocketmq = group.startswith("rocketmq")
         for delivery in deliveries:
             send = history.sends.get(delivery.number)
             if not send or delivery[2:6] != (
@@ -175,19 +220,22 @@ def check_content(history):
                 continue
             if not SUBSCRIPTIONS[group](send):
                 yield "not_subscribed", delivery
-            if group != "dead" and send.outcome == "acknowledged" and delivery.message_id != send.detail:
+            has_sender_id = group != "dead" and (is_rocketmq or send.is_native())
+            if has_sender_id and send.outcome == "acknowledged" and delivery.message_id != send.detail:
                 yield "message_id_changed", (delivery, send)
-            if delivery.time < send.due_time:
+            if send.due_time and delivery.time + clock_offsets.get(history.get_broker_group(send), 0) < send.due_time:
                 yield "early", (delivery, send)
             if send.transaction_number:
                 transaction_id = history.transaction_ids.get(send.transaction_number)
                 if delivery.time < history.ledger.get(transaction_id, (inf,))[0]:
                     yield "delivered_before_decision", (delivery, send)
             if group in ORDERED_GROUPS:
-                location = (delivery.topic, delivery.queue, delivery.offset)
-                if (locations.setdefault(send.number, location) != location
-                        or numbers.setdefault(location, send.number) != send.number):
-                    yield "offset_not_unique", (delivery, locations[send.number])
+                # The two libraries number queues differently.
+                location = (is_rocketmq, delivery.topic, delivery.queue, delivery.offset)
+                first_location = locations.setdefault((is_rocketmq, send.number), location)
+                if (numbers.setdefault(location, send.number) != send.number
+                        or (first_location != location and not send.may_be_stored_twice())):
+                    yield "offset_not_unique", (delivery, first_location)
 
 
 def check_first_delivery_order(history, sends):
@@ -218,35 +266,69 @@ def check_order(history):
             deliveries_by_key[delivery.topic, delivery.key].append(delivery)
         for deliveries in deliveries_by_key.values():
             ranks, previous_calls, next_rank = {}, {}, 0
-            handled_count = 0
+            handled_count, may_overlap = 0, False
             for delivery in deliveries:
-                rank = ranks.setdefault(delivery.number, len(ranks))
+                rank = ranks.setdefault((delivery.number, delivery.offset), len(ranks))
                 # A call that was running when its member was paused may overlap with the new owner's calls.
-                may_overlap = any(previous_calls.get(delivery.member, 0) < time < delivery.time
-                                  for time in resume_times[delivery.member])
+                previous_time = previous_calls.get(delivery.member, 0)
+                if previous_time != delivery.time:  # The messages of a batch have the same time.
+                    may_overlap = any(previous_time < time < delivery.time for time in resume_times[delivery.member])
                 if rank > (handled_count if may_overlap else next_rank):
                     yield "skipped", (delivery, f"rank {rank}, expected at most {next_rank}")
-                next_rank = max(rank + delivery.is_handled, next_rank if may_overlap else 0)
+                next_rank = max(rank + (delivery.status != "failed"), next_rank if may_overlap else 0)
                 handled_count = max(handled_count, next_rank)
                 previous_calls[delivery.member] = delivery.time
-            sends = [history.sends[number] for number in ranks if number in history.sends]
+            # A second stored copy must not follow a later message of its key either.
+            sends = [history.sends[number] for number, _ in ranks if number in history.sends]
             yield from check_first_delivery_order(history, sends)
 
 
-def measure_lateness(history):
+def measure_lateness(history, consumer_group):
     """Yields each timer's lateness, from the latest of its due time, its confirmation and an outage's end."""
     outages = history.get_intervals("outage")
-    for delivery in {delivery.number: delivery for delivery in reversed(history.deliveries["timing"])}.values():
+    if consumer_group == "rocketmq_timing":
+        outages += [(None, start, end + ROCKETMQ_SILENCE_US) for _, start, end in history.get_intervals("silence")]
+    outages.sort(key=lambda outage: outage[1])
+    for delivery in {delivery.number: delivery for delivery in reversed(history.deliveries[consumer_group])}.values():
         if send := history.sends.get(delivery.number):
             start_time = max(send.due_time, history.get_confirmation_time(send))
             for group, start, end in outages:
-                if group == get_broker_group(delivery.message_id) and start < start_time + MAX_LATENESS_US:
+                if group in (None, history.get_broker_group(send)) and start < start_time + MAX_LATENESS_US:
                     start_time = max(start_time, end)
             yield delivery.time - start_time, delivery
 
 
 def check_lateness(history):
-    return (("late", measurement) for measurement in measure_lateness(history) if measurement[0] > MAX_LATENESS_US)
+    for rule, group in (("late", "timing"), ("late_for_rocketmq", "rocketmq_timing")):
+        yield from ((rule, item) for item in measure_lateness(history, group) if item[0] > MAX_LATENESS_US)
+
+
+def check_bulk_load(history):
+    """BulkLoad.java has two consumer groups, and reports how many messages had each combination of results."""
+    for item in history.bulk_counts:
+        if item.outcome not in ("ACKNOWLEDGED", "REFUSED", "UNKNOWN"):
+            yield "bulk_unclassified_outcome", item
+        elif item.outcome == "REFUSED" and item.delivered_group_count:
+            yield "bulk_delivered_refused", item
+        elif item.delivered_group_count == 1 or (item.outcome == "ACKNOWLEDGED" and not item.delivered_group_count):
+            yield "bulk_lost", item
+        if item.is_reordered:
+            yield "bulk_reordered", item
+
+
+def print_fault_effects(history):
+    """Prints the worst results from each fault's start until 5 s after its end. These are not rules."""
+    lateness = {group: list(measure_lateness(history, group)) for group in ("timing", "rocketmq_timing")}
+    for description, start, end in history.get_intervals("effect"):
+        sends = [send for send in history.sends.values() if start < send.time < end + MAX_LATENESS_US]
+        native_sends = [send for send in sends if send.is_native() and int(send.sender) % 2]
+        latency = max((send.result_time - send.time for send in native_sends), default=0)
+        maxima = [max([0] + [value for value, delivery in items if start < delivery.time - value < end + MAX_LATENESS_US])
+                  for items in lateness.values()]
+        print(f"{description}: send latency {latency / 1000:.0f} ms,",
+              f"failed {sum(send.outcome != 'acknowledged' for send in native_sends)} of {len(native_sends)},",
+              f"RocketMQ failed {sum(not send.is_native() and send.outcome != 'acknowledged' for send in sends)},",
+              f"lateness {maxima[0] / 1000:.0f} ms, RocketMQ {maxima[1] / 1000:.0f} ms")
 
 
 def print_counts(history):
@@ -254,7 +336,10 @@ def print_counts(history):
     counters = {
         "faults": Counter(fields[1] if fields[0] == "fault" else f"member_{fields[2]}"
                           for _, fields in history.faults if fields[0] in ("fault", "member")),
-        "outcomes": Counter(send.outcome for send in sends),
+        "native outcomes": Counter(send.outcome for send in sends if send.is_native()),
+        "RocketMQ outcomes": Counter(send.outcome for send in sends if not send.is_native()),
+        "bulk outcomes": sum((Counter({item.outcome: item.count}) for item in history.bulk_counts), Counter()),
+        "clock offset ranges in microseconds": history.clock_offsets,
         "send errors": Counter(send.detail for send in sends if send.outcome != "acknowledged"),
         "decisions": Counter(outcome for decisions in history.decisions.values() for _, _, outcome in decisions),
         "cancellations": Counter(result for results in history.cancellations.values() for result in results),
@@ -263,7 +348,10 @@ def print_counts(history):
     for name, counter in counters.items():
         print(f"{name}: {dict(counter)}")
     print(f"transactions: {len(history.transaction_ids)}")
-    print(f"maximum timer lateness: {max(lateness for lateness, _ in measure_lateness(history)) / 1000:.0f} ms")
+    print(f"maximum timer lateness: {max(value for value, _ in measure_lateness(history, 'timing')) / 1000:.0f} ms")
+    copies = {(delivery.number, delivery.offset) for delivery in history.deliveries["ordered"]}
+    print(f"additional stored copies: {len(copies) - len(history.native_ids)}")
+    print_fault_effects(history)
 
 
 def main():
@@ -271,7 +359,8 @@ def main():
     history = History(Path(sys.argv[1]))
     print_counts(history)
     violations = Counter()
-    for check in (check_outcomes, check_availability, check_completeness, check_content, check_order, check_lateness):
+    for check in (check_outcomes, check_availability, check_completeness, check_content, check_order, check_lateness,
+                  check_bulk_load):
         for rule, evidence in check(history):
             violations[rule] += 1
             if violations[rule] <= 5:

@@ -9,21 +9,24 @@ import checker
 
 
 def generate_mutations(history):
-    """Yields (expected rule, check, history attribute, replaced entries of that attribute)."""
+    """Yields (expected rule, check, history attribute, replaced entries of a dictionary or a new list)."""
     sends, ordered, timing = history.sends, history.deliveries["ordered"], history.deliveries["timing"]
 
     def list_first_deliveries(key):
         return sorted({item.number: item for item in reversed(ordered)
-                       if (item.topic, item.key) == ("orders", key) and item.is_handled}.values())
+                       if (item.topic, item.key) == ("orders", key) and item.status == "handled"}.values())
 
     pipelined, hot = list_first_deliveries("pipelined-1-1"), list_first_deliveries("hot-0")
     first, second, third = pipelined[:3]
     send = sends[first.number]
     other_sender = next(item for item in reversed(hot) if sends[item.number].sender != sends[hot[0].number].sender)
     transactional = next(item for item in ordered if sends[item.number].transaction_number)
+    clock_offset = history.list_majority_clock_offsets().get(history.get_broker_group(sends[timing[0].number]), 0)
     transaction_number = sends[transactional.number].transaction_number
     transaction_id = history.transaction_ids[transaction_number]
     timers = [item for item in timing if item.key == "timer-0" and sends[item.number].outcome == "acknowledged"]
+    late_timer = timers[0]._replace(time=timing[-1].time + 60_000_000)
+    single_attempt = next(item for item in ordered if sends[item.number].sender.startswith("single"))
 
     check = checker.check_outcomes
     yield "unclassified_outcome", check, "sends", {send.number: replace(send, outcome="incomplete")}
@@ -39,6 +42,11 @@ def generate_mutations(history):
 
     check = checker.check_completeness
     yield "lost", check, "deliveries", {"ordered": [item for item in ordered if item.number != first.number]}
+    yield "lost", check, "deliveries", {
+        "rocketmq_ordered": [item for item in history.deliveries["rocketmq_ordered"] if item.number != single_attempt.number],
+    }
+    yield "lost", check, "deliveries", {"batched": [
+        item._replace(status="aborted") if item.number == first.number else item for item in history.deliveries["batched"]]}
     yield "delivered_refused", check, "sends", {send.number: replace(send, outcome="refused")}
     yield "delivered_uncommitted", check, "transaction_ids", {
         transaction_number: next(key for key, (_, state) in history.ledger.items() if state == "ROLLED_BACK")}
@@ -48,7 +56,7 @@ def generate_mutations(history):
         ("content_changed", checker.check_content, "ordered", [first._replace(checksum="-1")]),
         ("not_subscribed", checker.check_content, "filtered", [next(item for item in hot if item.tag == "blue")]),
         ("message_id_changed", checker.check_content, "ordered", [first._replace(message_id=second.message_id)]),
-        ("early", checker.check_content, "timing", [timers[0]._replace(time=sends[timers[0].number].due_time - 1)]),
+        ("early", checker.check_content, "timing", [timing[0]._replace(time=sends[timing[0].number].due_time - clock_offset - 1)]),
         ("delivered_before_decision", checker.check_content, "ordered",
          [transactional._replace(time=history.ledger[transaction_id][0] - 1)]),
         ("offset_not_unique", checker.check_content, "ordered", [first, first._replace(offset=second.offset)]),
@@ -56,9 +64,19 @@ def generate_mutations(history):
         ("acknowledgement_order", checker.check_order, "ordered", [other_sender, hot[0]]),
         ("due_time_order", checker.check_order, "timing", [timers[-1], timers[0]]),
         ("skipped", checker.check_order, "ordered", [first, second, third, first, third]),
-        ("late", checker.check_lateness, "timing", [timers[0]._replace(time=timing[-1].time + 60_000_000)]),
+        ("skipped", checker.check_order, "batched",
+         [item._replace(time=first.time) for item in (first, second, third, first, third)]),
+        ("call_order", checker.check_order, "rocketmq_ordered", [first, second, first._replace(offset=third.offset)]),
+        ("offset_not_unique", checker.check_content, "ordered", [single_attempt, single_attempt._replace(offset=-1)]),
+        ("late", checker.check_lateness, "timing", [late_timer]),
+        ("late_for_rocketmq", checker.check_lateness, "rocketmq_timing", [late_timer]),
     ]:
         yield rule, check, "deliveries", dict.fromkeys(checker.SUBSCRIPTIONS, []) | {group: deliveries}
+
+    for rule, fields in [("bulk_unclassified_outcome", ("INCOMPLETE", 0, False)), ("bulk_lost", ("UNKNOWN", 1, False)),
+                         ("bulk_lost", ("ACKNOWLEDGED", 0, False)), ("bulk_reordered", ("ACKNOWLEDGED", 2, True)),
+                         ("bulk_delivered_refused", ("REFUSED", 2, False))]:
+        yield rule, checker.check_bulk_load, "bulk_counts", [checker.BulkCount("bulk", *fields, 1)]
 
 
 def main():
@@ -67,7 +85,7 @@ def main():
     detected, missed = [], []
     for expected_rule, check, attribute, entries in generate_mutations(history):
         mutated = copy.copy(history)
-        setattr(mutated, attribute, getattr(history, attribute) | entries)
+        setattr(mutated, attribute, getattr(history, attribute) | entries if isinstance(entries, dict) else entries)
         is_detected = any(rule == expected_rule for rule, _ in check(mutated))
         (detected if is_detected else missed).append(expected_rule)
     print(f"mutations detected: {len(detected)}, missed: {missed}")

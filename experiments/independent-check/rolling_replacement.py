@@ -8,7 +8,8 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from run import PROJECT_DIRECTORY, Experiment, run_cli
+from recorder import PROJECT_DIRECTORY, run_cli
+from run import Experiment
 
 MESSAGE_COUNT = 12_000
 BODY_SIZE = 10_000

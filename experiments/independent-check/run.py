@@ -1,47 +1,25 @@
 #!/usr/bin/env python3
 """Records client histories on a local cluster under faults, and exits with 1 on a violation."""
 import argparse
-import itertools
 import json
 import os
-import random
 import shutil
 import signal
-import subprocess
 import sys
 import time
 from pathlib import Path
 
-SOURCE_DIRECTORY = Path(__file__).resolve().parent
-PROJECT_DIRECTORY = SOURCE_DIRECTORY.parent.parent
-RECOVERY_TIMEOUT_S = 45
-DRAIN_IDLE_S = 8
+sys.dont_write_bytecode = True
+from recorder import RECOVERY_TIMEOUT_S, Recorder, check_history, run_cli
 
 
-def run_cli(*arguments):
-    command = [PROJECT_DIRECTORY / "bin/pomelo", *map(str, arguments)]
-    result = subprocess.run(command, capture_output=True, text=True)
-    if result.returncode:
-        raise RuntimeError(f"pomelo {arguments} exited with {result.returncode}: {result.stderr}")
-    return result
-
-
-class Experiment:
+class Experiment(Recorder):
     def __init__(self, options):
         self.options = options
-        self.random = random.Random(options.seed)
-        self.directory = options.directory.resolve()
-        self.history_directory = self.directory / "history"
-        self.history_directory.mkdir(parents=True)
-        self.fault_file = open(self.history_directory / "faults", "w", buffering=1)
         self.node_ids = range(3 * options.groups)
-        self.servers = ",".join(f"127.0.0.1:{options.base_port + 4 * node}" for node in self.node_ids)
-        self.clients = {}
-        self.member_ids = itertools.count()
+        addresses = [("127.0.0.1", options.base_port + 4 * node) for node in self.node_ids]
+        super().__init__(addresses, options.directory, options.seed)
         self.paused_nodes = set()
-
-    def record_event(self, *fields):
-        print(time.time_ns() // 1000, *fields, file=self.fault_file)
 
     def run_cluster_command(self, command, *arguments):
         return run_cli("cluster", command, "--directory", self.directory / "cluster", *arguments).stdout
@@ -75,16 +53,6 @@ class Experiment:
 
     def start_nodes(self, nodes):
         self.run_cluster_command("start", *(["--node", nodes[0]] if len(nodes) == 1 else []))
-
-    def start_client(self, name, main_class, *arguments):
-        command = [self.java_directory / "java", "-Xmx768m", "-XX:ActiveProcessorCount=3", "-cp", self.class_path,
-                   main_class, self.servers, self.history_directory / name, *map(str, arguments)]
-        with open(self.directory / f"{name}.log", "w") as log:
-            # A process group that has a stopped member gets SIGHUP when it becomes orphaned.
-            self.clients[name] = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
-
-    def start_consumer(self, group):
-        self.start_client(f"consumer-{group}-{next(self.member_ids)}", "RecordingConsumer", group)
 
     def hold_without_majority(self, group):
         start_us = time.time_ns() // 1000
@@ -189,37 +157,13 @@ class Experiment:
         pending = []
         while time.monotonic() < deadline:
             pending = pending or self.random.sample(faults, len(faults))
-            member = self.random.choice([name for name in self.clients if "ordered" in name or "filtered" in name])
-            member_signal = self.random.choice([signal.SIGKILL, signal.SIGSTOP, None])
-            if member_signal:
-                self.record_event("member", member, member_signal.name)
-                self.clients[member].send_signal(member_signal)
-            self.inject_node_fault(pending.pop())
-            self.wait_until_healthy()
-            self.record_event("healthy")
-            if member_signal == signal.SIGSTOP:
-                self.record_event("member", member, "SIGCONT")
-                self.clients[member].send_signal(signal.SIGCONT)
-            elif member_signal == signal.SIGKILL:
-                self.clients.pop(member).wait()
-                self.start_consumer(member.split("-")[1])
+            with self.interrupt_consumer():
+                start_us = time.time_ns() // 1000
+                self.inject_node_fault(pending.pop())
+                self.wait_until_healthy()
+                self.record_event("silence", "any", start_us)
             time.sleep(self.random.uniform(0.5, 4))
             self.check_consumers_running()
-
-    def check_consumers_running(self):
-        for name, process in self.clients.items():
-            if name != "producer" and process.poll() is not None:
-                raise RuntimeError(f"{name} exited with {process.returncode}")
-
-    def wait_until_drained(self):
-        previous_size, idle_seconds = 0, 0
-        for _ in range(2 * RECOVERY_TIMEOUT_S):
-            size = sum(path.stat().st_size for path in self.history_directory.iterdir())
-            previous_size, idle_seconds = size, idle_seconds + 1 if size == previous_size else 0
-            if idle_seconds == DRAIN_IDLE_S:
-                return
-            time.sleep(1)
-        raise RuntimeError(f"deliveries continue {2 * RECOVERY_TIMEOUT_S} s after the load ended")
 
     def start_cluster(self):
         self.run_cluster_command("start", "--groups", self.options.groups, "--base-port", self.options.base_port,
@@ -229,29 +173,14 @@ class Experiment:
     def record_history(self):
         self.start_cluster()
         # The clients use the JDK that the launcher selected for the nodes.
-        self.java_directory = Path(f"/proc/{self.status[0]['pid']}/exe").resolve().parent
-        self.class_path = f"{self.directory}/classes:{PROJECT_DIRECTORY}/target/pomelo/lib/*"
-        subprocess.run([self.java_directory / "javac", "-proc:none", "-cp", self.class_path,
-                        "-d", self.directory / "classes", *SOURCE_DIRECTORY.glob("*.java")], check=True)
-        for topic in ("orders", "payments", "timers"):
-            run_cli("topic", "create", topic, "--server", self.servers)
-        for group in ["ordered"] * 3 + ["filtered", "unordered"] * 2 + ["timing"]:
-            self.start_consumer(group)
-        time.sleep(2)
-        self.start_client("producer", "RecordingProducer", self.options.seed, self.options.duration)
-        time.sleep(4)
+        java_home = Path(f"/proc/{self.status[0]['pid']}/exe").resolve().parent.parent
+        self.start_workload(java_home, self.options.duration, max_delay_ms=20)
         self.inject_faults()
-        if exit_code := self.clients["producer"].wait(RECOVERY_TIMEOUT_S):
-            raise RuntimeError(f"the producer exited with {exit_code}")
-        self.start_consumer("dead")
-        self.wait_until_drained()
-        self.check_consumers_running()
+        self.finish_workload()
         self.wait_until_healthy()
 
     def stop_processes(self):
-        for process in self.clients.values():
-            process.kill()
-            process.wait()
+        self.stop_clients()
         try:
             self.signal_nodes(list(self.paused_nodes), signal.SIGCONT)
         finally:
@@ -274,9 +203,7 @@ def main():
         experiment.record_history()
     finally:
         experiment.stop_processes()
-    for script in ("checker.py", "mutations.py"):
-        if subprocess.run([sys.executable, "-B", SOURCE_DIRECTORY / script, experiment.history_directory]).returncode:
-            sys.exit(1)
+    sys.exit(check_history(experiment.history_directory))
 
 
 if __name__ == "__main__":
