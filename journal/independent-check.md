@@ -5,12 +5,23 @@ written from the design, the docs and the public client API, by a model that had
 other checkers. It needs Python 3.10 or later.
 
 ```sh
+./mvnw -q -f experiments/independent-check/pom.xml                 # once: fetches the stock RocketMQ client
 experiments/independent-check/run.py 4 165 1 27000 local/check-1   # seed, seconds, groups, base port, new directory
 experiments/independent-check/run.py 6 140 2 27100 local/check-2
 experiments/independent-check/rolling_replacement.py 27500 local/check-3
 ```
 
 Each script starts and stops its own cluster, and exits with 1 on a violation. The seed selects the faults; timing is not reproducible.
+
+`remote.py` checks a running, insecure cluster on other machines. The operator injects the node faults and lists them in a file, whose
+format `remote.py check --help` gives. `SERVERS` is every node's `HOST:PORT`, in the order of node ids.
+
+```sh
+remote.py clock --clock-port 7500        # on each node; restart it with the node
+remote.py record --servers $SERVERS --java-home $JDK --clock-port 7500 --seed 1 --duration 490 run-1
+remote.py bulk --servers $SERVERS --java-home $JDK --topic bulk-1 --rate 500000 --duration 45 bulk-1   # on further machines
+remote.py check run-1 faults.txt         # after copying the bulk-* files to run-1/history
+```
 
 ## Promises and rules
 
@@ -29,33 +40,58 @@ Each script starts and stops its own cluster, and exits with 1 on a violation. T
 | Timers are never early, at most 5 s late with a majority, and ordered by due time. | `early`, `late`, `due_time_order` |
 | A timer is cancelled or fires, never both. | `cancelled_and_fired`, `delivered_cancelled`, `timer_lost` |
 | Tag filters are exact. An unordered group retries, and dead-letters only the messages that keep failing. | `not_subscribed`, `lost` |
-| Nodes recover, members rejoin and open transactions resolve without an operator. | Timeouts of 45 s in `run.py` |
+| A batch has each key's messages in order, and one that throws acknowledges nothing. | `skipped`, `call_order`, `lost` |
+| Overload, a slow disk and a leader that only its peers reach fail no send of a light client, and delay no timer beyond 5 s. | `failed_with_majority`, `late` |
+| The sends that cause an overload are not lost, reordered, or delivered after a refusal either. | `bulk_lost`, `bulk_reordered`, `bulk_delivered_refused`, `bulk_unclassified_outcome` |
+| One wrong clock makes no timer early or late. | `early`, `late` |
+| Nodes recover, members rejoin and open transactions resolve without an operator. | Timeouts of 45 s in `recorder.py`; `cluster health` at the end |
+
+The rules apply to messages from either client, at consumers of either client. For the stock RocketMQ client, they follow
+[its documented limits](../docs/rocketmq-compatibility.md#promises):
+
+| Promise | Rule |
+|---|---|
+| Codes 13, 14 and 17 mean refused. Any other error is unknown. | `delivered_refused`, for senders without client retries. `failed_with_majority` does not apply |
+| A retry can store a second copy. | `offset_not_unique` exempts only senders that retry. A copy must not follow a later message of its key: `call_order` |
+| Timers arrive within 5 s, or up to 31 s later after a host went silent. | `late_for_rocketmq`, counted from 31 s after the end of a pause, power loss or partition, and in `run.py` of any node fault |
 
 Lateness counts from the latest of the due time, the confirmed send or commit, and the end of an outage. It is not measured for a
-timer whose commit came only from a check. After a paused member resumes, its first call for each key may overlap with the new owner's.
+timer whose commit came only from a check. In `remote.py`, an outage ends when a second node of the group answers on its HTTP port, which is
+sampled every 250 ms; sends may fail until a leader is seen. After a paused member resumes, its first call for each key may overlap with
+the new owner's.
 
-After each run, `mutations.py` changes the recorded history once for each of the 22 rules, and fails unless that rule reports it.
+All recording clients run on one machine. It measures each node's clock ten times a second over UDP, and `early` tolerates only the median
+of a group's three highest measured offsets.
 
-**Not checked:** power loss and fdatasync (SIGKILL keeps the page cache); network partitions; wrong clocks; a full, slow or failing disk;
-restores that keep inodes; timer bursts, cold bodies and delays above 3 minutes; that a failing key or open transaction delays no other key;
-that a failed send fails its pipelined successors; the time of the first transaction check; producer crashes; quotas, expiry by age and
-size, transaction timeouts and `transaction-order=commit`; `startAtLatest`, readers, and clean handovers without duplicates; topic changes;
-input limits; `storage verify`; many topics and peak load. Queue splits and moves do not exist.
+After each run, `mutations.py` changes the recorded history in 33 ways, at least once for each of the 27 rules, and fails unless that rule reports it.
+
+**Not checked:** a full or failing disk; torn 4 KiB blocks; two wrong clocks; restores that keep inodes; timer bursts, cold bodies and delays
+above 9 minutes; that a failing key or open transaction delays no other key; that a failed send fails its pipelined successors; the time of
+the first transaction check; producer crashes; quotas, expiry by age and size, transaction timeouts and `transaction-order=commit`;
+`startAtLatest`, readers, SQL filters, and clean handovers without duplicates; topic changes, queue splits and moves; upgrades; TLS; input
+limits; `storage verify`; many topics; the lateness of the bulk load's own timers; the throughput and latency figures. Of RocketMQ: client
+4.9.8, asynchronous, batch and one-way sends, selectors, delay levels, and pull and broadcast consumers. Old and damaged disks are covered
+only by `run.py`.
 
 ## Workload and faults
 
 Twenty threads share two producers, with send timeouts of 0.9 s and 10 s. They send pipelined messages with skewed keys, synchronous
 messages on four shared keys, timers with cancellations that race with the due time, and three-message transactions that are
-committed, rolled back, unreported or decided both ways at once. Eight consumer processes form four groups: ordered by key, ordered by
-queue with a tag filter, unordered, and one without faults that measures lateness. A ninth reads the dead letters. Each node has a disk
-budget of 384 MiB, so compaction and snapshots occur.
+committed, rolled back, unreported or decided both ways at once. Twelve threads use the stock RocketMQ client 5.5.1 with the documented settings: ordered sends that are
+repeated until they succeed, half of them on the same four keys; single attempts; timers with recalls; and transactions.
 
-Node faults are SIGKILL of one, two or all three nodes of a group; SIGSTOP of one or two; and a disk that is wiped, restored from an old
+Fourteen consumer processes form eight groups. Five are native: ordered by key, ordered batches, ordered by queue with a tag filter, unordered,
+and one without faults that measures lateness. Three are RocketMQ push consumers: orderly, concurrent with a tag filter and retries, and one
+for lateness. A further process reads the dead letters. The runs up to eb21892 had neither batches nor RocketMQ clients.
+
+`BulkLoad.java` sends 256 B bodies on 4,096 keys from eight producers with a 2 s timeout, a fifth of them timers, to two batch consumer groups.
+
+In `run.py`, each node has a disk budget of 384 MiB, so compaction and snapshots occur. Node faults are SIGKILL of one, two or all three nodes of a group; SIGSTOP of one or two; and a disk that is wiped, restored from an old
 copy, or has a byte flipped in a quarter of its files. A disk is also wiped or restored while the only peer with the newest entries is
 down. From seed 4 on, the whole group is also killed right after such a node restarts. Two thirds of the node faults coincide with
 SIGKILL or SIGSTOP of a consumer.
 
-## Results
+## Results on one machine
 
 All runs shared a busy 32-core machine. None had a violation.
 
@@ -73,6 +109,29 @@ All runs shared a busy 32-core machine. None had a violation.
 
 A first attempt at seed 1 ended after 24 s through a mistake in the script: a paused consumer got SIGHUP when its process group was
 orphaned. Clients now have their own process groups.
+
+## Results on separate machines
+
+Two groups ran on six 2-core virtual machines, without an AOT cache, with `memory-budget` 3 GiB and `disk-budget` 5 GiB. The recording clients
+had an 8-core machine, and the bulk load two 6-core ones. The bulk load sent 20,000 messages/s throughout. For an overload, two more
+processes each sent up to 500,000/s, and each had about 200,000/s acknowledged. A power loss drops all unsynced writes. Consumers
+were killed or paused at random throughout. "The leader" is that of group 0, unless stated.
+
+| Schedule | Faults, in order |
+|---|---|
+| A, 490 s | Overload for 45 s. The leader's disk at 100 IOPS, then at 2 MiB/s. All disks at 150 IOPS, then at 3 MiB/s. SIGKILL of the leader, then of two nodes. The leader cut off from all clients for 15 s. A pause of the leader, then of it and a follower. The leader cut off from its peers. Power loss of the leader, then of all six on disks at 300 IOPS. Overload for 70 s, with power loss of the leader and then of all six. SIGKILL of all six |
+| A+, 490 s | A, and the clock of group 1's leader 60 s ahead, then 60 s behind. One in 20 RocketMQ timers is due at once |
+| B, 400 s | The leader's clock 60 s ahead, then behind. Overload for 100 s, with the leader's disk at 100 IOPS, a client-only partition, a pause, and all disks at 20 MiB/s. One-way partitions from the leader to the clients, and from its peers to it. 2% packet loss. A follower killed and the leader's disk at 150 IOPS. Power loss of all six, twice in 7 s. A wiped follower. A restart of the leader with SIGTERM |
+
+| Commit | Schedule | Node faults | Consumer faults | Native: acknowledged, refused, unknown | RocketMQ: the same | Bulk: the same, in millions | Transactions | Maximum lateness | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 794a42e | A | 18 | 40 | 463,845; 21,524; 3,427 | 83,145; 28; 3,741 | 42.9; 39.1; 2.3 | 60,476 | 2,246 ms | None |
+| a81cb43 | B | 16 | 33 | 403,427; 4,873; 1,610 | 74,778; 3; 1,576 | 42.5; 27.0; 1.5 | 53,859 | 1,259 ms | 9 `early`: finding 4 |
+ROWS
+
+The bulk counts of the first run were read directly, not by `checker.py`.
+
+DETAILS
 
 ## Findings
 
@@ -98,6 +157,15 @@ twice, and lost nothing.
 before any fault. Its error text was not kept. The log shows that copying 120 MB took 9.2 s, in 19 passes about 0.5 s apart, of which
 those inspected took 22 to 125 ms. The probable cause is therefore `DISK_FULL` for the whole 10 s send timeout, a limit that
 [retention.md](../docs/retention.md#limits) states. The script now fills the log with a 60 s timeout.
+
+**4. A RocketMQ timer could fire before a majority of clocks had passed its due time (fixed in 83cf0789).** The adapter stored a message as a plain one
+if its `setDeliverTimeMs` had passed on both the producer's clock and the receiving node's. In schedule B, two such messages arrived about
+40 ms early by their group's clocks, which were 51 to 73 ms behind the clients'. A check that assumed equal clocks would have missed them.
+With one in 20 timers due at once, a 45 s run without faults showed nothing, because both leaders' clocks were behind. With group 1 led by a
+node whose clock was 8 ms ahead, it had 185 `early` and 28 `due_time_order` violations. Every such message is now a timer.
+
+**5. A stock RocketMQ client is not relayed (documented since).** While only its peers could reach the leader, for 15 s, no native send failed and
+timers were 75 ms late. The RocketMQ producer had 40 failed sends, and its consumer got timers 15.4 s late. `late_for_rocketmq` exempts that period.
 
 A wrong guess: `TIMER_NOT_FOUND` for a valid handle looked like a lost timer. The cancellation had lost a race with the rollback of its
 transaction, which is documented. The rule `timer_lost` accepts only that case.

@@ -109,7 +109,8 @@ final class RocketMqProducer {
   }
 
   private void sendTimer(long number) {
-    long dueMs = System.currentTimeMillis() + random.nextInt(8000);
+    // A due time that has passed on the client's clock may still be ahead of the group's clocks.
+    long dueMs = System.currentTimeMillis() + (random.nextInt(20) == 0 ? 0 : random.nextInt(8000));
     SendResult result =
         sendOnce(createMessage(number, "timers", "timer-" + random.nextInt(30), dueMs, 0, "single"));
     if (result != null && random.nextInt(4) == 0) {

@@ -42,9 +42,8 @@ def generate_mutations(history):
 
     check = checker.check_completeness
     yield "lost", check, "deliveries", {"ordered": [item for item in ordered if item.number != first.number]}
-    yield "lost", check, "deliveries", {
-        "rocketmq_ordered": [item for item in history.deliveries["rocketmq_ordered"] if item.number != single_attempt.number],
-    }
+    yield "lost", check, "deliveries", {"rocketmq_ordered": [
+        item for item in history.deliveries["rocketmq_ordered"] if item.number != single_attempt.number]}
     yield "lost", check, "deliveries", {"batched": [
         item._replace(status="aborted") if item.number == first.number else item for item in history.deliveries["batched"]]}
     yield "delivered_refused", check, "sends", {send.number: replace(send, outcome="refused")}
