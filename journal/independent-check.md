@@ -93,7 +93,8 @@ SIGKILL or SIGSTOP of a consumer.
 
 ## Results on one machine
 
-All runs shared a busy 32-core machine. None had a violation.
+All runs shared a busy 32-core machine. Only the last had a violation: 154 `call_order` and 217 `acknowledgement_order`, all from
+[finding 6](#findings). It also had 77,870 acknowledged RocketMQ sends.
 
 | Commit | Seed | Seconds | Groups | Node faults | Consumer faults | Acknowledged | Refused | Unknown | Transactions | Maximum lateness |
 |---|---|---|---|---|---|---|---|---|---|---|
@@ -106,6 +107,7 @@ All runs shared a busy 32-core machine. None had a violation.
 | 13fabb2 | 6 | 140 | 2 | 12 | 7 | 507,335 | 31,047 | 60 | 41,125 | 695 ms |
 | 1d8e3be | 11 | 165 | 1 | 13 | 10 | 458,104 | 90,067 | 126 | 32,990 | 1,058 ms |
 | eb21892 | 13 | 165 | 1 | 14 | 11 | 578,867 | 64,289 | 97 | 53,372 | 1,148 ms |
+| 4963338f | 13 | 165 | 1 | 15 | 12 | 519,278 | 54,228 | 750 | 58,201 | 703 ms |
 
 A first attempt at seed 1 ended after 24 s through a mistake in the script: a paused consumer got SIGHUP when its process group was
 orphaned. Clients now have their own process groups.
@@ -127,11 +129,27 @@ were killed or paused at random throughout. "The leader" is that of group 0, unl
 |---|---|---|---|---|---|---|---|---|---|
 | 794a42e | A | 18 | 40 | 463,845; 21,524; 3,427 | 83,145; 28; 3,741 | 42.9; 39.1; 2.3 | 60,476 | 2,246 ms | None |
 | a81cb43 | B | 16 | 33 | 403,427; 4,873; 1,610 | 74,778; 3; 1,576 | 42.5; 27.0; 1.5 | 53,859 | 1,259 ms | 9 `early`: finding 4 |
-ROWS
+| 83cf0789 | A+ | 20 | 40 | 454,870; 20,587; 3,217 | 79,694; 36; 4,158 | 46.7; 33.4; 1.9 | 57,646 | 1,830 ms | 3 `call_order`: finding 6 |
+| 00ca0003 | A+ | 20 | 40 | 462,232; 19,280; 2,169 | 82,012; 30; 3,851 | 45.6; 36.8; 2.1 | 59,523 | 1,827 ms | None |
 
 The bulk counts of the first run were read directly, not by `checker.py`.
 
-DETAILS
+Finding 6 is not fixed, so a run without it did not hit its race. Schedule B ran only on a81cb43.
+
+On 00ca0003, these were the worst results from the start of a fault until 5 s after its end. Native sends are those with the default timeout.
+
+| Fault | Failed native sends | Slowest native send | Native timer lateness | Failed RocketMQ sends |
+|---|---|---|---|---|
+| Overload | 0 | 347 ms | 294 ms | 0 |
+| A wrong clock | 0 | 142 ms | 207 ms | 0 |
+| The leader's disk is slow | 0 | 166 ms | 505 ms | 0 |
+| All disks are slow | 0 | 2,294 ms | 1,827 ms | 0 |
+| Client-only partition | 0 | 1,321 ms | 165 ms | 38 |
+| The leader is killed, paused, cut off or loses power, also in overload | 0 | 1,219 ms | 1,069 ms | Up to 12 |
+| No majority | Up to 2,577 | The timeout | 1,641 ms after its return | Up to 1,462 |
+
+In all these runs, a restarted majority answered 2.6 to 5.3 s after its processes were launched, and had a leader after 3.4 to 7.0 s. Counted
+from the launch, timers were therefore more than 5 s late. Without a fault, node clocks differed from the clients' by up to 147 ms.
 
 ## Findings
 
@@ -166,6 +184,16 @@ node whose clock was 8 ms ahead, it had 185 `early` and 28 `due_time_order` viol
 
 **5. A stock RocketMQ client is not relayed (documented since).** While only its peers could reach the leader, for 15 s, no native send failed and
 timers were 75 ms late. The RocketMQ producer had 40 failed sends, and its consumer got timers 15.4 s late. `late_for_rocketmq` exempts that period.
+
+**6. A stock RocketMQ producer's duplicate can be stored after later messages of its key (open, documented).** The sender followed the documented rule: synchronous
+sends, each repeated until it succeeds. When a group regained its majority, an abandoned attempt was stored after the resend had been acknowledged.
+On separate machines, one key arrived as 1, 2, 1, 3. On one machine, four copies came 0.53 s late, behind 14 to 70 later messages. Nothing was lost,
+first deliveries were in order, and the copies have the same RocketMQ message id, so a consumer that deduplicates by it is unaffected.
+
+The cause is inferred from the timing, and not confirmed. Both cases followed code 14 responses by about 0.5 s. A node returns that code after 2.5 s,
+and the client retries with a new born time but only the remainder of its 3 s timeout. It gives up, and the application resends, while the node
+that has the retry assumes 3 s from the new born time. No deadline from the born time can prevent that. The leader would have to deduplicate by
+`UNIQ_KEY`, or the node would have to return a code that clients do not retry. The rule stays, so the check fails whenever this occurs.
 
 A wrong guess: `TIMER_NOT_FOUND` for a valid handle looked like a lost timer. The cancellation had lost a race with the rollback of its
 transaction, which is documented. The rule `timer_lost` accepts only that case.
