@@ -1,6 +1,6 @@
 # Open problems
 
-The state of release 0.2.0, whose product code is commit 00ca0003. "By reading" marks what no run has confirmed.
+The state of release 0.2.0, whose product code is commit 6416f03c. "By reading" marks what no run has confirmed.
 
 ## Ways to lose, skip or misorder a message
 
@@ -8,7 +8,7 @@ The state of release 0.2.0, whose product code is commit 00ca0003. "By reading" 
 |---|---|
 | A consumer group starts at the earliest while one broker group is down. The others go down, that group returns, and a member starts there at the latest. It receives 5 to 9, then 0 to 9 | Confirmed; `PartialSubscriptionScenarioTest` asserts today's behavior. [review-second.md](review-second.md) has the options |
 | A RocketMQ broadcast consumer whose connection breaks between its end query and its first pull starts a new queue at its end. So can one that was stopped across a move of several steps | [review-rocketmq.md](review-rocketmq.md); the second by reading |
-| A RocketMQ attempt with less than 3 s left (a low `sendMsgTimeout`, or the client's own second attempt) is not fenced against its retry | [review-rocketmq.md](review-rocketmq.md) |
+| **A stock RocketMQ producer's timed-out send can be stored after its retry and later messages: 1, 2, 1, 3.** It needs a majority outage that ends during a send. The likely cause is the client's own second attempt, which has a new born time but under 3 s left. Candidates: drop a repeated `UNIQ_KEY` on the leader, or answer a send that has waited long with a code that the client does not retry | The [independent check](independent-check.md) found it in several runs. Fix this first |
 | A RocketMQ client that cannot reach a healthy broker group chooses its start there later, and skips what came in between | By reading |
 | A message that expires within about 0.5 s a group of a new subscription is not protected by it | By reading |
 | A volume rollback is unnoticed if no witness is newer than the snapshot, or if the group repeats the lost term and passes the witnessed position first. A surviving consumer can skip messages until a late witness arrives, which raises no health issue | [review-raft.md](review-raft.md) |
@@ -57,13 +57,15 @@ rate, so T1, T2 and T5 may have moved. [runs-0.2.md](runs-0.2.md) has the runs o
   just before the fix. [reproducers.md](reproducers.md) has the results on 0.2.0.
 - The last review pass found no lost message, but it was narrower than the first ones. Nobody reread `server.cluster`, the RocketMQ
   `remoting` and `admin` packages, the compacted-file encoding, or the commits after 6eb64fc1 and 45c66347 itself.
+- Seeds 0 to 99,999 ran on 00ca0003, and 5,000 with growth. Seed 46636 failed: `storage verify` could not replay a log whose last entry was,
+  by inference, only in the sync marker. It now warns instead, and the seed passes, but no unit test covers that. @@SEEDS@@
 - These changed tests have had no second reader: `TimerCheckTest`, `PurgeCrashTest`, `MessageCommandTest`, `ConsoleOutageTest`, `DueTimesTest`.
 - `OverloadScenarioTest` allows the light client 300 ms, where T13 allows 100. The simulator's CPU limit is used by scenarios only.
 - The run with real 30-minute timers passed once, on an earlier commit, with a log that had been compacted.
 - A producer needs a `tcp_wmem` of 16 MiB for 100,000 messages/s over a real 250 ms link; the default allows 73,000/s.
 - That a slow consumer slows no one else is shown by unit and simulator tests only. Sync latency under paced compaction was not measured.
 - `ExtremeOperationsTest` counts 20 MiB of heap and 24 MiB of disk above the start as idle.
-- The whole suite was not run on 2 cores. `bin/package`, arm64, the systemd unit and the Grafana dashboard were not run.
+- @@TWO@@ `bin/package`, arm64, the systemd unit and the Grafana dashboard were not run.
 - The costs of TLS, metrics and the RocketMQ adapter, idle CPU and the peers were not measured again.
 
 ## Not built
