@@ -72,7 +72,9 @@ enum SocketTransport {
 
   IoHandlerFactory createIoHandlerFactory() {
     return switch (this) {
-      case IO_URING -> IoUringIoHandler.newFactory();
+      case IO_URING ->
+          executor ->
+              new DrainingIoUringHandler(IoUringIoHandler.newFactory().newHandler(executor));
       case EPOLL -> EpollIoHandler.newFactory();
       case NIO -> NioIoHandler.newFactory();
     };
