@@ -7,6 +7,7 @@ The state of release 0.2.0, whose product code is commit 6416f03c. "By reading" 
 | Problem | Evidence |
 |---|---|
 | A consumer group starts at the earliest while one broker group is down. The others go down, that group returns, and a member starts there at the latest. It receives 5 to 9, then 0 to 9 | Confirmed; `PartialSubscriptionScenarioTest` asserts today's behavior. [review-second.md](review-second.md) has the options |
+| **A restarted RocketMQ push broadcast consumer received 19 of the 40 messages that were sent while it was stopped, after a broker group was added.** That is about one group's share, so it probably started the new queues at their ends. The cause is not diagnosed; start at `BroadcastStarts.checkNewInOtherGroups` | `StoppedBroadcastTest.pushConsumerSkipsNothingInANewBrokerGroup`, once, on two contended cores |
 | A RocketMQ broadcast consumer whose connection breaks between its end query and its first pull starts a new queue at its end. So can one that was stopped across a move of several steps | [review-rocketmq.md](review-rocketmq.md); the second by reading |
 | **A stock RocketMQ producer's timed-out send can be stored after its retry and later messages: 1, 2, 1, 3.** It needs a majority outage that ends during a send. The likely cause is the client's own second attempt, which has a new born time but under 3 s left. Candidates: drop a repeated `UNIQ_KEY` on the leader, or answer a send that has waited long with a code that the client does not retry | The [independent check](independent-check.md) found it in several runs. Fix this first |
 | A RocketMQ client that cannot reach a healthy broker group chooses its start there later, and skips what came in between | By reading |
@@ -21,7 +22,7 @@ The state of release 0.2.0, whose product code is commit 6416f03c. "By reading" 
 
 | Problem | Evidence |
 |---|---|
-| Two runs broke P4 without a fault: delivery 4 to 8 s behind on separate machines, and 7.9 s late in an idle drain. Two likely causes are fixed, but neither run recurred by itself | [late-timers.md](late-timers.md) |
+| Two runs broke P4 without a fault: delivery 4 to 8 s behind on separate machines, and 7.9 s late in an idle drain. Two candidate causes are fixed, but neither is proven, and neither run recurred by itself. A consumer machine with a capped link still gets its timers late. With all three links capped, goodput fell from 42,100 to 36,200/s, which is unexplained. A stall of all three disks logs nothing | [late-timers.md](late-timers.md) |
 | Four runs at 300,000/s of 256 B, beside other heavy load, had timers up to 20 s late. In the two that were inspected, only the group with the 2 ms handler was late, which suggests a starved consumer. Not repeated on a quiet machine | [pacing.md](pacing.md) |
 | Stock RocketMQ clients and 0.1.0 clients are not relayed. If only its peers reach the leader, their sends fail and their timers wait: 15 s in a 15 s partition | [independent-check.md](independent-check.md) |
 | The backlog of RocketMQ consumers never throttles sends | [docs/overload.md](../docs/overload.md) |
@@ -65,7 +66,8 @@ rate, so T1, T2 and T5 may have moved. [runs-0.2.md](runs-0.2.md) has the runs o
 - A producer needs a `tcp_wmem` of 16 MiB for 100,000 messages/s over a real 250 ms link; the default allows 73,000/s.
 - That a slow consumer slows no one else is shown by unit and simulator tests only. Sync latency under paced compaction was not measured.
 - `ExtremeOperationsTest` counts 20 MiB of heap and 24 MiB of disk above the start as idle.
-- @@TWO@@ `bin/package`, arm64, the systemd unit and the Grafana dashboard were not run.
+- On two cores, `server`, `simulation`, `cli` and `integration-tests` without `ReleasedDataTest` pass. `rocketmq-tests` passes 69 of 70, with
+  the broadcast failure above. The other modules were not run on two cores. `bin/package`, arm64, the systemd unit and the Grafana dashboard were not run.
 - The costs of TLS, metrics and the RocketMQ adapter, idle CPU and the peers were not measured again.
 
 ## Not built

@@ -56,3 +56,17 @@ consistent with its delayed writes. It was not measured with thousands of connec
 Parking remains the default. Spinning lowers one sender's median by 0.1 to 0.4 ms for four times the CPU time. Under load it uses 3 to 5
 more cores, with no consistent gain. It does stop when the load ends: an idle node used 1.2% of a core, against 1.5% with parking
 (one run each).
+
+## Heap corruption when an io_uring event loop ends
+
+`ClientListenerTest` aborted its JVM once, with `tcache_thread_shutdown(): unaligned tcache chunk detected`. A loop that starts and stops
+event loops on four threads reproduces that with Netty 4.2.21 alone, which 0.1.0 uses too. From the bytecode, `IoUringIoHandler.destroy`
+cancels the eventfd read and frees its buffer without waiting for the read, unless a wake-up is pending. `DrainingIoUringHandler` makes one pending.
+
+| Transport | Result |
+|---|---|
+| io_uring | Aborts in six of six runs; within a second in the three that were timed |
+| io_uring with the workaround | 46,164 cycles without an error |
+| epoll, the default | 90,856 cycles without an error |
+
+`SocketTransportTest` is a shorter form of the loop, and was run only with the workaround. The fault has not been reported to Netty.
