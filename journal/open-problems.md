@@ -59,7 +59,7 @@ rate, so T1, T2 and T5 may have moved. [runs-0.2.md](runs-0.2.md) has the runs o
 - The last review pass found no lost message, but it was narrower than the first ones. Nobody reread `server.cluster`, the RocketMQ
   `remoting` and `admin` packages, the compacted-file encoding, or the commits after 6eb64fc1 and 45c66347 itself.
 - Seeds 0 to 99,999 ran on 00ca0003, and 5,000 with growth. Seed 46636 failed: `storage verify` could not replay a log whose last entry was,
-  by inference, only in the sync marker. It now warns instead, and the seed passes, but no unit test covers that. @@SEEDS@@
+  by inference, only in the sync marker. It now warns instead, and the seed passes, but no unit test covers that. Seeds 40,000 to 54,999 pass on 6416f03c.
 - These changed tests have had no second reader: `TimerCheckTest`, `PurgeCrashTest`, `MessageCommandTest`, `ConsoleOutageTest`, `DueTimesTest`.
 - `OverloadScenarioTest` allows the light client 300 ms, where T13 allows 100. The simulator's CPU limit is used by scenarios only.
 - The run with real 30-minute timers passed once, on an earlier commit, with a log that had been compacted.
