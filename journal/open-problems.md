@@ -7,7 +7,7 @@ The state of release 0.2.0, whose product code is commit 6416f03c. "By reading" 
 | Problem | Evidence |
 |---|---|
 | A consumer group starts at the earliest while one broker group is down. The others go down, that group returns, and a member starts there at the latest. It receives 5 to 9, then 0 to 9 | Confirmed; `PartialSubscriptionScenarioTest` asserts today's behavior. [review-second.md](review-second.md) has the options |
-| **A restarted RocketMQ push broadcast consumer received 19 of the 40 messages that were sent while it was stopped, after a broker group was added.** That is about one group's share, so it probably started the new queues at their ends. The cause is not diagnosed; start at `BroadcastStarts.checkNewInOtherGroups` | `StoppedBroadcastTest.pushConsumerSkipsNothingInANewBrokerGroup`, once, on two contended cores |
+| **A restarted RocketMQ push broadcast consumer received 19 of the 40 messages that were sent while it was stopped, after a broker group was added.** That is about one group's share, so it probably started the new queues at their ends. Not diagnosed. One guess: `BroadcastStarts.scheduleProof` marks a consumer as new after 1 s, even if it has pulled no older queue yet | `StoppedBroadcastTest.pushConsumerSkipsNothingInANewBrokerGroup`, once, on two contended cores |
 | A RocketMQ broadcast consumer whose connection breaks between its end query and its first pull starts a new queue at its end. So can one that was stopped across a move of several steps | [review-rocketmq.md](review-rocketmq.md); the second by reading |
 | **A stock RocketMQ producer's timed-out send can be stored after its retry and later messages: 1, 2, 1, 3.** It needs a majority outage that ends during a send. The likely cause is the client's own second attempt, which has a new born time but under 3 s left. Candidates: drop a repeated `UNIQ_KEY` on the leader, or answer a send that has waited long with a code that the client does not retry | The [independent check](independent-check.md) found it in several runs. Fix this first |
 | A RocketMQ client that cannot reach a healthy broker group chooses its start there later, and skips what came in between | By reading |
@@ -48,7 +48,7 @@ rate, so T1, T2 and T5 may have moved. [runs-0.2.md](runs-0.2.md) has the runs o
 | T10 | Partly missed on 0.1.0 | Cold replay and rebuild missed; the ramp was not measured |
 | T11, T12 | Missed on 0.1.0 | p99 of 60 to 112 ms; 68% of linear |
 | T13 | Partly met | No violation, goodput 102 to 113%, acknowledgement to handler at most 303 ms. The light client's p99 is 81 to 88 ms on one-core nodes, but 112 to 1,098 ms on four cores and 277 to 297 ms with halved disks. No setup was within limits 5 s afterward. The runs used a 2 s send timeout and peaks that were not searched. [admission.md](admission.md) |
-| T14 | Half met | Timers are at most 2.2 to 4.1 s late. No run was within limits 10 s after the return. [timer-restart.md](timer-restart.md) |
+| T14 | Half met | Timers are at most 2.2 to 4.1 s late, except for one of the two unexplained runs above: 7.2 s. No run was within limits 10 s after the return. [timer-restart.md](timer-restart.md) |
 | T15 | Met at 36,000/s, not run at peak | Sends resume within 0.45 s with a slow disk and 1.7 s behind a relay, with no failed send. Native clients of 0.2.0 only. [gray-leader.md](gray-leader.md) |
 @@TARGETS@@
 
