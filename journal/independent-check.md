@@ -131,25 +131,26 @@ were killed or paused at random throughout. "The leader" is that of group 0, unl
 | a81cb43 | B | 16 | 33 | 403,427; 4,873; 1,610 | 74,778; 3; 1,576 | 42.5; 27.0; 1.5 | 53,859 | 1,259 ms | 9 `early`: finding 4 |
 | 83cf0789 | A+ | 20 | 40 | 454,870; 20,587; 3,217 | 79,694; 36; 4,158 | 46.7; 33.4; 1.9 | 57,646 | 1,830 ms | 3 `call_order`: finding 6 |
 | 00ca0003 | A+ | 20 | 40 | 462,232; 19,280; 2,169 | 82,012; 30; 3,851 | 45.6; 36.8; 2.1 | 59,523 | 1,827 ms | None |
+| 6416f03c | A+ | 20 | 40 | 462,350; 19,530; 3,226 | 83,100; 30; 4,182 | 48.6; 33.5; 1.7 | 60,074 | 2,144 ms | 16 `failed_with_majority`: finding 7 |
 
 The bulk counts of the first run were read directly, not by `checker.py`.
 
 Finding 6 is not fixed, so a run without it did not hit its race. Schedule B ran only on a81cb43.
 
-On 00ca0003, these were the worst results from the start of a fault until 5 s after its end. Native sends are those with the default timeout.
+On 6416f03c, these were the worst results from the start of a fault until 5 s after its end. Native sends are those with the default timeout.
 
 | Fault | Failed native sends | Slowest native send | Native timer lateness | Failed RocketMQ sends |
 |---|---|---|---|---|
-| Overload | 0 | 347 ms | 294 ms | 0 |
-| A wrong clock | 0 | 142 ms | 207 ms | 0 |
-| The leader's disk is slow | 0 | 166 ms | 505 ms | 0 |
-| All disks are slow | 0 | 2,294 ms | 1,827 ms | 0 |
-| Client-only partition | 0 | 1,321 ms | 165 ms | 38 |
-| The leader is killed, paused, cut off or loses power, also in overload | 0 | 1,219 ms | 1,069 ms | Up to 12 |
-| No majority | Up to 2,577 | The timeout | 1,641 ms after its return | Up to 1,462 |
+| Overload | 0 | 267 ms | 365 ms | 0 |
+| A wrong clock | 0 | 128 ms | 219 ms | 0 |
+| The leader's disk is slow | 0 | 130 ms | 215 ms | 0 |
+| All disks are slow | 0 | 2,738 ms | 2,144 ms | 0 |
+| Client-only partition | 0 | 1,421 ms | 187 ms | 38 |
+| The leader is killed, paused, cut off or loses power, also in overload | 0 | 1,491 ms | 1,564 ms | Up to 5 |
+| No majority | Up to 2,553 | The timeout | 2,143 ms after its return | Up to 1,620 |
 
 In all these runs, a restarted majority answered 2.6 to 5.3 s after its processes were launched, and had a leader after 3.4 to 7.0 s. Counted
-from the launch, timers were therefore more than 5 s late. Without a fault, node clocks differed from the clients' by up to 147 ms.
+from the launch, timers were therefore more than 5 s late. Without a fault, node clocks differed from the clients' by up to 174 ms.
 
 ## Findings
 
@@ -194,6 +195,11 @@ The cause is inferred from the timing, and not confirmed. Both cases followed co
 and the client retries with a new born time but only the remainder of its 3 s timeout. It gives up, and the application resends, while the node
 that has the retry assumes 3 s from the new born time. No deadline from the born time can prevent that. The leader would have to deduplicate by
 `UNIQ_KEY`, or the node would have to return a code that clients do not retry. The rule stays, so the check fails whenever this occurs.
+
+**7. `failed_with_majority` is stricter than the documentation (open, in the checker).** On 6416f03c, 16 native sends that were called within 130 ms after
+an election were refused with `PREDECESSOR_REJECTED`, so the run exited with 1. Each had an earlier, still pending send of its key and producer, which
+had waited through the outage for over 9 s and was then refused with `TIMEOUT`. [Both steps are documented](../docs/producers.md#order), and keep the key's
+order. The rule should exempt exactly such successors. It is unchanged, because a change to a failing rule needs a second reader.
 
 A wrong guess: `TIMER_NOT_FOUND` for a valid handle looked like a lost timer. The cancellation had lost a race with the rollback of its
 transaction, which is documented. The rule `timer_lost` accepts only that case.
