@@ -34,8 +34,11 @@ The state of release 0.2.0, whose product code is commit 6416f03c. "By reading" 
 
 ## Targets
 
-Figures are from short runs unless stated, and T1 to T12 were **not measured again** on 0.2.0. Pacing has raised the latency at a given
-rate, so T1, T2 and T5 may have moved. [runs-0.2.md](runs-0.2.md) has the runs of T14 and T16 to T18.
+Figures are from short runs unless stated, and T1 to T12 were **not measured again** on 0.2.0. [runs-0.2.md](runs-0.2.md) has the runs of T14, T16 and T18.
+
+**Latency has regressed.** At 130,000 and 250,000/s, the acknowledgement p99 rose from 13 to 15 ms to 18 to 20 ms, and once to 47 ms. 0.2.0 missed the
+limit in two of six runs without steal time, and 0.1.0 in none of four. T1 and T2 are probably worse than below. The suspect is the
+[pacing](pacing.md) interval: first try a shorter one at high rates, where batches are large anyway.
 
 | Target | State | Figure and limit |
 |---|---|---|
@@ -50,7 +53,9 @@ rate, so T1, T2 and T5 may have moved. [runs-0.2.md](runs-0.2.md) has the runs o
 | T13 | Partly met | No violation, goodput 102 to 113%, acknowledgement to handler at most 303 ms. The light client's p99 is 81 to 88 ms on one-core nodes, but 112 to 1,098 ms on four cores and 277 to 297 ms with halved disks. No setup was within limits 5 s afterward. The runs used a 2 s send timeout and peaks that were not searched. [admission.md](admission.md) |
 | T14 | Half met | Timers are at most 2.2 to 4.1 s late, except for one of the two unexplained runs above: 7.2 s. No run was within limits 10 s after the return. [timer-restart.md](timer-restart.md) |
 | T15 | Met at 36,000/s, not run at peak | Sends resume within 0.45 s with a slow disk and 1.7 s behind a relay, with no failed send. Native clients of 0.2.0 only. [gray-leader.md](gray-leader.md) |
-@@TARGETS@@
+| T16 | Missed | 300,000/s of 256 B has a p99 of 21 ms, and 250,000/s passes in two of three runs. Nodes use at most 1.5 of 4 cores there. One run at 19% steal time had 432,090 failed sends |
+| T17 | Not measured | |
+| T18 | Missed | 49 to 50 µs at 29,200/s (target 30), 77 to 85 from a fleet (50), 22 to 24 at 130,000/s (13). The client library reaches a third only at 29,200/s. The 5% limit for 32 closed-loop senders is undecided |
 
 ## Checks that are missing
 
