@@ -22,18 +22,7 @@ class NodeMessagesTest {
         new BootstrapPlan(CLUSTER_ID, List.of(createNode(0, 0), createNode(300, 1)), List.of(300));
     for (NodeStatus status :
         List.of(
-            new NodeStatus(
-                createNode(0, 0),
-                7,
-                0,
-                "/data",
-                "",
-                "",
-                null,
-                null,
-                null,
-                null,
-                NodeVersion.FIRST_RELEASE),
+            createMinimalStatus(),
             new NodeStatus(
                 createNode(300, 1),
                 7,
@@ -58,18 +47,7 @@ class NodeMessagesTest {
   void healthForAnEmptyRequestHasOnlyTheCausesAndMetricsOfTheFirstRelease() {
     NodeHealth health =
         new NodeHealth(
-            new NodeStatus(
-                createNode(0, 0),
-                7,
-                0,
-                "/data",
-                "",
-                "",
-                null,
-                null,
-                null,
-                null,
-                NodeVersion.FIRST_RELEASE),
+            createMinimalStatus(),
             List.of(
                 new HealthIssue(HealthCause.LOG_DIVERGED, "term 3"),
                 new HealthIssue(HealthCause.CLOCK_SKEW, "2 s")),
@@ -105,5 +83,10 @@ class NodeMessagesTest {
 
   private static NodeDescriptor createNode(int nodeId, int groupId) {
     return new NodeDescriptor(nodeId, groupId, new UUID(3, nodeId), "localhost:1", "localhost:2");
+  }
+
+  private static NodeStatus createMinimalStatus() {
+    return new NodeStatus(
+        createNode(0, 0), 7, 0, "/data", "", "", null, null, null, null, NodeVersion.FIRST_RELEASE);
   }
 }
