@@ -1,5 +1,7 @@
 package io.pomelo.protocol;
 
+import java.util.concurrent.TimeUnit;
+
 /** The source of time. Core logic reads no other clock, so that a simulation can control it. */
 public interface Clock {
   Clock SYSTEM =
@@ -20,4 +22,8 @@ public interface Clock {
 
   /** Returns nanoseconds since an arbitrary origin. Only differences are meaningful. */
   long getMonotonicNanos();
+
+  default long getMonotonicMs() {
+    return TimeUnit.NANOSECONDS.toMillis(getMonotonicNanos());
+  }
 }

@@ -214,6 +214,6 @@ public final class AdmissionScheduler<F extends Flow> {
   }
 
   private long readMonotonicMs() {
-    return TimeUnit.NANOSECONDS.toMillis(context.clock().getMonotonicNanos());
+    return context.clock().getMonotonicMs();
   }
 }

@@ -7,7 +7,6 @@ import io.pomelo.protocol.metrics.MetricSample;
 import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.raft.machine.StateMachine;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
@@ -48,7 +47,7 @@ public final class ReplicaBacklog implements BrokerComponent {
     if (!isServing) {
       return;
     }
-    long nowMs = TimeUnit.NANOSECONDS.toMillis(context.clock().getMonotonicNanos());
+    long nowMs = context.clock().getMonotonicMs();
     long appliedPosition = log.getAppliedPosition();
     if (!wasServing) {
       // An outage is no sign of overload, so the log just before it counts as new.

@@ -8,7 +8,6 @@ import io.pomelo.storage.compaction.CompactionGoal;
 import io.pomelo.storage.compaction.CompactionPass;
 import io.pomelo.storage.compaction.CompactionPolicy;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -228,6 +227,6 @@ public final class CompactionService implements BrokerComponent {
   }
 
   private long readMonotonicMs() {
-    return TimeUnit.NANOSECONDS.toMillis(context.clock().getMonotonicNanos());
+    return context.clock().getMonotonicMs();
   }
 }

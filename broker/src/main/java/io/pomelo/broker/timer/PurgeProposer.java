@@ -10,7 +10,6 @@ import io.pomelo.storage.schedule.OrphanSweep;
 import io.pomelo.storage.schedule.PurgeStep;
 import io.pomelo.storage.schedule.ScheduleStore;
 import io.pomelo.storage.schedule.TimerCensus;
-import java.util.concurrent.TimeUnit;
 
 /** Runs the census and the sweep for one term of leadership, and proposes one step at a time. */
 final class PurgeProposer {
@@ -29,7 +28,7 @@ final class PurgeProposer {
     this.queues = queues;
     census = store.startCensus();
     sweep = store.startSweep();
-    sweep.schedulePass(TimeUnit.NANOSECONDS.toMillis(context.clock().getMonotonicNanos()));
+    sweep.schedulePass(context.clock().getMonotonicMs());
     countedVersion = queues.getMetadata().getVersion();
   }
 

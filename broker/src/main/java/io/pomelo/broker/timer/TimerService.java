@@ -24,7 +24,6 @@ import io.pomelo.storage.schedule.TimerTargetScan;
 import io.pomelo.storage.staging.TimerBodyStore;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Holds references to delayed messages, and publishes each to its queue once it is due. */
@@ -283,6 +282,6 @@ public final class TimerService implements BrokerComponent {
   }
 
   private long readMonotonicMs() {
-    return TimeUnit.NANOSECONDS.toMillis(context.clock().getMonotonicNanos());
+    return context.clock().getMonotonicMs();
   }
 }

@@ -1,7 +1,6 @@
 package io.pomelo.rocketmq.producer;
 
 import io.pomelo.protocol.Clock;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Estimates how long the sends of one connection have been in transit. A client that has given up
@@ -40,7 +39,7 @@ final class SendAge {
     if (bornAtMs <= NO_BORN_TIME) {
       return 0;
     }
-    long nowMs = TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos());
+    long nowMs = clock.getMonotonicMs();
     long differenceMs = nowMs - bornAtMs;
     if (minDifferenceMs == UNKNOWN && pauses.isRecovering()) {
       // A connection that was opened during the pause has no earlier send to compare with.

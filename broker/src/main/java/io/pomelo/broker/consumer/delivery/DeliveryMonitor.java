@@ -7,7 +7,6 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,12 +44,12 @@ final class DeliveryMonitor {
     this.streams = streams;
     this.groups = groups;
     this.backlog = backlog;
-    sampleMs = TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos());
+    sampleMs = clock.getMonotonicMs();
     nextShedMs = sampleMs;
   }
 
   void poll() {
-    long nowMs = TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos());
+    long nowMs = clock.getMonotonicMs();
     long elapsedMs = nowMs - sampleMs;
     if (elapsedMs < SAMPLE_INTERVAL_MS) {
       return;
