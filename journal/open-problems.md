@@ -62,12 +62,12 @@ limit in two of six runs without steal time, and 0.1.0 in none of four. T1 and T
 - The [independent check](independent-check.md) has no clean pass on the last code. On 6416f03c it reported 16 `failed_with_majority`, each a
   `PREDECESSOR_REJECTED` within 130 ms of an election, behind a send that had timed out. The docs allow that, but the rule is unchanged until it has a
   second reader. It counts lateness from when two nodes answer HTTP; counted from their launch, timers were more than 5 s late. It did not cover `DrainingIoUringHandler`.
-  A repeat is due once the late RocketMQ duplicate and that rule are settled.
+  **A repeat is due:** the broker has changed since, by the extraction of `Clock.getMonotonicMs`.
 - The change from 0.1.0, about 40,000 lines, has had no complete reading for duplication and complexity. Only `broker.admission`, `CommitPacer` and most
   of `server.transport` had one. It left these:
   - `FairQueue.addBatch` removes a flow whose batches have expired from its `PriorityQueue` in linear time. With thousands of refused producers that is
     quadratic, on the replica thread and under overload. Not measured.
-  - `AdmissionScheduler` and `ReplicaBacklog` each convert the monotonic time to milliseconds, and `admitBatch` can read the clock twice.
+  - `AdmissionScheduler.admitBatch` can read the clock twice.
   - `ForwardingIoHandler` is in `server.spin`, although two of its three subclasses are in `server.transport`.
 - Many regression tests of 0.2.0 use new APIs, and were not run on 0.1.0. For those, the "before" is a reproducer's result or the code
   just before the fix. [reproducers.md](reproducers.md) has the results on 0.2.0.
