@@ -33,7 +33,7 @@ Both fixed candidates failed their tests first.
 A consumer group starts at the earliest while one broker group is down. The others then go down, that one returns, and a member of the same
 consumer group starts there with `startAtLatest()`. It receives messages 5 to 9, and then 0 to 9 once the groups meet. Nothing is lost and the
 replay is in order, but the first deliveries are not. The cut-off group cannot tell this from a first start at the latest, so each remedy
-harms that case, which needs only one outage. None was built.
+harms that case, which needs only one outage. None was built then; [subscription-copies.md](subscription-copies.md#full-rounds) has the later fix.
 
 | Option | Cost |
 |---|---|

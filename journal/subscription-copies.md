@@ -44,6 +44,27 @@ A RocketMQ client chooses its own start, and the broker never learns the rule. A
   deleted for good, so live histories are merged too. That costs a command in each group when a subscription gets its first member.
 - The first version recomputed all rings at every metadata change, which is quadratic in the number of created topics.
 
+## Full rounds
+
+Two faults remained, and both were decisions that cannot be undone, made on old knowledge. A start at the latest in a cut-off group
+delivered 5 to 9 and, once it heard of an earlier start at the earliest, 0 to 9. And a leader expired messages while a new subscription
+was still on its way along the ring. Writing the tests showed a third case: messages from before an outage expired during it, although
+a subscription at the earliest existed in the unreachable group.
+
+A leader now asks every group directly before either decision. The options were reasoned about; only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Pass confirmed times along the ring | Delays each reclaim of disk space by up to 0.5 s a group |
+| Start at the earliest when a group is unreachable | Delivers messages that the consumer asked not to receive |
+| Refuse the join | `start` fails during any outage, and the messages until its retry are skipped |
+| Wait only if no node of the other group answers | One partition that splits the other group two to one breaks it |
+| A full round on demand, and a provisional start without grants | Chosen. An idle cluster still uses the ring only |
+
+The costs: a new `startAtLatest()` receives nothing from queues with retained messages until every group of its topic has a leader;
+shared topics do not expire at all during such an outage; and leaders that expire messages hold a connection to each other. The
+replicated horizon (command 178) is no longer needed, and a start at the latest no longer replays the outage.
+
 ## Results
 
 The same steps on real nodes deliver 100 of 100, and 20,000 of 20,000 to the client of version 0.1, without any older message. A

@@ -53,8 +53,11 @@ public final class CommandType {
 
   public static final int MERGE_SUBSCRIPTION = 177;
 
-  /** The body is the i64 time up to which the other groups' subscriptions are known. */
+  /** Has no effect. It occurs only in logs of version 0.2. */
   public static final int CONFIRM_SUBSCRIPTIONS = 178;
+
+  /** The body is a SubscriptionId and the i64 latest creation time that is confirmed. */
+  public static final int CONFIRM_START = 179;
 
   /** The body is the i64 lowest first id and the i64 restore generation; see {@link RecordIds}. */
   public static final int BEGIN_ID_EPOCH = 144;

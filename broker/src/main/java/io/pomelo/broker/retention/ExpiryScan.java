@@ -1,7 +1,6 @@
 package io.pomelo.broker.retention;
 
 import io.pomelo.broker.consumer.ConsumerService;
-import io.pomelo.broker.consumer.group.SubscriptionHorizon;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.QueueIds;
@@ -9,7 +8,10 @@ import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.index.QueueIndexStore;
 import java.io.IOException;
-import java.util.Optional;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
 import org.agrona.collections.Long2LongHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * One pass of the leader over all queues, which finds how far each may expire. A message expires by
  * its topic's age or size limit, or at any age if the disk needs space and the topic has a
  * subscription. Unless the topic's policy is to drop, expiry stops at the first unacknowledged
- * message, and at the {@link SubscriptionHorizon}.
+ * message.
  *
  * <p>The pass spans many polls. A topic's result stays valid until it is altered or a subscription
  * is created or moved back: progress otherwise only advances, and new messages become visible above
@@ -36,11 +38,12 @@ final class ExpiryScan {
   private final Long2LongHashMap sizeCutoffsByTopicId;
   private final long[] positions;
   private final Long2LongHashMap ageCutoffsByRetention = new Long2LongHashMap(-1);
-  private final Long2LongHashMap limitsByTopicId = new Long2LongHashMap(-1);
   private final IndexEntries entries = new IndexEntries(1);
   private int nextRow;
   private int readsInFlight;
-  private boolean releasesLog;
+
+  /** The rows whose queues hold messages, and would advance. */
+  private final BitSet advancingRows = new BitSet();
 
   /**
    * The cutoffs are visible positions. Acknowledged messages below {@code reclaimCutoff} expire at
@@ -76,20 +79,36 @@ final class ExpiryScan {
     return nextRow == positions.length && readsInFlight == 0;
   }
 
-  /** Returns the expired positions by row, unless no queue that holds messages would advance. */
-  Optional<long[]> getResult() {
-    return releasesLog ? Optional.of(positions) : Optional.empty();
+  /** Returns whether a queue that holds messages would advance. */
+  boolean hasResult() {
+    return !advancingRows.isEmpty();
+  }
+
+  /** Returns the expired positions by row. */
+  long[] getPositions() {
+    return positions;
+  }
+
+  /** Keeps the messages that an unknown subscription to a matching topic would protect. */
+  void excludeTopics(Predicate<TopicMetadata> mayHaveUnknownSubscription) {
+    Map<Integer, Boolean> matchesByTopicId = new HashMap<>();
+    for (int row = 0; row < positions.length; row++) {
+      int queueId = queues.getQueueId(row);
+      TopicMetadata topic = queues.findTopic(queueId);
+      if (topic != null
+          && matchesByTopicId.computeIfAbsent(
+              topic.topicId(), _ -> mayHaveUnknownSubscription.test(topic))) {
+        positions[row] = dropsBacklog(topic) ? Math.min(positions[row], getTopicCutoff(topic)) : 0;
+        if (positions[row] <= queues.getExpiredPosition(queueId)) {
+          advancingRows.clear(row);
+        }
+      }
+    }
   }
 
   private void scanQueue(int queueId, TopicMetadata topic) {
-    long topicCutoff =
-        Math.max(
-            getAgeCutoff(topic.config().retentionMs()), sizeCutoffsByTopicId.get(topic.topicId()));
-    boolean dropsBacklog = topic.config().backlogPolicy() == BacklogPolicy.DROP;
-    long cutoff = Math.min(Math.max(topicCutoff, reclaimCutoff), getLimit(topic));
-    if (dropsBacklog) {
-      cutoff = Math.max(cutoff, topicCutoff);
-    }
+    long topicCutoff = getTopicCutoff(topic);
+    long cutoff = Math.max(topicCutoff, reclaimCutoff);
     if (!queues.hasRetainedMessages(queueId) || cutoff <= queues.getExpiredPosition(queueId)) {
       // An empty queue advances too, or its next message would retain the log from long ago.
       positions[QueueIds.getRow(queueId)] = cutoff;
@@ -97,7 +116,7 @@ final class ExpiryScan {
     }
     QueueIndexStore indexStore = queues.getIndexStore();
     long offset = consumers.getLowestUnacknowledgedOffset(queueId);
-    if (offset < 0 || dropsBacklog) {
+    if (offset < 0 || dropsBacklog(topic)) {
       raisePosition(queueId, Math.min(topicCutoff, cutoff));
     }
     if (offset < 0) {
@@ -148,20 +167,18 @@ final class ExpiryScan {
   private void raisePosition(int queueId, long position) {
     int row = QueueIds.getRow(queueId);
     positions[row] = Math.max(positions[row], position);
-    releasesLog |= position > queues.getExpiredPosition(queueId);
+    if (position > queues.getExpiredPosition(queueId)) {
+      advancingRows.set(row);
+    }
   }
 
-  /** Returns the visible position from which an unknown subscription may need the messages. */
-  private long getLimit(TopicMetadata topic) {
-    if (!limitsByTopicId.containsKey(topic.topicId())) {
-      long limitMs = consumers.getSynchronizer().getHorizon().getExpiryLimitMs(topic);
-      limitsByTopicId.put(
-          topic.topicId(),
-          limitMs == SubscriptionHorizon.NO_LIMIT
-              ? Long.MAX_VALUE
-              : queues.getTimeline().findPositionByTime(limitMs));
-    }
-    return limitsByTopicId.get(topic.topicId());
+  private static boolean dropsBacklog(TopicMetadata topic) {
+    return topic.config().backlogPolicy() == BacklogPolicy.DROP;
+  }
+
+  private long getTopicCutoff(TopicMetadata topic) {
+    return Math.max(
+        getAgeCutoff(topic.config().retentionMs()), sizeCutoffsByTopicId.get(topic.topicId()));
   }
 
   private long getAgeCutoff(long retentionMs) {

@@ -1,6 +1,7 @@
 package io.pomelo.broker.retention;
 
 import io.pomelo.broker.consumer.ConsumerService;
+import io.pomelo.broker.consumer.group.SubscriptionSynchronizer;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.queue.QueueTable;
@@ -38,6 +39,9 @@ final class RetentionProposer {
   private @Nullable TopicSizeScan sizeScan;
   private @Nullable ExpiryScan expiryScan;
 
+  /** Whether the result of an expiry scan waits for the subscriptions of other broker groups. */
+  private boolean isAwaitingRound;
+
   /** The {@link RetentionService#computePolicyVersion} at the start of the running scan. */
   private long policyVersion;
 
@@ -66,7 +70,7 @@ final class RetentionProposer {
 
   void poll() {
     long nowNanos = context.clock().getMonotonicNanos();
-    if (sizeScan == null && expiryScan == null) {
+    if (sizeScan == null && expiryScan == null && !isAwaitingRound) {
       startScanIfDue(nowNanos);
     }
     if (sizeScan != null && sizeScan.advanceScan()) {
@@ -75,10 +79,34 @@ final class RetentionProposer {
       sizeScanEndNanos = nowNanos;
     }
     if (expiryScan != null && expiryScan.advance(context::requestPoll)) {
-      expiryScan.getResult().ifPresent(this::proposeExpiry);
+      finishExpiryScan(expiryScan);
       expiryScan = null;
       expiryScanEndNanos = nowNanos;
     }
+  }
+
+  /**
+   * A subscription that another group has created by now is copied before the proposal, and apply
+   * then skips its topic. A later subscription begins after these messages were due for expiry.
+   */
+  private void finishExpiryScan(ExpiryScan scan) {
+    SubscriptionSynchronizer synchronizer = consumers.getSynchronizer();
+    if (!scan.hasResult()) {
+      return;
+    }
+    if (!synchronizer.hasOtherGroups()) {
+      proposeExpiry(scan.getPositions());
+      return;
+    }
+    isAwaitingRound = true;
+    synchronizer.runAfterFullRound(
+        epoch -> {
+          isAwaitingRound = false;
+          scan.excludeTopics(topic -> !synchronizer.getHorizon().isConfirmed(topic, epoch));
+          if (scan.hasResult() && context.log().isLeader()) {
+            proposeExpiry(scan.getPositions());
+          }
+        });
   }
 
   private void proposeExpiry(long[] positions) {
@@ -138,7 +166,7 @@ final class RetentionProposer {
 
   private void startExpiryScan(Long2LongHashMap cutoffsByTopicId) {
     long nowMs = context.log().getMajorityWallTimeMs();
-    if (nowMs != Long.MIN_VALUE && !consumers.getSynchronizer().isAwaitingFirstRound()) {
+    if (nowMs != Long.MIN_VALUE) {
       long reclaimPosition =
           queues.getGroupStatus() == GroupStatus.DRAINING
               ? Long.MAX_VALUE

@@ -120,7 +120,7 @@ class PartialSubscriptionScenarioTest {
     restartFirst.run();
     topic.sendBodies(topic.listKeys().get(1), listBodies(0, 5));
     Consumer consumer = startConsumer(topic.sender, ConsumerBuilder::startAtLatest);
-    assertThat(consumer.getAssignedQueueCount()).isEqualTo(1);
+    assertThat(consumer.getAssignedQueueCount()).isZero();
 
     restartSecond.run();
     restartThird.run();
@@ -145,23 +145,66 @@ class PartialSubscriptionScenarioTest {
     assertThat(handledBodies).isEqualTo(listBodies(0, 10));
   }
 
-  /** The cut-off group cannot know of the first start, so its discovery acts as a reset. */
-  @Test
-  void unknownStartAtTheEarliestReplaysTheWholeQueueInOrder() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unknownStartAtTheEarliestDeliversEachMessageOnceInOrder(boolean restartsGroup) {
     String key = topic.listKeys().get(1);
     topic.sendBodies(key, listBodies(0, 5));
     scenario.runForMs(12_000);
     Runnable restartOthers = subscribeUnknownToGroupOne(builder -> builder);
     startConsumer(topic.sender, ConsumerBuilder::startAtLatest);
     topic.sendBodies(key, listBodies(5, 10));
-    scenario.runForMs(1000);
-    assertThat(handledBodies).isEqualTo(listBodies(5, 10));
-    handledBodies.clear();
+    if (restartsGroup) {
+      // Long enough for a checkpoint.
+      scenario.runForMs(70_000);
+      stopNodes(1, 3).run();
+    }
+    scenario.runForMs(5000);
+    assertThat(handledBodies).isEmpty();
 
     restartOthers.run();
     scenario.runForMs(10_000);
 
     assertThat(handledBodies).isEqualTo(listBodies(0, 10));
+  }
+
+  @Test
+  void firstStartAtTheLatestDuringAnOutageDeliversOnlyLaterMessages() {
+    String key = topic.listKeys().get(1);
+    Runnable restart = stopNodes(2, 3);
+    scenario.runForMs(3000);
+    topic.sendBodies(key, listBodies(0, 5));
+    startConsumer(topic.sender, ConsumerBuilder::startAtLatest);
+    topic.sendBodies(key, listBodies(5, 10));
+
+    restart.run();
+    scenario.runForMs(10_000);
+
+    assertThat(handledBodies).isEqualTo(listBodies(5, 10));
+  }
+
+  /** Group 1 is two copies away from group 0. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void messageDoesNotExpireJustAfterASubscriptionInAnotherGroup(int phase) {
+    setShortRetention();
+    String key = topic.listKeys().get(1);
+    topic.sendBodies(key, listBodies(0, 1));
+    scenario.runUntil(
+        "an expiry scan ends", () -> !getLeader(1).getQueues().hasRetainedMessages(getQueueId(1)));
+    // The next scan is 5 s later, and the message is due for expiry about 50 ms before it.
+    scenario.runForMs(3900 - 10L * phase);
+    topic.sendBodies(key, listBodies(1, 2));
+    scenario.runForMs(850 - 100L * phase);
+    OffsetCommit commit = new OffsetCommit(getQueueId(0), 0, 0, false, false);
+    callLeader(
+        0, FrameType.COMMIT_OFFSETS, new CommitOffsetsRequest(NAME, 0, List.of(commit)), _ -> true);
+    scenario.runForMs(3000);
+
+    startConsumer(new ScriptedClient(scenario), builder -> builder);
+    scenario.runForMs(3000);
+
+    assertThat(handledBodies).isEqualTo(listBodies(1, 2));
   }
 
   @Test
@@ -235,17 +278,33 @@ class PartialSubscriptionScenarioTest {
   }
 
   @Test
-  void newLeaderExpiresWhatPrecedesTheOutageOfAnotherGroup() {
+  void messagesThatPrecedeAnUnknownSubscriptionDoNotExpire() {
     scenario.awaitResult(
-        admin.alterTopicAsync(NAME, TopicSettings.NONE.withRetention(Duration.ofSeconds(20))));
+        admin.alterTopicAsync(NAME, TopicSettings.NONE.withRetention(Duration.ofSeconds(30))));
     topic.sendBodies(topic.listKeys().get(1), listBodies(0, 5));
     scenario.runForMs(12_000);
-    var _ = stopNodes(0, 3);
-    stopNodes(1, 3).run();
-    scenario.runUntil("the group has a leader", () -> getGroup(1).findLeader().isPresent());
+    Runnable restartOthers = subscribeUnknownToGroupOne(builder -> builder);
+    scenario.runForMs(30_000);
+
+    restartOthers.run();
+    scenario.runForMs(10_000);
+    startConsumer(new ScriptedClient(scenario), builder -> builder);
+    scenario.runForMs(5000);
+
+    assertThat(handledBodies).isEqualTo(listBodies(0, 5));
+  }
+
+  @Test
+  void expiryResumesAfterTheOutageOfAnotherGroup() {
+    setShortRetention();
+    scenario.runForMs(1000);
+    Runnable restart = stopNodes(0, 3);
+    topic.sendBodies(topic.listKeys().get(1), listBodies(0, 5));
+    scenario.runForMs(12_000);
     assertThat(getLeader(1).getQueues().hasRetainedMessages(getQueueId(1))).isTrue();
 
-    scenario.runForMs(20_000);
+    restart.run();
+    scenario.runForMs(12_000);
 
     assertThat(getLeader(1).getQueues().hasRetainedMessages(getQueueId(1))).isFalse();
   }

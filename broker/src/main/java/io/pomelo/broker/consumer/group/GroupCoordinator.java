@@ -176,10 +176,12 @@ public final class GroupCoordinator {
     if (log.isLeader() && startsAtLatest(join) && synchronizer.hasOtherGroups()) {
       // Another broker group may know of an earlier start. If none does, they take this command's
       // timestamp as the start, and the confirmation refreshes the clocks that it comes from.
-      synchronizer.runAfterRound(
-          () -> {
+      synchronizer.checkWaitingJoinLimit();
+      synchronizer.runAfterFullRound(
+          epoch -> {
             if (proposer.checkLeadership(request)) {
-              log.confirmLeadership(_ -> request.runOrRefuse(() -> startAtLatest(request, join)));
+              log.confirmLeadership(
+                  _ -> request.runOrRefuse(() -> startAtLatest(request, join, epoch)));
             }
           });
     } else {
@@ -187,10 +189,10 @@ public final class GroupCoordinator {
     }
   }
 
-  private void startAtLatest(Request request, JoinGroupRequest join) {
+  private void startAtLatest(Request request, JoinGroupRequest join, long epoch) {
     synchronizer
         .getLatestStarts()
-        .prepareJoin(join, () -> request.runOrRefuse(() -> proposeJoin(request, join)));
+        .prepareJoin(join, epoch, () -> request.runOrRefuse(() -> proposeJoin(request, join)));
   }
 
   private boolean startsAtLatest(JoinGroupRequest join) {

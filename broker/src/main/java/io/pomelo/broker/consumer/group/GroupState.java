@@ -48,13 +48,16 @@ public final class GroupState {
   private final QueueIndexStore indexStore;
   private final GroupDirectory directory;
   private final JoinValidator joinValidator;
-  private final QueueAssigner assigner = new QueueAssigner();
+  private final QueueAssigner assigner;
   private final List<AssignmentListener> listeners = new ArrayList<>();
 
   public GroupState(BrokerContext context, Checkpoint checkpoint, QueueTable queueTable) {
     int brokerGroupId = context.groupId();
     registry = new SubscriptionRegistry(context, checkpoint);
 
+    assigner =
+        new QueueAssigner(
+            subscription -> registry.getProvisionalIds().contains(getId(subscription)));
     this.queueTable = queueTable;
     indexStore = queueTable.getIndexStore();
     directory = GroupCheckpoint.restoreDirectory(checkpoint, queueTable, brokerGroupId);
@@ -335,7 +338,17 @@ public final class GroupState {
     Subscription subscription = directory.findSubscription(id);
     if (subscription != null) {
       directory.removeSubscription(subscription);
+      registry.getProvisionalIds().remove(id);
       directory.incrementSubscriptionVersion(id.topicId());
+    }
+  }
+
+  /** Makes the start of an existing subscription final, and grants its queues if they waited. */
+  void confirmStart(SubscriptionId id) {
+    registry.recordReset(id);
+    if (registry.getProvisionalIds().remove(id)) {
+      assigner.rebalanceQueues(Objects.requireNonNull(directory.findSubscription(id)));
+      publishChanges();
     }
   }
 

@@ -3,6 +3,8 @@ package io.pomelo.broker.consumer.group;
 import io.pomelo.broker.consumer.group.SubscriptionMerger.Effect;
 import io.pomelo.broker.consumer.group.SubscriptionMerger.Plan;
 import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.core.Command;
+import io.pomelo.broker.core.CommandType;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
 import io.pomelo.protocol.consumer.TopicSubscription;
 import io.pomelo.protocol.inspection.SubscriptionHistory;
@@ -14,9 +16,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Creates the subscriptions of a join at the latest whose earlier start an unreachable broker group
- * may know. They start at the {@link SubscriptionHorizon}, because messages that are skipped now
- * could be delivered later only out of order.
+ * Keeps a subscription that starts at the latest from delivering before every broker group of its
+ * topic has been asked for an earlier start, because the messages that it skips could be delivered
+ * later only out of order. Until then its start is <em>provisional</em>: it retains messages and
+ * accepts members, but no queue is granted.
  */
 final class LatestStarts {
   private record PendingJoin(List<StartOffsetSearch> searches, Runnable continuation) {}
@@ -36,6 +39,7 @@ final class LatestStarts {
     this.state = state;
     this.merger = merger;
     this.horizon = horizon;
+    context.dispatcher().registerCommandHandler(CommandType.CONFIRM_START, this::applyConfirmation);
   }
 
   int getPendingCount() {
@@ -45,8 +49,11 @@ final class LatestStarts {
   /**
    * Runs {@code continuation} once the creations are proposed, or leadership is lost. Throws what
    * would refuse {@code join}.
+   *
+   * @param epoch that of a full round which began after {@code join} arrived
    */
-  void prepareJoin(JoinGroupRequest join, Runnable continuation) {
+  void prepareJoin(JoinGroupRequest join, long epoch, Runnable continuation) {
+    List<SubscriptionId> confirmedIds = new ArrayList<>();
     List<StartOffsetSearch> searches = new ArrayList<>();
     long nowMs =
         Math.max(
@@ -54,21 +61,26 @@ final class LatestStarts {
     for (TopicSubscription requested : join.topics()) {
       SubscriptionId id = new SubscriptionId(join.consumerGroup(), requested.topicId());
       TopicMetadata topic = state.getQueueTable().findTopicById(id.topicId());
-      long startMs = topic == null ? SubscriptionHorizon.NO_LIMIT : horizon.getStartLimitMs(topic);
-      if (startMs != SubscriptionHorizon.NO_LIMIT) {
-        // The history has the real time, so that it makes no other group rewind.
+      if (topic != null && horizon.isConfirmed(topic, epoch)) {
+        confirmedIds.add(id);
+      } else if (topic != null) {
         SubscriptionHistory used = state.getRegistry().getEntry(id).history().withUse(nowMs);
         Plan plan = merger.planMerge(used.withStart(Start.LATEST, used.usedMs()));
         if (plan.effect() == Effect.CREATE) {
-          searches.add(new StartOffsetSearch(context, state.getQueueTable(), plan, startMs));
+          searches.add(new StartOffsetSearch(context, state.getQueueTable(), plan, nowMs));
         }
       }
     }
+    Runnable proposal =
+        () -> {
+          continuation.run();
+          confirmedIds.forEach(id -> proposeConfirmation(id, Long.MAX_VALUE));
+        };
     if (searches.isEmpty()) {
-      continuation.run();
+      proposal.run();
     } else {
       state.checkJoin(join);
-      pendingJoins.add(new PendingJoin(searches, continuation));
+      pendingJoins.add(new PendingJoin(searches, proposal));
       context.requestPoll();
     }
   }
@@ -89,5 +101,50 @@ final class LatestStarts {
     while (!pendingJoins.isEmpty()) {
       pendingJoins.remove().continuation().run();
     }
+  }
+
+  boolean hasProvisionalStarts() {
+    return !state.getRegistry().getProvisionalIds().isEmpty();
+  }
+
+  List<SubscriptionHistory> listProvisionalStarts() {
+    SubscriptionRegistry registry = state.getRegistry();
+    return registry.getProvisionalIds().stream()
+        .map(id -> registry.getEntry(id).history())
+        .toList();
+  }
+
+  /** Confirms those of {@code starts} whose groups all answered in the full round {@code epoch}. */
+  void confirmStarts(List<SubscriptionHistory> starts, long epoch) {
+    for (SubscriptionHistory start : starts) {
+      TopicMetadata topic = state.getQueueTable().findTopicById(start.id().topicId());
+      if (topic != null && horizon.isConfirmed(topic, epoch)) {
+        proposeConfirmation(start.id(), start.createdMs());
+      }
+    }
+  }
+
+  private void proposeConfirmation(SubscriptionId id, long maxCreatedMs) {
+    if (context.log().isLeader()) {
+      context
+          .proposer()
+          .proposeCommand(
+              CommandType.CONFIRM_START,
+              body -> {
+                id.encode(body);
+                body.writeLong(maxCreatedMs);
+              });
+    }
+  }
+
+  private boolean applyConfirmation(Command command) {
+    SubscriptionId id = SubscriptionId.decode(command.body());
+    long maxCreatedMs = command.body().readLong();
+    // A subscription that was deleted and created again needs a round of its own.
+    if (state.getDirectory().findSubscription(id) != null
+        && state.getRegistry().getEntry(id).history().createdMs() <= maxCreatedMs) {
+      state.confirmStart(id);
+    }
+    return true;
   }
 }

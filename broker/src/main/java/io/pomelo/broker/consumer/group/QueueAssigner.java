@@ -3,6 +3,7 @@ package io.pomelo.broker.consumer.group;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -17,6 +18,12 @@ import java.util.stream.IntStream;
  */
 final class QueueAssigner {
   private final Set<Member> changedMembers = new LinkedHashSet<>();
+  private final Predicate<Subscription> isProvisional;
+
+  /** No queue of a subscription is granted while it {@code isProvisional}. */
+  QueueAssigner(Predicate<Subscription> isProvisional) {
+    this.isProvisional = isProvisional;
+  }
 
   /** Increments the member's version, at most once until {@link #takeChangedMembers}. */
   void markChanged(Member member) {
@@ -35,7 +42,7 @@ final class QueueAssigner {
     List<Member> members = subscription.getMembers();
     int[] stayingRanks =
         IntStream.range(0, members.size()).filter(rank -> !members.get(rank).isLeaving()).toArray();
-    if (stayingRanks.length == 0) {
+    if (stayingRanks.length == 0 || isProvisional.test(subscription)) {
       return;
     }
     for (TopicQueues.SlotSet slotSet : subscription.getQueues().listSlotSets()) {

@@ -12,6 +12,7 @@ final class SourceCoverage {
   private final Map<Integer, Refusal> refusalsByTopicId = new TreeMap<>();
   private int copyNumber;
   private long confirmedMs;
+  private long confirmedEpoch;
   private boolean isConfirmed;
   private boolean isSilent;
   private long confirmedNanos;
@@ -31,6 +32,11 @@ final class SourceCoverage {
     return isConfirmed;
   }
 
+  /** Returns whether the last round received all changes, and no limit has refused one. */
+  boolean isComplete() {
+    return isConfirmed && refusalsByTopicId.isEmpty();
+  }
+
   /** Returns whether no node of the group answered in the last round. */
   boolean isSilent() {
     return isSilent;
@@ -45,8 +51,11 @@ final class SourceCoverage {
     return refusalsByTopicId.values();
   }
 
-  boolean hasRefusal(int topicId) {
-    return refusalsByTopicId.containsKey(topicId);
+  /**
+   * Returns whether a round of at least {@code epoch} has copied all subscriptions to the topic.
+   */
+  boolean coversTopic(int topicId, long epoch) {
+    return confirmedEpoch >= epoch && !refusalsByTopicId.containsKey(topicId);
   }
 
   void addRefusal(int topicId, String message) {
@@ -58,7 +67,8 @@ final class SourceCoverage {
     copyNumber++;
   }
 
-  void confirmRound(long roundStartMs, long nowNanos) {
+  void confirmRound(long epoch, long roundStartMs, long nowNanos) {
+    confirmedEpoch = epoch;
     isConfirmed = true;
     isSilent = false;
     confirmedNanos = nowNanos;

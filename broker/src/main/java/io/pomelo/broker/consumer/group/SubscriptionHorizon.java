@@ -2,73 +2,52 @@ package io.pomelo.broker.consumer.group;
 
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.CommandType;
-import io.pomelo.broker.queue.VisibilityTimeline;
 import io.pomelo.protocol.inspection.SubscriptionChanges.UnconfirmedGroup;
 import io.pomelo.protocol.inspection.SubscriptionHistory;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The time up to which the leader knows the subscriptions of other broker groups. A subscription
- * that it has not heard of may need every later message, so none is expired or skipped.
+ * How completely the leader knows the subscriptions of other broker groups. A subscription that it
+ * has not heard of may need every retained message, so none is expired or skipped.
  */
 public final class SubscriptionHorizon {
-  /** The result for a topic whose subscriptions are all known. */
-  public static final long NO_LIMIT = Long.MAX_VALUE;
-
-  private static final long PROPOSAL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long REPORT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final BrokerContext context;
   private final SubscriptionRegistry registry;
-  private final VisibilityTimeline timeline;
   private final Supplier<List<SubscriptionSource>> sources;
   private long leadershipStartMs;
-  private long nextProposalNanos;
 
   SubscriptionHorizon(
       BrokerContext context, GroupState state, Supplier<List<SubscriptionSource>> sources) {
     this.context = context;
     this.sources = sources;
     registry = state.getRegistry();
-    timeline = state.getQueueTable().getTimeline();
-    context
-        .dispatcher()
-        .registerCommandHandler(
-            CommandType.CONFIRM_SUBSCRIPTIONS,
-            command -> {
-              registry.setConfirmedMs(command.body().readLong());
-              return true;
-            });
-  }
-
-  /** Returns the time from which no message of {@code topic} may expire unacknowledged. */
-  public long getExpiryLimitMs(TopicMetadata topic) {
-    return sources.get().stream()
-            .anyMatch(source -> source.getCoverage().hasRefusal(topic.topicId()))
-        ? 0
-        : findConfirmedMs(topic, coverage -> !coverage.isConfirmed());
+    context.dispatcher().registerCommandHandler(CommandType.CONFIRM_SUBSCRIPTIONS, _ -> true);
   }
 
   /**
-   * Returns the time from which a subscription that starts at the latest must receive messages,
-   * because it may have started elsewhere. A consumer starts without this group only if it cannot
-   * reach a leader here. That is not assumed of a group that has lost only its leader, while this
-   * one has kept its own.
+   * Returns whether this group has every subscription to {@code topic} that another group had when
+   * the full round {@code epoch} was requested.
    */
-  long getStartLimitMs(TopicMetadata topic) {
-    return findConfirmedMs(
-        topic,
-        coverage ->
-            !coverage.isConfirmed()
-                && (coverage.isSilent() || coverage.getConfirmedMs() < leadershipStartMs));
+  public boolean isConfirmed(TopicMetadata topic, long epoch) {
+    Set<Integer> groupIds = new HashSet<>(topic.listGroupIds());
+    groupIds.remove(context.groupId());
+    for (SubscriptionSource source : sources.get()) {
+      if (source.getCoverage().coversTopic(topic.topicId(), epoch)) {
+        groupIds.remove(source.getGroupId());
+      }
+    }
+    return groupIds.isEmpty();
   }
 
   /**
@@ -85,16 +64,17 @@ public final class SubscriptionHorizon {
         return true;
       }
     }
-    return getStartLimitMs(topic) != NO_LIMIT;
+    return sources.get().stream()
+        .anyMatch(
+            source ->
+                mayHideStart(source.getCoverage())
+                    && topic.listGroupIds().contains(source.getGroupId()));
   }
 
   /** Lists the groups that those who copy from this one must ask themselves. */
   List<UnconfirmedGroup> listUnconfirmedGroups() {
     return sources.get().stream()
-        .filter(
-            source ->
-                !source.getCoverage().isConfirmed()
-                    || !source.getCoverage().getRefusals().isEmpty())
+        .filter(source -> !source.getCoverage().isComplete())
         .map(
             source ->
                 new UnconfirmedGroup(source.getGroupId(), source.getCoverage().getConfirmedMs()))
@@ -103,27 +83,6 @@ public final class SubscriptionHorizon {
 
   void onLeadershipGained() {
     leadershipStartMs = context.clock().getWallTimeMs();
-    nextProposalNanos = context.clock().getMonotonicNanos();
-  }
-
-  /** Replicates the horizon for later leaders. An idle group writes nothing. */
-  void proposeIfDue(long nowNanos) {
-    if (nowNanos - nextProposalNanos < 0 || sources.get().isEmpty()) {
-      return;
-    }
-    nextProposalNanos = nowNanos + PROPOSAL_INTERVAL_NANOS;
-    long confirmedMs =
-        sources.get().stream()
-            .mapToLong(source -> source.getCoverage().getConfirmedMs())
-            .min()
-            .orElseThrow();
-    long replicatedMs = registry.getConfirmedMs();
-    boolean hasLaterMessages = timeline.findPositionAfterTime(replicatedMs) != Long.MAX_VALUE;
-    if (confirmedMs < replicatedMs || (confirmedMs > replicatedMs && hasLaterMessages)) {
-      context
-          .proposer()
-          .proposeCommand(CommandType.CONFIRM_SUBSCRIPTIONS, body -> body.writeLong(confirmedMs));
-    }
   }
 
   /** Adds nothing unless this replica leads. */
@@ -147,14 +106,12 @@ public final class SubscriptionHorizon {
     }
   }
 
-  private long findConfirmedMs(TopicMetadata topic, Predicate<SourceCoverage> isRelevant) {
-    return sources.get().stream()
-        .filter(
-            source ->
-                isRelevant.test(source.getCoverage())
-                    && topic.listGroupIds().contains(source.getGroupId()))
-        .mapToLong(source -> source.getCoverage().getConfirmedMs())
-        .min()
-        .orElse(NO_LIMIT);
+  /**
+   * A consumer starts without this group only if it cannot reach a leader here. That is not assumed
+   * of a group that has lost only its leader, while this one has kept its own.
+   */
+  private boolean mayHideStart(SourceCoverage coverage) {
+    return !coverage.isConfirmed()
+        && (coverage.isSilent() || coverage.getConfirmedMs() < leadershipStartMs);
   }
 }

@@ -113,6 +113,7 @@ final class SubscriptionMerger {
               remote.encode(body);
               Wire.writeList(
                   body.writeLong(plan.localSequence()).writeLong(startPosition), offsets);
+              body.writeBoolean(true);
             });
   }
 
@@ -126,6 +127,8 @@ final class SubscriptionMerger {
     long localSequence = command.body().readLong();
     long startPosition = command.body().readLong();
     List<QueueOffset> offsets = Wire.readList(command.body(), QueueOffset::decode);
+    // The commands of version 0.2 lack this field, and their grants must replay unchanged.
+    boolean needsConfirmation = command.body().isReadable() && command.body().readBoolean();
     Plan plan;
     try {
       plan = planMerge(remote);
@@ -150,6 +153,9 @@ final class SubscriptionMerger {
       case CREATE -> {
         Subscription subscription = state.createSubscription(remote.id(), StartPosition.EARLIEST);
         setOffsets(subscription, offsets);
+        if (needsConfirmation && offsets.stream().anyMatch(this::maySkipRetainedMessages)) {
+          registry.getProvisionalIds().add(remote.id());
+        }
         // Without the client's choice, only the earliest offsets are certain to skip nothing.
         if (merged.hasCurrentStart()
             && merged.start() == Start.CHOSEN_BY_CLIENT
@@ -170,6 +176,10 @@ final class SubscriptionMerger {
       }
     }
     return true;
+  }
+
+  private boolean maySkipRetainedMessages(QueueOffset start) {
+    return start.offset() > 0 && state.getQueueTable().hasRetainedMessages(start.queueId());
   }
 
   /** Returns the changed slots. A queue may have been removed since the proposal. */

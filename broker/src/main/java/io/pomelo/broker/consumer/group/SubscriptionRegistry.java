@@ -14,10 +14,12 @@ import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -36,12 +38,13 @@ final class SubscriptionRegistry {
   static final int MAX_DELETIONS = 1024;
 
   private static final String SECTION_NAME = "subscription-histories";
+  private static final String PROVISIONAL_SECTION_NAME = "provisional-starts";
 
   /**
    * A history, and what only this group needs to know.
    *
    * @param startPosition the visible position below which the subscription has skipped messages by
-   *     starting at the latest; 0 if it has not, or if it was reset since
+   *     starting at the latest; 0 if it has not, or if it was reset or confirmed since
    * @param conditionChangedMs when the members' SQL condition last changed, or 0
    */
   record Entry(
@@ -78,16 +81,20 @@ final class SubscriptionRegistry {
 
   private long lastSequence;
 
-  /** Every subscription that another group had created by this time is known here. */
-  private long confirmedMs;
+  /** The subscriptions that are granted no queue yet; see {@link LatestStarts}. */
+  private final Set<SubscriptionId> provisionalIds = new LinkedHashSet<>();
 
   SubscriptionRegistry(BrokerContext context, Checkpoint checkpoint) {
     this.context = context;
     ByteBuf section = checkpoint.getSection(SECTION_NAME);
     if (section != null) {
       lastSequence = section.readLong();
-      confirmedMs = section.readLong();
+      section.skipBytes(Long.BYTES); // Reserved.
       Wire.readList(section, Entry::decode).forEach(this::putEntry);
+    }
+    ByteBuf provisionalSection = checkpoint.getSection(PROVISIONAL_SECTION_NAME);
+    if (provisionalSection != null) {
+      provisionalIds.addAll(Wire.readList(provisionalSection, SubscriptionId::decode));
     }
   }
 
@@ -97,19 +104,18 @@ final class SubscriptionRegistry {
 
   void captureCheckpoint(CheckpointBuilder builder) {
     long sequence = lastSequence;
-    long timeMs = confirmedMs;
     List<Entry> entries = List.copyOf(entriesBySequence.values());
     builder.addSnapshotSection(
-        SECTION_NAME,
-        target -> Wire.writeList(target.writeLong(sequence).writeLong(timeMs), entries));
+        SECTION_NAME, target -> Wire.writeList(target.writeLong(sequence).writeLong(0), entries));
+    if (!provisionalIds.isEmpty()) {
+      List<SubscriptionId> ids = List.copyOf(provisionalIds);
+      builder.addSnapshotSection(PROVISIONAL_SECTION_NAME, target -> Wire.writeList(target, ids));
+    }
   }
 
-  long getConfirmedMs() {
-    return confirmedMs;
-  }
-
-  void setConfirmedMs(long confirmedMs) {
-    this.confirmedMs = confirmedMs;
+  /** Returns the mutable set of the subscriptions whose start awaits its confirmation. */
+  Set<SubscriptionId> getProvisionalIds() {
+    return provisionalIds;
   }
 
   /** Returns an entry with an empty history if nothing is known. */
@@ -182,6 +188,7 @@ final class SubscriptionRegistry {
   }
 
   void removeTopic(int topicId) {
+    provisionalIds.removeIf(id -> id.topicId() == topicId);
     entriesById.keySet().stream()
         .filter(id -> id.topicId() == topicId)
         .toList()

@@ -61,6 +61,8 @@ final class SubscriptionSource {
   private @Nullable List<UnconfirmedGroup> receivedGroups;
 
   private List<UnconfirmedGroup> reportedGroups = List.of();
+  private boolean isPeriodic;
+  private long requestedEpoch;
   private long startedEpoch;
   private long finishedEpoch;
 
@@ -96,9 +98,9 @@ final class SubscriptionSource {
     return coverage;
   }
 
-  /** Returns the groups whose changes this group could not pass on in the last round. */
+  /** Returns the groups whose changes this group could not pass on in the last periodic round. */
   List<UnconfirmedGroup> getReportedGroups() {
-    return reportedGroups;
+    return isPeriodic ? reportedGroups : List.of();
   }
 
   /** Returns false if the last round did not reach the group's leader. */
@@ -106,9 +108,23 @@ final class SubscriptionSource {
     return hasLeader;
   }
 
-  /** Returns the {@code epoch} at which the last finished round had started. */
-  long getFinishedEpoch() {
-    return finishedEpoch;
+  /** Returns whether a round that was requested at {@code epoch} or earlier is unfinished. */
+  boolean isRoundPending(long epoch) {
+    return finishedEpoch < Math.min(epoch, requestedEpoch);
+  }
+
+  boolean isPeriodic() {
+    return isPeriodic;
+  }
+
+  /** Without {@code isPeriodic}, a round starts only on request or after a failed one. */
+  void setPeriodic(boolean isPeriodic) {
+    this.isPeriodic = isPeriodic;
+  }
+
+  /** Makes a round start, unless one has started at {@code epoch}. */
+  void requestRound(long epoch) {
+    requestedEpoch = Math.max(requestedEpoch, epoch);
   }
 
   /** Makes the next request ask for all histories again. */
@@ -116,8 +132,7 @@ final class SubscriptionSource {
     sequence = 0;
   }
 
-  /** Starts a round periodically, and whenever {@code epoch} has increased. */
-  void poll(NodeRequestSender sender, long epoch, long nowNanos) {
+  void poll(NodeRequestSender sender, long nowNanos) {
     if (!mergeHistories(nowNanos)) {
       return;
     }
@@ -130,8 +145,9 @@ final class SubscriptionSource {
     if (isRoundActive && remainingAttemptCount <= 0) {
       finishRound(nowNanos);
     }
-    if (!isRoundActive && (epoch > startedEpoch || nowNanos - deadlineNanos >= 0)) {
-      startRound(epoch, nowNanos);
+    boolean isRoundDue = (isPeriodic || !coverage.isComplete()) && nowNanos - deadlineNanos >= 0;
+    if (!isRoundActive && (requestedEpoch > startedEpoch || isRoundDue)) {
+      startRound(nowNanos);
     }
     if (isRoundActive && remainingAttemptCount > 0) {
       sendRequest(sender, nowNanos);
@@ -142,14 +158,14 @@ final class SubscriptionSource {
     return queueTable.getMetadata().listGroupNodes(groupId);
   }
 
-  private void startRound(long epoch, long nowNanos) {
+  private void startRound(long nowNanos) {
     if (retryNanos.isPresent() && nowNanos - retryNanos.getAsLong() >= 0) {
       retryNanos = OptionalLong.empty();
       coverage.beginRetry();
       restartCopy();
     }
     isRoundActive = true;
-    startedEpoch = epoch;
+    startedEpoch = requestedEpoch;
     hasAnswered = false;
     hasReachedLeader = false;
     receivedGroups = null;
@@ -165,7 +181,7 @@ final class SubscriptionSource {
     if (receivedGroups == null) {
       coverage.failRound(hasAnswered);
     } else {
-      coverage.confirmRound(roundStartMs, nowNanos);
+      coverage.confirmRound(startedEpoch, roundStartMs, nowNanos);
     }
     deadlineNanos = nowNanos + ROUND_INTERVAL_NANOS;
     if (!hasAnswered) {

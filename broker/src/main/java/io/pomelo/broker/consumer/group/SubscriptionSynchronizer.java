@@ -8,6 +8,7 @@ import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.inspection.SubscriptionChanges.UnconfirmedGroup;
+import io.pomelo.protocol.inspection.SubscriptionHistory;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayDeque;
@@ -20,23 +21,27 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 
 /**
  * Makes a subscription that exists in one broker group exist in all that hold its topic, although
  * its consumers may have reached only some. Each leader copies the changes of the next group in the
  * ring of each topic's groups, and looks past those that have no leader. It also asks the groups
- * whose changes those report that they cannot pass on. Without faults, the requests therefore do
- * not grow with the number of groups.
+ * whose changes those report that they cannot pass on. Without faults, the periodic requests
+ * therefore do not grow with the number of groups.
+ *
+ * <p>A change takes time to pass the ring. A decision that cannot be undone, which is to expire or
+ * to skip messages, therefore follows a <em>full round</em>, in which every group is asked.
  */
 public final class SubscriptionSynchronizer {
   /** Well below the 3 s after which a consumer starts without a broker group. */
-  private static final long MAX_JOIN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long ROUND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final long MAX_EXPIRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long FIRST_ROUND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long CONFIRMATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final int MAX_WAITING_JOINS = 4096;
-  private static final long FIRST_EPOCH = 1;
 
-  private record WaitingJoin(long epoch, long deadlineNanos, Runnable continuation) {}
+  private record Waiter(long epoch, long deadlineNanos, Runnable continuation) {}
 
   private final BrokerContext context;
   private final QueueTable queueTable;
@@ -45,7 +50,7 @@ public final class SubscriptionSynchronizer {
   private final SubscriptionHorizon horizon;
   private final LatestStarts latestStarts;
   private final Map<Integer, SubscriptionSource> sourcesByGroupId = new TreeMap<>();
-  private final ArrayDeque<WaitingJoin> waitingJoins = new ArrayDeque<>();
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
   /** For each distinct placement of a local topic, its other groups, starting after this one. */
   private final Set<List<Integer>> rings = new LinkedHashSet<>();
@@ -57,8 +62,13 @@ public final class SubscriptionSynchronizer {
   /** Increases when a round has to start, so that its result is newer than some request. */
   private long epoch;
 
+  /** The epoch of this leader's last full round, or 0. */
+  private long fullRoundEpoch;
+
+  private long firstEpoch;
   private boolean isFirstRoundFinished;
   private long firstRoundDeadlineNanos;
+  private long nextConfirmationNanos;
 
   public SubscriptionSynchronizer(BrokerContext context, GroupState state) {
     this.context = context;
@@ -87,10 +97,12 @@ public final class SubscriptionSynchronizer {
   }
 
   public void onLeadershipGained() {
-    epoch = FIRST_EPOCH;
+    firstEpoch = ++epoch;
+    fullRoundEpoch = 0;
     horizon.onLeadershipGained();
+    nextConfirmationNanos = context.clock().getMonotonicNanos();
     isFirstRoundFinished = !hasOtherGroups();
-    firstRoundDeadlineNanos = context.clock().getMonotonicNanos() + MAX_EXPIRY_DELAY_NANOS;
+    firstRoundDeadlineNanos = context.clock().getMonotonicNanos() + FIRST_ROUND_TIMEOUT_NANOS;
   }
 
   public void onLeadershipLost() {
@@ -98,8 +110,8 @@ public final class SubscriptionSynchronizer {
     activeSources = List.of();
     areSourcesStale = true;
     latestStarts.onLeadershipLost();
-    while (!waitingJoins.isEmpty()) {
-      waitingJoins.remove().continuation().run();
+    while (!waiters.isEmpty()) {
+      waiters.remove().continuation().run();
     }
   }
 
@@ -124,33 +136,29 @@ public final class SubscriptionSynchronizer {
     updateSources();
     latestStarts.poll();
     long nowNanos = context.clock().getMonotonicNanos();
-    long finishedEpoch = epoch;
+    confirmStartsIfDue(nowNanos);
     for (int index = 0; index < activeSources.size(); index++) {
       SubscriptionSource source = activeSources.get(index);
       boolean hadLeader = source.hasLeader();
       List<UnconfirmedGroup> previousGroups = source.getReportedGroups();
-      source.poll(sender, epoch, nowNanos);
+      source.poll(sender, nowNanos);
       areSourcesStale |=
           source.hasLeader() != hadLeader || !source.getReportedGroups().equals(previousGroups);
-      finishedEpoch = Math.min(finishedEpoch, source.getFinishedEpoch());
     }
     if (areSourcesStale) {
       context.requestPoll();
       return;
     }
-    isFirstRoundFinished |= finishedEpoch >= FIRST_EPOCH;
-    if (isFirstRoundFinished) {
-      horizon.proposeIfDue(nowNanos);
-    }
-    while (!waitingJoins.isEmpty()
-        && (waitingJoins.getFirst().epoch() <= finishedEpoch
-            || nowNanos - waitingJoins.getFirst().deadlineNanos() >= 0)) {
-      waitingJoins.remove().continuation().run();
+    isFirstRoundFinished = isFirstRoundFinished || isRoundFinished(firstEpoch);
+    while (!waiters.isEmpty()
+        && (isRoundFinished(waiters.getFirst().epoch())
+            || nowNanos - waiters.getFirst().deadlineNanos() >= 0)) {
+      waiters.remove().continuation().run();
     }
   }
 
   /** Returns whether a local topic has queues in another group, whose subscriptions are copied. */
-  boolean hasOtherGroups() {
+  public boolean hasOtherGroups() {
     updateRings();
     return registry.isEnabled() && !rings.isEmpty();
   }
@@ -160,13 +168,48 @@ public final class SubscriptionSynchronizer {
    * leadership.
    */
   void runAfterRound(Runnable continuation) {
-    if (waitingJoins.size() + latestStarts.getPendingCount() >= MAX_WAITING_JOINS) {
+    checkWaitingJoinLimit();
+    epoch++;
+    activeSources.stream()
+        .filter(SubscriptionSource::isPeriodic)
+        .forEach(source -> source.requestRound(epoch));
+    addWaiter(continuation);
+  }
+
+  /**
+   * Like {@link #runAfterRound}, for a full round. {@code continuation} receives the epoch for
+   * {@link SubscriptionHorizon#isConfirmed}.
+   */
+  public void runAfterFullRound(LongConsumer continuation) {
+    long roundEpoch = ++epoch;
+    fullRoundEpoch = roundEpoch;
+    areSourcesStale = true;
+    addWaiter(() -> continuation.accept(roundEpoch));
+    context.requestPoll();
+  }
+
+  void checkWaitingJoinLimit() {
+    if (waiters.size() + latestStarts.getPendingCount() >= MAX_WAITING_JOINS) {
       throw new PomeloException(
           ErrorCode.OVERLOADED, MAX_WAITING_JOINS + " joins already wait for other broker groups");
     }
-    waitingJoins.add(
-        new WaitingJoin(
-            ++epoch, context.clock().getMonotonicNanos() + MAX_JOIN_DELAY_NANOS, continuation));
+  }
+
+  private void addWaiter(Runnable continuation) {
+    waiters.add(
+        new Waiter(epoch, context.clock().getMonotonicNanos() + ROUND_TIMEOUT_NANOS, continuation));
+  }
+
+  private boolean isRoundFinished(long roundEpoch) {
+    return activeSources.stream().noneMatch(source -> source.isRoundPending(roundEpoch));
+  }
+
+  private void confirmStartsIfDue(long nowNanos) {
+    if (latestStarts.hasProvisionalStarts() && nowNanos - nextConfirmationNanos >= 0) {
+      nextConfirmationNanos = nowNanos + CONFIRMATION_INTERVAL_NANOS;
+      List<SubscriptionHistory> starts = latestStarts.listProvisionalStarts();
+      runAfterFullRound(roundEpoch -> latestStarts.confirmStarts(starts, roundEpoch));
+    }
   }
 
   private void updateRings() {
@@ -199,6 +242,13 @@ public final class SubscriptionSynchronizer {
     }
     areSourcesStale = false;
     Set<Integer> groupIds = new HashSet<>();
+    // The groups that are asked periodically have passed on the others' earlier changes.
+    long confirmedMs =
+        activeSources.stream()
+            .filter(SubscriptionSource::isPeriodic)
+            .mapToLong(source -> source.getCoverage().getConfirmedMs())
+            .min()
+            .orElse(0);
     for (SubscriptionSource source : activeSources) {
       for (UnconfirmedGroup group : source.getReportedGroups()) {
         if (rings.stream().anyMatch(ring -> ring.contains(group.groupId()))) {
@@ -210,12 +260,21 @@ public final class SubscriptionSynchronizer {
     for (List<Integer> ring : rings) {
       for (int groupId : ring) {
         groupIds.add(groupId);
-        if (getOrAddSource(groupId, registry.getConfirmedMs()).hasLeader()) {
+        if (getOrAddSource(groupId, confirmedMs).hasLeader()) {
           break;
         }
       }
     }
-    sourcesByGroupId.keySet().retainAll(groupIds);
+    Set<Integer> retainedGroupIds = new HashSet<>(groupIds);
+    if (fullRoundEpoch > 0) {
+      rings.forEach(retainedGroupIds::addAll);
+    }
+    sourcesByGroupId.keySet().retainAll(retainedGroupIds);
+    for (int groupId : retainedGroupIds) {
+      SubscriptionSource source = getOrAddSource(groupId, confirmedMs);
+      source.setPeriodic(groupIds.contains(groupId));
+      source.requestRound(source.isPeriodic() ? epoch : fullRoundEpoch);
+    }
     activeSources = List.copyOf(sourcesByGroupId.values());
   }
 

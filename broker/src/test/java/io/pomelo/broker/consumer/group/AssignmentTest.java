@@ -226,7 +226,7 @@ class AssignmentTest {
         subscription.addMember(
             new Member(i + 1, Math.floorMod(i - groupId, memberCount), group, 0));
       }
-      new QueueAssigner().rebalanceQueues(subscription);
+      new QueueAssigner(_ -> false).rebalanceQueues(subscription);
       for (Member member : subscription.getMembers()) {
         queueCounts[(int) member.getMemberId()] += member.getAssignmentSince(0, 0).grants().size();
       }
