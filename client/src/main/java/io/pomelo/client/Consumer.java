@@ -18,6 +18,10 @@ public interface Consumer extends AutoCloseable {
    * group. Returns {@link #getTermination}. A handler may call this method; its message is
    * acknowledged when it returns. If calls are still running after {@link
    * ConsumerBuilder#closeTimeout}, the consumer leaves without them and terminates with TIMEOUT.
+   *
+   * <p>A queue cannot move while a call is running in it. If that lasts for 3 s, its other keys are
+   * handled again until the call returns, unless a handler has closed the consumer. No call starts
+   * after the termination.
    */
   CompletableFuture<Void> closeAsync();
 

@@ -38,6 +38,12 @@ final class DefaultConsumer implements Consumer {
    */
   private static final Duration HUNG_CALL_CLOSE_TIMEOUT = Duration.ofSeconds(1);
 
+  /**
+   * A closing consumer then serves the queues that it cannot release, or their timers would be
+   * late.
+   */
+  private static final Duration MAX_CLOSING_PAUSE = Duration.ofSeconds(3);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(DefaultConsumer.class);
 
   private final ClusterClient cluster;
@@ -53,6 +59,8 @@ final class DefaultConsumer implements Consumer {
   private final Deadline startDeadline;
   private final Deadline closeDeadline;
   private final Deadline hungCallDeadline;
+  private final Deadline closingPauseEnd;
+  private final Deadline lastCallStart;
   private final ResourceRegistry.Resource registration = this::closeQuietly;
 
   /** Whether the application has asked for the termination. If not, a failure is logged. */
@@ -81,6 +89,8 @@ final class DefaultConsumer implements Consumer {
     this.closeDeadline = new Deadline(runtime.getClock());
     this.hungCallDeadline = new Deadline(runtime.getClock());
 
+    this.closingPauseEnd = new Deadline(runtime.getClock());
+    this.lastCallStart = new Deadline(runtime.getClock());
     this.handlerPool =
         new HandlerPool(options, handler, runtime.getClock(), runtime, this::requestStop);
 
@@ -121,7 +131,7 @@ final class DefaultConsumer implements Consumer {
 
   @Override
   public CompletableFuture<Void> closeAsync() {
-    requestStop(null);
+    requestClose();
     return getTermination();
   }
 
@@ -135,8 +145,17 @@ final class DefaultConsumer implements Consumer {
   }
 
   private CompletableFuture<Void> closeQuietly() {
-    requestStop(null);
+    requestClose();
     return ClientFuture.afterAll(runtime, List.of(termination));
+  }
+
+  /** A handler that closes its consumer relies on its call being among the last. */
+  private void requestClose() {
+    if (HandlerPool.isHandlerThread(runtime)) {
+      handlerPool.markStopped();
+    }
+    handlerPool.markClosing();
+    runtime.execute(() -> beginClose(null));
   }
 
   private void requestStop(@Nullable Throwable failure) {
@@ -152,6 +171,8 @@ final class DefaultConsumer implements Consumer {
       closing = true;
       closeDeadline.setAfter(options.closeTimeout());
       hungCallDeadline.setAfter(HUNG_CALL_CLOSE_TIMEOUT);
+      closingPauseEnd.setAfter(MAX_CLOSING_PAUSE);
+      lastCallStart.setAfter(options.closeTimeout().minus(HUNG_CALL_CLOSE_TIMEOUT));
       sourceSet.beginClose();
     }
   }
@@ -160,6 +181,10 @@ final class DefaultConsumer implements Consumer {
     handlerPool.poll();
     if (!closing) {
       sourceSet.followLayouts();
+    } else if (lastCallStart.hasPassed()) {
+      handlerPool.markStopped();
+    } else if (closingPauseEnd.hasPassed()) {
+      handlerPool.resumeCalls();
     }
     Collection<MessageSource> sources = sourceSet.listSources();
     sources.forEach(MessageSource::poll);

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +36,7 @@ final class DeliveryStream {
   private static final int SILENT_STREAMS_PER_EXTENSION = 3;
 
   private static final Duration OPEN_TIMEOUT = Duration.ofMillis(700);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofMillis(700);
 
   /** Without a stream, the wait for one replica's response before another is asked too. */
   private static final Duration HEDGE_DELAY = Duration.ofMillis(100);
@@ -173,7 +175,7 @@ final class DeliveryStream {
             FrameType.OPEN_STREAM, new OpenStreamRequest(newStreamId, membershipId, 0)),
         OPEN_TIMEOUT.multipliedBy(getTimeoutFactor()),
         Callback.of(
-            response -> switchStream(newNodeId, newStreamId),
+            response -> drainAndSwitch(newNodeId, newStreamId),
             failure -> {
               openingStreamIds.remove(newNodeId, newStreamId);
               // After a timeout, the replica may still open the stream.
@@ -181,6 +183,24 @@ final class DeliveryStream {
               replicas.reportFailure(newNodeId);
               nextSelection.setAfter(RETRY_DELAY);
             }));
+  }
+
+  /**
+   * Receives the records that are in transit on the current stream first. The new stream would send
+   * them again, which a consumer whose link is the limit cannot afford.
+   */
+  private void drainAndSwitch(int newNodeId, int newStreamId) {
+    if (!isOpen() || !Objects.equals(openingStreamIds.get(newNodeId), newStreamId)) {
+      switchStream(newNodeId, newStreamId);
+      return;
+    }
+    connections.sendRequest(
+        nodeId,
+        Call.withEmptyResponse(FrameType.CLOSE_STREAM, new CloseStreamRequest(streamId)),
+        DRAIN_TIMEOUT,
+        Callback.of(
+            response -> switchStream(newNodeId, newStreamId),
+            failure -> switchStream(newNodeId, newStreamId)));
   }
 
   private void switchStream(int newNodeId, int newStreamId) {

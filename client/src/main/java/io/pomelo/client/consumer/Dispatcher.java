@@ -103,7 +103,7 @@ final class Dispatcher {
 
   /** Returns whether a handler call may start at {@code nowNanos}. Any thread may call this. */
   boolean mayDispatch(long nowNanos) {
-    return !lease.hasPassed(nowNanos) && !context.handlerPool().isStopped();
+    return !lease.hasPassed(nowNanos) && context.handlerPool().mayStartCalls();
   }
 
   /**

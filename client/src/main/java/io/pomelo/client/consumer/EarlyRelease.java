@@ -19,22 +19,25 @@ final class EarlyRelease {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private final LeaderChannel leader;
-  private final StoppingGrants stoppingGrants;
+  private final ClosingQueues queues;
   private final ProgressCommitter committer;
   private final long membershipId;
   private final Deadline nextAttempt;
 
-  /** The size of the last confirmed request. No call starts any longer, so the set only shrinks. */
+  /** The size of the last confirmed request. */
   private int retainedCount = BeginLeaveRequest.MAX_RETAINED_QUEUES + 1;
 
   private boolean isInFlight;
   private boolean isRefused;
 
-  /** Call this once all queues are stopped. */
   EarlyRelease(
-      ConsumerContext context, OwnedQueues queues, ProgressCommitter committer, long membershipId) {
-    this.leader = context.cluster().getGroupLeader(queues.getGroupId());
-    this.stoppingGrants = queues.getStoppingGrants();
+      ConsumerContext context,
+      LeaderChannel leader,
+      ClosingQueues queues,
+      ProgressCommitter committer,
+      long membershipId) {
+    this.leader = leader;
+    this.queues = queues;
     this.committer = committer;
     this.membershipId = membershipId;
     this.nextAttempt = new Deadline(context.getClock());
@@ -47,7 +50,7 @@ final class EarlyRelease {
     }
     nextAttempt.setAfter(INTERVAL);
     // The list precedes the commit, so the commit has the final progress of all other queues.
-    List<Integer> retainedQueueIds = stoppingGrants.listQueueIds();
+    List<Integer> retainedQueueIds = queues.listRetainedQueueIds();
     if (retainedQueueIds.size() < retainedCount) {
       isInFlight = true;
       committer.commitProgress(

@@ -130,7 +130,7 @@ final class GroupMember implements MessageSource, NodeListener {
     state = State.CLOSING;
     dispatcher.beginClose();
     if (membership != null) {
-      membership.stopDelivery();
+      membership.beginClose();
     }
   }
 
@@ -259,12 +259,16 @@ final class GroupMember implements MessageSource, NodeListener {
       replicas.setFollowerNumber(update.membershipId());
       started = true;
     }
-    if (state != State.RUNNING) {
-      membership.stopDelivery();
-      return;
+    if (state == State.RUNNING) {
+      membership.applyUpdate(update);
+      update.deletedTopicIds().forEach(topics::removeTopic);
+    } else {
+      membership.beginClose();
+      if (state != State.CLOSING || membership.getMembershipId() != update.membershipId()) {
+        return;
+      }
+      membership.stopReplacedQueues(update);
     }
-    membership.applyUpdate(update);
-    update.deletedTopicIds().forEach(topics::removeTopic);
     lease.setAt(sentAtNanos + TimeUnit.MILLISECONDS.toNanos(update.leaseMs()));
     dispatcher.resumeFifos();
     membership.poll();

@@ -14,6 +14,7 @@ import io.pomelo.protocol.frame.FrameType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ final class GroupMembership {
   private final QueueReleaser releaser;
   private final MembershipHandovers handovers;
   private final FailureReporter failureReporter;
+  private @Nullable ClosingQueues closingQueues;
   private @Nullable EarlyRelease earlyRelease;
   private int version;
 
@@ -76,6 +78,9 @@ final class GroupMembership {
     stream.poll();
     handovers.poll(membershipId, version);
     releaser.poll();
+    if (closingQueues != null) {
+      closingQueues.poll();
+    }
     if (earlyRelease != null) {
       earlyRelease.poll();
     }
@@ -131,18 +136,35 @@ final class GroupMembership {
     }
   }
 
-  void stopDelivery() {
-    stream.close();
-    dispatcher.stopQueues(queues.listQueues());
+  /** Repeating this has no effect. */
+  void beginClose() {
+    if (closingQueues == null) {
+      closingQueues =
+          new ClosingQueues(context.handlerPool(), queues, dispatcher, stream, releaser);
+      closingQueues.stopIdleQueues();
+    }
     // A consumer that leaves only this broker group may join it again, and get the same membership.
-    if (earlyRelease == null && context.handlerPool().isStopped()) {
-      earlyRelease = new EarlyRelease(context, queues, committer, membershipId);
+    if (earlyRelease == null && context.handlerPool().isClosing()) {
+      earlyRelease = new EarlyRelease(context, leader, closingQueues, committer, membershipId);
     }
   }
 
-  /** Returns whether all progress is known, after {@link #stopDelivery}. */
+  /** Stops the queues whose grants {@code update} replaces, after {@link #beginClose}. */
+  void stopReplacedQueues(AssignmentUpdate update) {
+    dispatcher.stopQueues(
+        update.grants().stream()
+            .filter(grant -> grant.epoch() > version)
+            .map(grant -> queues.findQueue(grant.queueId()))
+            .filter(Objects::nonNull)
+            .toList());
+  }
+
+  /** Returns whether all progress is known, after {@link #beginClose}. */
   boolean isReadyToLeave() {
-    return dispatcher.isDrained() && !committer.isCommitting();
+    return closingQueues != null
+        && closingQueues.isStopped()
+        && dispatcher.isDrained()
+        && !committer.isCommitting();
   }
 
   /** Commits the final progress, leaves the group, and then runs {@code completion}. */

@@ -21,17 +21,18 @@ import org.jspecify.annotations.Nullable;
  * Runs {@link HandlerTask}s on a bounded number of workers, with far fewer thread wake-ups than
  * tasks.
  *
- * <p>A worker is an executor task that drains the shared ready queue and then ends. At most one
- * worker is starting at a time, and a worker starts another only if the queued tasks would take
- * longer than a wake-up. Fast handlers therefore use one thread per batch, while blocking handlers
- * quickly reach the concurrency limit. Workers wake the event loop only if something waits for an
- * outcome; otherwise it collects outcomes with its next frame or poll.
+ * <p>A worker is an executor task that drains the shared ready queue and then ends. It starts
+ * others only if the queued tasks would take longer than their wake-ups, so fast handlers use one
+ * thread per batch. As many workers may be starting as are running, plus one. Blocking handlers
+ * thus double their number with each scheduling delay, which on a busy machine can exceed the
+ * duration of a call.
+ *
+ * <p>Workers wake the event loop only if something waits for an outcome; otherwise it collects
+ * outcomes with its next frame or poll.
  */
 final class HandlerPool {
   private static final long WAKE_UP_COST_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
   private static final int TASKS_PER_MEAN = 64;
-  private static final int STARTING_FLAG = 1;
-  private static final int WORKER_INCREMENT = 2;
 
   /** The event loop of the client whose worker the thread is running. */
   private static final ThreadLocal<@Nullable Executor> WORKER_EVENT_LOOP = new ThreadLocal<>();
@@ -64,10 +65,11 @@ final class HandlerPool {
   private final AtomicLong unreportedBytes = new AtomicLong();
   private final AtomicBoolean collectionScheduled = new AtomicBoolean();
 
-  /** The worker count times {@link #WORKER_INCREMENT}, plus {@link #STARTING_FLAG}. */
-  private final AtomicInteger workerState = new AtomicInteger();
+  private final WorkerCounts workerCounts;
 
   private volatile long meanTaskNanos = WAKE_UP_COST_NANOS;
+  private volatile boolean closing;
+  private volatile boolean resumed;
   private volatile boolean stopped;
   private volatile long reportThresholdBytes;
   private @Nullable HandlerTask oldestTaskAtLastPoll;
@@ -81,6 +83,7 @@ final class HandlerPool {
       StopListener stopListener) {
     this.options = options;
     this.handler = handler;
+    this.workerCounts = new WorkerCounts(options.concurrency());
     this.clock = clock;
     this.eventLoop = eventLoop;
     this.stopListener = stopListener;
@@ -99,9 +102,29 @@ final class HandlerPool {
     return eventLoop.equals(WORKER_EVENT_LOOP.get());
   }
 
+  /** Prevents handler calls until {@link #resumeCalls}. Any thread may call this. */
+  void markClosing() {
+    closing = true;
+  }
+
+  boolean isClosing() {
+    return closing;
+  }
+
+  /** Allows calls in the queues that a closing consumer still holds, unless it is stopped. */
+  void resumeCalls() {
+    resumed = true;
+  }
+
+  /** Any thread may call this. */
+  boolean mayStartCalls() {
+    return !closing || (resumed && !stopped);
+  }
+
   /** Prevents further handler calls, permanently. Any thread may call this. */
   void markStopped() {
     stopped = true;
+    closing = true;
   }
 
   boolean isStopped() {
@@ -160,6 +183,7 @@ final class HandlerPool {
    * return without having done its work, so all later outcomes are ignored.
    */
   int abandonCalls() {
+    markStopped();
     exchangeTasks();
     List<HandlerWorker.Call> calls = listRunningCalls();
     abandoned = true;
@@ -207,35 +231,39 @@ final class HandlerPool {
   private void startWorkerForReadyTasks() {
     if (!readyTasks.isEmpty()
         && (handler.batchHandler() == null
-            || workerState.get() == 0
+            || workerCounts.isEmpty()
             || readyTaskCount.get() >= options.maxBatchSize())) {
       startWorker();
     }
   }
 
   private void startWorker() {
-    int state;
-    do {
-      state = workerState.get();
-      if ((state & STARTING_FLAG) != 0 || state / WORKER_INCREMENT >= options.concurrency()) {
-        return;
-      }
-    } while (!workerState.compareAndSet(state, state + WORKER_INCREMENT + STARTING_FLAG));
+    startWorkers(1);
+  }
+
+  /** Raises the number of starting workers toward {@code startingCount}. */
+  private void startWorkers(long startingCount) {
+    for (int count = workerCounts.reserveStarts(startingCount); count > 0; count--) {
+      executeWorker();
+    }
+  }
+
+  private void executeWorker() {
     try {
       options.executor().execute(this::runWorker);
     } catch (RejectedExecutionException e) {
       // A saturated executor is tried again at the next poll.
-      workerState.addAndGet(-WORKER_INCREMENT - STARTING_FLAG);
+      workerCounts.cancelStart();
       if (options.executor() instanceof ExecutorService service
           && service.isShutdown()
-          && !stopped) {
+          && !closing) {
         stopListener.onStopRequested(e);
       }
     }
   }
 
   private void runWorker() {
-    workerState.addAndGet(-STARTING_FLAG);
+    workerCounts.onWorkerStarted();
     HandlerWorker worker = new HandlerWorker();
     workers.add(worker);
     Executor outerEventLoop = WORKER_EVENT_LOOP.get();
@@ -257,7 +285,7 @@ final class HandlerPool {
     } finally {
       WORKER_EVENT_LOOP.set(outerEventLoop);
       worker.markEnded();
-      workerState.addAndGet(-WORKER_INCREMENT);
+      workerCounts.onWorkerEnded();
     }
     // A task may have been queued while this worker still counted toward the limit.
     startWorkerForReadyTasks();
@@ -265,8 +293,9 @@ final class HandlerPool {
 
   /** Returns the duration of the task's calls. */
   private long runTask(HandlerWorker worker, HandlerTask task) {
-    if (readyTaskCount.get() * (double) meanTaskNanos >= (double) WAKE_UP_COST_NANOS) {
-      startWorker();
+    long queuedNanos = readyTaskCount.get() * Math.min(meanTaskNanos, WAKE_UP_COST_NANOS);
+    if (queuedNanos >= WAKE_UP_COST_NANOS) {
+      startWorkers(queuedNanos / WAKE_UP_COST_NANOS);
     }
     task.setStartNanos(clock.getMonotonicNanos());
     worker.beginCall(task);

@@ -34,6 +34,10 @@ final class QueueReleaser {
     }
   }
 
+  boolean hasRevocations() {
+    return !revocations.isEmpty();
+  }
+
   void poll() {
     if (revocations.isEmpty()) {
       return;

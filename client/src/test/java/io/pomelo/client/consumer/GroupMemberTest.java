@@ -114,6 +114,22 @@ class GroupMemberTest {
   }
 
   @Test
+  void returnToAFollowerTransmitsNoRecordTwice() {
+    fixture.startConsumer(message -> {});
+    brokers.killNode(2);
+    fixture.advanceMs(100);
+    brokers.resumeNode(2);
+    brokers.pushOnlyBeforeClose(LEADER_ID);
+    fixture.appendMessages("a1", "a2", "a3");
+
+    fixture.advanceMs(7000);
+
+    assertThat(brokers.listStreamingNodes()).containsExactly(2);
+    assertThat(fixture.listHandledBodies()).containsExactly("a1", "a2", "a3");
+    assertThat(brokers.getSentRecordCount()).isEqualTo(3);
+  }
+
+  @Test
   void leaderReaderUsesAFollowerOnlyWhileTheLeaderIsSilent() {
     fixture.startConsumer(fixture.newBuilder().readFromLeader(), message -> {});
     assertThat(brokers.listStreamingNodes()).containsExactly(LEADER_ID);

@@ -2,28 +2,35 @@ package io.pomelo.client.consumer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.pomelo.client.Consumer;
 import io.pomelo.client.ReceivedMessage;
 import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.consumer.OffsetRange;
+import io.pomelo.protocol.consumer.QueueProgress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HandlerPoolTest {
   private final ConsumerFixture fixture = new ConsumerFixture();
-  private final ExecutorService executor = Executors.newCachedThreadPool();
+  private final ThreadPoolExecutor executor = (ThreadPoolExecutor) Executors.newCachedThreadPool();
 
   @AfterEach
   void stopExecutor() {
@@ -81,6 +88,74 @@ class HandlerPoolTest {
 
     assertThat(start).isCompleted();
     assertThat(maxRunningCount).hasValue(50);
+  }
+
+  @Test
+  void blockingHandlersReachTheLimitAfterFewSchedulingDelays() {
+    Queue<Runnable> startingWorkers = new ConcurrentLinkedQueue<>();
+    AtomicInteger runningCount = new AtomicInteger();
+    fixture.startConsumer(
+        fixture.newBuilder().executor(startingWorkers::add).concurrency(200),
+        message -> {
+          runningCount.incrementAndGet();
+          new CountDownLatch(1).await();
+        });
+    appendDistinctKeys(1000, "blocking");
+    fixture.advanceMs(100);
+
+    // Each iteration stands for the time that a busy machine takes to schedule a new thread.
+    for (int delayCount = 0; delayCount < 10; delayCount++) {
+      List<Runnable> workers = List.copyOf(startingWorkers);
+      startingWorkers.clear();
+      int expectedCount = runningCount.get() + workers.size();
+      workers.forEach(executor::execute);
+      fixture.advanceUntil(() -> runningCount.get() == expectedCount);
+    }
+
+    assertThat(runningCount).hasValue(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void closingConsumerServesTheOtherKeysInTheQueueOfAHungCall(boolean callReturns) {
+    CountDownLatch release = new CountDownLatch(1);
+    List<String> startedBodies = new CopyOnWriteArrayList<>();
+    Consumer consumer =
+        fixture.startConsumer(
+            fixture.newBuilder().executor(executor),
+            message -> {
+              startedBodies.add(message.getBodyAsString());
+              if (message.getKey().equals("a")) {
+                release.await();
+              }
+            });
+    fixture.appendMessages("a-hung");
+    fixture.advanceUntil(() -> startedBodies.contains("a-hung"));
+
+    CompletableFuture<Void> termination = consumer.closeAsync();
+    fixture.appendMessages("a2", "b1");
+    fixture.brokers.appendMessage(1, "c", "", "c1");
+    fixture.advanceMs(2900);
+    assertThat(startedBodies).containsExactly("a-hung");
+    fixture.advanceMs(600);
+    await().until(() -> startedBodies.contains("b1") && executor.getActiveCount() == 1);
+
+    // The lease of the last heartbeat before the close has ended by then.
+    fixture.advanceMs(2000);
+    fixture.appendMessages("d1");
+    fixture.advanceMs(100);
+    await().until(() -> startedBodies.contains("d1") && executor.getActiveCount() == 1);
+
+    if (callReturns) {
+      release.countDown();
+      await().until(() -> executor.getActiveCount() == 0);
+    }
+    fixture.advanceUntil(termination::isDone);
+
+    assertThat(termination.isCompletedExceptionally()).isEqualTo(!callReturns);
+    assertThat(startedBodies).containsExactly("a-hung", "b1", "d1");
+    assertThat(fixture.brokers.getProgress(0))
+        .isEqualTo(new QueueProgress(callReturns ? 1 : 0, List.of(new OffsetRange(2, 4))));
   }
 
   @Test

@@ -97,6 +97,8 @@ final class ScriptedBrokerGroup {
   private int version;
 
   private int fetchIgnoringNodeId = -1;
+  private int congestedNodeId = -1;
+  private int sentRecordCount;
 
   ScriptedBrokerGroup(ManualRuntime runtime) {
     this(runtime, 0, 1);
@@ -218,6 +220,15 @@ final class ScriptedBrokerGroup {
     fetchIgnoringNodeId = nodeId;
   }
 
+  /** Makes the node's records arrive as if they were still in transit when its stream is closed. */
+  void pushOnlyBeforeClose(int nodeId) {
+    congestedNodeId = nodeId;
+  }
+
+  int getSentRecordCount() {
+    return sentRecordCount;
+  }
+
   void resumeNode(int nodeId) {
     pausedNodeIds.remove(nodeId);
     nodes.get(nodeId).resume();
@@ -228,14 +239,19 @@ final class ScriptedBrokerGroup {
     streamsByNodeId.forEach(
         (nodeId, stream) -> {
           if (!pausedNodeIds.contains(nodeId)) {
-            stream.connection.send(
-                Frames.encodeFrame(
-                    stream.connection.getAllocator(),
-                    FrameType.DELIVER,
-                    Frames.NO_REQUEST_ID,
-                    target -> writePush(target, stream)));
+            sendPush(
+                stream,
+                nodeId == congestedNodeId
+                    ? target -> target.writeInt(stream.streamId)
+                    : target -> writePush(target, stream));
           }
         });
+  }
+
+  private static void sendPush(Stream stream, Encodable body) {
+    stream.connection.send(
+        Frames.encodeFrame(
+            stream.connection.getAllocator(), FrameType.DELIVER, Frames.NO_REQUEST_ID, body));
   }
 
   private void writePush(ByteBuf target, Stream stream) {
@@ -254,6 +270,7 @@ final class ScriptedBrokerGroup {
     ByteBuf record = queues.get(queueId).records.get((int) offset);
     DeliveryEntries.writeRecordPrefix(target, offset, offset * QUEUE_COUNT + queueId);
     target.writeBytes(record.duplicate());
+    sentRecordCount++;
     return record.readableBytes();
   }
 
@@ -384,6 +401,10 @@ final class ScriptedBrokerGroup {
         case UPDATE_STREAM -> updateStream(UpdateStreamRequest.decode(body));
         case CLOSE_STREAM -> {
           int streamId = CloseStreamRequest.decode(body).streamId();
+          Stream congested = nodeId == congestedNodeId ? streamsByNodeId.get(nodeId) : null;
+          if (congested != null) {
+            sendPush(congested, target -> writePush(target, congested));
+          }
           streamsByNodeId.values().removeIf(stream -> stream.streamId == streamId);
         }
         default -> throw new AssertionError("unexpected request " + request.type());
