@@ -34,7 +34,17 @@ beginning unless it has shown that it has no offsets, by starting the older queu
 | Always replay | Every new consumer would receive the added groups' whole retention |
 | The oldest group passes the proof to the younger groups' leaders (chosen) | No replicated state. The first pull waits 3 s |
 
-Still open: a consumer whose connection breaks between its query for the end and the response to its first pull starts that queue at the end.
+`StoppedBroadcastTest` later failed once on two contended cores, with 19 of 40 messages. That run left no trace of its requests. Each of these causes
+gives that symptom, and the tests failed before their fixes:
+
+| Cause | Fix | Test |
+|---|---|---|
+| The proof was sent 1 s after any first pull, even if the consumer had pulled no old queue yet | The second starts at the first pull of one of the oldest queues | `BroadcastSequenceTest`, together with the next two |
+| A moved queue that was sealed again counted as one of the topic's original queues | A queue is a successor if any range is older, or if it is newer than the topic's version | The same |
+| After a move and a split, starting the moved queues at their ends proved that the consumer was new | The local proof also needs that of the older group | The same |
+| A push consumer keeps the end that it was told when it reconnects, or when the leader changes, and the new connection knew no query | The node asks the client in which queues it has offsets | `StoppedBroadcastTest.pushConsumerSkipsNothingIfItReconnects...` |
+
+A push consumer with `CONSUME_FROM_TIMESTAMP` searches instead of asking for the end, and now gets the same correction. No test covers that.
 
 ### `KEYS`
 

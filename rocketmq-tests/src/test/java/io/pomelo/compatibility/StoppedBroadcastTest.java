@@ -10,9 +10,11 @@ import io.pomelo.client.TopicSettings;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.config.Setting;
 import io.pomelo.server.config.Settings;
+import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -88,6 +90,35 @@ class StoppedBroadcastTest extends Scenario {
                       .extracting(MessageQueue::getBrokerName)
                       .contains("group-1"));
         });
+  }
+
+  /** The consumer asks for the ends of the new queues, and reconnects before it pulls them. */
+  @Test
+  void pushConsumerSkipsNothingIfItReconnectsBeforeItsFirstPull() throws Exception {
+    nameServer = TestCluster.getNameServers();
+    client = openNativeClient();
+    client.newAdminClient().createTopic(topic, 2, TopicSettings.NONE);
+    DefaultMQPushConsumer consumer = createBroadcastConsumer();
+    Reader reader = new Reader(consumeConcurrently(consumer), consumer::shutdown);
+    awaitAllQueues(reader, "before");
+    consumer.suspend();
+    client.newAdminClient().getGrowth().raiseQueueCount(topic, 4);
+    List<String> missed = sendOldMessages("missed");
+
+    var internals = consumer.getDefaultMQPushConsumerImpl();
+    awaitAssertion(
+        () -> {
+          internals.getRebalanceImpl().doRebalance(false);
+          assertThat(internals.getRebalanceImpl().getProcessQueueTable()).hasSize(6);
+        });
+    Object connections = internals.getmQClientFactory().getMQClientAPIImpl().getRemotingClient();
+    Field channelTables = connections.getClass().getDeclaredField("channelTables");
+    channelTables.setAccessible(true);
+    ((Map<?, ?>) channelTables.get(connections)).clear();
+    consumer.resume();
+
+    awaitBodies(reader.received(), missed);
+    assertThat(getBodies(reader.received())).doesNotHaveDuplicates();
   }
 
   private interface Starter {

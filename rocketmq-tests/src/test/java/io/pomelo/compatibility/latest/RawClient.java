@@ -23,7 +23,10 @@ final class RawClient implements AutoCloseable {
   private final Deque<RemotingCommand> serverRequests = new ArrayDeque<>();
 
   RawClient(int nodeId) throws IOException {
-    HostPort address = HostPort.parse(TestCluster.getAddress(nodeId));
+    this(HostPort.parse(TestCluster.getAddress(nodeId)));
+  }
+
+  RawClient(HostPort address) throws IOException {
     socket = new Socket(address.host(), address.port());
     socket.setSoTimeout(READ_TIMEOUT_MS);
     socket.setTcpNoDelay(true);

@@ -28,6 +28,9 @@ public record LocalQueue(TopicMetadata topic, QueueMetadata metadata) {
    */
   public boolean isSuccessor() {
     return countOlderNumbers() > 0
+        || metadata.openedVersion() > topic.version()
+        || topic.sealedRanges().stream()
+            .anyMatch(range -> range.openedVersion() < metadata.openedVersion())
         || (!metadata.isSealed()
             && streamRangesOpenedTogether().noneMatch(range -> range.firstIndex() == 0));
   }

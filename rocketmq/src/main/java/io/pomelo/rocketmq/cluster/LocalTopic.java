@@ -42,6 +42,13 @@ public final class LocalTopic {
     return hasSuccessors;
   }
 
+  /** Returns whether the topic may have come to this broker group after its creation. */
+  public boolean startsWithSuccessors() {
+    return !queues.isEmpty()
+        && queues.getFirst().getNumber() == 0
+        && queues.getFirst().isSuccessor();
+  }
+
   public int getTopicId() {
     return topicId;
   }

@@ -13,10 +13,13 @@ import java.util.TreeMap;
  * @param newestVersion the metadata version that opened the topic's newest queues
  * @param hasOlderGroup whether another group had the topic before this one
  * @param youngerGroupIds the groups that got the topic later, if this group is among its first
- * @param isUniform whether all queues in the topic's route were opened together
+ * @param hasMovedWhole whether the route's oldest queues, if they may be successors, certainly are
  */
 public record TopicAges(
-    long newestVersion, boolean hasOlderGroup, List<Integer> youngerGroupIds, boolean isUniform) {
+    long newestVersion,
+    boolean hasOlderGroup,
+    List<Integer> youngerGroupIds,
+    boolean hasMovedWhole) {
   /** Stands for the version of queues that have been removed. */
   private static final long REMOVED = -1;
 
@@ -36,6 +39,6 @@ public record TopicAges(
         newestVersion,
         hasOlderGroup,
         List.copyOf(versionsByGroupId.keySet()),
-        oldestVersion == newestVersion);
+        oldestVersion == newestVersion || oldestVersion > topic.version());
   }
 }

@@ -8,6 +8,7 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.cluster.LocalQueue;
 import io.pomelo.rocketmq.cluster.LocalTopic;
+import io.pomelo.rocketmq.cluster.MessageQueue;
 import io.pomelo.rocketmq.cluster.MessageReader;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.session.ClientSession;
@@ -36,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * correction is made to the first pull at that offset, unless the consumer has proved to be new to
  * the whole topic by starting its older queues at their ends too. If those are in another broker
  * group, that group passes the proof on.
+ *
+ * <p>A push consumer keeps the offset of its query across connections. If its first pull on a
+ * connection follows no query, the consumer is asked whether the offset is its own.
  */
 final class BroadcastStarts {
   /**
@@ -71,6 +75,8 @@ final class BroadcastStarts {
     /** Whether any of them did not follow a query for the end. */
     boolean hasOwnOffset;
 
+    boolean isProofScheduled;
+
     boolean provesNewConsumer(int olderNumberCount) {
       return !hasOwnOffset && numbers.previousSetBit(olderNumberCount - 1) >= 0;
     }
@@ -81,6 +87,7 @@ final class BroadcastStarts {
     final Map<Integer, EndQuery> queriesByNumber = new HashMap<>();
     final Map<String, FirstPulls> pullsByGroup = new HashMap<>();
     final Set<GroupQueue> startedQueues = new HashSet<>();
+    final Map<String, CompletableFuture<Set<MessageQueue>>> offsetTablesByGroup = new HashMap<>();
     Burst burst = new Burst();
   }
 
@@ -117,6 +124,22 @@ final class BroadcastStarts {
         new EndQuery(offset, history.burst, findSubscriptionTimeMs(session, request.getTopic())));
   }
 
+  /** Notes a search by time, which starts a push consumer, but is a seek for any other. */
+  void recordSearch(ClientSession session, RemotingRequest request, long offset) {
+    if (session.getConsumers().stream().allMatch(ConsumerData::isPushConsumer)) {
+      recordEndQuery(session, request, offset);
+    }
+  }
+
+  /**
+   * Returns whether another node may serve the queue's next pull. It would rewind a consumer that
+   * has not yet finished its first messages.
+   */
+  static boolean allowsRedirect(Pull pull) {
+    ConsumerData consumer = pull.getSession().findConsumer(pull.getGroup());
+    return (consumer != null && consumer.isClustering()) || !pull.getQueue().isSuccessor();
+  }
+
   /** Notes a pull of a present or removed queue. */
   void recordPull(ClientSession session, RemotingRequest request) {
     if (!isBroadcast(session, request)) {
@@ -132,7 +155,6 @@ final class BroadcastStarts {
       pulls = new FirstPulls();
       pulls.layoutVersion = topic.getAges().newestVersion();
       history.pullsByGroup.put(request.getGroup(), pulls);
-      scheduleProof(session, request.getGroup(), topic, pulls);
     }
     int number = request.getInt("queueId", 0);
     if (!pulls.numbers.get(number)) {
@@ -142,6 +164,11 @@ final class BroadcastStarts {
           query == null
               || query.burst().layoutVersion != pulls.layoutVersion
               || query.offset() != request.getLong("queueOffset");
+      LocalQueue queue = topic.findQueue(number);
+      if (!pulls.isProofScheduled && (queue == null || queue.countOlderNumbers() == 0)) {
+        pulls.isProofScheduled = true;
+        scheduleProof(session, request.getGroup(), topic, pulls);
+      }
     }
   }
 
@@ -156,42 +183,67 @@ final class BroadcastStarts {
     LocalQueue queue = pull.getQueue();
     LocalTopic topic = gateway.getTopic(request.getTopic());
     History history = findHistory(pull.getSession(), topic);
-    EndQuery query = history == null ? null : history.queriesByNumber.get(queue.getNumber());
     GroupQueue key = new GroupQueue(pull.getGroup(), queue);
-    if (history == null || query == null || history.startedQueues.contains(key)) {
+    if (history == null || history.startedQueues.contains(key)) {
       return null;
     }
     // After an error, the client repeats the pull.
     var _ = pull.thenRun(() -> history.startedQueues.add(key));
-    if (query.offset() != pull.getOffset() || query.offset() == 0 || !queue.isSuccessor()) {
+    EndQuery query = history.queriesByNumber.get(queue.getNumber());
+    boolean isPush = pull.isFromPushConsumer() || !PullFilters.hasExpression(request);
+    if (pull.getOffset() == 0
+        || !queue.isSuccessor()
+        || (query == null ? !isPush : query.offset() != pull.getOffset())) {
       return null;
     }
-    int olderNumberCount = queue.countOlderNumbers();
-    CompletableFuture<Boolean> isNew;
-    if (olderNumberCount == 0) {
-      isNew = checkNewInOtherGroups(query, pull, topic);
-    } else if (pull.isFromPushConsumer() || !PullFilters.hasExpression(request)) {
-      // Only a push consumer finishes its burst before its first pull.
-      isNew =
-          CompletableFuture.completedFuture(
-              query.burst().numbers.nextClearBit(0) >= olderNumberCount);
-    } else {
-      FirstPulls pulls = Objects.requireNonNull(history.pullsByGroup.get(pull.getGroup()));
-      isNew =
-          startDelay(OBSERVATION_TIME).thenApply(_ -> pulls.provesNewConsumer(olderNumberCount));
-    }
-    return isNew
+    CompletableFuture<Boolean> keepsOffset =
+        query == null
+            ? checkOwnOffset(history, pull)
+            : checkNewInThisGroup(history, query, pull, isPush)
+                .thenCompose(
+                    isNew ->
+                        isNew && topic.startsWithSuccessors()
+                            ? checkNewInOtherGroups(query, pull, topic)
+                            : CompletableFuture.completedFuture(isNew));
+    return keepsOffset
         .exceptionally(_ -> false)
         .thenAccept(
-            isNewConsumer -> {
-              if (!isNewConsumer) {
+            isKept -> {
+              if (!isKept) {
                 pull.rewindToStart();
               }
             });
   }
 
+  /** Returns false if the consumer has offsets in the topic, but none in the pull's queue. */
+  private static CompletableFuture<Boolean> checkOwnOffset(History history, Pull pull) {
+    MessageQueue queue = pull.getQueue().toMessageQueue();
+    return history
+        .offsetTablesByGroup
+        .compute(
+            pull.getGroup(),
+            (group, table) ->
+                table == null || table.isDone()
+                    ? ClientOffsetTable.fetchQueues(pull.getSession(), group, queue.topic())
+                    : table)
+        .thenApply(queues -> queues.isEmpty() || queues.contains(queue));
+  }
+
+  /** Returns whether the consumer has no offsets in the older queues of this broker group. */
+  private CompletableFuture<Boolean> checkNewInThisGroup(
+      History history, EndQuery query, Pull pull, boolean isPush) {
+    int olderNumberCount = pull.getQueue().countOlderNumbers();
+    // Only a push consumer finishes its burst before its first pull.
+    if (olderNumberCount == 0 || isPush) {
+      return CompletableFuture.completedFuture(
+          query.burst().numbers.nextClearBit(0) >= olderNumberCount);
+    }
+    FirstPulls pulls = Objects.requireNonNull(history.pullsByGroup.get(pull.getGroup()));
+    return startDelay(OBSERVATION_TIME).thenApply(_ -> pulls.provesNewConsumer(olderNumberCount));
+  }
+
   /**
-   * Returns whether the consumer is new to a topic that has no older queue in this broker group.
+   * Returns whether the consumer has no offsets in the broker groups that had the topic earlier.
    */
   private CompletableFuture<Boolean> checkNewInOtherGroups(
       EndQuery query, Pull pull, LocalTopic topic) {
@@ -208,7 +260,7 @@ final class BroadcastStarts {
                 // A topic that has moved as a whole allows no proof, so every consumer gets the
                 // messages since the move until they begin to expire.
                 return CompletableFuture.completedFuture(
-                    !topic.getAges().isUniform() || first.get().offset() > 0);
+                    !topic.getAges().hasMovedWhole() || first.get().offset() > 0);
               }
               return startDelay(REMOTE_OBSERVATION_TIME)
                   .thenCompose(

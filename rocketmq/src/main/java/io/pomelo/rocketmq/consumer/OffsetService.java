@@ -281,12 +281,20 @@ final class OffsetService {
   private CompletableFuture<RemotingResponse> handleSearch(RemotingRequest request) {
     long timeMs = Math.min(request.getLong("timestamp"), Long.MAX_VALUE - 1);
     int shift = request.getString("boundaryType", "").equalsIgnoreCase("UPPER") ? 1 : 0;
-    return readOffset(
-        request,
-        queue ->
-            reader
-                .searchOffset(queue, timeMs + shift)
-                .thenApply(offset -> Math.max(0, offset - shift)));
+    ClientSession session = sessions.getSession(request);
+    return gateway
+        .applyToQueue(
+            request,
+            queue ->
+                reader
+                    .searchOffset(queue, timeMs + shift)
+                    .thenApply(offset -> Math.max(0, offset - shift)),
+            0L)
+        .thenApply(
+            offset -> {
+              broadcastStarts.recordSearch(session, request, offset);
+              return createResponse(offset);
+            });
   }
 
   private CompletableFuture<RemotingResponse> readOffset(

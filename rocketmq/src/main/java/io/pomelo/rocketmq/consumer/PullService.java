@@ -290,7 +290,7 @@ final class PullService {
 
   private void sendMessages(Pull pull, List<byte[]> messages, long minOffset, long maxOffset) {
     int brokerId =
-        pull.isFromPushConsumer()
+        pull.isFromPushConsumer() && BroadcastStarts.allowsRedirect(pull)
             ? balancer.selectBrokerId(pull.getQueue(), messages.size())
             : PullBalancer.MASTER_ID;
     RemotingResponse response =

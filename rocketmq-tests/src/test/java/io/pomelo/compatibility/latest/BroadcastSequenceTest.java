@@ -1,0 +1,129 @@
+package io.pomelo.compatibility.latest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.client.Message;
+import io.pomelo.client.PomeloClient;
+import io.pomelo.client.Producer;
+import io.pomelo.client.TopicSettings;
+import io.pomelo.compatibility.Scenario;
+import io.pomelo.compatibility.TestCluster;
+import io.pomelo.server.cluster.LocalCluster;
+import io.pomelo.server.config.Setting;
+import io.pomelo.server.config.Settings;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Map;
+import org.apache.rocketmq.remoting.protocol.RemotingCommand;
+import org.apache.rocketmq.remoting.protocol.RequestCode;
+import org.apache.rocketmq.remoting.protocol.ResponseCode;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The requests of a restarted broadcast consumer, after its topic has gained a broker group. */
+class BroadcastSequenceTest extends Scenario {
+  private LocalCluster cluster;
+  private PomeloClient client;
+
+  @Test
+  void consumerWithOffsetsInTheOldestQueuesStartsAllOthersAtTheirBeginning(@TempDir Path directory)
+      throws Exception {
+    Assumptions.assumeTrue(TestCluster.isPomelo(), "RocketMQ skips these messages");
+    cluster =
+        addResource(
+            LocalCluster.builder(directory.resolve("cluster"))
+                .memoryBudget(256L << 20)
+                .diskBudget(512L << 20)
+                .budgets(new Settings().set(Setting.ROCKETMQ_DRAIN_TIME, "0s"))
+                .start());
+    client = addResource(PomeloClient.builder().servers(cluster.getServers()).build());
+    client.newAdminClient().createTopic(topic, 1, TopicSettings.NONE);
+    fillQueue(0, 0);
+    client.newAdminClient().getGrowth().raiseQueueCount(topic, 2);
+    fillQueue(0, 1);
+    cluster.addGroups(1);
+    client.newAdminClient().getGrowth().startRebalance();
+    fillQueue(1, 0);
+    awaitAssertion(() -> client.newAdminClient().getGrowth().raiseQueueCount(topic, 4));
+    fillQueue(1, 1);
+    fillQueue(0, 3);
+
+    // This consumer has an offset in queue 0 of group 0, but its pull of that queue is delayed.
+    SoftAssertions results = new SoftAssertions();
+    RawClient oldGroup = connectConsumer(0);
+    results.assertThat(pullAtEnd(oldGroup, 1)).as("split").isEqualTo(ResponseCode.SUCCESS);
+    Thread.sleep(1500);
+    RawClient newGroup = connectConsumer(1);
+    results
+        .assertThat(pullAtEnd(newGroup, 0))
+        .as("moved, then sealed")
+        .isEqualTo(ResponseCode.SUCCESS);
+    results
+        .assertThat(pullAtEnd(newGroup, 1))
+        .as("moved, then split")
+        .isEqualTo(ResponseCode.SUCCESS);
+    results.assertAll();
+  }
+
+  /** Sends until the queue has a message. The store time of a timer is its due time. */
+  private void fillQueue(int groupId, int number) throws Exception {
+    try (Producer producer = client.newProducer();
+        RawClient observer = connectToGroup(groupId)) {
+      awaitAssertion(
+          () -> {
+            producer.send(
+                Message.builder(topic)
+                    .key(createName("key"))
+                    .body("missed")
+                    .deliverAt(Instant.now().minusSeconds(3000))
+                    .build());
+            assertThat(queryEnd(observer, number)).isPositive();
+          });
+    }
+  }
+
+  private RawClient connectToGroup(int groupId) throws Exception {
+    return new RawClient(cluster.getConfigs().get(3 * groupId).rocketMqAddress());
+  }
+
+  private RawClient connectConsumer(int groupId) throws Exception {
+    RawClient consumer = addResource(connectToGroup(groupId));
+    String heartbeat =
+        """
+        {"clientID":"restarted","consumerDataSet":[{"groupName":"%s",\
+        "consumeType":"CONSUME_PASSIVELY","messageModel":"BROADCASTING",\
+        "subscriptionDataSet":[{"topic":"%s","subString":"*","subVersion":%d}]}]}\
+        """
+            .formatted(group, topic, System.currentTimeMillis());
+    assertThat(consumer.invokeRequest(RequestCode.HEART_BEAT, Map.of(), heartbeat).getCode())
+        .isEqualTo(ResponseCode.SUCCESS);
+    return consumer;
+  }
+
+  private long queryEnd(RawClient consumer, int number) throws Exception {
+    RemotingCommand response =
+        consumer.invokeRequest(
+            RequestCode.GET_MAX_OFFSET, Map.of("topic", topic, "queueId", number), "");
+    assertThat(response.getCode()).as(response.getRemark()).isEqualTo(ResponseCode.SUCCESS);
+    return Long.parseLong(response.getExtFields().get("offset"));
+  }
+
+  /** Returns the response code, which is SUCCESS only if the response has messages. */
+  private int pullAtEnd(RawClient consumer, int number) throws Exception {
+    Map<String, ?> fields =
+        Map.of(
+            "consumerGroup",
+            group,
+            "topic",
+            topic,
+            "queueId",
+            number,
+            "queueOffset",
+            queryEnd(consumer, number),
+            "maxMsgNums",
+            32);
+    return consumer.invokeRequest(RequestCode.PULL_MESSAGE, fields, "").getCode();
+  }
+}

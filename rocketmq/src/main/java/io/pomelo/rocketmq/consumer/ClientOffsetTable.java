@@ -1,0 +1,38 @@
+package io.pomelo.rocketmq.consumer;
+
+import io.pomelo.rocketmq.cluster.MessageQueue;
+import io.pomelo.rocketmq.session.ClientSession;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Asks a push consumer in which queues it has an offset. */
+final class ClientOffsetTable {
+  private static final int GET_CONSUMER_STATUS_FROM_CLIENT = 221;
+
+  /** The table's keys are objects, so no JSON parser accepts it. */
+  private static final Pattern QUEUE =
+      Pattern.compile("\"brokerName\":\"([\\w-]+)\",\"queueId\":(\\d{1,9})");
+
+  private ClientOffsetTable() {}
+
+  /** The result is empty if the client does not answer, or does not support the request. */
+  static CompletableFuture<Set<MessageQueue>> fetchQueues(
+      ClientSession session, String group, String topic) {
+    return session
+        .getConnection()
+        .sendRequest(GET_CONSUMER_STATUS_FROM_CLIENT, Map.of("topic", topic, "group", group))
+        .thenApply(
+            response ->
+                response.bodyParts().stream()
+                    .flatMap(
+                        body -> QUEUE.matcher(new String(body, StandardCharsets.UTF_8)).results())
+                    .map(
+                        key ->
+                            new MessageQueue(topic, key.group(1), Integer.parseInt(key.group(2))))
+                    .collect(Collectors.toSet()));
+  }
+}
