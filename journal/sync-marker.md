@@ -37,8 +37,10 @@ An acknowledged entry is forgotten only if it and both copies of its marker are 
 marker. A larger batch, or one that follows unsynced entries, takes the sequential path, so this changes nothing under load. Embedding
 large batches would triple the bytes written.
 
-Its costs: each start rewrites the last embedded batch, which on a full disk uses the reserve, and `storage verify` has to look into the
-marker because it cannot perform that write.
+Its costs: each start rewrites the last embedded batch, which on a full disk uses the reserve, and `storage verify` performs that write
+in memory. A crash during the rewrite can tear an entry that a checkpoint already covers; the marker still holds it, and the next start
+restores it. Simulator seed 46636 of commit 00ca0003 reached that state: its trace shows the crash before the segment's sync in recovery, and
+the entry in the marker. The verifier had then excused such damage case by case, and had missed the replay.
 
 `CommitLogCrashTest` cuts the power at every I/O call in both modes, and the simulator draws the mode for each seed.
 

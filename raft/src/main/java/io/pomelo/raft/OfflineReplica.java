@@ -54,7 +54,6 @@ public final class OfflineReplica implements AutoCloseable {
   }
 
   private final CommitLog log;
-  private final Path logDirectory;
   private final Path stateDirectory;
   private final CallerExecutors executors;
   private final Findings findings;
@@ -63,13 +62,8 @@ public final class OfflineReplica implements AutoCloseable {
   private long verifiedBytes;
 
   private OfflineReplica(
-      CommitLog log,
-      Path logDirectory,
-      Path stateDirectory,
-      CallerExecutors executors,
-      Findings findings) {
+      CommitLog log, Path stateDirectory, CallerExecutors executors, Findings findings) {
     this.log = log;
-    this.logDirectory = logDirectory;
     this.stateDirectory = stateDirectory;
     this.executors = executors;
     this.findings = findings;
@@ -102,11 +96,12 @@ public final class OfflineReplica implements AutoCloseable {
             logDirectory,
             LogOptions.DEFAULT,
             beyondLog,
-            fileSystem,
+            // Recovery completes the write of the entries that the sync marker embeds.
+            fileSystem.withWriteOverlay(),
             executors.getExecutors(),
             ByteBufAllocator.DEFAULT,
             clock);
-    return new OfflineReplica(log, logDirectory, stateDirectory, executors, findings);
+    return new OfflineReplica(log, stateDirectory, executors, findings);
   }
 
   public CommitLog getLog() {
@@ -129,17 +124,9 @@ public final class OfflineReplica implements AutoCloseable {
   /** Verifies the log, each checkpoint and the files that it references. */
   public void verifyFiles(ReadOnlyFileSystem fileSystem, StateMachineFactory<?> factory)
       throws IOException {
+    verifyTarget(log.getRepairableStore());
     LogPoint lostPoint = log.getLostPoint();
-    // On the read-only file system, recovery could not complete a write from the marker's copy.
-    for (CorruptionException damage : findDamage(log.getRepairableStore())) {
-      if (!LogMetadata.isDamageEmbedded(
-          logDirectory, fileSystem, damage, Objects.requireNonNullElse(lostPoint, log.getLast()))) {
-        findings.addFinding(Invariant.I4, damage);
-      }
-    }
-    if (lostPoint != null
-        && !LogMetadata.hasEmbeddedEntries(
-            logDirectory, fileSystem, log.getEndPosition(), lostPoint)) {
+    if (lostPoint != null) {
       findings.addFinding(
           Invariant.I4,
           log.newCorruptionException(

@@ -131,12 +131,6 @@ final class BrokerCheck {
     if (endPosition == replayStartPosition) {
       return 0;
     }
-    if (endPosition > replica.getLog().getDurable().endPosition()) {
-      // The checksums are valid, so the missing entries are in the sync marker.
-      findings.addWarning(
-          "the log was not replayed: the node rewrites its last entries at its next start");
-      return 0;
-    }
     for (CheckpointFile file : replayStart.files()) {
       if (QueueStore.isNeededForReplay(file)) {
         scratch.copyFile(source, replica.getStateDirectory(), file);

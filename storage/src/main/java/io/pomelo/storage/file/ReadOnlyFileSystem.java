@@ -5,16 +5,46 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads another file system, and ignores every change. Recovery can therefore run on a data
  * directory that must stay as it is.
  */
-public record ReadOnlyFileSystem(FileSystem source) implements FileSystem {
+public final class ReadOnlyFileSystem implements FileSystem {
+  private final FileSystem source;
+  private final @Nullable Map<Path, List<OverlayFileHandle.Write>> writesByFile;
+
+  public ReadOnlyFileSystem(FileSystem source) {
+    this(source, null);
+  }
+
+  private ReadOnlyFileSystem(
+      FileSystem source, @Nullable Map<Path, List<OverlayFileHandle.Write>> writesByFile) {
+    this.source = source;
+    this.writesByFile = writesByFile;
+  }
+
+  /** Returns a view whose reads see its writes, which it keeps in memory. For one thread. */
+  public ReadOnlyFileSystem withWriteOverlay() {
+    return new ReadOnlyFileSystem(source, new HashMap<>());
+  }
+
   @Override
   public FileHandle open(Path file, OpenMode mode) throws IOException {
+    if (writesByFile == null || (mode.isReadOnly() && !writesByFile.containsKey(file))) {
+      return openSource(file, mode);
+    }
+    return new OverlayFileHandle(
+        openSource(file, OpenMode.WRITE),
+        writesByFile.computeIfAbsent(file, _ -> new ArrayList<>()));
+  }
+
+  private FileHandle openSource(Path file, OpenMode mode) throws IOException {
     return new ReadOnlyHandle(
         mode.isReadOnly() || source.exists(file) ? source.open(file, OpenMode.READ) : null);
   }

@@ -24,17 +24,6 @@ public final class LogMetadata {
   }
 
   /**
-   * Returns whether a marker embeds the entries from {@code position} to {@code end}, which
-   * recovery then restores.
-   */
-  public static boolean hasEmbeddedEntries(
-      Path directory, FileSystem fileSystem, long position, LogPoint end) throws IOException {
-    return SyncMarkerFile.readIntactPayloads(directory, fileSystem).stream()
-        .anyMatch(
-            payload -> payload.marker().point().equals(end) && payload.embedsEntriesFrom(position));
-  }
-
-  /**
    * Lets a log without an intact sync marker open. It then ends at its last intact entry, and may
    * lack acknowledged ones, so {@code recordLoss} runs first. That includes a log that does not
    * exist.
@@ -48,12 +37,5 @@ public final class LogMetadata {
         SyncMarkerFile.writeVoidMarker(directory, fileSystem);
       }
     }
-  }
-
-  /** Returns whether {@code damage} is to an entry that the marker of {@code end} embeds. */
-  public static boolean isDamageEmbedded(
-      Path directory, FileSystem fileSystem, CorruptionException damage, LogPoint end)
-      throws IOException {
-    return hasEmbeddedEntries(directory, fileSystem, SegmentFiles.getPosition(damage), end);
   }
 }

@@ -62,11 +62,6 @@ record MarkerPayload(SyncMarker marker, ByteBuf entries) {
     target.writeBytes(entries, 0, entries.writerIndex());
   }
 
-  /** Returns whether it embeds all entries from {@code position} to its marker. */
-  boolean embedsEntriesFrom(long position) {
-    return entries.isReadable() && LogEntry.getPosition(entries, 0) <= position;
-  }
-
   /**
    * Writes the embedded entries to their segments and syncs them, even if they are readable there:
    * after a kill or a failed sync, they may exist only in the page cache. Blocks.

@@ -60,23 +60,6 @@ final class SyncMarkerFile implements Closeable {
     return failures;
   }
 
-  /** Returns the intact copies in both slots. */
-  static List<MarkerPayload> readIntactPayloads(Path directory, FileSystem fileSystem)
-      throws IOException {
-    Path file = directory.resolve(FILE_NAME);
-    List<MarkerPayload> payloads = new ArrayList<>();
-    try (FileHandle reader = fileSystem.open(file, OpenMode.READ)) {
-      for (int offset = 0; offset < SLOT_COUNT * Blocks.SIZE; offset += COPY_OFFSET) {
-        try {
-          payloads.add(FORMAT.readValue(reader, file, offset, MarkerPayload::readFrom));
-        } catch (CorruptionException e) {
-          // findDamagedSlots reports it.
-        }
-      }
-    }
-    return payloads;
-  }
-
   /**
    * Makes one slot intact. The other stays unreadable, so recovery keeps all entries that validate.
    */

@@ -3,10 +3,17 @@ package io.pomelo.storage.log;
 import static io.pomelo.storage.log.LogPoint.ORIGIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBufAllocator;
+import io.pomelo.storage.CallerExecutors;
+import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.ManualExecutors;
 import io.pomelo.storage.file.FileDamage;
+import io.pomelo.storage.file.MemoryFileSystem.Operation;
+import io.pomelo.storage.file.ReadOnlyFileSystem;
+import io.pomelo.storage.repair.ScrubResult;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +25,7 @@ class ConcurrentMarkerTest {
       MarkerPayload.MAX_EMBEDDED_BYTES - LogEntry.HEADER_SIZE;
 
   private final LogFixture fixture = new LogFixture();
+  private final CallerExecutors readOnlyExecutors = new CallerExecutors();
 
   @BeforeEach
   void openLog() throws IOException {
@@ -80,36 +88,48 @@ class ConcurrentMarkerTest {
   }
 
   @Test
-  void reportsWhichMissingEntriesTheNextStartRestores() throws IOException {
-    LogPoint first = writeEntry(3_000);
-    fixture.executors.logWriter.setPaused(true);
-    LogPoint second = writeEntry(100);
-
-    assertThat(
-            LogMetadata.hasEmbeddedEntries(
-                LogFixture.DIRECTORY, fixture.fileSystem, first.endPosition(), second))
-        .isTrue();
-    assertThat(LogMetadata.hasEmbeddedEntries(LogFixture.DIRECTORY, fixture.fileSystem, 0, second))
-        .isFalse();
-  }
-
-  @Test
-  void reportsWhichDamagedEntriesTheNextStartRestores() throws IOException {
-    LogPoint first = writeEntry(3_000);
+  void readOnlyRecoveryRestoresEmbeddedEntriesInMemory() throws IOException {
+    writeEntry(3_000);
     fixture.executors.logWriter.setPaused(true);
     fixture.appendEntry(1, 100);
     LogPoint last = writeEntry(100);
 
-    assertThat(isDamageEmbedded(first.endPosition(), last)).isTrue();
-    assertThat(isDamageEmbedded(0, last)).isFalse();
+    try (CommitLog log = openReadOnly()) {
+      assertThat(log.getLostPoint()).isNull();
+      assertThat(LogEntry.getPoint(Objects.requireNonNull(log.readLastEntry()), 0)).isEqualTo(last);
+      assertThat(findDamagedOffsets(log)).isEmpty();
+    }
   }
 
-  private boolean isDamageEmbedded(long position, LogPoint end) throws IOException {
-    return LogMetadata.isDamageEmbedded(
+  @Test
+  void readOnlyRecoveryDoesNotHideDamageBeforeTheEmbeddedEntries() throws IOException {
+    writeEntry(3_000);
+    fixture.executors.logWriter.setPaused(true);
+    writeEntry(100);
+    fixture.fileSystem.flipBit(fixture.files.getFile(0), 100);
+
+    try (CommitLog log = openReadOnly()) {
+      assertThat(findDamagedOffsets(log)).containsExactly(0L);
+    }
+  }
+
+  private CommitLog openReadOnly() throws IOException {
+    fixture.fileSystem.setFaultInjector(
+        (operation, _) -> assertThat(operation).isIn(Operation.OPEN, Operation.READ));
+    return CommitLog.open(
         LogFixture.DIRECTORY,
-        fixture.fileSystem,
-        fixture.log.newCorruptionException(position, "torn"),
-        end);
+        fixture.options,
+        ORIGIN,
+        new ReadOnlyFileSystem(fixture.fileSystem).withWriteOverlay(),
+        readOnlyExecutors.getExecutors(),
+        ByteBufAllocator.DEFAULT,
+        fixture.clock);
+  }
+
+  private List<Long> findDamagedOffsets(CommitLog log) {
+    ScrubResult result =
+        readOnlyExecutors.awaitResult(callback -> log.getRepairableStore().scrubFrom(0, callback));
+    return result.failures().stream().map(CorruptionException::getFileOffset).toList();
   }
 
   private LogPoint writeEntry(int payloadSize) {
