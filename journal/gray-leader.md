@@ -17,6 +17,24 @@ The handover rule took three attempts. Each was run in the simulator with all th
 The wrong guess was that a relative measure cannot fire when all disks are equal: among slow disks, any two are often fast. The second
 was that an unnecessary transfer is cheap. An election needs several writes in a row, and stopped commits for up to 5.5 s.
 
+## Late timers with three saturated disks
+
+The remaining late timers had nothing to do with the handover: 4 of 100 seeds had one, and two of those had no transfer of the broker's
+leadership. A trace of the I/O calls showed that the broker's log got about a seventh of the 40 operations a second. Checkpoints, index
+journals, witness files and the controller took the rest, so one commit needed up to 3 s, and a due timer can wait for two.
+
+`LogWritePriority` now pauses the background executors of both replicas while a log write has waited for more than 100 ms. The table has the
+longest acknowledgement in 40 s, over seeds 1 to 25 of `SlowDiskScenarioTest.backgroundWritesLeaveSaturatedDisksToTheLog`.
+
+| Change | Longest acknowledgement, s |
+|---|---|
+| None | 2.9 to 7.7, and one late timer |
+| The log writer syncs the marker too | 2.1 to 5.5 |
+| Background I/O pauses | 1.5 to 2.3 |
+| Both | 1.2 to 1.9 |
+
+With the pause alone, no timer was late in 400 seeds of the original scenario.
+
 ## Unreachable for clients
 
 | Option | Why not |

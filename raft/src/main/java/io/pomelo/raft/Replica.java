@@ -327,6 +327,14 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     return pollSchedule.getMaxDelayMs();
   }
 
+  /**
+   * Returns how long log entries have waited without any becoming durable. It is 0 on a full disk,
+   * where they wait for the space that other I/O frees.
+   */
+  public long getDiskWaitNanos() {
+    return node.log.isDiskFull() ? 0 : node.log.getWriteStallNanos();
+  }
+
   private void updateRecoveryEnd() {
     if (node.isLearner() || !repairer.isRecovered()) {
       hasLostState = true;

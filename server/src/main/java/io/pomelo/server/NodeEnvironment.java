@@ -29,4 +29,18 @@ public record NodeEnvironment(
     StorageExecutors controllerExecutors,
     Function<PeerFrameType, PeerTransport> transportFactory,
     NodeRequestSender requestSender,
-    Supplier<String> nodeSecret) {}
+    Supplier<String> nodeSecret) {
+  NodeEnvironment withExecutors(StorageExecutors forBroker, StorageExecutors forController) {
+    return new NodeEnvironment(
+        clock,
+        random,
+        fileSystem,
+        allocator,
+        processId,
+        forBroker,
+        forController,
+        transportFactory,
+        requestSender,
+        nodeSecret);
+  }
+}

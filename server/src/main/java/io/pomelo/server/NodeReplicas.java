@@ -43,6 +43,7 @@ public final class NodeReplicas {
   private final MetadataSynchronizer synchronizer;
   private final LeaderBalancer balancer;
   private final NodeWitnesses witnesses;
+  private final LogWritePriority logWritePriority;
 
   NodeReplicas(
       int nodeId,
@@ -52,7 +53,9 @@ public final class NodeReplicas {
       Clock clock,
       Supplier<Topology> topology,
       NodeRequestSender requestSender,
-      NodeWitnesses witnesses) {
+      NodeWitnesses witnesses,
+      LogWritePriority logWritePriority) {
+    this.logWritePriority = logWritePriority;
     this.witnesses = witnesses;
     this.broker = broker;
     this.nodeId = nodeId;
@@ -125,6 +128,7 @@ public final class NodeReplicas {
     balancer.poll();
     replicas.forEach(Replica::poll);
     witnesses.poll();
+    logWritePriority.poll(broker);
   }
 
   long getMaxPollDelayMs() {
@@ -199,6 +203,7 @@ public final class NodeReplicas {
   }
 
   public void close() {
+    logWritePriority.close();
     witnesses.close();
     replicas.forEach(Replica::close);
   }

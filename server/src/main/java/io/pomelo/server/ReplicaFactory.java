@@ -33,13 +33,15 @@ public final class ReplicaFactory {
   private final NodeDirectory directory;
   private final NodeDescriptor localNode;
   private final ReplicaLimits limits;
+  private final LogWritePriority logWritePriority;
   private final NodeEnvironment environment;
 
   ReplicaFactory(NodeDirectory directory, ReplicaLimits limits, NodeEnvironment environment) {
     this.directory = directory;
     this.localNode = directory.getDescriptor();
     this.limits = limits;
-    this.environment = environment;
+    this.logWritePriority = new LogWritePriority(environment);
+    this.environment = logWritePriority.getEnvironment();
   }
 
   NodeReplicas openReplicas(BootstrapPlan plan, Supplier<Topology> topology) throws IOException {
@@ -74,7 +76,8 @@ public final class ReplicaFactory {
             directory.getPath(),
             directory.getWitnessDirectory(),
             topology,
-            environment));
+            environment),
+        logWritePriority);
   }
 
   private Replica<Broker> openBroker(BootstrapPlan plan, ClusterMetadata initialMetadata)

@@ -12,8 +12,8 @@ import java.util.function.Supplier;
  * call. A task never sleeps or waits for another task, so a single thread can run all of them.
  *
  * @param replica owns all mutable state of the replica, and never blocks
- * @param logWriter writes and syncs log entries
- * @param markerWriter writes and syncs the sync marker, term and vote
+ * @param logWriter writes and syncs log entries, and then their sync marker
+ * @param markerWriter writes and syncs term and vote, and the sync markers that embed their entries
  * @param preallocation prepares, recycles and deletes log segments, and writes the log manifest
  * @param background writes indexes and checkpoints
  * @param coldRead reads data that is not in memory; may run tasks concurrently
@@ -42,6 +42,11 @@ public record StorageExecutors(
         background,
         coldRead,
         new DiskSpaceWaiters());
+  }
+
+  public StorageExecutors withBackground(Executor newBackground) {
+    return new StorageExecutors(
+        replica, logWriter, markerWriter, preallocation, newBackground, coldRead, diskSpaceWaiters);
   }
 
   /** Blocking I/O. */

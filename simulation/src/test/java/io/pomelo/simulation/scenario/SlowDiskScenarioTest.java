@@ -74,15 +74,28 @@ class SlowDiskScenarioTest {
     SteadySender sender = new SteadySender(scenario);
     long term = getTerm();
 
-    List<Runnable> limits =
-        scenario.cluster.getMachines().stream()
-            .map(machine -> machine.getDisk().limitThroughput(operationsPerSecond, UNLIMITED))
-            .toList();
+    List<Runnable> limits = limitAllDisks(operationsPerSecond);
     scenario.runForMs(40_000);
 
     assertThat(getTerm()).isLessThanOrEqualTo(term + maxTransferCount);
     limits.forEach(Runnable::run);
     sender.stopAndVerify();
+    scenario.checkPromises();
+  }
+
+  /** A due timer can need two commits: one in progress, and the one that fires it. */
+  @Test
+  void backgroundWritesLeaveSaturatedDisksToTheLog() {
+    RecordingConsumer consumer = topic.startConsumer();
+    List<String> timers = listBodies(0, 200);
+    topic.sendTimers(timers, scenario.kernel.getWallTimeMs() + 1000, 35_000);
+    SteadySender sender = new SteadySender(scenario);
+    List<Runnable> limits = limitAllDisks(40);
+    scenario.runForMs(40_000);
+    limits.forEach(Runnable::run);
+
+    assertThat(sender.stopAndVerify()).isLessThan(2500);
+    consumer.assertTimersArriveOnTime(timers);
     scenario.checkPromises();
   }
 
@@ -104,5 +117,11 @@ class SlowDiskScenarioTest {
 
   private long getTerm() {
     return getReplica(scenario.awaitLeader()).getStatus().term();
+  }
+
+  private List<Runnable> limitAllDisks(long operationsPerSecond) {
+    return scenario.cluster.getMachines().stream()
+        .map(machine -> machine.getDisk().limitThroughput(operationsPerSecond, UNLIMITED))
+        .toList();
   }
 }

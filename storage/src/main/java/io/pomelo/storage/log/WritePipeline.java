@@ -17,11 +17,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes entries durable in two overlapping stages. The log writer writes and syncs everything that
- * was submitted during its previous sync; the marker writer then syncs a marker for it, while the
- * log writer continues with the next group. A marker that {@linkplain MarkerPayload embeds} all
- * unsynced entries is written at the same time as they are. Entries are durable when both stages
- * have covered them.
+ * Makes entries durable. The log writer writes and syncs everything that was submitted during its
+ * previous sync, and then syncs a marker for it. A marker that {@linkplain MarkerPayload embeds}
+ * all unsynced entries need not wait for them, so the marker writer syncs it at the same time.
+ * Entries are durable when both syncs have covered them.
  *
  * <p>A stage that lacks disk space is repeated, with all of its writes. Any other failure stops all
  * stages: a sync that is retried can succeed although the data is lost.
@@ -157,15 +156,32 @@ final class WritePipeline implements Closeable {
       segmentWriter.rewind();
       throw e;
     }
-    Batch last = group.getLast();
-    if (!last.isMarkerSubmitted()) {
-      submitMarker(new MarkerPayload(last.marker()));
-    }
     long durationNanos = clock.getMonotonicNanos() - startNanos;
+    SyncMarker end = group.getLast().marker();
+    boolean isMarkerSynced = !group.getLast().isMarkerSubmitted() && tryWriteMarker(end);
     executors
         .replica()
-        .execute(() -> completeEntrySync(last.marker(), group.size(), durationNanos));
+        .execute(() -> completeEntrySync(end, isMarkerSynced, group.size(), durationNanos));
     group.forEach(_ -> batches.remove().release());
+  }
+
+  /** Returns false, and leaves {@code marker} to the marker writer, if disk space is lacking. */
+  private boolean tryWriteMarker(SyncMarker marker) throws IOException {
+    MarkerPayload payload = new MarkerPayload(marker);
+    synchronized (markerFile) {
+      // An older marker that is still waiting for the marker writer must not follow this one.
+      unwrittenMarker.set(null);
+      if (isStopped) {
+        return false;
+      }
+      try {
+        markerFile.writeMarker(payload);
+        return true;
+      } catch (DiskFullException e) {
+        submitMarker(payload);
+        return false;
+      }
+    }
   }
 
   private void submitMarker(MarkerPayload payload) {
@@ -182,10 +198,14 @@ final class WritePipeline implements Closeable {
     }
   }
 
-  private void completeEntrySync(SyncMarker end, int batchCount, long durationNanos) {
+  private void completeEntrySync(
+      SyncMarker end, boolean isMarkerSynced, int batchCount, long durationNanos) {
     syncLatency.recordDuration(durationNanos, 1);
     unsyncedBatchCount -= batchCount;
     syncedEntriesEnd = end;
+    if (isMarkerSynced) {
+      syncedMarker = end;
+    }
     reportDurablePoint();
   }
 

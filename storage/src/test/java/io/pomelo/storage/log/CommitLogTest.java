@@ -45,12 +45,19 @@ class CommitLogTest {
     log.poll();
     assertThat(log.isWriting()).isTrue();
 
+    List<LogPoint> durableBeforeMarkerSync = new ArrayList<>();
+    fixture.fileSystem.setFaultInjector(
+        (operation, path) -> {
+          if (operation == Operation.SYNC && path.equals(LogFixture.MARKER_FILE)) {
+            executors.replica.runAll();
+            durableBeforeMarkerSync.add(log.getDurable());
+          }
+        });
     executors.logWriter.runAll();
     executors.replica.runAll();
-    assertThat(log.isWriting()).isFalse();
-    assertThat(log.getDurable()).isEqualTo(ORIGIN);
 
-    executors.runAll();
+    assertThat(durableBeforeMarkerSync).containsExactly(ORIGIN);
+    assertThat(log.isWriting()).isFalse();
     assertThat(log.getDurable()).isEqualTo(point);
   }
 
@@ -188,16 +195,15 @@ class CommitLogTest {
 
   @Test
   void measuresHowLongAWriteHasStalled() {
-    // A manifest also makes the first entry of a term durable, without the marker writer.
     fixture.writeEntries(1, 1);
     fixture.clock.advanceMs(5_000);
-    executors.markerWriter.setPaused(true);
+    executors.logWriter.setPaused(true);
     fixture.writeEntries(1, 1);
     fixture.clock.advanceMs(300);
     fixture.writeEntries(1, 1);
     assertThat(log.getWriteStallNanos()).isEqualTo(300_000_000);
 
-    executors.markerWriter.setPaused(false);
+    executors.logWriter.setPaused(false);
     fixture.runUntilIdle();
     assertThat(log.getWriteStallNanos()).isZero();
   }
