@@ -25,6 +25,23 @@ test confirmed that path. An expired batch is no longer transmitted, and each se
 its submission. A batch that has reached the leader in time but waits there past that deadline was still not fenced against other nodes; see
 [review-rocketmq.md](review-rocketmq.md), also for stopped broadcast consumers and `KEYS`.
 
+### Attempts with less than the default timeout
+
+The independent check still saw 1, 2, 1, 3 at the end of a majority outage. `DefaultMQProducerImpl.sendDefaultImpl` makes up to three attempts
+within one timeout, and `sendKernelImpl` gives each a new born time. After a refusal at 2.5 s, the second attempt had 0.5 s, and its node assumed 3 s.
+`AbandonedSendTest` reproduced that, and the same with a `sendMsgTimeout` of 200 ms: `before, after, default timeout, short timeout`.
+
+| Option | Verdict |
+|---|---|
+| Drop a repeated `UNIQ_KEY` on the leader | Misses a retry with a new message object, and loses a reused one |
+| A fence on the leader for each client and key | Exact only if it is replicated, which adds a lookup to every applied message. It also refuses a client's concurrent sends of one key through two nodes |
+| Derive the call's start from the time in `UNIQ_KEY` | Refuses a message object that is sent again 1.5 to 3 s after its first send |
+| Answer a keyed send's refusal after 0.2 s with a code that clients do not retry (chosen) | Two refusals leave the third attempt 2.6 s, and its deadline is now 2.5 s from its born time |
+| Transmit no send whose connection has closed (chosen too) | Covers short timeouts, and a second attempt after a broken connection or a slow route query |
+
+Neither recalls a batch that is already in transit. A late copy therefore remains possible, by reading, if an attempt has under 2.5 s for one
+of those last reasons and the network also delays its batch between two nodes past that time.
+
 ## Decoded sends
 
 The request budget counted frames. A 4 KB frame can hold a 4 MB body, and a batch took about 1 KB of heap for each message.

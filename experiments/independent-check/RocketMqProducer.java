@@ -25,7 +25,7 @@ import org.apache.rocketmq.remoting.exception.RemotingException;
  */
 final class RocketMqProducer {
   static final String KEY_PROPERTY = "__SHARDINGKEY";
-  private static final Set<Integer> REFUSAL_CODES = Set.of(13, 14, 17);
+  private static final Set<Integer> REFUSAL_CODES = Set.of(13, 14, 17, 7401);
   // Above the numbers of RecordingProducer.
   private static final AtomicLong LAST_NUMBER = new AtomicLong(1_000_000_000);
   private static final Map<String, String> LEDGER = new ConcurrentHashMap<>();

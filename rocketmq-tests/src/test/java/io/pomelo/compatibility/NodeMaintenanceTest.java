@@ -36,9 +36,9 @@ class NodeMaintenanceTest extends Scenario {
     staleProducer.start();
     addResource(staleProducer::shutdown);
     staleProducer.send(createMessage("2"), queue, 20_000);
-    String pid = cluster.findPid(leaderId).orElseThrow().toString();
+    long pid = cluster.findPid(leaderId).orElseThrow();
 
-    sendSignal("-STOP", pid);
+    sendSignal("-STOP", List.of(pid));
     try {
       // The first attempt uses the open connection, and the second a new one.
       for (int attempt = 0; attempt < 2; attempt++) {
@@ -52,7 +52,7 @@ class NodeMaintenanceTest extends Scenario {
       awaitAssertion(() -> movedProducer.send(createMessage("3"), queue, 20_000));
       movedProducer.send(createMessage("4"), queue, 20_000);
     } finally {
-      sendSignal("-CONT", pid);
+      sendSignal("-CONT", List.of(pid));
     }
     // This one passes through the resumed node, behind whatever that still forwards.
     awaitAssertion(() -> staleProducer.send(createMessage("5"), queue, 20_000));
@@ -99,10 +99,5 @@ class NodeMaintenanceTest extends Scenario {
     }
 
     assertThat(getBodies(readTopic(topic, bodies.size()))).isEqualTo(bodies);
-  }
-
-  private static void sendSignal(String signal, String pid) throws Exception {
-    assertThat(new ProcessBuilder("sh", "-c", "kill " + signal + " " + pid).start().waitFor())
-        .isZero();
   }
 }

@@ -230,4 +230,10 @@ public abstract class Scenario {
   protected static void awaitBodies(List<MessageExt> received, List<String> expected) {
     awaitAssertion(() -> assertThat(getBodies(received)).containsAll(expected));
   }
+
+  protected static void sendSignal(String signal, List<Long> pids) throws Exception {
+    for (long pid : pids) {
+      assertThat(new ProcessBuilder("kill", signal, Long.toString(pid)).start().waitFor()).isZero();
+    }
+  }
 }

@@ -109,27 +109,31 @@ public sealed class BatchingProducer implements Producer permits BatchingTransac
   }
 
   /**
-   * Like {@link #sendAsync}, but it also times out at {@code deadlineNanos} of the monotonic clock.
-   * The leader checks that deadline too, so the message is never stored behind one that any
-   * producer sends after it. Only a node's own clients may call this.
+   * Like {@link #sendAsync}, but it also times out at {@code deadline}. The leader checks that
+   * deadline too, so the message is never stored behind one that any producer sends after it. Only
+   * a node's own clients may call this.
    */
-  public final CompletableFuture<SendResult> sendBefore(Message message, long deadlineNanos) {
-    return submitSendBefore(message, false, deadlineNanos);
+  public final CompletableFuture<SendResult> sendBefore(Message message, SendDeadline deadline) {
+    return submitSendBefore(message, false, deadline);
   }
 
-  final PendingSend submitSendBefore(Message message, boolean transactional, long deadlineNanos) {
+  final PendingSend submitSendBefore(
+      Message message, boolean transactional, SendDeadline deadline) {
     leaderChecksDeadlines = true;
-    long remainingNanos = deadlineNanos - runtime.getClock().getMonotonicNanos();
-    return submitSend(
-        List.of(message), transactional, Math.min(sendTimeout.toNanos(), remainingNanos));
+    long remainingNanos = deadline.nanos() - runtime.getClock().getMonotonicNanos();
+    PendingSend send =
+        new PendingSend(
+            runtime,
+            List.of(message),
+            transactional,
+            Math.min(sendTimeout.toNanos(), remainingNanos));
+    send.setAbandonmentCheck(deadline.isAbandoned());
+    buffer.addSend(send);
+    return send;
   }
 
   final PendingSend submitSend(List<Message> messages, boolean transactional) {
-    return submitSend(messages, transactional, sendTimeout.toNanos());
-  }
-
-  private PendingSend submitSend(List<Message> messages, boolean transactional, long timeoutNanos) {
-    PendingSend send = new PendingSend(runtime, messages, transactional, timeoutNanos);
+    PendingSend send = new PendingSend(runtime, messages, transactional, sendTimeout.toNanos());
     buffer.addSend(send);
     return send;
   }

@@ -59,8 +59,8 @@ public final class BatchingTransactionProducer extends BatchingProducer
   }
 
   /** Like {@link #sendBefore}, for a transaction of one message. */
-  public CompletableFuture<Transaction> prepareBefore(Message message, long deadlineNanos) {
-    return toTransaction(submitSendBefore(message, true, deadlineNanos));
+  public CompletableFuture<Transaction> prepareBefore(Message message, SendDeadline deadline) {
+    return toTransaction(submitSendBefore(message, true, deadline));
   }
 
   private CompletableFuture<Transaction> toTransaction(PendingSend send) {

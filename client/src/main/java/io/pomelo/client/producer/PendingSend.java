@@ -15,6 +15,7 @@ import io.pomelo.protocol.record.MessageRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,9 @@ final class PendingSend extends ClientFuture<SendResult> {
 
   /** Increases in the order in which the producer's sends enter its buffer. */
   private long callIndex;
+
+  /** Null unless a node forwards the send. */
+  private @Nullable BooleanSupplier isAbandoned;
 
   /** Set before the future fails, while the key's later sends are being removed. */
   private @Nullable PomeloException failure;
@@ -65,6 +69,23 @@ final class PendingSend extends ClientFuture<SendResult> {
 
   long getDeadlineNanos() {
     return deadlineNanos;
+  }
+
+  void setAbandonmentCheck(BooleanSupplier isAbandoned) {
+    this.isAbandoned = isAbandoned;
+  }
+
+  static boolean hasAbandonedSend(List<PendingSend> sends) {
+    for (int i = 0; i < sends.size(); i++) {
+      if (sends.get(i).isAbandoned()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean isAbandoned() {
+    return isAbandoned != null && isAbandoned.getAsBoolean();
   }
 
   /** Returns the size of the encoded records of a send that has passed {@link #checkLimits}. */

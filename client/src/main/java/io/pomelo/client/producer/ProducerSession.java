@@ -170,7 +170,7 @@ final class ProducerSession {
     long byteCount = 0;
     for (SequencedBatch entry : window) {
       // After a pause, a retry can precede the timeout check. Its caller may have moved on by then.
-      if (!entry.transmitted && entry.batch.hasExpired(nowNanos)) {
+      if (!entry.transmitted && hasExpired(entry.batch, nowNanos)) {
         return;
       }
       if (!entry.transmitted && mayTransmitAfter(requestsInFlight, byteCount)) {
@@ -190,7 +190,7 @@ final class ProducerSession {
       if (batch.isEmpty()) {
         return;
       }
-      if (batch.get().hasExpired(cutoffNanos)) {
+      if (hasExpired(batch.get(), cutoffNanos)) {
         buffer.returnBatch(groupId, batch.get());
         refuseExpiredSends(cutoffNanos);
       } else {
@@ -198,6 +198,11 @@ final class ProducerSession {
         transmitBatch(assignSequence(batch.get()), nowNanos);
       }
     }
+  }
+
+  private boolean hasExpired(Batch batch, long timeNanos) {
+    return batch.hasExpired(timeNanos)
+        || (leaderChecksDeadlines.getAsBoolean() && PendingSend.hasAbandonedSend(batch.getSends()));
   }
 
   private boolean mayTransmitAfter(int batchCount, long byteCount) {
@@ -409,7 +414,12 @@ final class ProducerSession {
 
   private boolean checkTimeouts() {
     long nowNanos = runtime.getClock().getMonotonicNanos();
-    if (!window.isEmpty() && !window.element().batch.hasExpired(nowNanos)) {
+    SequencedBatch oldest = window.peek();
+    // An abandoned send that is in flight must not fail the other sends of its batch.
+    if (oldest != null
+        && !(oldest.transmitted
+            ? oldest.batch.hasExpired(nowNanos)
+            : hasExpired(oldest.batch, nowNanos))) {
       return true;
     }
     if (!window.isEmpty()) {
@@ -427,7 +437,10 @@ final class ProducerSession {
 
   /** Fails the buffered sends that expire by {@code timeNanos}. */
   private void refuseExpiredSends(long timeNanos) {
-    List<PendingSend> expiredSends = buffer.takeExpiredSends(groupId, timeNanos);
+    List<PendingSend> expiredSends = new ArrayList<>(buffer.takeExpiredSends(groupId, timeNanos));
+    if (leaderChecksDeadlines.getAsBoolean()) {
+      expiredSends.addAll(buffer.takeAbandonedSends(groupId));
+    }
     if (!expiredSends.isEmpty()) {
       PomeloException failure = new SendRefusedException(getTimeoutCode(), describeTimeout());
       expiredSends.forEach(send -> send.setFailure(failure));

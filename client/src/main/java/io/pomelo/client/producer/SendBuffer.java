@@ -119,6 +119,13 @@ final class SendBuffer {
     return callLocked(() -> getQueue(groupId).takeExpiredSends(timeNanos));
   }
 
+  /** Removes and returns the group's sends whose senders have stopped waiting. */
+  List<PendingSend> takeAbandonedSends(int groupId) {
+    List<PendingSend> sends = new ArrayList<>();
+    runLocked(() -> getQueue(groupId).removeSends(send -> send.isAbandoned() && sends.add(send)));
+    return sends;
+  }
+
   void returnBatch(int groupId, Batch batch) {
     runLocked(() -> getQueue(groupId).returnBatch(batch));
   }

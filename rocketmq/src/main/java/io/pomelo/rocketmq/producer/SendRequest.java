@@ -8,6 +8,7 @@ import io.pomelo.rocketmq.message.RocketMqMessage;
 import io.pomelo.rocketmq.remoting.RemotingHeader;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.remoting.RequestCode;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /**
@@ -34,6 +35,15 @@ record SendRequest(
   /** Returns whether the decoded send can be much larger than its frame. */
   static boolean expandsWhenDecoded(RemotingRequest request) {
     return isBatch(request) || CompressedBodies.isCompressed(readSystemFlags(request));
+  }
+
+  /** Returns false only if no message of the send has an order key. It decodes nothing. */
+  static boolean mayHaveOrderKey(RemotingRequest request) {
+    String properties =
+        isBatch(request)
+            ? new String(request.getBody(), StandardCharsets.ISO_8859_1)
+            : request.getString(isVerbose(request) ? "properties" : "i", "");
+    return properties.contains(MessageProperties.SHARDING_KEY);
   }
 
   static SendRequest decode(RemotingRequest request) {

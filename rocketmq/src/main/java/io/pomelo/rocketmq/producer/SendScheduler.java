@@ -1,5 +1,6 @@
 package io.pomelo.rocketmq.producer;
 
+import io.pomelo.client.producer.SendDeadline;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.client.runtime.PeriodicTask;
 import io.pomelo.protocol.ByteBudget;
@@ -8,6 +9,7 @@ import io.pomelo.rocketmq.remoting.RemotingConnection;
 import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.remoting.RemotingResponse;
+import io.pomelo.rocketmq.remoting.RequestDispatcher;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -29,18 +31,24 @@ final class SendScheduler {
   /** Other connections are read between two slices. */
   private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-  private static final long CLIENT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  /**
+   * The three attempts of a call share its timeout, by default 3 s, but each has its own born time.
+   * This much is left to the last one, since no keyed send is told to retry after {@link
+   * #MAX_RETRYABLE_AGE_NANOS}.
+   */
+  private static final long ATTEMPT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
+
+  private static final long MAX_RETRYABLE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long MAX_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(SendAge.MAX_AGE_MS);
   private static final Duration EXPIRY_INTERVAL = Duration.ofMillis(100);
 
   /**
-   * Stores a decoded send, unless that takes until {@code deadlineNanos}, when its client may give
-   * up.
+   * Stores a decoded send, unless that takes until {@code deadline}, when its client may give up.
    */
   @FunctionalInterface
   interface Handler {
     CompletableFuture<RemotingResponse> storeSend(
-        RemotingRequest request, SendRequest send, long deadlineNanos);
+        RemotingRequest request, SendRequest send, SendDeadline deadline);
   }
 
   private record WaitingSend(
@@ -90,20 +98,43 @@ final class SendScheduler {
   }
 
   CompletableFuture<RemotingResponse> submitSend(RemotingRequest request) {
-    if (isStopping) {
-      throw new RemotingException(ResponseCode.SERVICE_NOT_AVAILABLE, "the node is stopping");
-    }
     Sender sender = getSender(request.getConnection());
     long arrivalNanos = getNowNanos();
     long ageMs = sender.age.measureAgeMs(SendRequest.readBornTimeMs(request));
+    long bornNanos = arrivalNanos - TimeUnit.MILLISECONDS.toNanos(ageMs);
+    try {
+      return admitSend(sender, request, ageMs, bornNanos)
+          .exceptionally(failure -> convertFailure(request, bornNanos, failure));
+    } catch (RuntimeException e) {
+      return CompletableFuture.completedFuture(convertFailure(request, bornNanos, e));
+    }
+  }
+
+  /**
+   * The client's retry of a send without a key has no order to keep, and may find a healthy group.
+   */
+  private RemotingResponse convertFailure(
+      RemotingRequest request, long bornNanos, Throwable failure) {
+    RemotingResponse response = RequestDispatcher.convertFailure(failure);
+    return response.code() == ResponseCode.SERVICE_NOT_AVAILABLE
+            && getNowNanos() - bornNanos > MAX_RETRYABLE_AGE_NANOS
+            && SendRequest.mayHaveOrderKey(request)
+        ? RemotingResponse.ofError(ResponseCode.REFUSED_WITHOUT_RETRY, response.remark())
+        : response;
+  }
+
+  private CompletableFuture<RemotingResponse> admitSend(
+      Sender sender, RemotingRequest request, long ageMs, long bornNanos) {
+    if (isStopping) {
+      throw new RemotingException(ResponseCode.SERVICE_NOT_AVAILABLE, "the node is stopping");
+    }
     if (ageMs > SendAge.MAX_AGE_MS && !request.getHeader().isOneWay()) {
       throw newRefusal("it arrived " + ageMs + " ms after its born time");
     }
-    long bornNanos = arrivalNanos - TimeUnit.MILLISECONDS.toNanos(ageMs);
     boolean wasIdle = sender.waitingSends.isEmpty();
     if (wasIdle && !SendRequest.expandsWhenDecoded(request)) {
       return handler.storeSend(
-          request, SendRequest.decode(request), computeDeadlineNanos(request, bornNanos));
+          request, SendRequest.decode(request), computeDeadline(request, bornNanos));
     }
     WaitingSend send = new WaitingSend(request, bornNanos, new CompletableFuture<>());
     sender.waitingSends.add(send);
@@ -188,7 +219,7 @@ final class SendScheduler {
                   handler.storeSend(
                       waiting.request(),
                       send,
-                      computeDeadlineNanos(waiting.request(), waiting.bornNanos())))
+                      computeDeadline(waiting.request(), waiting.bornNanos())))
               .whenComplete(
                   (result, failure) -> {
                     if (failure == null) {
@@ -226,8 +257,13 @@ final class SendScheduler {
             .completeExceptionally(newRefusal("the node had no buffer space to decode it"));
   }
 
-  private long computeDeadlineNanos(RemotingRequest request, long bornNanos) {
-    return (request.getHeader().isOneWay() ? getNowNanos() : bornNanos) + CLIENT_TIMEOUT_NANOS;
+  private SendDeadline computeDeadline(RemotingRequest request, long bornNanos) {
+    if (request.getHeader().isOneWay()) {
+      return new SendDeadline(getNowNanos() + ATTEMPT_TIMEOUT_NANOS, () -> false);
+    }
+    // A request does not state its timeout, but a client closes the connection when that ends.
+    RemotingConnection connection = request.getConnection();
+    return new SendDeadline(bornNanos + ATTEMPT_TIMEOUT_NANOS, () -> !connection.isOpen());
   }
 
   private static RemotingException newRefusal(String reason) {

@@ -8,6 +8,7 @@ import io.pomelo.client.SendResult;
 import io.pomelo.client.cluster.MessageId;
 import io.pomelo.client.inspection.LeaderRequests;
 import io.pomelo.client.producer.BatchingProducer;
+import io.pomelo.client.producer.SendDeadline;
 import io.pomelo.client.producer.StoredMessage;
 import io.pomelo.client.producer.TimerCanceller;
 import io.pomelo.client.runtime.ClientFuture;
@@ -90,7 +91,7 @@ public final class SendService {
   }
 
   private CompletableFuture<RemotingResponse> storeSend(
-      RemotingRequest request, SendRequest send, long deadlineNanos) {
+      RemotingRequest request, SendRequest send, SendDeadline deadline) {
     request.getConnection().chargeSend(send.messages().size(), send.bodyBytes());
     CompletableFuture<List<SendResult>> results;
     if (TopicNames.isRetryTopic(send.topic())) {
@@ -105,7 +106,7 @@ public final class SendService {
       results =
           gateway
               .loadMetadataWithTopic(send.topic())
-              .thenCompose(_ -> storeMessages(send, deadlineNanos));
+              .thenCompose(_ -> storeMessages(send, deadline));
     }
     return results.thenCompose(stored -> createResponse(send, stored));
   }
@@ -121,20 +122,21 @@ public final class SendService {
     }
   }
 
-  private CompletableFuture<List<SendResult>> storeMessages(SendRequest send, long deadlineNanos) {
+  private CompletableFuture<List<SendResult>> storeMessages(
+      SendRequest send, SendDeadline deadline) {
     RocketMqMessage first = send.messages().getFirst();
     if (first.isTransactional()) {
       return transactions.prepareMessage(
-          send.producerGroup(), convertMessage(send, first), deadlineNanos);
+          send.producerGroup(), convertMessage(send, first), deadline);
     }
     if (send.messages().size() == 1) {
-      return producer.sendBefore(convertMessage(send, first), deadlineNanos).thenApply(List::of);
+      return producer.sendBefore(convertMessage(send, first), deadline).thenApply(List::of);
     }
     // Converting checks the limits, so an invalid message refuses its batch before any is sent.
     List<Message> converted =
         send.messages().stream().map(message -> convertMessage(send, message)).toList();
     List<CompletableFuture<SendResult>> results =
-        converted.stream().map(message -> producer.sendBefore(message, deadlineNanos)).toList();
+        converted.stream().map(message -> producer.sendBefore(message, deadline)).toList();
     return ClientFuture.afterAll(gateway.getRuntime(), results)
         .thenApply(_ -> collectResults(results));
   }

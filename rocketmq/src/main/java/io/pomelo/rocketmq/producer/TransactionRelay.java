@@ -9,6 +9,7 @@ import io.pomelo.client.TransactionConflictException;
 import io.pomelo.client.TransactionState;
 import io.pomelo.client.cluster.MessageId;
 import io.pomelo.client.producer.BatchingTransactionProducer;
+import io.pomelo.client.producer.SendDeadline;
 import io.pomelo.client.transaction.TransactionDecider;
 import io.pomelo.protocol.security.NamePatterns;
 import io.pomelo.protocol.security.Privilege;
@@ -74,13 +75,13 @@ final class TransactionRelay {
   }
 
   CompletableFuture<List<SendResult>> prepareMessage(
-      String group, Message message, long deadlineNanos) {
+      String group, Message message, SendDeadline deadline) {
     BatchingTransactionProducer producer = producersByGroup.get(group);
     if (producer == null) {
       throw new RemotingException(
           ResponseCode.SERVICE_NOT_AVAILABLE, "the sender has left producer group '" + group + "'");
     }
-    return producer.prepareBefore(message, deadlineNanos).thenApply(Transaction::getSendResults);
+    return producer.prepareBefore(message, deadline).thenApply(Transaction::getSendResults);
   }
 
   CompletableFuture<RemotingResponse> handleDecision(RemotingRequest request) {

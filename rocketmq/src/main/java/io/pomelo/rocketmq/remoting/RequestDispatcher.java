@@ -73,7 +73,7 @@ public final class RequestDispatcher {
     }
   }
 
-  static RemotingResponse convertFailure(Throwable failure) {
+  public static RemotingResponse convertFailure(Throwable failure) {
     return switch (unwrapFailure(failure)) {
       case RemotingException e ->
           RemotingResponse.ofError(e.getResponseCode(), String.valueOf(e.getMessage()));

@@ -29,5 +29,8 @@ public final class ResponseCode {
   /** The request may have taken effect. RocketMQ has no such code, so no producer retries it. */
   public static final int OUTCOME_UNKNOWN = 7400;
 
+  /** The request had no effect, but too much of its timeout has passed for a client's own retry. */
+  public static final int REFUSED_WITHOUT_RETRY = 7401;
+
   private ResponseCode() {}
 }

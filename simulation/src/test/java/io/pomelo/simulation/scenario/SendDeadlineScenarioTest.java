@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pomelo.client.Producer;
 import io.pomelo.client.SendResult;
 import io.pomelo.client.producer.BatchingProducer;
+import io.pomelo.client.producer.SendDeadline;
 import io.pomelo.simulation.kernel.Kernel;
 import java.time.Duration;
 import java.util.List;
@@ -56,6 +57,7 @@ class SendDeadlineScenarioTest {
     return ((BatchingProducer) producer)
         .sendBefore(
             topic.buildMessage(body).build(),
-            forwarder.process.getClock().getMonotonicNanos() + TIMEOUT_NANOS);
+            new SendDeadline(
+                forwarder.process.getClock().getMonotonicNanos() + TIMEOUT_NANOS, () -> false));
   }
 }
