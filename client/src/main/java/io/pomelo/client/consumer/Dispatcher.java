@@ -101,6 +101,10 @@ final class Dispatcher {
     return recordBytes;
   }
 
+  long getNowNanos() {
+    return context.getClock().getMonotonicNanos();
+  }
+
   /** Returns whether a handler call may start at {@code nowNanos}. Any thread may call this. */
   boolean mayDispatch(long nowNanos) {
     return !lease.hasPassed(nowNanos) && context.handlerPool().mayStartCalls();
@@ -183,6 +187,7 @@ final class Dispatcher {
     messages.acknowledgeMessages(fifo, handledCount);
     if (failure == null
         || failure instanceof StopConsumingException
+        || failure instanceof DeferredCall.WithdrawnException
         || fifo.getQueue().isStopped()) {
       advanceFifo(fifo);
     } else {

@@ -268,6 +268,7 @@ final class HandlerPool {
     workers.add(worker);
     Executor outerEventLoop = WORKER_EVENT_LOOP.get();
     WORKER_EVENT_LOOP.set(eventLoop);
+    DeferredCall.CURRENT_WORKER.set(worker);
     try {
       long unflushedNanos = 0;
       for (HandlerTask task = takeReadyTask(); task != null; task = takeReadyTask()) {
@@ -284,6 +285,7 @@ final class HandlerPool {
       flushOutput(worker);
     } finally {
       WORKER_EVENT_LOOP.set(outerEventLoop);
+      DeferredCall.CURRENT_WORKER.remove();
       worker.markEnded();
       workerCounts.onWorkerEnded();
     }

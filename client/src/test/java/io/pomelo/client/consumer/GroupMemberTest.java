@@ -54,6 +54,33 @@ class GroupMemberTest {
   }
 
   @Test
+  void deferredCallEndsWithTheLeaseAndItsWithdrawalIsNoAttempt() {
+    List<Boolean> startChecks = new ArrayList<>();
+    List<Integer> attempts = new ArrayList<>();
+    fixture.startConsumer(
+        message -> {
+          attempts.add(message.getAttempt());
+          if (startChecks.isEmpty()) {
+            DeferredCall call = DeferredCall.ofCurrentThread();
+            startChecks.add(call.mayStart());
+            brokers.pauseNode(LEADER_ID);
+            fixture.runtime.getClock().advanceMs(LEASE_MS);
+            startChecks.add(call.mayStart());
+            throw new DeferredCall.WithdrawnException();
+          }
+        });
+
+    fixture.appendMessages("a1", "a2");
+    fixture.advanceMs(100);
+    brokers.resumeNode(LEADER_ID);
+    fixture.advanceMs(5000);
+
+    assertThat(startChecks).containsExactly(true, false);
+    assertThat(fixture.listHandledBodies()).containsExactly("a1", "a2");
+    assertThat(attempts).containsExactly(1, 1, 1);
+  }
+
+  @Test
   void leaseCountsFromTransmissionOfHeartbeat() {
     fixture.startConsumer(message -> {});
     brokers.pauseNode(LEADER_ID);
