@@ -12,6 +12,7 @@ import io.pomelo.rocketmq.admin.MessageAdminService;
 import io.pomelo.rocketmq.admin.TopicAdminService;
 import io.pomelo.rocketmq.cluster.BrokerDirectory;
 import io.pomelo.rocketmq.cluster.Gateway;
+import io.pomelo.rocketmq.cluster.HostMonitor;
 import io.pomelo.rocketmq.cluster.MessageReader;
 import io.pomelo.rocketmq.cluster.RouteService;
 import io.pomelo.rocketmq.consumer.ConsumerServices;
@@ -62,6 +63,7 @@ public final class RocketMqAdapter {
   private final ConsumerServices consumers;
   private final SendService sends;
   private final Drainer drainer;
+  private final HostMonitor hosts;
   private int connectionCount;
 
   public RocketMqAdapter(ClientRuntime runtime, Options options, PauseDetector pauses) {
@@ -75,6 +77,7 @@ public final class RocketMqAdapter {
             () -> connectionCount > 0);
     BrokerDirectory brokers = new BrokerDirectory(gateway);
     MessageReader reader = new MessageReader(gateway);
+    hosts = new HostMonitor(gateway);
     drainer = new Drainer(gateway, brokers);
     sessions = new SessionRegistry(gateway);
     consumers = new ConsumerServices(gateway, brokers, sessions, reader, options.bufferBytes());
@@ -106,7 +109,7 @@ public final class RocketMqAdapter {
     connectionCount++;
     channel.closeFuture().addListener(_ -> connectionCount--);
     gateway.startMetadataRefresh();
-    RemotingConnection.serveChannel(channel, login, budgets, dispatcher);
+    hosts.addConnection(RemotingConnection.serveChannel(channel, login, budgets, dispatcher));
   }
 
   /**

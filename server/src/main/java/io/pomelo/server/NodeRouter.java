@@ -12,6 +12,7 @@ import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.frame.RequestHandler;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.protocol.node.ClientHosts;
 import io.pomelo.protocol.node.NodeHealth;
 import io.pomelo.protocol.node.NodeHealthRequest;
 import io.pomelo.protocol.node.NodeStatus;
@@ -47,6 +48,7 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
   private final long processId;
   private final LeaderWatch brokerWatch;
   private final LeaderWatch controllerWatch;
+  private ClientHosts clientHosts = ClientHosts.NONE;
   private @Nullable BootstrapPlan plan;
   private @Nullable NodeReplicas replicas;
 
@@ -148,6 +150,11 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
           requireReplicas()
               .handleTransferRequest(
                   request, request.decodeBody(body, TransferLeadershipRequest::decode));
+      case GET_CLIENT_HOSTS -> request.sendResponse(clientHosts);
+      case REPORT_CLIENT_HOSTS -> {
+        clientHosts = request.decodeBody(body, ClientHosts::decode);
+        request.sendResponse(Encodable.EMPTY);
+      }
       case BOOTSTRAP -> {
         acceptPlan(request.decodeBody(body, BootstrapPlan::decode));
         request.sendResponse(_ -> {});

@@ -83,7 +83,10 @@ public final class AdmissionScheduler<F extends Flow> {
    */
   public void submitBatch(F flow, Request request, ByteBuf body, long nowNanos, long timeoutNanos) {
     if (queue.isEmpty() && hasLogMemory() && hasWindowCapacity()) {
-      admitBatch(flow, request, body, nowNanos, timeoutNanos);
+      admitBatch(
+          flow,
+          new WaitingBatch(request, body, computeCost(body), nowNanos, timeoutNanos),
+          nowNanos);
     } else if (queue.hasSpace(flow, body.readableBytes())) {
       // A slice would keep the connection's whole read buffer in memory.
       ByteBuf copy = context.allocator().buffer(body.readableBytes()).writeBytes(body);
@@ -160,28 +163,24 @@ public final class AdmissionScheduler<F extends Flow> {
         return;
       }
       WaitingBatch batch = queue.takeBatch();
-      long cost =
-          admitBatch(
-              flow, batch.request(), batch.body(), batch.arrivalNanos(), batch.timeoutNanos());
+      long cost = admitBatch(flow, batch, context.clock().getMonotonicNanos());
       batch.body().release();
       reserveCost -= usesReserve ? cost : 0;
     }
   }
 
   /** Returns the cost of the batch, or 0 if the proposer has refused it. */
-  private long admitBatch(
-      F flow, Request request, ByteBuf body, long arrivalNanos, long timeoutNanos) {
-    long cost = computeCost(body);
+  private long admitBatch(F flow, WaitingBatch batch, long nowNanos) {
+    long cost = batch.cost();
     try {
-      if (timeoutNanos != NO_TIMEOUT
-          && context.clock().getMonotonicNanos() - arrivalNanos >= timeoutNanos) {
+      if (nowNanos - batch.arrivalNanos() >= batch.timeoutNanos()) {
         throw new PomeloException(
             ErrorCode.OVERLOADED, "the send's deadline passed before the leader could admit it");
       }
-      proposer.proposeBatch(flow, request, body, arrivalNanos);
-      commitWindow.recordAdmission(readMonotonicMs(), cost);
+      proposer.proposeBatch(flow, batch.request(), batch.body(), batch.arrivalNanos());
+      commitWindow.recordAdmission(TimeUnit.NANOSECONDS.toMillis(nowNanos), cost);
     } catch (PomeloException refusal) {
-      refuseBatch(request, body, refusal.getErrorCode(), refusal.getMessage());
+      refuseBatch(batch.request(), batch.body(), refusal.getErrorCode(), refusal.getMessage());
       cost = 0;
     }
     queue.chargeFlow(flow, cost);

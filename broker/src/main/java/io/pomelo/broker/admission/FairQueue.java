@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The batches that wait for admission, in fair queueing order. Each flow has a virtual time that
@@ -23,10 +24,8 @@ public final class FairQueue {
 
     private long virtualTime = Long.MIN_VALUE;
 
-    /** The virtual time after the first batch. Constant while the flow is in the queue. */
-    private long finishTime;
-
-    private boolean isQueued;
+    /** Null unless the flow has a batch. */
+    private @Nullable Turn turn;
 
     public final boolean hasBatches() {
       return !batches.isEmpty();
@@ -37,12 +36,26 @@ public final class FairQueue {
   record WaitingBatch(
       Request request, ByteBuf body, long cost, long arrivalNanos, long timeoutNanos) {}
 
+  /**
+   * An entry of the priority queue. A flow that gives up its turn leaves it there, because removing
+   * it would take linear time.
+   *
+   * @param finishTime the flow's virtual time after its first batch
+   */
+  private record Turn(Flow flow, long finishTime) {
+    @SuppressWarnings("ReferenceEquality") // An obsolete turn may equal the current one.
+    boolean isObsolete() {
+      return flow.turn != this;
+    }
+  }
+
   private final long limitBytes;
   private final long burstCost;
 
-  /** May include flows whose batches have been removed. */
-  private final PriorityQueue<Flow> waitingFlows =
-      new PriorityQueue<>(Comparator.comparingLong(flow -> flow.finishTime));
+  private final PriorityQueue<Turn> turns =
+      new PriorityQueue<>(Comparator.comparingLong(Turn::finishTime));
+
+  private int waitingFlowCount;
 
   /** The highest virtual time at which a batch was admitted. */
   private long virtualTime;
@@ -69,13 +82,12 @@ public final class FairQueue {
   boolean hasSpace(Flow flow, int byteCount) {
     return waitingBytes < limitBytes / 2
         || (waitingBytes < limitBytes
-            && flow.waitingBytes + byteCount <= limitBytes / 2 / (waitingFlows.size() + 1));
+            && flow.waitingBytes + byteCount <= limitBytes / 2 / (waitingFlowCount + 1));
   }
 
   void addBatch(Flow flow, WaitingBatch batch) {
-    if (flow.batches.isEmpty()) {
-      // Its priority is that of a removed batch.
-      dequeueFlow(flow);
+    if (isEmpty()) {
+      turns.clear();
     }
     flow.batches.add(batch);
     addWaitingBytes(flow, batch, 1);
@@ -84,21 +96,21 @@ public final class FairQueue {
 
   /** Returns the flow whose batch is next. The queue must not be empty. */
   Flow getNextFlow() {
-    while (waitingFlows.element().batches.isEmpty()) {
-      waitingFlows.remove().isQueued = false;
+    while (turns.element().isObsolete()) {
+      turns.remove();
     }
-    return waitingFlows.element();
+    return turns.element().flow();
   }
 
   /** Returns whether {@code flow} keeps half of its saved share after its first batch. */
   boolean isBelowShare(Flow flow) {
-    return flow.finishTime <= virtualTime - burstCost / 2;
+    return flow.turn != null && flow.turn.finishTime() <= virtualTime - burstCost / 2;
   }
 
   /** Removes the first batch of {@link #getNextFlow}. Call {@link #chargeFlow} afterwards. */
   WaitingBatch takeBatch() {
-    Flow flow = waitingFlows.remove();
-    flow.isQueued = false;
+    Flow flow = turns.remove().flow();
+    dequeueFlow(flow);
     WaitingBatch batch = flow.batches.remove();
     addWaitingBytes(flow, batch, -1);
     return batch;
@@ -114,14 +126,16 @@ public final class FairQueue {
 
   /** Removes all batches of each flow whose first batch arrived by {@code arrivalNanos}. */
   void removeFlows(long arrivalNanos, Consumer<WaitingBatch> receiver) {
-    for (Flow flow : waitingFlows) {
-      if (!flow.batches.isEmpty() && flow.batches.element().arrivalNanos() - arrivalNanos <= 0) {
-        removeBatches(flow, receiver);
+    for (Turn turn : turns) {
+      if (!turn.isObsolete() && turn.flow().batches.element().arrivalNanos() - arrivalNanos <= 0) {
+        removeBatches(turn.flow(), receiver);
       }
     }
+    turns.removeIf(Turn::isObsolete);
   }
 
   void removeBatches(Flow flow, Consumer<WaitingBatch> receiver) {
+    dequeueFlow(flow);
     while (!flow.batches.isEmpty()) {
       WaitingBatch batch = flow.batches.remove();
       addWaitingBytes(flow, batch, -1);
@@ -134,18 +148,18 @@ public final class FairQueue {
   }
 
   private void dequeueFlow(Flow flow) {
-    if (flow.isQueued) {
-      waitingFlows.remove(flow);
-      flow.isQueued = false;
+    if (flow.turn != null) {
+      flow.turn = null;
+      waitingFlowCount--;
     }
   }
 
   private void enqueueFlow(Flow flow) {
-    if (!flow.isQueued && !flow.batches.isEmpty()) {
-      flow.isQueued = true;
+    if (flow.turn == null && !flow.batches.isEmpty()) {
       flow.virtualTime = getStartTime(flow);
-      flow.finishTime = flow.virtualTime + flow.batches.element().cost();
-      waitingFlows.add(flow);
+      flow.turn = new Turn(flow, flow.virtualTime + flow.batches.element().cost());
+      turns.add(flow.turn);
+      waitingFlowCount++;
     }
   }
 

@@ -2,6 +2,9 @@ package io.pomelo.broker.admission;
 
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metrics.Metric;
 import io.pomelo.protocol.metrics.MetricSample;
 import io.pomelo.raft.machine.ReplicatedLog;
@@ -22,6 +25,9 @@ public final class ReplicaBacklog implements BrokerComponent {
   /** Firing spreads a burst over this long, and only then has no more capacity to add. */
   private static final long FIRING_ALLOWANCE_MS = 3000;
 
+  /** An adapter that has stopped reporting must not throttle sends indefinitely. */
+  private static final long PULL_REPORT_TIMEOUT_MS = 1000;
+
   private final BrokerContext context;
   private final ReplicatedLog log;
   private final LongSupplier firingLagMs;
@@ -33,11 +39,26 @@ public final class ReplicaBacklog implements BrokerComponent {
 
   private long deliveryDelayMs;
 
+  /** What the RocketMQ adapter of this node has reported about its consumers. */
+  private long pullDelayMs;
+
+  private long pullReportMs;
+
   /** {@code firingLagMs} returns for how long the leader has left due timers unfired. */
   public ReplicaBacklog(BrokerContext context, LongSupplier firingLagMs) {
     this.firingLagMs = firingLagMs;
     this.context = context;
     log = context.log();
+    context
+        .dispatcher()
+        .registerRequestHandler(
+            FrameType.REPORT_PULL_DELAY,
+            Wire::readVarInt,
+            (request, delayMs) -> {
+              pullDelayMs = delayMs;
+              pullReportMs = context.clock().getMonotonicMs();
+              request.sendResponse(Encodable.EMPTY);
+            });
   }
 
   @Override
@@ -48,6 +69,9 @@ public final class ReplicaBacklog implements BrokerComponent {
       return;
     }
     long nowMs = context.clock().getMonotonicMs();
+    if (nowMs - pullReportMs > PULL_REPORT_TIMEOUT_MS) {
+      pullDelayMs = 0;
+    }
     long appliedPosition = log.getAppliedPosition();
     if (!wasServing) {
       // An outage is no sign of overload, so the log just before it counts as new.
@@ -79,12 +103,16 @@ public final class ReplicaBacklog implements BrokerComponent {
 
   /** Returns the whole delay, or {@link StateMachine#UNKNOWN_DELAY} unless the replica serves. */
   public long getDelayMs() {
+    return addApplyDelay(Math.max(deliveryDelayMs, pullDelayMs));
+  }
+
+  private long addApplyDelay(long delayMs) {
     if (!isServing || log.isRecovering()) {
       return StateMachine.UNKNOWN_DELAY;
     }
     long applyDelayMs =
         log.getApplyLagBytes() == 0 ? 0 : commitPositions.computeAgeMs(log.getAppliedPosition());
-    return applyDelayMs + deliveryDelayMs;
+    return applyDelayMs + delayMs;
   }
 
   /** Returns, on the leader, the delay of firing and of the fastest majority that includes it. */
@@ -98,7 +126,8 @@ public final class ReplicaBacklog implements BrokerComponent {
    * down. The leader admits what a majority can serve, so such a follower is the only slow replica.
    */
   public boolean isOutpaced() {
-    return isOutpaced(getDelayMs());
+    // Closing a stream would not help the adapter, which moves its own consumers.
+    return isOutpaced(addApplyDelay(deliveryDelayMs));
   }
 
   /** Returns the same for a part of the replica's work that has waited for {@code delayMs}. */

@@ -13,6 +13,7 @@ import java.util.Deque;
 import java.util.Map;
 import org.apache.rocketmq.common.MQVersion;
 import org.apache.rocketmq.remoting.protocol.RemotingCommand;
+import org.apache.rocketmq.remoting.protocol.RequestCode;
 
 /** One connection to one node, on which a test orders requests itself. It uses RocketMQ's codec. */
 final class RawClient implements AutoCloseable {
@@ -83,7 +84,12 @@ final class RawClient implements AutoCloseable {
   }
 
   private RemotingCommand readCommand() throws Exception {
-    return RemotingCommand.decode(input.readNBytes(input.readInt()));
+    RemotingCommand command = RemotingCommand.decode(input.readNBytes(input.readInt()));
+    // The node probes a silent host with this request.
+    return !command.isResponseType()
+            && command.getCode() == RequestCode.GET_CONSUMER_STATUS_FROM_CLIENT
+        ? readCommand()
+        : command;
   }
 
   @Override

@@ -3,8 +3,10 @@ package io.pomelo.rocketmq.cluster;
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.client.runtime.ServerAddress;
+import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.node.ClientHosts;
 import io.pomelo.protocol.node.NodeRole;
 import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.protocol.node.NodeStatusRequest;
@@ -30,15 +32,19 @@ public final class BrokerDirectory {
   private static final long MAX_STORE_HOST_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final Call<NodeStatus> PROBE =
       new Call<>(FrameType.GET_NODE_STATUS, new NodeStatusRequest(false), NodeStatus::decode);
+  private static final Call<ClientHosts> HOST_QUERY =
+      new Call<>(FrameType.GET_CLIENT_HOSTS, Encodable.EMPTY, ClientHosts::decode);
 
   /** {@code addresses} is not empty, and {@code storeHost} is its first element, resolved. */
   private record Snapshot(
       List<NodeStatus> statuses,
       List<String> addresses,
+      Map<String, ClientHosts> hostsByAddress,
       HostAddress storeHost,
       long createdNanos) {}
 
   private final Gateway gateway;
+  private final MasterSelector masterSelector = new MasterSelector();
   private final Map<Integer, Snapshot> snapshotsByGroup = new HashMap<>();
   private final Map<Integer, CompletableFuture<Snapshot>> probesByGroup = new HashMap<>();
 
@@ -51,14 +57,22 @@ public final class BrokerDirectory {
   }
 
   /**
-   * Returns the addresses of the group's reachable nodes, the leader first. The list is never
-   * empty, because a client that sees a broker without a master maps its keys to other queues.
+   * Returns the group's addresses by broker id. The first is the leader's, if {@code client} can
+   * reach it. The list is never empty, because a client that sees a broker without a master maps
+   * its keys to other queues.
    */
-  public CompletableFuture<List<String>> loadAddresses(int groupId) {
-    return loadSnapshot(groupId).thenApply(Snapshot::addresses);
+  public CompletableFuture<List<String>> loadAddresses(int groupId, InetSocketAddress client) {
+    return loadSnapshot(groupId)
+        .thenApply(
+            snapshot ->
+                masterSelector.orderAddresses(
+                    ClientHosts.computeHostId(client),
+                    snapshot.addresses(),
+                    snapshot.hostsByAddress(),
+                    gateway.getMonotonicNanos()));
   }
 
-  /** Returns the group's reachable nodes, in the order of {@link #loadAddresses}. */
+  /** Returns the group's nodes that this node can reach, by broker id. */
   public CompletableFuture<List<NodeStatus>> loadStatuses(int groupId) {
     return loadSnapshot(groupId).thenApply(Snapshot::statuses);
   }
@@ -101,16 +115,17 @@ public final class BrokerDirectory {
 
   private CompletableFuture<Snapshot> probeNodes(int groupId, List<NodeMetadata> nodes) {
     List<NodeStatus> statuses = new ArrayList<>();
-    return ClientFuture.afterAll(
-            gateway.getRuntime(),
-            nodes.stream()
-                .map(
-                    node ->
-                        gateway
-                            .callNode(node.nodeId(), PROBE, PROBE_TIMEOUT)
-                            .thenAccept(statuses::add))
-                .toList())
-        .thenCompose(_ -> storeSnapshot(groupId, nodes.getFirst(), statuses));
+    Map<Integer, ClientHosts> hostsByNodeId = new HashMap<>();
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    for (NodeMetadata node : nodes) {
+      calls.add(gateway.callNode(node.nodeId(), PROBE, PROBE_TIMEOUT).thenAccept(statuses::add));
+      calls.add(
+          gateway
+              .callNode(node.nodeId(), HOST_QUERY, PROBE_TIMEOUT)
+              .thenAccept(hosts -> hostsByNodeId.put(node.nodeId(), hosts)));
+    }
+    return ClientFuture.afterAll(gateway.getRuntime(), calls)
+        .thenCompose(_ -> storeSnapshot(groupId, nodes.getFirst(), statuses, hostsByNodeId));
   }
 
   /** Returns -1 unless the node claims to lead. */
@@ -130,7 +145,10 @@ public final class BrokerDirectory {
   }
 
   private CompletableFuture<Snapshot> storeSnapshot(
-      int groupId, NodeMetadata firstNode, List<NodeStatus> statuses) {
+      int groupId,
+      NodeMetadata firstNode,
+      List<NodeStatus> statuses,
+      Map<Integer, ClientHosts> hostsByNodeId) {
     statuses.removeIf(status -> status.broker() == null || status.rocketMqAddress().isEmpty());
     statuses.sort(
         Comparator.comparingLong(BrokerDirectory::getLeaderTerm)
@@ -141,6 +159,11 @@ public final class BrokerDirectory {
         statuses.isEmpty()
             ? List.of(guessAddress(groupId, firstNode))
             : statuses.stream().map(NodeStatus::rocketMqAddress).toList();
+    Map<String, ClientHosts> hostsByAddress = new HashMap<>();
+    for (NodeStatus status : statuses) {
+      hostsByAddress.computeIfAbsent(
+          status.rocketMqAddress(), _ -> hostsByNodeId.get(status.node().nodeId()));
+    }
     ServerAddress master = ServerAddress.parse(addresses.getFirst());
     // Name resolution blocks.
     return CompletableFuture.supplyAsync(
@@ -150,7 +173,11 @@ public final class BrokerDirectory {
             resolved -> {
               Snapshot snapshot =
                   new Snapshot(
-                      statuses, addresses, HostAddress.of(resolved), gateway.getMonotonicNanos());
+                      statuses,
+                      addresses,
+                      hostsByAddress,
+                      HostAddress.of(resolved),
+                      gateway.getMonotonicNanos());
               snapshotsByGroup.put(groupId, snapshot);
               return snapshot;
             },

@@ -7,6 +7,7 @@ import io.pomelo.rocketmq.remoting.RemotingHeader;
 import io.pomelo.rocketmq.remoting.RemotingResponse;
 import io.pomelo.rocketmq.remoting.RequestCode;
 import io.pomelo.rocketmq.remoting.RequestDispatcher;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -47,16 +48,19 @@ public final class RouteService {
 
   public void registerHandlers(RequestDispatcher dispatcher) {
     dispatcher.registerHandler(
-        RequestCode.GET_ROUTEINFO_BY_TOPIC, request -> loadRoute(request.getTopic()));
-    dispatcher.registerHandler(RequestCode.GET_BROKER_CLUSTER_INFO, _ -> describeCluster());
+        RequestCode.GET_ROUTEINFO_BY_TOPIC,
+        request -> loadRoute(request.getTopic(), request.getConnection().getRemoteAddress()));
+    dispatcher.registerHandler(
+        RequestCode.GET_BROKER_CLUSTER_INFO,
+        request -> describeCluster(request.getConnection().getRemoteAddress()));
     dispatcher.registerSynchronousHandler(RequestCode.GET_BROKER_RUNTIME_INFO, _ -> describeNode());
   }
 
-  private CompletableFuture<RemotingResponse> loadRoute(String topic) {
+  private CompletableFuture<RemotingResponse> loadRoute(String topic, InetSocketAddress client) {
     if (CLUSTER_ROUTE_NAMES.contains(topic)) {
       return gateway
           .loadMetadata()
-          .thenCompose(metadata -> createRoute(assignQueueCount(metadata, 1), Map.of()));
+          .thenCompose(metadata -> createRoute(assignQueueCount(metadata, 1), Map.of(), client));
     }
     return gateway
         .loadMetadataWithTopic(topic)
@@ -71,7 +75,7 @@ public final class RouteService {
                 queueCounts.merge(range.groupId(), endNumber, Math::max);
                 writableCounts.merge(range.groupId(), range.isSealed() ? 0 : endNumber, Math::max);
               }
-              return createRoute(queueCounts, writableCounts);
+              return createRoute(queueCounts, writableCounts, client);
             });
   }
 
@@ -84,7 +88,9 @@ public final class RouteService {
   }
 
   private CompletableFuture<RemotingResponse> createRoute(
-      Map<Integer, Integer> queueCountsByGroup, Map<Integer, Integer> writableCountsByGroup) {
+      Map<Integer, Integer> queueCountsByGroup,
+      Map<Integer, Integer> writableCountsByGroup,
+      InetSocketAddress client) {
     List<QueueData> queues = new ArrayList<>();
     queueCountsByGroup.forEach(
         (groupId, count) -> {
@@ -96,7 +102,7 @@ public final class RouteService {
                   writableCount,
                   writableCount > 0 ? READ_WRITE_PERMISSION : READ_PERMISSION));
         });
-    return loadBrokers(queueCountsByGroup.keySet())
+    return loadBrokers(queueCountsByGroup.keySet(), client)
         .thenApply(
             brokerList ->
                 RemotingResponse.ofJson(
@@ -109,10 +115,10 @@ public final class RouteService {
                         Map.of())));
   }
 
-  private CompletableFuture<RemotingResponse> describeCluster() {
+  private CompletableFuture<RemotingResponse> describeCluster(InetSocketAddress client) {
     return gateway
         .loadMetadata()
-        .thenCompose(metadata -> loadBrokers(assignQueueCount(metadata, 0).keySet()))
+        .thenCompose(metadata -> loadBrokers(assignQueueCount(metadata, 0).keySet(), client))
         .thenApply(
             brokerList -> {
               Map<String, BrokerData> brokersByName =
@@ -142,15 +148,17 @@ public final class RouteService {
                 Integer.toString(gateway.getNodeId()))));
   }
 
-  private CompletableFuture<List<BrokerData>> loadBrokers(Collection<Integer> groupIds) {
-    List<CompletableFuture<BrokerData>> futures = groupIds.stream().map(this::loadBroker).toList();
+  private CompletableFuture<List<BrokerData>> loadBrokers(
+      Collection<Integer> groupIds, InetSocketAddress client) {
+    List<CompletableFuture<BrokerData>> futures =
+        groupIds.stream().map(groupId -> loadBroker(groupId, client)).toList();
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> futures.stream().map(CompletableFuture::resultNow).toList());
   }
 
-  private CompletableFuture<BrokerData> loadBroker(int groupId) {
+  private CompletableFuture<BrokerData> loadBroker(int groupId, InetSocketAddress client) {
     return brokers
-        .loadAddresses(groupId)
+        .loadAddresses(groupId, client)
         .thenApply(
             addresses ->
                 new BrokerData(

@@ -45,6 +45,7 @@ final class Pull extends CompletableFuture<RemotingResponse> {
   private final long arrivalNanos;
   private final long deadlineNanos;
   private long offset;
+  private long newestStoredAtMs;
   private boolean hasAdvanced;
   private boolean isAtReservedMessage;
 
@@ -146,6 +147,11 @@ final class Pull extends CompletableFuture<RemotingResponse> {
     return isAtReservedMessage;
   }
 
+  /** Returns the highest store time of the examined messages, or 0 if there is none. */
+  long getNewestStoredAtMs() {
+    return newestStoredAtMs;
+  }
+
   int getMaxCount() {
     return maxCount;
   }
@@ -191,6 +197,7 @@ final class Pull extends CompletableFuture<RemotingResponse> {
         offset = message.getOffset();
         return messages;
       }
+      newestStoredAtMs = Math.max(newestStoredAtMs, message.getStoredAtMs());
       if (filter.delivered().matches(message)) {
         messages.add(message.getBytes());
         byteCount += size;

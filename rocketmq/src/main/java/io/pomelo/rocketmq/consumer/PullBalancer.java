@@ -30,6 +30,11 @@ final class PullBalancer {
 
   private static final long MAX_FOLLOWER_LAG_BYTES = 32 << 20;
 
+  // The leader does not slow down for one follower, so a consumer that falls behind uses the
+  // master, whose delay always counts. A replay stays on the followers.
+  private static final long MIN_MASTER_LAG_MS = 1000;
+  private static final long MAX_MASTER_LAG_MS = 5000;
+
   private final Gateway gateway;
   private final BrokerDirectory brokers;
   private final PeriodicTask measurement;
@@ -52,9 +57,12 @@ final class PullBalancer {
    * Counts a response of {@code deliveredCount} messages, and returns the broker id that it should
    * suggest.
    */
-  int selectBrokerId(LocalQueue queue, int deliveredCount) {
+  int selectBrokerId(LocalQueue queue, int deliveredCount, long lagMs) {
     messageCount += deliveredCount;
     measurement.ensureScheduled();
+    if (lagMs > MIN_MASTER_LAG_MS && lagMs < MAX_MASTER_LAG_MS) {
+      return MASTER_ID;
+    }
     // All groups read a queue from one node, which converts each message once.
     return remainingHoldCount > 0 && !followerIds.isEmpty()
         ? followerIds.get(queue.getQueueId() % followerIds.size())

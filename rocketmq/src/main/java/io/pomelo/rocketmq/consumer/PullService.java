@@ -56,6 +56,8 @@ final class PullService {
   private final PullBalancer balancer;
   private final long maxPullCount;
   private final PullCache cache;
+  private final PullBacklog backlog;
+  private final ConfirmedOffsets confirmedOffsets;
   private final PullFilters filters;
   private final FilterEvaluator evaluator;
   private final BroadcastStarts broadcastStarts;
@@ -78,6 +80,8 @@ final class PullService {
     this.reader = reader;
     this.offsets = offsets;
     this.balancer = balancer;
+    backlog = new PullBacklog(gateway);
+    confirmedOffsets = new ConfirmedOffsets(gateway);
     filters = new PullFilters(sessions);
     evaluator = new FilterEvaluator(gateway.getRuntime());
     maxPullCount = cacheBytes / CACHE_BYTES_PER_PULL;
@@ -225,9 +229,7 @@ final class PullService {
                   messages ->
                       sendMessages(pull, messages, tail.getMinOffset(), tail.getEndOffset()));
     }
-    return gateway
-        .readOffsets(pull.getQueue(), pull.getGroup())
-        .thenCompose(response -> readConfirmed(pull, response.offsets()));
+    return confirmedOffsets.loadOffsets(pull).thenCompose(queue -> readConfirmed(pull, queue));
   }
 
   private CompletableFuture<Void> readConfirmed(Pull pull, QueueDescription queue) {
@@ -289,9 +291,10 @@ final class PullService {
   }
 
   private void sendMessages(Pull pull, List<byte[]> messages, long minOffset, long maxOffset) {
+    long lagMs = backlog.recordResponse(pull, maxOffset);
     int brokerId =
         pull.isFromPushConsumer() && BroadcastStarts.allowsRedirect(pull)
-            ? balancer.selectBrokerId(pull.getQueue(), messages.size())
+            ? balancer.selectBrokerId(pull.getQueue(), messages.size(), lagMs)
             : PullBalancer.MASTER_ID;
     RemotingResponse response =
         pull.createMessageResponse(messages, minOffset, maxOffset, brokerId);

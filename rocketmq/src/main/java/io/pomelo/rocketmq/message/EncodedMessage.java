@@ -26,6 +26,7 @@ public final class EncodedMessage {
   private static final int STORE_HOST_IPV6_FLAG = 32;
 
   private final long offset;
+  private final long storedAtMs;
   private final String tag;
   private final byte[] bytes;
   private final int propertiesLength;
@@ -36,6 +37,7 @@ public final class EncodedMessage {
     byte[] topic = location.topic().getBytes(UTF_8);
     byte[] properties = MessageProperties.encodeProperties(message.getProperties());
     offset = location.offset();
+    storedAtMs = location.storedAtMs();
     tag = message.getProperty(MessageProperties.TAGS);
     propertiesLength = properties.length;
     bytes =
@@ -68,6 +70,10 @@ public final class EncodedMessage {
 
   public long getOffset() {
     return offset;
+  }
+
+  public long getStoredAtMs() {
+    return storedAtMs;
   }
 
   /** Returns the tag, or an empty string. */

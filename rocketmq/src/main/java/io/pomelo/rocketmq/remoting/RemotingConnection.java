@@ -44,6 +44,7 @@ public final class RemotingConnection {
   private long requestBytes;
   private long unsentBytes;
   private int lastOpaque;
+  private boolean hasReceivedData;
 
   private RemotingConnection(
       Channel channel,
@@ -61,18 +62,32 @@ public final class RemotingConnection {
   }
 
   /** Starts to pass the requests of {@code channel} to {@code dispatcher}. */
-  public static void serveChannel(
+  public static RemotingConnection serveChannel(
       Channel channel,
       @Nullable ConnectionLogin login,
       ConnectionBudgets budgets,
       RequestDispatcher dispatcher) {
-    channel
-        .pipeline()
-        .addLast(new RemotingDecoder(new RemotingConnection(channel, login, budgets, dispatcher)));
+    RemotingConnection connection = new RemotingConnection(channel, login, budgets, dispatcher);
+    channel.pipeline().addLast(new RemotingDecoder(connection));
+    return connection;
   }
 
   public InetSocketAddress getRemoteAddress() {
     return remoteAddress;
+  }
+
+  /**
+   * Returns whether data has arrived since the previous call, or may wait behind the request
+   * budget.
+   */
+  public boolean takeActivity() {
+    boolean wasActive = hasReceivedData || (!channel.config().isAutoRead() && isWritable());
+    hasReceivedData = false;
+    return wasActive;
+  }
+
+  void recordReceivedData() {
+    hasReceivedData = true;
   }
 
   public boolean isOpen() {

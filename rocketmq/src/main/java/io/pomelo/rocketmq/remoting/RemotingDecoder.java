@@ -64,6 +64,7 @@ final class RemotingDecoder extends ByteToMessageDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
     idleSeconds = 0;
+    connection.recordReceivedData();
     try {
       if (remainingDiscardBytes == 0 && input.readableBytes() >= HeaderFormat.PREFIX_SIZE) {
         decodeFrame(input);

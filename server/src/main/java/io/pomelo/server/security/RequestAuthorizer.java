@@ -90,6 +90,7 @@ public final class RequestAuthorizer {
       case EXCHANGE_COMMIT -> () -> {};
       // The target authorizes each relayed request.
       case RELAY -> () -> {};
+      case REPORT_CLIENT_HOSTS, GET_CLIENT_HOSTS, REPORT_PULL_DELAY -> this::denyRequest;
       // A stream belongs to its connection, and StreamService checks the queues that it gains.
       case UPDATE_STREAM, CLOSE_STREAM -> () -> {};
       // Only nodes and their RocketMQ adapters send these.

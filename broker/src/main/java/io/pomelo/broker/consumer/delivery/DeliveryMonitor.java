@@ -5,6 +5,8 @@ import io.pomelo.broker.consumer.group.GroupState;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.consumer.FetchRequest;
+import io.pomelo.protocol.consumer.StreamDelay;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -100,9 +102,12 @@ final class DeliveryMonitor {
     boolean isBlockedByConsumer =
         isBlocked && !(isNetworkSaturated && output.getIdleMs() < STALL_MS);
     boolean isStopped = isBlocked && output.getIdleMs() >= MAX_DRAIN_INTERVAL_MS;
+    // A stream without a membership feeds the node's own adapter, whose credit only its CPU limits.
+    boolean hasConsumer = stream.getMembershipId() > FetchRequest.NO_MEMBERSHIP;
     stream
         .getDelay()
-        .recordInterval(elapsedMs, lagMs, isDeferred, lacksCredit || isBlockedByConsumer);
+        .recordInterval(
+            elapsedMs, lagMs, isDeferred, hasConsumer && (lacksCredit || isBlockedByConsumer));
     stream.getPathDelay().recordInterval(elapsedMs, lagMs, isDeferred, lacksCredit || isStopped);
   }
 

@@ -2,6 +2,7 @@ package io.pomelo.broker.consumer.delivery;
 
 import io.pomelo.broker.consumer.group.TagFilter;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.consumer.StreamDelay;
 import io.pomelo.storage.index.QueueIndexStore;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;

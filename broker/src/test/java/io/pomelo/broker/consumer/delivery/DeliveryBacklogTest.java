@@ -9,6 +9,13 @@ import io.pomelo.broker.TestProducer;
 import io.pomelo.broker.consumer.TestMember;
 import io.pomelo.broker.consumer.TestStream;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.consumer.FetchRequest;
+import io.pomelo.protocol.consumer.OpenStreamRequest;
+import io.pomelo.protocol.consumer.StreamQueue;
+import io.pomelo.protocol.consumer.UpdateStreamRequest;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.List;
 import java.util.stream.Stream;
@@ -57,6 +64,35 @@ class DeliveryBacklogTest {
       stream.addCredit(1000);
       assertThat(getDelayMs()).isLessThanOrEqualTo(10);
     }
+  }
+
+  @Test
+  void adapterWithoutCreditCounts() {
+    RecordingConnection adapter = new RecordingConnection();
+    fixture.executeRequest(
+        adapter, FrameType.OPEN_STREAM, new OpenStreamRequest(1, FetchRequest.NO_MEMBERSHIP, 1));
+    int queueId = orders.listQueues(BrokerFixture.GROUP_ID).getFirst().queueId();
+    fixture.sendRequest(
+        adapter,
+        FrameType.UPDATE_STREAM,
+        new UpdateStreamRequest(1, 0, List.of(), List.of(new StreamQueue(queueId, 0, 0))));
+
+    sendMessages(50);
+
+    assertThat(getDelayMs()).isBetween(450L, 510L);
+  }
+
+  @Test
+  void reportedPullDelayCountsUntilTheReportsStop() {
+    fixture.executeRequest(
+        new RecordingConnection(),
+        FrameType.REPORT_PULL_DELAY,
+        body -> Wire.writeVarInt(body, 400));
+    fixture.advanceMs(500);
+    assertThat(getDelayMs()).isEqualTo(400);
+
+    fixture.advanceMs(600);
+    assertThat(getDelayMs()).isZero();
   }
 
   @Test

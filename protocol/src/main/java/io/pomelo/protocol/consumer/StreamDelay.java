@@ -1,11 +1,11 @@
-package io.pomelo.broker.consumer.delivery;
+package io.pomelo.protocol.consumer;
 
 /**
  * The part of a stream's lag that is due to the broker. The <i>lag</i> is the age of the oldest
  * unsent message. The <i>delay</i> grows with it only while the consumer could have received more,
  * so a slow or stopped consumer has none, and neither has a replay that gains on the log.
  */
-final class StreamDelay {
+public final class StreamDelay {
   /** A stream whose consumer has caused more lag than this is replaying, and never has a delay. */
   private static final long MAX_CONSUMER_LAG_MS = 5000;
 
@@ -25,12 +25,12 @@ final class StreamDelay {
   private double brokerLagMs;
   private double weight = 1;
 
-  long getDelayMs() {
+  public long getDelayMs() {
     return (long) (weight * brokerLagMs);
   }
 
   /** Unless {@code isLimitedByConsumer}, the consumer could have received more in the interval. */
-  void recordInterval(
+  public void recordInterval(
       long elapsedMs, long newLagMs, boolean isDeferred, boolean isLimitedByConsumer) {
     if (isLimitedByConsumer || (double) newLagMs - brokerLagMs > MAX_CONSUMER_LAG_MS) {
       addBrokerLag((double) -elapsedMs, newLagMs);
@@ -45,6 +45,6 @@ final class StreamDelay {
 
   private void addBrokerLag(double increaseMs, long newLagMs) {
     lagMs = newLagMs;
-    brokerLagMs = Math.clamp(brokerLagMs + increaseMs, 0, (double) newLagMs);
+    brokerLagMs = Math.max(0, Math.min(brokerLagMs + increaseMs, (double) newLagMs));
   }
 }

@@ -1,0 +1,55 @@
+package io.pomelo.rocketmq.consumer;
+
+import io.pomelo.client.runtime.PeriodicTask;
+import io.pomelo.protocol.consumer.QueueDescription;
+import io.pomelo.rocketmq.cluster.Gateway;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Asks the leader for a queue's offsets, and reuses the answer for the pulls of a backlog. A
+ * confirmation takes as long as a commit, so one for each pull would slow a consumer most when the
+ * group is busiest.
+ */
+final class ConfirmedOffsets {
+  private static final Duration MAX_AGE = Duration.ofSeconds(1);
+
+  private final Gateway gateway;
+  private final Map<Integer, QueueDescription> offsetsByQueueId = new HashMap<>();
+  private final PeriodicTask expiry;
+
+  ConfirmedOffsets(Gateway gateway) {
+    this.gateway = gateway;
+    expiry =
+        new PeriodicTask(
+            gateway.getRuntime(),
+            MAX_AGE,
+            () -> {
+              offsetsByQueueId.clear();
+              return false;
+            });
+  }
+
+  /**
+   * An earlier answer is returned only if more messages follow the pull's offset in it than the
+   * pull can take.
+   */
+  CompletableFuture<QueueDescription> loadOffsets(Pull pull) {
+    QueueDescription known = offsetsByQueueId.get(pull.getQueue().getQueueId());
+    if (known != null
+        && pull.isLongPoll()
+        && known.endOffset() - pull.getOffset() > pull.getMaxCount()) {
+      return CompletableFuture.completedFuture(known);
+    }
+    return gateway
+        .readOffsets(pull.getQueue(), pull.getGroup())
+        .thenApply(
+            response -> {
+              offsetsByQueueId.put(pull.getQueue().getQueueId(), response.offsets());
+              expiry.ensureScheduled();
+              return response.offsets();
+            });
+  }
+}
