@@ -65,6 +65,19 @@ The costs: a new `startAtLatest()` receives nothing from queues with retained me
 shared topics do not expire at all during such an outage; and leaders that expire messages hold a connection to each other. The
 replicated horizon (command 178) is no longer needed, and a start at the latest no longer replays the outage.
 
+## Disk use during an outage
+
+An outage filled the other groups' disks, which refused all their topics. Expiry cannot simply continue. A group cannot tell a stopped
+group from one that is partitioned away together with a new consumer, and that consumer's start has succeeded.
+
+| Option | Assessment |
+|---|---|
+| Expire after a timeout, or under disk pressure | Loses that consumer's messages |
+| A new subscription needs the controller or all groups | Safe, and expiry could continue. But a lone surviving group could no longer start a consumer. Not built |
+| **The kept messages count toward the backlog quota** | Chosen. The disk does not fill, light topics and those with the `drop` policy continue, and the refusal names the cause. The busiest topic stops sooner: at 47% of the disk, not 90% |
+
+`SharedTopicOutageScenarioTest` covers both policies.
+
 ## Results
 
 The same steps on real nodes deliver 100 of 100, and 20,000 of 20,000 to the client of version 0.1, without any older message. A

@@ -121,6 +121,20 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'pomelo_health_issues{node_id="0", cause="subscriptions_not_copied"}', values: 1x30}
+      - {series: 'pomelo_health_issues{node_id="1", cause="subscriptions_not_copied"}', values: 1 0x29}
+    alert_rule_test:
+      - {alertname: PomeloSubscriptionsNotCopied, eval_time: 1m}
+      - alertname: PomeloSubscriptionsNotCopied
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, node_id: "0", cause: "subscriptions_not_copied"}
+            exp_annotations:
+              summary: Node 0 cannot copy another group's subscriptions, so shared topics do not expire.
+              runbook: docs/runbooks.md#pomelosubscriptionsnotcopied
+
+  - interval: 1m
+    input_series:
       - {series: 'pomelo_refused_messages_total{node_id="0", reason="disk_full"}', values: 0+10x30}
       - {series: 'pomelo_refused_messages_total{node_id="0", reason="overloaded"}', values: 0 500x29}
       - {series: 'pomelo_refused_messages_total{node_id="0", reason="metadata_stale"}', values: 0+10x30}

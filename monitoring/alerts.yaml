@@ -66,6 +66,14 @@ groups:
           summary: Node {{ $labels.node_id }} has not repaired its damaged files.
           runbook: docs/runbooks.md#pomelodatadamaged
 
+      - alert: PomeloSubscriptionsNotCopied
+        expr: pomelo_health_issues{cause="subscriptions_not_copied"} > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node_id }} cannot copy another group's subscriptions, so shared topics do not expire.
+          runbook: docs/runbooks.md#pomelosubscriptionsnotcopied
+
       - alert: PomeloSendsRefused
         expr: rate(pomelo_refused_messages_total{reason=~"overloaded|disk_full|backlog_quota_exceeded|key_backlog_full"}[2m]) > 0
         for: 3m

@@ -31,7 +31,7 @@ final class QueueMeter implements IndexWalk {
   private record Mark(long offset, long precedingBytes, long visiblePosition) {}
 
   /** The first mark is at the first unexpired entry from {@code minOffset} on. */
-  private record MeasuredQueue(long minOffset, Deque<Mark> marks) {}
+  private record MeasuredQueue(long minOffset, long minPosition, Deque<Mark> marks) {}
 
   private final QueueTable queues;
   private final Int2ObjectHashMap<MeasuredQueue> measuredQueues = new Int2ObjectHashMap<>();
@@ -43,7 +43,7 @@ final class QueueMeter implements IndexWalk {
   private Deque<Mark> marks = new ArrayDeque<>();
   private int queueId;
   private long minOffset;
-  private long expiredPosition;
+  private long startPosition;
   private long readBytes;
   private long readCount;
 
@@ -62,24 +62,31 @@ final class QueueMeter implements IndexWalk {
     }
   }
 
-  /** Starts a measurement, or returns false if its result would be 0. */
-  boolean startMeasurement(int queueId, long minOffset) {
+  /**
+   * Starts to measure the messages from {@code minOffset} and the visible position {@code
+   * minPosition}, or returns false if the result would be 0.
+   */
+  boolean startMeasurement(int queueId, long minOffset, long minPosition) {
     MeasuredQueue previous = measuredQueues.remove(queueId);
     long endOffset = queues.getIndexStore().getEndOffset(queueId);
-    if (minOffset >= endOffset || !queues.hasRetainedMessages(queueId)) {
+    if (minOffset >= endOffset
+        || !queues.hasRetainedMessages(queueId)
+        || queues.getLastVisiblePosition(queueId) < minPosition) {
       return false;
     }
     this.queueId = queueId;
     this.minOffset = minOffset;
-    expiredPosition = queues.getExpiredPosition(queueId);
+    startPosition = Math.max(minPosition, queues.getExpiredPosition(queueId));
     marks = previous == null ? new ArrayDeque<>() : previous.marks();
     long startOffset =
-        previous == null || minOffset < previous.minOffset()
+        previous == null
+                || minOffset < previous.minOffset()
+                || startPosition < previous.minPosition()
             ? minOffset
             : Math.max(minOffset, marks.getFirst().offset());
     while (!marks.isEmpty()
         && (marks.getFirst().offset() < startOffset
-            || marks.getFirst().visiblePosition() < expiredPosition)) {
+            || marks.getFirst().visiblePosition() < startPosition)) {
       startOffset = Math.max(startOffset, marks.removeFirst().offset());
     }
     if (marks.isEmpty() || endOffset - marks.getLast().offset() >= MAX_MARK_DISTANCE) {
@@ -105,7 +112,7 @@ final class QueueMeter implements IndexWalk {
       finishMeasurement();
       return ScanStatus.COMPLETE;
     }
-    if (cursor.getAttribute() >= expiredPosition) {
+    if (cursor.getAttribute() >= startPosition) {
       // Marks are densest at the start, where the next measurement is likely to begin.
       if (readCount % MAX_MARK_DISTANCE == 0
           || (readCount >= MIN_MARK_DISTANCE && Long.bitCount(readCount) == 1)) {
@@ -139,6 +146,6 @@ final class QueueMeter implements IndexWalk {
       marks.addFirst(
           new Mark(mark.offset(), baseBytes + mark.precedingBytes(), mark.visiblePosition()));
     }
-    measuredQueues.put(queueId, new MeasuredQueue(minOffset, marks));
+    measuredQueues.put(queueId, new MeasuredQueue(minOffset, startPosition, marks));
   }
 }

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param consumerGroup the subscription that is furthest behind; empty if the topic has none
  */
 record QuotaViolation(int topicId, String consumerGroup, long quotaBytes) implements Encodable {
+  /** Stands for the subscriptions of another broker group. It is no valid consumer group name. */
+  static final String UNKNOWN_GROUP = "?";
+
   static QuotaViolation decode(ByteBuf source) {
     return new QuotaViolation(
         Wire.readVarInt(source), Wire.readString(source), Wire.readVarLong(source));
@@ -39,12 +42,17 @@ record QuotaViolation(int topicId, String consumerGroup, long quotaBytes) implem
     return "the topic exceeds its backlog-quota of "
         + Units.formatSize(quotaBytes)
         + ": "
-        + (consumerGroup.equals(SubscriptionId.RESOLVING_GROUP)
-            ? "its dead letters are unresolved; redeliver or discard them with 'pomelo dead-letter', or raise the quota with 'pomelo topic alter --backlog-quota'"
-            : consumerGroup.isEmpty()
-                ? "it has no subscription; consume it, or expire its oldest messages with 'pomelo topic alter --retention-size' and a size below the quota"
-                : "consumer group '"
-                    + consumerGroup
-                    + "' is behind; run its consumers, skip with 'pomelo consumer-group reset --to-latest', or raise the quota with 'pomelo topic alter --backlog-quota'");
+        + switch (consumerGroup) {
+          case UNKNOWN_GROUP ->
+              "its messages cannot expire until the subscriptions of another broker group are copied; restore the group that 'pomelo cluster health' names, or raise the quota with 'pomelo topic alter --backlog-quota'";
+          case SubscriptionId.RESOLVING_GROUP ->
+              "its dead letters are unresolved; redeliver or discard them with 'pomelo dead-letter', or raise the quota with 'pomelo topic alter --backlog-quota'";
+          case "" ->
+              "it has no subscription; consume it, or expire its oldest messages with 'pomelo topic alter --retention-size' and a size below the quota";
+          default ->
+              "consumer group '"
+                  + consumerGroup
+                  + "' is behind; run its consumers, skip with 'pomelo consumer-group reset --to-latest', or raise the quota with 'pomelo topic alter --backlog-quota'";
+        };
   }
 }

@@ -15,6 +15,7 @@ final class TopicMeasurement implements IndexWalk {
 
   private final QueueMeter meter;
   private final IntToLongFunction minOffsets;
+  private final long minPosition;
   private final int[] queueIds;
   private final List<QueuePart> parts = new ArrayList<>();
   private int queueIndex;
@@ -23,7 +24,12 @@ final class TopicMeasurement implements IndexWalk {
   private long minOffsetSum;
 
   TopicMeasurement(
-      TopicMetadata topic, int groupId, QueueMeter meter, IntToLongFunction minOffsets) {
+      TopicMetadata topic,
+      int groupId,
+      QueueMeter meter,
+      IntToLongFunction minOffsets,
+      long minPosition) {
+    this.minPosition = minPosition;
     this.meter = meter;
     this.minOffsets = minOffsets;
     queueIds =
@@ -62,7 +68,7 @@ final class TopicMeasurement implements IndexWalk {
   private boolean startMeasurement(int queueId) {
     long minOffset = minOffsets.applyAsLong(queueId);
     minOffsetSum += minOffset;
-    return meter.startMeasurement(queueId, minOffset);
+    return meter.startMeasurement(queueId, minOffset, minPosition);
   }
 
   /** Returns the sum of the offsets from which the queues were measured, expired or not. */

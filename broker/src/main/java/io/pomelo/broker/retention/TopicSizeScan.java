@@ -27,7 +27,9 @@ import org.slf4j.LoggerFactory;
  * applied meanwhile, or the same excess would be removed twice.
  *
  * <p>A queue's <i>backlog</i> is its unexpired messages from the first one that a subscription has
- * not acknowledged, or all of them if it has no subscription.
+ * not acknowledged, or all of them if it has no subscription. Its <i>reserved</i> messages are
+ * those that cannot expire because another broker group may have a subscription that is unknown
+ * here.
  */
 final class TopicSizeScan {
   private static final Logger LOGGER = LoggerFactory.getLogger(TopicSizeScan.class);
@@ -48,14 +50,26 @@ final class TopicSizeScan {
   private static final long YOUNG_BACKLOG_MS = 5000;
 
   /** The meters of one term of leadership. */
-  record Meters(QueueMeter backlog, QueueMeter retained, ReplayAllowances replays) {
+  record Meters(
+      QueueMeter backlog, QueueMeter retained, QueueMeter reserved, ReplayAllowances replays) {
     Meters(QueueTable queues) {
-      this(new QueueMeter(queues), new QueueMeter(queues), new ReplayAllowances());
+      this(
+          new QueueMeter(queues),
+          new QueueMeter(queues),
+          new QueueMeter(queues),
+          new ReplayAllowances());
     }
   }
 
   private record MeasuredTopic(
-      TopicMetadata topic, TopicMeasurement backlog, @Nullable TopicMeasurement retained) {}
+      TopicMetadata topic,
+      TopicMeasurement backlog,
+      @Nullable TopicMeasurement retained,
+      @Nullable TopicMeasurement reserved) {
+    long getUnexpirableBytes() {
+      return Math.max(backlog.getTotalBytes(), reserved == null ? 0 : reserved.getTotalBytes());
+    }
+  }
 
   private final BrokerContext context;
   private final QueueTable queues;
@@ -75,20 +89,35 @@ final class TopicSizeScan {
     replays.removeDeletedTopics(queues);
     meters.backlog().removeDeletedQueues();
     meters.retained().removeDeletedQueues();
+    meters.reserved().removeDeletedQueues();
     for (TopicMetadata topic : queues.getMetadata().listTopics()) {
       TopicMeasurement backlog =
           new TopicMeasurement(
               topic,
               context.groupId(),
               meters.backlog(),
-              queueId -> Math.max(0, consumers.getLowestUnacknowledgedOffset(queueId)));
+              queueId -> Math.max(0, consumers.getLowestUnacknowledgedOffset(queueId)),
+              0);
       walks.add(backlog);
       TopicMeasurement retained = null;
       if (topic.config().retentionBytes() > 0) {
-        retained = new TopicMeasurement(topic, context.groupId(), meters.retained(), _ -> 0);
+        retained = new TopicMeasurement(topic, context.groupId(), meters.retained(), _ -> 0, 0);
         walks.add(retained);
       }
-      unevaluatedTopics.add(new MeasuredTopic(topic, backlog, retained));
+      TopicMeasurement reserved = null;
+      long limitMs = consumers.getSynchronizer().getHorizon().getExpiryLimitMs(topic);
+      if (limitMs < context.dispatcher().getCommandTimestampMs() - YOUNG_BACKLOG_MS
+          && !consumers.getSynchronizer().isAwaitingFirstRound()) {
+        reserved =
+            new TopicMeasurement(
+                topic,
+                context.groupId(),
+                meters.reserved(),
+                _ -> 0,
+                queues.getTimeline().findPositionByTime(limitMs));
+        walks.add(reserved);
+      }
+      unevaluatedTopics.add(new MeasuredTopic(topic, backlog, retained, reserved));
     }
   }
 
@@ -138,7 +167,7 @@ final class TopicSizeScan {
 
   private void evaluateTopics() {
     long totalBacklogBytes =
-        unevaluatedTopics.stream().mapToLong(measured -> measured.backlog().getTotalBytes()).sum();
+        unevaluatedTopics.stream().mapToLong(MeasuredTopic::getUnexpirableBytes).sum();
     unevaluatedTopics.forEach(measured -> evaluateTopic(measured, totalBacklogBytes));
     unevaluatedTopics.clear();
   }
@@ -157,13 +186,31 @@ final class TopicSizeScan {
       searchCutoff(topicId, measured.retained(), config.retentionBytes());
     }
     TopicMeasurement backlog = measured.backlog();
+    long defaultQuotaBytes =
+        computeDefaultQuotaBytes(totalBacklogBytes - measured.getUnexpirableBytes());
     long quotaBytes =
-        config.backlogQuotaBytes() > 0
-            ? config.backlogQuotaBytes()
-            : computeDefaultQuotaBytes(totalBacklogBytes - backlog.getTotalBytes());
+        config.backlogQuotaBytes() > 0 ? config.backlogQuotaBytes() : defaultQuotaBytes;
+    // A small explicit quota limits the consumers' lag, which reserved messages are no part of.
+    long reserveQuotaBytes = Math.max(quotaBytes, defaultQuotaBytes);
+    boolean isRefused = evaluateBacklog(measured.topic(), backlog, quotaBytes);
+    TopicMeasurement reserved = measured.reserved();
+    if (isRefused || reserved == null || reserved.getTotalBytes() <= reserveQuotaBytes) {
+      return;
+    }
+    if (config.backlogPolicy() == BacklogPolicy.DROP) {
+      searchCutoff(topicId, reserved, reserveQuotaBytes);
+    } else {
+      violations.add(new QuotaViolation(topicId, QuotaViolation.UNKNOWN_GROUP, reserveQuotaBytes));
+    }
+  }
+
+  /** Returns whether the backlog refuses the topic's sends. */
+  private boolean evaluateBacklog(TopicMetadata topic, TopicMeasurement backlog, long quotaBytes) {
+    int topicId = topic.topicId();
+    TopicConfig config = topic.config();
     boolean exceedsAllowance = replays.evaluateBacklog(topicId, backlog, quotaBytes);
     if (backlog.getTotalBytes() <= quotaBytes) {
-      return;
+      return false;
     }
     TopicMeasurement.QueuePart largest =
         Collections.max(
@@ -173,13 +220,15 @@ final class TopicSizeScan {
             .findSlowestSubscription(largest.queueId())
             .orElse(new SubscriptionSummary("", /* hasMembers= */ false));
     if (config.backlogQuotaBytes() == 0 && slowest.hasMembers() && isYoung(largest)) {
-      return;
+      return false;
     }
     if (config.backlogPolicy() == BacklogPolicy.DROP) {
       searchCutoff(topicId, backlog, quotaBytes);
     } else if (exceedsAllowance) {
       violations.add(new QuotaViolation(topicId, slowest.consumerGroup(), quotaBytes));
+      return true;
     }
+    return false;
   }
 
   private boolean isYoung(TopicMeasurement.QueuePart part) {

@@ -256,7 +256,7 @@ class TopicLimitsTest {
               : Math.min(sizes.size() - 1, minOffset + random.nextInt(300));
       int expiredCount = sizes.size() - fixture.readBodies("orders").size();
 
-      assertThat(meter.startMeasurement(0, minOffset)).isTrue();
+      assertThat(meter.startMeasurement(0, minOffset, 0)).isTrue();
       for (ScanStatus status = meter.runStep();
           status != ScanStatus.COMPLETE;
           status = meter.runStep()) {

@@ -38,7 +38,7 @@ final class Scenario {
   private static final int KIBIBYTE = 1 << 10;
   private static final int MEBIBYTE = 1 << 20;
   private static final long TIMEOUT_NANOS = 60 * Kernel.SECOND;
-  private static final ReplicaOptions REPLICA_OPTIONS =
+  static final ReplicaOptions REPLICA_OPTIONS =
       new ReplicaOptions(
           new LogOptions(
               256 * KIBIBYTE, MEBIBYTE, /* maxRecycledSegments= */ 4, /* directIo= */ true),
