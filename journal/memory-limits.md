@@ -40,6 +40,19 @@ A group cannot refuse metadata, and the controller does not know the subscriptio
 
 A row's stored offsets continue across its queues, because a retired file may still await deletion under the same name.
 
+### Wrapping around
+
+The finite generations were a fault: 1,023 creations of a large topic ended all creation in a group. They now wrap around.
+
+| Option | Assessment |
+|---|---|
+| 64-bit ids | Changes the record header, which released clients encode |
+| Reuse a generation once a scan finds no reference to it | One dead timer in each generation would refuse topics for up to 366 days |
+| **Compare log positions and metadata versions** | Chosen. It costs 8 bytes a queue, and nothing for a plain message |
+
+Three places had relied on ascending ids: the controller's shortcut for generation 0, which would have handed out occupied rows; the binary
+search that carries a subscription's progress across a layout change; and the test for a superseded queue.
+
 ## Results
 
 Three local nodes with `memory-budget` 256MiB:

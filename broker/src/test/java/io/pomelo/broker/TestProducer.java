@@ -22,6 +22,7 @@ public final class TestProducer {
 
   private final BrokerEndpoint fixture;
   private final long sessionId;
+  private long requiredMetadataVersion;
   private long lastSequence;
 
   public TestProducer(BrokerEndpoint fixture, String producerGroup) {
@@ -34,6 +35,10 @@ public final class TestProducer {
                 new OpenSessionRequest(OpenSessionRequest.NEW_SESSION, 0, producerGroup))
             .decodeBody(OpenSessionResponse::decode)
             .sessionId();
+  }
+
+  public void setRequiredMetadataVersion(long version) {
+    requiredMetadataVersion = version;
   }
 
   public long getSessionId() {
@@ -81,7 +86,13 @@ public final class TestProducer {
   public Encodable encodeBatch(
       int epoch, long sequence, long acknowledgedSequence, TestMessage... messages) {
     return target -> {
-      new ProduceBatch(sessionId, epoch, sequence, acknowledgedSequence, 0, messages.length)
+      new ProduceBatch(
+              sessionId,
+              epoch,
+              sequence,
+              acknowledgedSequence,
+              requiredMetadataVersion,
+              messages.length)
           .encode(target);
       for (TestMessage message : messages) {
         message.writeRecord(target, fixture.getWallTimeMs());

@@ -47,6 +47,25 @@ class ProducerTest {
   }
 
   @Test
+  void batchRequiresNoVersionThatIsNewerThanTheRouteOfOneOfItsSends() {
+    cluster.awaitResult(sendBody("first"));
+    cluster.nodes.get(1).pause();
+    for (int i = 0; i < 5; i++) {
+      var unused = sendBody("old route");
+      cluster.runtime.runTasks();
+    }
+    cluster.createTopic("created", 0);
+    cluster.brokerMetadata = cluster.controllerMetadata;
+    CompletableFuture<SendResult> send = producer.sendAsync(Message.builder("created").build());
+    cluster.runtime.advanceMs(2000);
+    cluster.nodes.get(1).resume();
+
+    cluster.awaitResult(send);
+
+    assertThat(cluster.listRequests(FrameType.PRODUCE)).hasSize(1 + 4 + 2);
+  }
+
+  @Test
   void sendsWithoutLinger() {
     cluster.awaitResult(sendBody("first"));
 

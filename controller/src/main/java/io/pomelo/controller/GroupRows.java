@@ -1,7 +1,6 @@
 package io.pomelo.controller;
 
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.memory.MemoryUse;
 import io.pomelo.protocol.metadata.QueueIds;
@@ -14,12 +13,9 @@ import java.util.TreeMap;
 final class GroupRows {
   /**
    * A generation spans at least this many rows, and otherwise twice those in use. That keeps the
-   * replicas' arrays short without spending the generations quickly.
+   * replicas' arrays short and the reuse of an id rare.
    */
   static final int MIN_GENERATION_ROWS = 1 << 18;
-
-  /** The end of the last generation must be a positive int too. */
-  private static final int MAX_GENERATION = (1 << QueueIds.GENERATION_BITS) - 2;
 
   private static final int NO_ROW = -1;
 
@@ -68,10 +64,8 @@ final class GroupRows {
           "broker group %d has %d queues, and no %d consecutive free rows among the %d that its smallest memory-budget allows; delete topics, or raise that budget"
               .formatted(groupId, usedCount, queueCount, rowLimit));
     }
-    generation += row < minRow ? 1 : 0;
-    Limits.checkLimit(
-        "queue id generation of group " + groupId, generation, MAX_GENERATION, "generations");
-    return QueueIds.of(generation, row);
+    return QueueIds.of(
+        row < minRow ? (generation + 1) % QueueIds.GENERATION_COUNT : generation, row);
   }
 
   private int findFreeRows(int minRow, int count, long rowLimit) {

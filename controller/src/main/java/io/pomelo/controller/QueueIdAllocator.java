@@ -7,6 +7,7 @@ import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.memory.MemoryUse;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GroupMetadata;
+import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayList;
@@ -37,7 +38,11 @@ final class QueueIdAllocator implements Encodable {
   /**
    * The totals of one metadata version. It must not reference that metadata, which may be large.
    */
-  private record Counts(long version, Map<Integer, Integer> openCountsByGroup, int rangeCount) {}
+  private record Counts(
+      long version,
+      Map<Integer, Integer> openCountsByGroup,
+      Map<Integer, Integer> endRowsByGroup,
+      int rangeCount) {}
 
   private final Map<Integer, Integer> nextQueueIdsByGroup = new TreeMap<>();
   private final GroupBudgets budgets;
@@ -80,6 +85,10 @@ final class QueueIdAllocator implements Encodable {
   final class Allocation {
     private final Map<Integer, Integer> nextQueueIds = new TreeMap<>(nextQueueIdsByGroup);
     private final Map<Integer, Integer> openCountsByGroup = new HashMap<>();
+
+    /** All rows from these on are free. */
+    private final Map<Integer, Integer> endRowsByGroup = new HashMap<>();
+
     private final List<QueueRange> allocatedRanges = new ArrayList<>();
 
     /** Empty until an allocation has to skip occupied rows, since filling it visits every range. */
@@ -92,12 +101,13 @@ final class QueueIdAllocator implements Encodable {
       this.metadata = metadata;
       if (lastCommitted != null && lastCommitted.version() == metadata.getVersion()) {
         openCountsByGroup.putAll(lastCommitted.openCountsByGroup());
+        endRowsByGroup.putAll(lastCommitted.endRowsByGroup());
         rangeCount = lastCommitted.rangeCount();
         return;
       }
       for (TopicMetadata topic : metadata.listTopics()) {
         topic.queueRanges().forEach(this::countOpenRange);
-        rangeCount += topic.sealedRanges().size();
+        topic.sealedRanges().forEach(this::countRange);
       }
     }
 
@@ -150,16 +160,18 @@ final class QueueIdAllocator implements Encodable {
       }
       rowsByGroup.clear();
       nextQueueIdsByGroup.putAll(nextQueueIds);
-      lastCommitted = new Counts(metadata.getVersion() + 1, openCountsByGroup, rangeCount);
+      lastCommitted =
+          new Counts(metadata.getVersion() + 1, openCountsByGroup, endRowsByGroup, rangeCount);
     }
 
     private int findFirstQueueId(int groupId, int queueCount) {
       int nextQueueId = nextQueueIds.getOrDefault(groupId, 0);
       long budgetBytes = budgets.getBudgetBytes(groupId);
       if (!budgets.hasBudget(groupId)
-          || nextQueueId
-              <= Math.min(GroupRows.MIN_GENERATION_ROWS, GroupRows.computeRowLimit(budgetBytes))
-                  - queueCount) {
+          || (nextQueueId >= endRowsByGroup.getOrDefault(groupId, 0)
+              && nextQueueId
+                  <= Math.min(GroupRows.MIN_GENERATION_ROWS, GroupRows.computeRowLimit(budgetBytes))
+                      - queueCount)) {
         return nextQueueId;
       }
       if (rowsByGroup.isEmpty()) {
@@ -177,6 +189,12 @@ final class QueueIdAllocator implements Encodable {
 
     private void countOpenRange(QueueRange range) {
       openCountsByGroup.merge(range.groupId(), range.queueCount(), Integer::sum);
+      countRange(range);
+    }
+
+    private void countRange(QueueRange range) {
+      endRowsByGroup.merge(
+          range.groupId(), QueueIds.getRow(range.firstQueueId()) + range.queueCount(), Math::max);
       rangeCount++;
     }
   }

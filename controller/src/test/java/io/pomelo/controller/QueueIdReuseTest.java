@@ -78,15 +78,29 @@ class QueueIdReuseTest {
 
   @ParameterizedTest
   @CsvSource({"256,1023", "512,2046"})
-  void generationsAllowTheDocumentedCountOfCreations(long budgetMebibytes, int creationCount) {
+  void idsWrapAroundAfterTheLastGenerationAndSkipOccupiedRows(
+      long budgetMebibytes, int creationCount) {
     setBudget(budgetMebibytes << 20);
+    createTopic("permanent", 8);
     for (int cycle = 0; cycle < creationCount; cycle++) {
       createTopic("large", 100_000);
       deleteTopic("large");
     }
 
-    assertThatThrownBy(() -> createTopic("large", 100_000))
-        .hasMessageContaining("queue id generation of group 0");
+    assertThat(createTopic("large", 100_000).firstQueueId()).isEqualTo(8);
+  }
+
+  @Test
+  void firstGenerationSkipsTheRowsOfTheLastAfterWrappingAround() {
+    setBudget(256L << 20);
+    for (int cycle = 0; cycle < 1023; cycle++) {
+      createTopic("large", 100_000);
+      deleteTopic("large");
+    }
+    assertThat(createTopic("last", 8).firstQueueId()).isEqualTo(QueueIds.of(1022, 100_000));
+
+    assertThat(createTopic("large", 100_000).firstQueueId()).isZero();
+    assertThat(createTopic("next", 8).firstQueueId()).isEqualTo(100_008);
   }
 
   @Test

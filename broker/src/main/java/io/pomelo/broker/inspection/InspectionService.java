@@ -114,7 +114,7 @@ public final class InspectionService implements BrokerComponent {
             Math.max(find.cursor().major(), transactions.findFirstRow(filter.position())));
     while (!page.isFull() && scan.nextMessage()) {
       if (filter.matchesReference(scan.getPosition(), scan.getKeyHash())
-          && filter.matchesTopic(queues.findTopic(scan.getQueueId()))) {
+          && filter.matchesTopic(queues.findTopic(scan.getQueueId(), scan.getPosition()))) {
         page.addCandidate(
             new Candidate(
                 new Cursor(scan.getRow(), 0),
@@ -139,7 +139,7 @@ public final class InspectionService implements BrokerComponent {
             filter.toMs(),
             (queueId, position, keyHash) ->
                 filter.matchesReference(position, keyHash)
-                    && filter.matchesTopic(queues.findTopic(queueId)),
+                    && filter.matchesTopic(queues.findTopic(queueId, position)),
             find.omitsCancelledTimers() ? MAX_FILTERED_MATCHES : page.getMaxCount()),
         new TimerQuery.Listener() {
           @Override

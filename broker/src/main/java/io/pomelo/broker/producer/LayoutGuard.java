@@ -14,7 +14,9 @@ final class LayoutGuard {
   /** Whether a queue accepts a record. */
   enum Verdict {
     ACCEPTED,
-    /** The queue's id had another meaning in the history that the producer saw before a restore. */
+    /**
+     * The producer meant an earlier queue with this id: a deleted one, or one lost in a restore.
+     */
     ID_REUSED,
     /** The queue's predecessor may still accept the key. */
     SEAL_UNCONFIRMED
@@ -22,7 +24,7 @@ final class LayoutGuard {
 
   private final BrokerContext context;
   private @Nullable UnconfirmedSeal seal;
-  private long nextGenerationVersion;
+  private long firstUnknownVersion;
 
   /** Topics whose layout is older need no check. */
   private long minLayoutVersion;
@@ -31,15 +33,18 @@ final class LayoutGuard {
     this.context = context;
   }
 
-  /** {@code requiredVersion} is the newest version that opened a queue of the batch. */
+  /**
+   * {@code requiredVersion} is the newest version that opened a queue of the batch, or 0 if the
+   * producer does not state it.
+   */
   void beginBatch(ClusterMetadata metadata, long requiredVersion) {
     seal = metadata.getUnconfirmedSeal();
-    nextGenerationVersion =
+    firstUnknownVersion =
         context.log().getFormatVersion() < FormatVersion.V2
             ? Long.MAX_VALUE
-            : RestoreGeneration.getFirstValue(RestoreGeneration.getGeneration(requiredVersion) + 1);
+            : requiredVersion == 0 ? RestoreGeneration.getFirstValue(1) : requiredVersion + 1;
     minLayoutVersion =
-        seal == null ? nextGenerationVersion : Math.min(nextGenerationVersion, seal.version());
+        seal == null ? firstUnknownVersion : Math.min(firstUnknownVersion, seal.version());
   }
 
   Verdict checkQueue(TopicMetadata topic, int queueId) {
@@ -48,7 +53,7 @@ final class LayoutGuard {
         if (range.groupId() == context.groupId()
             && queueId >= range.firstQueueId()
             && queueId < range.getEndQueueId()) {
-          if (range.openedVersion() >= nextGenerationVersion) {
+          if (range.openedVersion() >= firstUnknownVersion) {
             return Verdict.ID_REUSED;
           }
           if (seal != null && seal.blocksRange(topic, range)) {

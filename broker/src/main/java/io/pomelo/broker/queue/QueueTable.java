@@ -9,6 +9,7 @@ import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.broker.core.MemoryLedger;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
@@ -62,6 +63,9 @@ public final class QueueTable implements BrokerComponent {
   private long[] expiredPositions = new long[0];
   private long[] visibleEndPositions = new long[0];
 
+  /** The position of the command that opened the queue; 0 before format version 2. */
+  private long[] openedPositions = new long[0];
+
   private long[] publishedBytes = new long[0];
   private int rowLimit;
   private long capturedMetadataVersion;
@@ -87,7 +91,7 @@ public final class QueueTable implements BrokerComponent {
             () -> metadata.streamTopics().mapToLong(QueueTable::computeMetadataBytes).sum());
     ByteBuf section = checkpoint.getSection(SECTION);
     if (section == null) {
-      installMetadata(initialMetadata);
+      installMetadata(initialMetadata, 0);
     } else {
       restoreState(section);
     }
@@ -95,7 +99,9 @@ public final class QueueTable implements BrokerComponent {
     dispatcher.registerCommandHandler(
         CommandType.UPDATE_METADATA,
         command -> {
-          installMetadata(metadata.applyUpdate(MetadataUpdate.decode(command.body())));
+          installMetadata(
+              metadata.applyUpdate(MetadataUpdate.decode(command.body())),
+              context.log().getFormatVersion() < FormatVersion.V2 ? 0 : command.position());
           return true;
         });
     dispatcher.registerRequestHandler(
@@ -191,16 +197,31 @@ public final class QueueTable implements BrokerComponent {
   }
 
   /**
-   * Returns whether the queue is gone and its row reused, so that the reason is no longer known.
+   * Returns whether the queue's row has been reused, so that the reason for its absence is unknown.
    */
   public boolean isSuperseded(int queueId) {
-    return queueId < getQueueId(QueueIds.getRow(queueId));
+    int generation = QueueIds.getGeneration(queueId);
+    int ownerId = getQueueId(QueueIds.getRow(queueId));
+    // From format version 2 the generations wrap around, so a lower id can be the newer one.
+    return queueId < ownerId
+        || (queueId > ownerId
+            && generation > 0
+            && generation < QueueIds.GENERATION_COUNT
+            && context.log().getFormatVersion() >= FormatVersion.V2);
   }
 
   /** Returns the topic of {@code queueId}, or null if the queue was deleted or never existed. */
   public @Nullable TopicMetadata findTopic(int queueId) {
     int row = QueueIds.getRow(queueId);
     return row < rowLimit && indexStore.ownsRow(queueId) ? topics[row] : null;
+  }
+
+  /**
+   * Returns the topic of the record at {@code position}, or null if its queue was deleted, even if
+   * a later queue has that id.
+   */
+  public @Nullable TopicMetadata findTopic(int queueId, long position) {
+    return position < getElement(openedPositions, queueId, 0) ? null : findTopic(queueId);
   }
 
   public @Nullable TopicMetadata findTopicById(int topicId) {
@@ -226,10 +247,11 @@ public final class QueueTable implements BrokerComponent {
 
   /** Appends a message to its queue during apply. A message of a deleted topic is dropped. */
   public void publishMessage(int queueId, long position, int size, int tagHash, int keyHash) {
-    if (findTopic(queueId) == null) {
+    long visiblePosition = dispatcher.getCommandPosition();
+    // A record of the current command cannot precede its queue, which saves a cache miss.
+    if ((position < visiblePosition ? findTopic(queueId, position) : findTopic(queueId)) == null) {
       return;
     }
-    long visiblePosition = dispatcher.getCommandPosition();
     long offset = indexStore.append(queueId, position, size, tagHash, keyHash, visiblePosition);
     int row = QueueIds.getRow(queueId);
     visibleEndPositions[row] = visiblePosition + 1;
@@ -314,6 +336,7 @@ public final class QueueTable implements BrokerComponent {
     @Nullable TopicMetadata[] topicsCopy = Arrays.copyOf(topics, rowLimit);
     long[] visibleEndsCopy = Arrays.copyOf(visibleEndPositions, rowLimit);
     long[] expiredCopy = Arrays.copyOf(expiredPositions, rowLimit);
+    long[] openedCopy = Arrays.copyOf(openedPositions, rowLimit);
     return target -> {
       metadataCopy.encode(target);
       timelineCopy.encode(target);
@@ -323,11 +346,25 @@ public final class QueueTable implements BrokerComponent {
           target.writeLong(visibleEndsCopy[row]).writeLong(expiredCopy[row]);
         }
       }
+      encodeRuns(target, openedCopy);
     };
   }
 
+  /** Writes the runs of equal values other than 0, so nothing at format version 1. */
+  private static void encodeRuns(ByteBuf target, long[] values) {
+    int start = 0;
+    for (int end = 1; end <= values.length; end++) {
+      if (end == values.length || values[end] != values[start]) {
+        if (values[start] != 0) {
+          target.writeInt(start).writeInt(end).writeLong(values[start]);
+        }
+        start = end;
+      }
+    }
+  }
+
   private void restoreState(ByteBuf source) {
-    installMetadata(ClusterMetadata.decode(source));
+    installMetadata(ClusterMetadata.decode(source), 0);
     timeline.restore(source);
     seals.restore(source);
     long[] positions = new long[rowLimit];
@@ -337,10 +374,13 @@ public final class QueueTable implements BrokerComponent {
         positions[row] = source.readLong();
       }
     }
+    while (source.isReadable()) {
+      Arrays.fill(openedPositions, source.readInt(), source.readInt(), source.readLong());
+    }
     expireMessages(positions);
   }
 
-  private void installMetadata(ClusterMetadata next) {
+  private void installMetadata(ClusterMetadata next, long openedPosition) {
     ClusterMetadata previous = metadata;
     metadata = next;
     MetadataUpdate changes = next.getUpdateSince(previous.getVersion());
@@ -352,16 +392,16 @@ public final class QueueTable implements BrokerComponent {
         }
       }
     }
-    next.listTopicsChangedAfter(previous.getVersion()).forEach(this::installTopic);
+    List<TopicMetadata> changedTopics = next.listTopicsChangedAfter(previous.getVersion());
+    // The same update may give a removed queue's row to another topic.
+    changedTopics.forEach(this::deleteRemovedRanges);
+    changedTopics.forEach(topic -> installTopic(topic, openedPosition));
     releaseUnusedRows();
     trimTimeline();
   }
 
-  private void installTopic(TopicMetadata topic) {
-    TopicMetadata previous = topicsById.put(topic.topicId(), topic);
-    context
-        .memory()
-        .addBytes(MemoryUse.METADATA, computeMetadataBytes(topic) - computeMetadataBytes(previous));
+  private void deleteRemovedRanges(TopicMetadata topic) {
+    TopicMetadata previous = topicsById.get(topic.topicId());
     List<QueueRange> ranges = topic.listRanges(context.groupId());
     boolean hasKeptRange = false;
     for (QueueRange old :
@@ -375,22 +415,27 @@ public final class QueueTable implements BrokerComponent {
     if (!hasKeptRange && !ranges.isEmpty()) {
       seals.beginInheritance(topic, ranges.getFirst());
     }
-    installQueues(topic);
+  }
+
+  private void installTopic(TopicMetadata topic, long openedPosition) {
+    TopicMetadata previous = topicsById.put(topic.topicId(), topic);
+    context
+        .memory()
+        .addBytes(MemoryUse.METADATA, computeMetadataBytes(topic) - computeMetadataBytes(previous));
+    installQueues(topic, openedPosition);
     if (previous != null && previous.layoutVersion() != topic.layoutVersion()) {
       listeners.forEach(listener -> listener.onLayoutChanged(topic));
     }
   }
 
-  private void installQueues(TopicMetadata topic) {
+  private void installQueues(TopicMetadata topic, long openedPosition) {
     for (QueueMetadata queue : topic.listQueues(context.groupId())) {
       int queueId = queue.queueId();
       int row = QueueIds.getRow(queueId);
       if (row >= topics.length) {
         resizeRows(2 * Integer.highestOneBit(row | 1));
       }
-      if (!indexStore.ownsRow(queueId)) {
-        // The same update may remove the previous queue later, as part of another topic.
-        deleteQueue(getQueueId(row));
+      if (!indexStore.ownsRow(queueId) || (topics[row] == null && openedPosition > 0)) {
         seals.releaseRow(row);
         indexStore.openQueue(queueId);
       }
@@ -398,6 +443,7 @@ public final class QueueTable implements BrokerComponent {
         context.memory().addBytes(MemoryUse.QUEUES, MemoryUse.QUEUE_BYTES);
         // A new queue must not retain the log below its creation.
         expiredPositions[row] = dispatcher.getCommandPosition();
+        openedPositions[row] = openedPosition;
       }
       if (queue.isSealed() && !seals.isSealed(queueId)) {
         seals.setHandoverOffset(queueId, indexStore.getEndOffset(queueId));
@@ -422,6 +468,7 @@ public final class QueueTable implements BrokerComponent {
       context.memory().addBytes(MemoryUse.QUEUES, -MemoryUse.QUEUE_BYTES);
       topics[row] = null;
       visibleEndPositions[row] = 0;
+      openedPositions[row] = 0;
       indexStore.deleteQueue(queueId);
       seals.removeQueue(queueId);
     }
@@ -443,6 +490,7 @@ public final class QueueTable implements BrokerComponent {
     expiredPositions = Arrays.copyOf(expiredPositions, capacity);
     visibleEndPositions = Arrays.copyOf(visibleEndPositions, capacity);
     publishedBytes = Arrays.copyOf(publishedBytes, capacity);
+    openedPositions = Arrays.copyOf(openedPositions, capacity);
   }
 
   /** A read or scan may outlast its queue, and then the queue's row. */

@@ -74,7 +74,7 @@ final class CancellationFilter {
               public void onRead(ByteBuf header) {
                 int queueId = MessageRecord.getQueueId(header, 0);
                 header.release();
-                completeTimer(index, queues.findTopic(queueId));
+                completeTimer(index, queues.findTopic(queueId, position));
               }
 
               @Override

@@ -57,7 +57,8 @@ public final class TimerService implements BrokerComponent {
         ScheduleStore.open(
             new QueueStoreContext(context.fileSystem(), context.executors(), context.directory()),
             new ScheduleContext(
-                context.log()::getFormatVersion, queueId -> queueTable.findTopic(queueId) != null),
+                context.log()::getFormatVersion,
+                (queueId, position) -> queueTable.findTopic(queueId, position) != null),
             context.options().getTimerMemoryBytes(),
             checkpoint,
             bodies);

@@ -114,7 +114,8 @@ final class TimeoutScan {
     for (int message = transactions.getFirstMessage(transaction);
         message != NO_ROW;
         message = messages.getNextInTransaction(message)) {
-      TopicMetadata topic = queues.findTopic(messages.getQueueId(message));
+      TopicMetadata topic =
+          queues.findTopic(messages.getQueueId(message), messages.getPosition(message));
       if (topic != null) {
         timeoutMs = Math.max(timeoutMs, getTimeoutMs(topic));
       }

@@ -73,7 +73,8 @@ final class TransactionDescriber {
       positions[getSize()] = messages.getPosition(message);
       sizes[getSize()] = messages.getSize(message);
       byteCount += messages.getSize(message);
-      TopicMetadata topic = queues.findTopic(messages.getQueueId(message));
+      TopicMetadata topic =
+          queues.findTopic(messages.getQueueId(message), messages.getPosition(message));
       String producerGroup = transactions.getProducerGroup(transaction);
       int messageCount = transactions.getMessageCount(transaction);
       long preparedAtMs = transactions.getPreparedAtMs(transaction);

@@ -128,7 +128,8 @@ final class TransactionMemory {
   /** Counts a decided message; {@code sign} is 1 when it starts to wait and -1 when it stops. */
   void countWaitingMessage(int message, int sign) {
     ledger.addBytes(MemoryUse.WAITING_MESSAGES, (long) sign * MESSAGE_BYTES);
-    TopicMetadata topic = queues.findTopic(messages.getQueueId(message));
+    TopicMetadata topic =
+        queues.findTopic(messages.getQueueId(message), messages.getPosition(message));
     if (topic != null) {
       waitingCountsByTopicId.addAndGet(topic.topicId(), sign);
     }

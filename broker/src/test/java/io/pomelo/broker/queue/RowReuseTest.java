@@ -104,6 +104,54 @@ class RowReuseTest {
     assertThat(fixture.getBroker().getQueues().findTopic(0)).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nothingOfADeletedQueueReachesALaterQueueWithItsId(boolean restoresCheckpoint) {
+    producer.send(TestMessage.of(deleted, "b", "old"));
+    producer.send(
+        TestMessage.of(deleted, "a", "timer").withDeliverAtMs(fixture.getWallTimeMs() + 5000));
+    long transaction = producer.prepare(TestMessage.of(deleted, "a", "half"));
+    producer.send(TestMessage.of(deleted, "a", "waiting"));
+    fixture.updateMetadata(replaceQueue(fixture.getBroker().getMetadata(), deleted, 1));
+    fixture.deleteTopic("deleted");
+    fixture.setNextQueueId(0);
+    TopicMetadata created = fixture.createTopic("created", 1);
+    if (restoresCheckpoint) {
+      fixture.publishCheckpoint();
+    }
+    fixture.restart();
+
+    producer.setRequiredMetadataVersion(deleted.layoutVersion());
+    assertThat(producer.sendBatch(TestMessage.of(deleted, "c", "stale")).rejections())
+        .extracting(ProduceResponse.Rejection::errorCode)
+        .containsExactly(ErrorCode.QUEUE_SEALED);
+    producer.setRequiredMetadataVersion(created.layoutVersion());
+    producer.send(TestMessage.of(created, "b", "new"));
+    producer.send(
+        TestMessage.of(created, "b", "new timer").withDeliverAtMs(fixture.getWallTimeMs() + 500));
+    producer.commit(transaction);
+    fixture.advanceMs(6000);
+
+    assertThat(fixture.readBodies("created")).containsExactly("new", "new timer");
+    assertThat(fixture.getBroker().getQueues().getIndexStore().getEndOffset(0)).isEqualTo(2);
+  }
+
+  @Test
+  void subscriptionKeepsItsProgressWhenATopicHasDescendingIds() {
+    TopicMetadata created = replaceTopic();
+    TestMember member = TestMember.joinGroup(fixture, "stock", 1, created);
+    sendNumbers(created, "first", 3);
+    assertThat(member.commitProgress(REUSED_QUEUE_ID, 2)).isEmpty();
+
+    for (int queueId = 1; queueId <= 3; queueId++) {
+      ClusterMetadata metadata = fixture.getBroker().getMetadata();
+      fixture.updateMetadata(replaceQueue(metadata, metadata.getTopic("created"), queueId));
+    }
+
+    assertThat(fixture.getBroker().getConsumers().getLowestUnacknowledgedOffset(REUSED_QUEUE_ID))
+        .isEqualTo(2);
+  }
+
   private static ClusterMetadata replaceQueue(
       ClusterMetadata metadata, TopicMetadata topic, int queueId) {
     QueueRange successor = new QueueRange(BrokerFixture.GROUP_ID, queueId, 1, HashRange.ALL);

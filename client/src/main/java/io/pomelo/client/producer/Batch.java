@@ -28,6 +28,7 @@ final class Batch {
   private ByteBuf records;
   private long deadlineNanos;
   private long requiredMetadataVersion;
+  private long minRoutingVersion = Long.MAX_VALUE;
   private long bufferBytes;
   private int recordCount;
 
@@ -60,13 +61,20 @@ final class Batch {
     return nowNanos - deadlineNanos >= 0;
   }
 
-  boolean canAccept(PendingSend send) {
-    return !isFull() && getRecordBytes() + send.getRecordBytes() <= Limits.MAX_BATCH_BYTES;
+  /**
+   * The broker detects a reused queue id by the batch's required version, so that version must not
+   * be newer than the metadata by which any of the sends was routed.
+   */
+  boolean canAccept(PendingSend send, Route route) {
+    return route.getRequiredMetadataVersion() <= minRoutingVersion
+        && !isFull()
+        && getRecordBytes() + send.getRecordBytes() <= Limits.MAX_BATCH_BYTES;
   }
 
   void addSend(PendingSend send, Route route) {
     send.writeRecords(records, route);
     requiredMetadataVersion = Math.max(requiredMetadataVersion, route.getRequiredMetadataVersion());
+    minRoutingVersion = Math.min(minRoutingVersion, route.getMetadataVersion());
     registerSend(send);
   }
 

@@ -42,7 +42,7 @@ final class BatchQueue extends SendQueue {
   /** Encodes {@code send}, and returns whether the caller must notify the session. */
   boolean addSend(PendingSend send, Route route) {
     Batch batch = batches.peekLast();
-    if (batch == null || !batch.canAccept(send)) {
+    if (batch == null || !batch.canAccept(send, route)) {
       int expectedBytes = batch == null ? previousBatchBytes : batch.getRecordBytes();
       batch = new Batch(allocator.heapBuffer(expectedBytes + send.getRecordBytes()));
       batches.add(batch);

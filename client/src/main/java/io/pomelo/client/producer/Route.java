@@ -23,6 +23,7 @@ final class Route {
   private long keylessHash;
   private int groupId;
   private long requiredMetadataVersion;
+  private long metadataVersion;
 
   /** Different values of {@code seed} keep short-lived producers from all using the same queue. */
   Route(long seed, IntPredicate isGroupAvailable) {
@@ -38,6 +39,11 @@ final class Route {
     return queueIds[messageIndex];
   }
 
+  /** Returns the version of the metadata by which the send was routed. */
+  long getMetadataVersion() {
+    return metadataVersion;
+  }
+
   long getRequiredMetadataVersion() {
     return requiredMetadataVersion;
   }
@@ -51,6 +57,7 @@ final class Route {
   void routeMessages(ClusterMetadata metadata, List<Message> messages) {
     groupId = NO_GROUP;
     requiredMetadataVersion = 0;
+    metadataVersion = metadata.getVersion();
     int firstIndex = messages.size() == 1 ? 0 : findMostConstrained(metadata, messages);
     groupId = routeMessage(metadata, messages, firstIndex);
     for (int i = 0; i < messages.size(); i++) {

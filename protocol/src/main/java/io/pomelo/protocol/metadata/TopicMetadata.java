@@ -115,7 +115,7 @@ public record TopicMetadata(
         : Stream.concat(sealedRanges.stream(), queueRanges.stream()).toList();
   }
 
-  /** Returns the open and sealed ranges in group {@code groupId}, by index and thus by queue id. */
+  /** Returns the open and sealed ranges in group {@code groupId}, by index. */
   public List<QueueRange> listRanges(int groupId) {
     return listAllRanges().stream()
         .filter(range -> range.groupId() == groupId)

@@ -16,7 +16,7 @@ import io.pomelo.protocol.record.MessageRecord;
  * @param acknowledgedSequence the highest sequence whose outcome the client had reported when it
  *     opened this batch. The broker discards responses up to it, and rejects each key that it
  *     rejected after it.
- * @param requiredMetadataVersion the highest layout version among the records' topics
+ * @param requiredMetadataVersion the highest version that opened one of the records' queues
  */
 public record ProduceBatch(
     long sessionId,

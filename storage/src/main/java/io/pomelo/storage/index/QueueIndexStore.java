@@ -58,9 +58,12 @@ public final class QueueIndexStore {
         context.executors().replica());
   }
 
-  /** Gives {@code queueId} its row, unless it has it, and deletes the row's previous queue. */
+  /**
+   * Gives the new queue {@code queueId} its row, and deletes the row's previous queue, which may
+   * have had the same id.
+   */
   public void openQueue(int queueId) {
-    if (!ownsRow(queueId)) {
+    if (!ownsRow(queueId) || getEndOffset(queueId) > 0) {
       int row = QueueIds.getRow(queueId);
       queues.clearQueue(row);
       rows.assignRow(queueId, queues.getEndOffset(row));

@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -32,7 +31,7 @@ final class BucketCache {
   private final QueueStore queues;
   private final BucketTable table;
   private final TimerBodyStore bodies;
-  private final IntPredicate isQueuePresent;
+  private final TargetFilter isQueuePresent;
   private final long maxTimerCount;
   private final Map<Bucket, LoadedBucket> loadedBuckets = new LinkedHashMap<>();
   private final Map<Bucket, BodyPrefetcher> prefetchers = new LinkedHashMap<>();
@@ -45,7 +44,7 @@ final class BucketCache {
       QueueStore queues,
       BucketTable table,
       TimerBodyStore bodies,
-      IntPredicate isQueuePresent,
+      TargetFilter isQueuePresent,
       long maxTimerCount) {
     this.isQueuePresent = isQueuePresent;
     this.queues = queues;
@@ -123,7 +122,8 @@ final class BucketCache {
         bodies,
         (queueId, position) -> {
           LoadedBucket loaded = loadedBuckets.get(bucket);
-          return isQueuePresent.test(queueId) && (loaded == null || !loaded.isCancelled(position));
+          return isQueuePresent.test(queueId, position)
+              && (loaded == null || !loaded.isCancelled(position));
         },
         nowMs);
   }

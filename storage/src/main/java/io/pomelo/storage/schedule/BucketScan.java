@@ -4,7 +4,6 @@ import io.pomelo.storage.compaction.ScanStatus;
 import io.pomelo.storage.queue.EntryBatch;
 import io.pomelo.storage.queue.QueueStore;
 import java.io.IOException;
-import java.util.function.IntPredicate;
 import org.agrona.collections.Hashing;
 import org.jspecify.annotations.Nullable;
 
@@ -30,20 +29,20 @@ final class BucketScan {
    * @param maxCancellations about the most that one scan holds in memory
    */
   record Factory(
-      QueueStore queues, BucketTable table, IntPredicate isQueuePresent, long maxCancellations) {
+      QueueStore queues, BucketTable table, TargetFilter isQueuePresent, long maxCancellations) {
     BucketScan scanLiveTimers(Bucket bucket) {
       return new BucketScan(this, bucket, table.countOtherEvents(bucket), isQueuePresent);
     }
 
     /** Returns a scan that reports dead timers too. */
     BucketScan scanAllTimers(Bucket bucket) {
-      return new BucketScan(this, bucket, 0, _ -> true);
+      return new BucketScan(this, bucket, 0, (_, _) -> true);
     }
   }
 
   private final QueueStore queues;
   private final Bucket bucket;
-  private final IntPredicate isQueuePresent;
+  private final TargetFilter isQueuePresent;
   private final long startOffset;
   private final long endOffset;
   private final int partitionCount;
@@ -57,7 +56,7 @@ final class BucketScan {
   private @Nullable IOException failure;
 
   private BucketScan(
-      Factory factory, Bucket bucket, long cancellationCount, IntPredicate isQueuePresent) {
+      Factory factory, Bucket bucket, long cancellationCount, TargetFilter isQueuePresent) {
     this.bucket = bucket;
     this.isQueuePresent = isQueuePresent;
     queues = factory.queues();
@@ -150,7 +149,7 @@ final class BucketScan {
       long dueMs = bucket.getStartMs() + ScheduleEvents.getRelativeDueMs(attribute);
       if (isReadingCancellations) {
         cancellations.addCancellation(position, dueMs);
-      } else if (isQueuePresent.test(ScheduleEvents.getTargetQueueId(attribute))
+      } else if (isQueuePresent.test(ScheduleEvents.getTargetQueueId(attribute), position)
           && !cancellations.isCancelled(position, dueMs)) {
         visitor.visitTimer(batch, i, dueMs);
       }

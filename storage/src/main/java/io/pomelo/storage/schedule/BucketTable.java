@@ -370,7 +370,7 @@ final class BucketTable implements Encodable {
       pendingFirableBuckets.addBucket(bucket);
     }
     bucket.addTimer(dueMs, position);
-    if (!context.isQueuePresent().test(targetQueueId)) {
+    if (!context.isQueuePresent().test(targetQueueId, position)) {
       bucket.addLiveCount(-1);
     }
     long attribute =

@@ -5,7 +5,6 @@ import io.pomelo.storage.queue.QueueStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +34,7 @@ public final class OrphanSweep {
 
   private final QueueStore queues;
   private final BucketTable table;
-  private final IntPredicate isQueuePresent;
+  private final TargetFilter isQueuePresent;
   private final ArrayDeque<Bucket> remainingBuckets = new ArrayDeque<>();
   private final EntryBatch events = new EntryBatch(MAX_STEP_EVENTS);
   private long nextPassMs = NO_PASS;
@@ -47,7 +46,7 @@ public final class OrphanSweep {
   private boolean isReading;
   private boolean hasUnscannedEvents;
 
-  OrphanSweep(QueueStore queues, BucketTable table, IntPredicate isQueuePresent) {
+  OrphanSweep(QueueStore queues, BucketTable table, TargetFilter isQueuePresent) {
     this.queues = queues;
     this.table = table;
     this.isQueuePresent = isQueuePresent;
@@ -142,7 +141,8 @@ public final class OrphanSweep {
       int kind = ScheduleEvents.getKind(attribute);
       hasCancellation |= kind == ScheduleEvents.CANCEL;
       if (kind == ScheduleEvents.SCHEDULE
-          && isQueuePresent.test(ScheduleEvents.getTargetQueueId(attribute))) {
+          && isQueuePresent.test(
+              ScheduleEvents.getTargetQueueId(attribute), events.getPosition(i))) {
         finishBucket();
         return;
       }

@@ -26,7 +26,7 @@ class LoadedBucketTest {
             new MemoryFileSystem(), new ManualExecutors().getExecutors(), Path.of("/state"));
     QueueStore queues = QueueStore.open(context, QueueKind.SCHEDULE, 64 << 20, Checkpoint.EMPTY);
     BucketTable table =
-        new BucketTable(queues, new ScheduleContext(() -> FormatVersion.CURRENT, _ -> true));
+        new BucketTable(queues, new ScheduleContext(() -> FormatVersion.CURRENT, (_, _) -> true));
     for (long position = 0; position < 100; position++) {
       table.appendSchedule(DUE_MS + position % 3, 0, 0, position, 1, 0, 0);
       if (position % 2 == 0) {

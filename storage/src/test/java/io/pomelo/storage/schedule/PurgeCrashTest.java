@@ -66,7 +66,8 @@ final class PurgeCrashTest {
       store =
           ScheduleStore.open(
               environment.getContext(),
-              new ScheduleContext(() -> FormatVersion.V2, queueId -> queueId != DELETED_QUEUE_ID),
+              new ScheduleContext(
+                  () -> FormatVersion.V2, (queueId, _) -> queueId != DELETED_QUEUE_ID),
               8 * memoryBudgetBytes,
               checkpoint,
               new PrefetchRecorder(environment.executors.replica)

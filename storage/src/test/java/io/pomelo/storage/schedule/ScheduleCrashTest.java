@@ -86,7 +86,7 @@ final class ScheduleCrashTest {
       store =
           ScheduleStore.open(
               environment.getContext(),
-              new ScheduleContext(() -> formatVersion, _ -> true),
+              new ScheduleContext(() -> formatVersion, (_, _) -> true),
               4 * memoryBudgetBytes,
               checkpoint,
               new PrefetchRecorder(environment.executors.replica)

@@ -42,7 +42,7 @@ final class ScheduleMeasurement {
     store =
         ScheduleStore.open(
             environment.getContext(),
-            new ScheduleContext(() -> FormatVersion.CURRENT, _ -> true),
+            new ScheduleContext(() -> FormatVersion.CURRENT, (_, _) -> true),
             budgetBytes,
             Checkpoint.EMPTY,
             prefetches.createBodyStore(environment.getContext()));
@@ -93,7 +93,7 @@ final class ScheduleMeasurement {
     store =
         ScheduleStore.open(
             environment.getContext(),
-            new ScheduleContext(() -> FormatVersion.CURRENT, _ -> true),
+            new ScheduleContext(() -> FormatVersion.CURRENT, (_, _) -> true),
             budgetBytes,
             checkpoint,
             prefetches.createBodyStore(environment.getContext()));

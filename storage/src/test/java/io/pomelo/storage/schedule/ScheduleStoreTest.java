@@ -322,7 +322,7 @@ final class ScheduleStoreTest {
     store =
         ScheduleStore.open(
             environment.getContext(),
-            new ScheduleContext(() -> formatVersion, queueId -> queueId != deletedQueueId),
+            new ScheduleContext(() -> formatVersion, (queueId, _) -> queueId != deletedQueueId),
             1 << 20,
             checkpoint,
             prefetches.createBodyStore(environment.getContext()));

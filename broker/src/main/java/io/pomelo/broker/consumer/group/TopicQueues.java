@@ -1,5 +1,6 @@
 package io.pomelo.broker.consumer.group;
 
+import io.pomelo.protocol.metadata.QueueIdSet;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -7,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.agrona.collections.Int2IntHashMap;
 
 /**
  * The queues that a subscribed topic has in this broker group, and its subscriptions. A queue's
@@ -36,7 +38,7 @@ final class TopicQueues {
   private final List<Subscription> subscriptions = new ArrayList<>();
   private List<QueueRange> ranges = List.of();
 
-  /** In ascending order. */
+  /** By slot. */
   private int[] queueIds = {};
 
   TopicQueues(TopicMetadata topic, int groupId) {
@@ -71,9 +73,9 @@ final class TopicQueues {
   }
 
   int[] listRemovedSlots(TopicMetadata topic) {
-    int[] keptIds = topic.listQueues(groupId).stream().mapToInt(QueueMetadata::queueId).toArray();
+    QueueIdSet keptIds = new QueueIdSet(topic.listRanges(groupId).stream());
     return IntStream.range(0, queueIds.length)
-        .filter(slot -> Arrays.binarySearch(keptIds, queueIds[slot]) < 0)
+        .filter(slot -> !keptIds.containsQueue(queueIds[slot]))
         .toArray();
   }
 
@@ -83,7 +85,10 @@ final class TopicQueues {
    */
   int[] changeQueues(TopicMetadata topic) {
     List<QueueMetadata> queues = topic.listQueues(groupId);
-    int[] previousIds = queueIds;
+    Int2IntHashMap previousSlots = new Int2IntHashMap(-1);
+    for (int slot = 0; slot < queueIds.length; slot++) {
+      previousSlots.put(queueIds[slot], slot);
+    }
     ranges = topic.listRanges(groupId);
     queueIds = queues.stream().mapToInt(QueueMetadata::queueId).toArray();
     openSlots.slots =
@@ -91,9 +96,7 @@ final class TopicQueues {
     sealedSlots.slots =
         IntStream.range(0, queues.size()).filter(slot -> queues.get(slot).isSealed()).toArray();
     updateQuotaOffsets(topic);
-    return Arrays.stream(queueIds)
-        .map(queueId -> Arrays.binarySearch(previousIds, queueId))
-        .toArray();
+    return Arrays.stream(queueIds).map(previousSlots::get).toArray();
   }
 
   void updateQuotaOffsets(TopicMetadata topic) {
