@@ -74,7 +74,7 @@ group from one that is partitioned away together with a new consumer, and that c
 |---|---|
 | Expire after a timeout, or under disk pressure | Loses that consumer's messages |
 | A new subscription needs the controller or all groups | Safe, and expiry could continue. But a lone surviving group could no longer start a consumer. Not built |
-| **The kept messages count toward the backlog quota** | Chosen. The disk does not fill, light topics and those with the `drop` policy continue, and the refusal names the cause. The busiest topic stops sooner: at 47% of the disk, not 90% |
+| **The kept messages count toward the backlog quota** | Chosen. The disk does not fill, light topics and those with the `drop` policy continue, and the refusal names the cause. The busiest topic stops sooner: at two thirds of the space below 82% of the disk, not at 90% |
 
 `SharedTopicOutageScenarioTest` covers both policies.
 

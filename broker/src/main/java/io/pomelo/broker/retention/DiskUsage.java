@@ -20,6 +20,7 @@ import java.util.List;
  */
 public final class DiskUsage {
   private static final double RECLAIM_SHARE = 0.70;
+  private static final double OUTAGE_SHARE = 0.82;
   private static final double SHORTAGE_SHARE = 0.87;
 
   /** The rest is for decisions, firing, offset commits, compaction and recycled segments. */
@@ -120,6 +121,11 @@ public final class DiskUsage {
         log.getEndPosition() - log.getSegmentSize(),
         0,
         getRetainedStartPosition() + reclaimedBytes + log.getSegmentSize());
+  }
+
+  /** Returns the space that remains for topics whose expiry another group's outage has stopped. */
+  long getOutageSpaceBytes() {
+    return (long) (getCapacityBytes() * OUTAGE_SHARE) - getRetainedBytes();
   }
 
   double getRetainedShare() {

@@ -136,7 +136,8 @@ final class RetentionProposer {
       }
     } else if (appliedPosition >= proposedPosition) {
       sizeScanPosition = appliedPosition;
-      sizeScan = new TopicSizeScan(context, queues, consumers, meters);
+      sizeScan =
+          new TopicSizeScan(context, queues, consumers, meters, diskUsage.getOutageSpaceBytes());
     }
   }
 

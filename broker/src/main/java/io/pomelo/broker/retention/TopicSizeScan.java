@@ -65,23 +65,25 @@ final class TopicSizeScan {
       TopicMetadata topic,
       TopicMeasurement backlog,
       @Nullable TopicMeasurement retained,
-      @Nullable TopicMeasurement reserved) {
-    long getUnexpirableBytes() {
-      return Math.max(backlog.getTotalBytes(), reserved == null ? 0 : reserved.getTotalBytes());
-    }
-  }
+      @Nullable TopicMeasurement reserved) {}
 
   private final BrokerContext context;
   private final QueueTable queues;
   private final ConsumerService consumers;
   private final ReplayAllowances replays;
+  private final long outageSpaceBytes;
   private final Deque<IndexWalk> walks = new ArrayDeque<>();
   private final List<MeasuredTopic> unevaluatedTopics = new ArrayList<>();
   private final List<QuotaViolation> violations = new ArrayList<>();
   private final Long2LongHashMap cutoffsByTopicId = new Long2LongHashMap(0);
 
   TopicSizeScan(
-      BrokerContext context, QueueTable queues, ConsumerService consumers, Meters meters) {
+      BrokerContext context,
+      QueueTable queues,
+      ConsumerService consumers,
+      Meters meters,
+      long outageSpaceBytes) {
+    this.outageSpaceBytes = outageSpaceBytes;
     this.context = context;
     this.queues = queues;
     this.consumers = consumers;
@@ -105,16 +107,16 @@ final class TopicSizeScan {
         walks.add(retained);
       }
       TopicMeasurement reserved = null;
-      long limitMs = consumers.getSynchronizer().getHorizon().getExpiryLimitMs(topic);
-      if (limitMs < context.dispatcher().getCommandTimestampMs() - YOUNG_BACKLOG_MS
-          && !consumers.getSynchronizer().isAwaitingFirstRound()) {
+      long unconfirmedMs = consumers.getSynchronizer().getHorizon().getUnconfirmedMs(topic);
+      if (unconfirmedMs > YOUNG_BACKLOG_MS) {
+        long startMs = context.dispatcher().getCommandTimestampMs() - unconfirmedMs;
         reserved =
             new TopicMeasurement(
                 topic,
                 context.groupId(),
                 meters.reserved(),
                 _ -> 0,
-                queues.getTimeline().findPositionByTime(limitMs));
+                queues.getTimeline().findPositionByTime(startMs));
         walks.add(reserved);
       }
       unevaluatedTopics.add(new MeasuredTopic(topic, backlog, retained, reserved));
@@ -167,14 +169,14 @@ final class TopicSizeScan {
 
   private void evaluateTopics() {
     long totalBacklogBytes =
-        unevaluatedTopics.stream().mapToLong(MeasuredTopic::getUnexpirableBytes).sum();
+        unevaluatedTopics.stream().mapToLong(measured -> measured.backlog().getTotalBytes()).sum();
     unevaluatedTopics.forEach(measured -> evaluateTopic(measured, totalBacklogBytes));
     unevaluatedTopics.clear();
   }
 
-  private long computeDefaultQuotaBytes(long otherBacklogBytes) {
+  private long computeDefaultQuotaBytes(long availableBytes) {
     long budgetBytes = context.options().diskBudgetBytes();
-    long availableBytes = (long) (budgetBytes * TOTAL_BACKLOG_SHARE) - otherBacklogBytes;
+
     return Blocks.alignUp(
         (long) Math.max(budgetBytes * MIN_QUOTA_SHARE, availableBytes * AVAILABLE_SHARE_PER_TOPIC));
   }
@@ -186,15 +188,24 @@ final class TopicSizeScan {
       searchCutoff(topicId, measured.retained(), config.retentionBytes());
     }
     TopicMeasurement backlog = measured.backlog();
-    long defaultQuotaBytes =
-        computeDefaultQuotaBytes(totalBacklogBytes - measured.getUnexpirableBytes());
     long quotaBytes =
-        config.backlogQuotaBytes() > 0 ? config.backlogQuotaBytes() : defaultQuotaBytes;
-    // A small explicit quota limits the consumers' lag, which reserved messages are no part of.
-    long reserveQuotaBytes = Math.max(quotaBytes, defaultQuotaBytes);
+        config.backlogQuotaBytes() > 0
+            ? config.backlogQuotaBytes()
+            : computeDefaultQuotaBytes(
+                (long) (context.options().diskBudgetBytes() * TOTAL_BACKLOG_SHARE)
+                    - totalBacklogBytes
+                    + backlog.getTotalBytes());
     boolean isRefused = evaluateBacklog(measured.topic(), backlog, quotaBytes);
     TopicMeasurement reserved = measured.reserved();
-    if (isRefused || reserved == null || reserved.getTotalBytes() <= reserveQuotaBytes) {
+    if (isRefused || reserved == null) {
+      return;
+    }
+    // A small explicit quota limits the consumers' lag, which reserved messages are no part of.
+    long reserveQuotaBytes =
+        Math.max(
+            config.backlogQuotaBytes(),
+            computeDefaultQuotaBytes(outageSpaceBytes + reserved.getTotalBytes()));
+    if (reserved.getTotalBytes() <= reserveQuotaBytes) {
       return;
     }
     if (config.backlogPolicy() == BacklogPolicy.DROP) {

@@ -71,6 +71,23 @@ public final class SubscriptionHorizon {
                     && topic.listGroupIds().contains(source.getGroupId()));
   }
 
+  /** Returns for how long another group has kept {@code topic} from expiring under this leader. */
+  public long getUnconfirmedMs(TopicMetadata topic) {
+    long nowNanos = context.clock().getMonotonicNanos();
+    long maxMs = 0;
+    for (SubscriptionSource source : sources.get()) {
+      SourceCoverage coverage = source.getCoverage();
+      if (!coverage.coversTopic(topic.topicId(), Long.MIN_VALUE)) {
+        return context.clock().getWallTimeMs() - leadershipStartMs;
+      }
+      if (!coverage.isConfirmed() && topic.listGroupIds().contains(source.getGroupId())) {
+        maxMs =
+            Math.max(maxMs, TimeUnit.NANOSECONDS.toMillis(nowNanos - coverage.getConfirmedNanos()));
+      }
+    }
+    return maxMs;
+  }
+
   /** Lists the groups that those who copy from this one must ask themselves. */
   List<UnconfirmedGroup> listUnconfirmedGroups() {
     return sources.get().stream()
