@@ -84,7 +84,7 @@
       </dependency>
       <dependency>
         <groupId>io.pomelo</groupId>
-        <artifactId>pomelo-client</artifactId>
+        <artifactId>pomelo-client-core</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -94,7 +94,7 @@
       </dependency>
       <dependency>
         <groupId>io.pomelo</groupId>
-        <artifactId>pomelo-server</artifactId>
+        <artifactId>pomelo-server-core</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -133,7 +133,7 @@
       </dependency>
       <dependency>
         <groupId>io.pomelo</groupId>
-        <artifactId>pomelo-client</artifactId>
+        <artifactId>pomelo-client-core</artifactId>
         <version>${project.version}</version>
         <type>test-jar</type>
       </dependency>

@@ -12,12 +12,12 @@
   <dependencies>
     <dependency>
       <groupId>io.pomelo</groupId>
-      <artifactId>pomelo-client</artifactId>
+      <artifactId>pomelo-client-core</artifactId>
     </dependency>
     <dependency>
       <!-- Only for the fault injector, which starts and inspects a local cluster. -->
       <groupId>io.pomelo</groupId>
-      <artifactId>pomelo-server</artifactId>
+      <artifactId>pomelo-server-core</artifactId>
     </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.pomelo</groupId>
-      <artifactId>pomelo-server</artifactId>
+      <artifactId>pomelo-server-core</artifactId>
     </dependency>
     <dependency>
       <groupId>io.pomelo</groupId>

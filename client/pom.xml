@@ -6,7 +6,7 @@
     <artifactId>pomelo-parent</artifactId>
     <version>0.2.0</version>
   </parent>
-  <artifactId>pomelo-client</artifactId>
+  <artifactId>pomelo-client-core</artifactId>
   <description>Java client</description>
 
   <properties>
@@ -30,6 +30,10 @@
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-resolver-dns</artifactId>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

@@ -12,11 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.pomelo</groupId>
-      <artifactId>pomelo-client</artifactId>
+      <artifactId>pomelo-client-core</artifactId>
     </dependency>
     <dependency>
       <groupId>io.pomelo</groupId>
-      <artifactId>pomelo-server</artifactId>
+      <artifactId>pomelo-server-core</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.pomelo</groupId>
-      <artifactId>pomelo-server</artifactId>
+      <artifactId>pomelo-server-core</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>
@@ -41,7 +41,7 @@
     </dependency>
     <dependency>
       <groupId>io.pomelo</groupId>
-      <artifactId>pomelo-client</artifactId>
+      <artifactId>pomelo-client-core</artifactId>
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>

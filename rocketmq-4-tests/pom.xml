@@ -17,7 +17,7 @@
   <dependencies>
     <dependency>
       <groupId>io.pomelo</groupId>
-      <artifactId>pomelo-server</artifactId>
+      <artifactId>pomelo-server-core</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.pomelo</groupId>
-      <artifactId>pomelo-client</artifactId>
+      <artifactId>pomelo-client-core</artifactId>
     </dependency>
     <dependency>
       <groupId>tools.jackson.core</groupId>
@@ -30,7 +30,7 @@
     </dependency>
     <dependency>
       <groupId>io.pomelo</groupId>
-      <artifactId>pomelo-client</artifactId>
+      <artifactId>pomelo-client-core</artifactId>
       <type>test-jar</type>
     </dependency>
   </dependencies>

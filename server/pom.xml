@@ -6,7 +6,7 @@
     <artifactId>pomelo-parent</artifactId>
     <version>0.2.0</version>
   </parent>
-  <artifactId>pomelo-server</artifactId>
+  <artifactId>pomelo-server-core</artifactId>
   <description>Threads, transport and configuration of a node</description>
 
   <dependencies>
@@ -20,7 +20,7 @@
     </dependency>
     <dependency>
       <groupId>io.pomelo</groupId>
-      <artifactId>pomelo-client</artifactId>
+      <artifactId>pomelo-client-core</artifactId>
     </dependency>
     <dependency>
       <groupId>io.pomelo</groupId>

@@ -6,6 +6,7 @@ jvm_options=(
   --sun-misc-unsafe-memory-access=allow
   -Xlog:disable -Xlog:all=warning:stderr
   -Dio.netty.leakDetection.level=disabled
+  -Dsun.net.inetaddr.ttl=2
 )
 
 # Page faults of a growing heap would slow the load generator and count as broker latency.

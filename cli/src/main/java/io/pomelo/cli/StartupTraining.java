@@ -1,7 +1,7 @@
 package io.pomelo.cli;
 
 import io.pomelo.server.config.Settings;
-import io.pomelo.server.embedded.EmbeddedBroker;
+import io.pomelo.server.embedded.InProcessBroker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +25,7 @@ final class StartupTraining {
   public static void main(String[] arguments) throws IOException {
     PomeloCommand.createCommandLine().getUsageMessage();
     loadConfigurationParser();
-    try (EmbeddedBroker broker = EmbeddedBroker.start()) {
+    try (InProcessBroker broker = InProcessBroker.start()) {
       for (String command : COMMANDS) {
         int exitCode =
             PomeloCommand.executeCommand((command + " --server " + broker.getServers()).split(" "));

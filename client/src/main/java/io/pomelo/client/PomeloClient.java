@@ -2,6 +2,7 @@ package io.pomelo.client;
 
 import io.pomelo.client.admin.ClusterAdminClient;
 import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.client.cluster.LeaderConnector;
 import io.pomelo.client.consumer.ConsumerFactory;
 import io.pomelo.client.producer.BatchingProducer;
 import io.pomelo.client.producer.BatchingTransactionProducer;
@@ -33,6 +34,21 @@ public final class PomeloClient implements AutoCloseable {
 
   public static Builder builder() {
     return new Builder();
+  }
+
+  /**
+   * Loads the metadata, and connects to the leaders that store {@code topics}. This is optional. It
+   * reveals a wrong address, credential or topic at start-up, and saves the first sends that time.
+   *
+   * @throws io.pomelo.protocol.PomeloException if a topic does not exist, or if no node or one of
+   *     those leaders is reached within the request timeout
+   */
+  public void connect(String... topics) {
+    ClientFuture.runBlocking(cluster.getRuntime(), () -> connectAsync(topics));
+  }
+
+  public CompletableFuture<Void> connectAsync(String... topics) {
+    return LeaderConnector.connectToLeaders(cluster, List.of(topics));
   }
 
   public Producer newProducer() {

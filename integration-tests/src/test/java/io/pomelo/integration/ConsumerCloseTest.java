@@ -9,7 +9,7 @@ import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
 import io.pomelo.client.TopicSettings;
 import io.pomelo.protocol.metadata.QueueMetadata;
-import io.pomelo.server.embedded.EmbeddedBroker;
+import io.pomelo.server.embedded.InProcessBroker;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 class ConsumerCloseTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-  @AutoClose private final EmbeddedBroker broker = EmbeddedBroker.start();
+  @AutoClose private final InProcessBroker broker = InProcessBroker.start();
   private final PomeloClient client = broker.getClient();
   private final Producer producer = client.newProducer();
   private final List<String> firstBodies = new CopyOnWriteArrayList<>();

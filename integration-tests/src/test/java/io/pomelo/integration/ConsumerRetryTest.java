@@ -13,7 +13,7 @@ import io.pomelo.client.ReceivedMessage;
 import io.pomelo.client.ResetTarget;
 import io.pomelo.client.TopicSettings;
 import io.pomelo.protocol.metadata.BacklogPolicy;
-import io.pomelo.server.embedded.EmbeddedBroker;
+import io.pomelo.server.embedded.InProcessBroker;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -30,8 +30,8 @@ class ConsumerRetryTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   @AutoClose
-  static final EmbeddedBroker broker =
-      EmbeddedBroker.start("emails", "orders", "payments", "refunds");
+  static final InProcessBroker broker =
+      InProcessBroker.start("emails", "orders", "payments", "refunds");
 
   private final PomeloClient client = broker.getClient();
   private final List<ReceivedMessage> handledMessages = new CopyOnWriteArrayList<>();

@@ -5,11 +5,12 @@ import io.pomelo.client.runtime.PeriodicTask;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.frame.ErrorResponse;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
@@ -39,9 +40,9 @@ public final class LeaderChannel {
   private final ConnectionPool connections;
   private final RaftGroup group;
   private final LeaderSearch search;
-  private final RequestException noLeaderFailure;
   private final Set<Attempt<?>> attempts = new LinkedHashSet<>();
   private final Set<WaitingRetry> waitingRetries = new LinkedHashSet<>();
+  private final Queue<Callback<Integer>> leaderWaiters = new ArrayDeque<>(0);
   private final PeriodicTask silenceCheck;
   private int leaderId;
   private long lastProgressNanos;
@@ -54,11 +55,6 @@ public final class LeaderChannel {
     this.runtime = runtime;
     this.connections = connections;
     this.group = group;
-    noLeaderFailure =
-        new RequestException(
-            ErrorCode.NOT_LEADER,
-            group + " has no reachable leader: an election is running or a majority is unreachable",
-            false);
     silenceCheck = new PeriodicTask(runtime, LeaderSearch.PROBE_INTERVAL, this::checkSilence);
     search =
         new LeaderSearch(
@@ -95,10 +91,7 @@ public final class LeaderChannel {
   public <T> void sendRequest(Call<T> call, Duration timeout, Callback<T> callback) {
     if (leaderId == UNKNOWN_LEADER) {
       search.probeReplicas();
-      runtime.execute(
-          () ->
-              callback.onFailure(
-                  Objects.requireNonNullElse(search.getAuthenticationFailure(), noLeaderFailure)));
+      runtime.execute(() -> callback.onFailure(search.getFailure()));
       return;
     }
     if (attempts.isEmpty()) {
@@ -108,6 +101,20 @@ public final class LeaderChannel {
     attempts.add(attempt);
     silenceCheck.ensureScheduled();
     connections.sendRequest(leaderId, call, timeout, attempt);
+  }
+
+  /** Reports the id of the leader once it has answered a probe. */
+  void findLeader(Duration timeout, Callback<Integer> callback) {
+    leaderWaiters.add(callback);
+    search.probeReplicas();
+    silenceCheck.ensureScheduled();
+    runtime.schedule(
+        timeout,
+        () -> {
+          if (leaderWaiters.remove(callback)) {
+            callback.onFailure(search.getFailure());
+          }
+        });
   }
 
   /** Repeats an idempotent {@code call} until it succeeds, fails permanently or times out. */
@@ -138,10 +145,11 @@ public final class LeaderChannel {
   }
 
   private boolean checkSilence() {
-    if (attempts.isEmpty() && waitingRetries.isEmpty()) {
+    boolean hasWaiters = !waitingRetries.isEmpty() || !leaderWaiters.isEmpty();
+    if (attempts.isEmpty() && !hasWaiters) {
       return false;
     }
-    if (!waitingRetries.isEmpty()
+    if (hasWaiters
         || runtime.getClock().getMonotonicNanos() - lastProgressNanos
             >= SILENCE_BEFORE_PROBE_NANOS + silenceCheck.getLagAllowanceNanos()) {
       search.probeReplicas();
@@ -190,6 +198,9 @@ public final class LeaderChannel {
                       + group,
                   true));
         }
+      }
+      while (!leaderWaiters.isEmpty()) {
+        leaderWaiters.remove().onResponse(nodeId);
       }
       runWaitingRetries();
     }

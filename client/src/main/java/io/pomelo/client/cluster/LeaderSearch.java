@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,9 @@ final class LeaderSearch {
     /** The latest answer; null after a failure. */
     @Nullable ReplicaSummary report;
 
+    /** Why the latest probe failed; null after an answer. */
+    @Nullable String failure;
+
     boolean silent;
     long silentSinceNanos;
     long nextDownProbeNanos;
@@ -71,6 +75,7 @@ final class LeaderSearch {
   private long lastRoundNanos;
   private long lastRefreshNanos;
   private @Nullable RequestException authenticationFailure;
+  private @Nullable RequestException outageFailure;
 
   LeaderSearch(
       ClientRuntime runtime,
@@ -92,6 +97,34 @@ final class LeaderSearch {
   /** Returns the refusal of the credential, if that is why no leader is found. */
   @Nullable RequestException getAuthenticationFailure() {
     return authenticationFailure;
+  }
+
+  /** Returns why no leader is known. Requests share it, since an outage fails many of them. */
+  RequestException getFailure() {
+    if (authenticationFailure != null) {
+      return authenticationFailure;
+    }
+    if (outageFailure == null) {
+      outageFailure = new RequestException(ErrorCode.NOT_LEADER, describeOutage(), false);
+    }
+    return outageFailure;
+  }
+
+  private String describeOutage() {
+    List<String> failures =
+        replicas.values().stream().flatMap(replica -> Stream.ofNullable(replica.failure)).toList();
+    boolean hasUnreachableLeader =
+        replicas.values().stream()
+            .flatMap(replica -> Stream.ofNullable(replica.report))
+            .flatMap(report -> Stream.ofNullable(replicas.get(report.leaderId())))
+            .anyMatch(leader -> leader.failure != null);
+    List<String> causes = new ArrayList<>(failures);
+    if (2 * failures.size() > replicas.size()) {
+      causes.add(0, "a majority is unreachable");
+    } else if (!hasUnreachableLeader) {
+      causes.add(0, "an election is running or a majority is unreachable");
+    }
+    return group + " has no reachable leader: " + String.join("; ", causes);
   }
 
   /** Probes each replica that owes no response, unless the last round was a moment ago. */
@@ -194,6 +227,8 @@ final class LeaderSearch {
     replica.probeInFlight = false;
     replica.silent = false;
     replica.report = report;
+    replica.failure = null;
+    outageFailure = null;
     authenticationFailure = null;
     if (report != null && report.role() == NodeRole.LEADER && report.term() >= highestLeaderTerm) {
       highestLeaderTerm = report.term();
@@ -205,6 +240,8 @@ final class LeaderSearch {
   private void handleFailure(ReplicaState replica, RequestException failure) {
     replica.probeInFlight = false;
     replica.report = null;
+    replica.failure = failure.getMessage();
+    outageFailure = null;
     if (failure.getErrorCode() == ErrorCode.UNAUTHENTICATED) {
       authenticationFailure = failure;
       listener.onAuthenticationFailed();

@@ -5,7 +5,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -19,7 +18,6 @@ import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Frames;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
@@ -44,6 +42,9 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private final ArrayDeque<ByteBuf> unwrittenFrames = new ArrayDeque<>();
   private @Nullable Channel channel;
 
+  /** Null once the node has proved to be one, by sending a frame. */
+  private @Nullable Connector connector;
+
   /** The address as the application or the metadata names it, which the certificate must match. */
   private @Nullable ServerAddress serverAddress;
 
@@ -65,17 +66,21 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     this.listener = listener;
   }
 
-  /** Name resolution blocks, so it runs off the event loop. */
-  void resolveAndConnect(ServerAddress address, ChannelFactory<Channel> channelFactory) {
+  void connect(
+      ServerAddress address, HostResolver resolver, ChannelFactory<Channel> channelFactory) {
     serverAddress = address;
-    runtime
-        .getBlockingExecutor()
-        .execute(
-            () -> {
-              InetSocketAddress socketAddress =
-                  new InetSocketAddress(address.host(), address.port());
-              runtime.execute(() -> openChannel(socketAddress, channelFactory));
-            });
+    Bootstrap bootstrap =
+        new Bootstrap()
+            .group(eventLoop)
+            .channelFactory(channelFactory)
+            .option(ChannelOption.TCP_NODELAY, true)
+            .option(ChannelOption.SO_KEEPALIVE, true)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES))
+            .disableResolver();
+    connector = new Connector(runtime, resolver, address, bootstrap, this, this::closeAndNotify);
+    connector.start();
   }
 
   @Override
@@ -96,7 +101,11 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     closeListener.accept(this);
     unwrittenFrames.forEach(ByteBuf::release);
     unwrittenFrames.clear();
-    if (channel != null && channel.isRegistered()) {
+    if (connector != null) {
+      connector.abort();
+      connector = null;
+    }
+    if (channel != null) {
       var unused = channel.close();
     }
   }
@@ -151,6 +160,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   }
 
   private void handleFrame(ChannelHandlerContext context, ByteBuf frame) {
+    connector = null;
     if (!connected) {
       completeAuthentication(context, frame);
       return;
@@ -190,36 +200,6 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     }
   }
 
-  private void openChannel(InetSocketAddress address, ChannelFactory<Channel> channelFactory) {
-    if (closed) {
-      return;
-    }
-    if (address.isUnresolved()) {
-      closeAndNotify("unknown host");
-      return;
-    }
-    ChannelFuture connecting =
-        new Bootstrap()
-            .group(eventLoop)
-            .channelFactory(channelFactory)
-            .option(ChannelOption.TCP_NODELAY, true)
-            .option(ChannelOption.SO_KEEPALIVE, true)
-            .option(
-                ChannelOption.RECVBUF_ALLOCATOR,
-                new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES))
-            .disableResolver()
-            .handler(this)
-            .connect(address);
-    channel = connecting.channel();
-    connecting.addListener(
-        result -> {
-          if (!result.isSuccess()) {
-            // Netty reports a failure to create the socket on a thread of its own.
-            runtime.execute(() -> closeAndNotify(describeFailure(result.cause())));
-          }
-        });
-  }
-
   private void writeFrames() {
     Channel target = Objects.requireNonNull(channel);
     while (!unwrittenFrames.isEmpty()) {
@@ -235,7 +215,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     }
   }
 
-  private static String describeFailure(Throwable failure) {
+  static String describeFailure(Throwable failure) {
     Throwable cause = failure.getCause();
     return cause != null
         ? describeFailure(cause)

@@ -37,6 +37,8 @@ public final class NettyRuntime implements ClientRuntime {
   /** Owned by the event loop. */
   private final Set<Connection> openConnections = new HashSet<>();
 
+  private final HostResolver systemResolver =
+      new HostResolver(NameLookups::lookUpCached, NameLookups::lookUpUncached);
   private final ExecutorService blockingExecutor = createBlockingExecutor();
 
   /** Securely seeded, because ids drawn by different processes must not collide. */
@@ -148,12 +150,16 @@ public final class NettyRuntime implements ClientRuntime {
 
   @Override
   public Connection connect(ServerAddress address, Connection.Listener listener) {
+    return connect(address, systemResolver, listener);
+  }
+
+  Connection connect(ServerAddress address, HostResolver resolver, Connection.Listener listener) {
     NettyConnection connection =
         new NettyConnection(
             this, eventLoop, listener, openConnections::remove, compression, security);
     if (!blockingExecutor.isShutdown()) {
       openConnections.add(connection);
-      connection.resolveAndConnect(address, channelFactory);
+      connection.connect(address, resolver, channelFactory);
     }
     return connection;
   }

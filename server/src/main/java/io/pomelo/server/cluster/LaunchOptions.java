@@ -57,7 +57,8 @@ record LaunchOptions(String cpuList, List<String> jvmOptions) {
         "--enable-native-access=ALL-UNNAMED",
         "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow",
-        "-Dio.netty.leakDetection.level=disabled");
+        "-Dio.netty.leakDetection.level=disabled",
+        "-Dsun.net.inetaddr.ttl=2");
     command.addAll(NodeJvmOptions.listOptions(budgets));
     String aotCache = System.getProperty(AOT_CACHE_PROPERTY);
     if (aotCache != null) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * the same code as a cluster's node, but has no replicas and no credentials, so it is only for
  * tests. It needs Java 25 and no JVM flags. Thread-safe.
  */
-public final class EmbeddedBroker implements AutoCloseable {
+public final class InProcessBroker implements AutoCloseable {
   private static final LocalFileSystem FILE_SYSTEM = new LocalFileSystem();
 
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
@@ -31,7 +31,7 @@ public final class EmbeddedBroker implements AutoCloseable {
   private final Node node;
   private final PomeloClient client;
 
-  private EmbeddedBroker(NodeConfig config) throws IOException {
+  private InProcessBroker(NodeConfig config) throws IOException {
     this.config = config;
     node = Node.start(config, FILE_SYSTEM, cause -> failure.compareAndSet(null, cause));
     try {
@@ -48,9 +48,9 @@ public final class EmbeddedBroker implements AutoCloseable {
    *
    * @throws UncheckedIOException if the node cannot start
    */
-  public static EmbeddedBroker start(String... topics) {
+  public static InProcessBroker start(String... topics) {
     try {
-      EmbeddedBroker broker = startNode();
+      InProcessBroker broker = startNode();
       try {
         Stream.of(topics).forEach(broker.client.newAdminClient()::createTopic);
       } catch (RuntimeException e) {
@@ -63,10 +63,10 @@ public final class EmbeddedBroker implements AutoCloseable {
     }
   }
 
-  private static EmbeddedBroker startNode() throws IOException {
+  private static InProcessBroker startNode() throws IOException {
     Path directory = Files.createTempDirectory("pomelo-");
     try {
-      return new EmbeddedBroker(
+      return new InProcessBroker(
           NodeConfig.parse(
               new Settings()
                   .set(Setting.NODE_ID, 0)

@@ -16,8 +16,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-class EmbeddedBrokerTest {
-  @AutoClose private final EmbeddedBroker broker = EmbeddedBroker.start("orders");
+class InProcessBrokerTest {
+  @AutoClose private final InProcessBroker broker = InProcessBroker.start("orders");
 
   @Test
   void deliversCommittedTransactionsAndTimers() throws InterruptedException {
@@ -47,7 +47,7 @@ class EmbeddedBrokerTest {
   void brokersAreIndependentAndCloseDeletesTheData() throws IOException {
     Path dataDirectory =
         Path.of(broker.getClient().newAdminClient().getNodeStatus(0).dataDirectory());
-    try (EmbeddedBroker other = EmbeddedBroker.start("payments")) {
+    try (InProcessBroker other = InProcessBroker.start("payments")) {
       assertThat(dataDirectory).isNotEmptyDirectory();
       broker.close();
 
