@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.raft.machine.LocalReplicatedLog;
 import io.pomelo.storage.ManualExecutors;
+import io.pomelo.storage.log.CachedRange;
 import io.pomelo.storage.log.LogRangeException;
 import io.pomelo.storage.log.LogRetention;
 import io.pomelo.storage.log.ReadCallback;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The broker's view of storage, over a {@link LocalReplicatedLog}. */
 public final class LocalLogStorage implements RecordReader, LogRetention {
@@ -38,6 +40,13 @@ public final class LocalLogStorage implements RecordReader, LogRetention {
     }
     target.writeBytes(log.readBytes(position, size));
     return true;
+  }
+
+  @Override
+  public @Nullable CachedRange findCachedRange(long position) {
+    return position < Math.max(startPosition, cacheStartPosition)
+        ? null
+        : log.getCommandRange(position);
   }
 
   @Override

@@ -30,7 +30,6 @@ import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
-import io.pomelo.storage.queue.Prefetch;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -145,11 +144,6 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   @Override
   public void onFormatVersionRaised() {
     groups.onFormatVersionRaised();
-  }
-
-  @Override
-  public void prefetchQueues(Prefetch prefetch) {
-    streams.prefetchQueues(prefetch);
   }
 
   @Override

@@ -11,6 +11,11 @@ public interface ClientConnection {
   /** Queues a whole frame and takes ownership of it. A closed connection discards it. */
   void send(ByteBuf frame);
 
+  /** Like {@link #send}, but the connection may leave the encoding to its own thread. */
+  default void sendDeferred(DeferredFrame frame) {
+    send(frame.encode(getAllocator()));
+  }
+
   /** Returns false while the outbound buffer is full or the connection is closed; pushes wait. */
   boolean isWritable();
 

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.FormatVersion;
+import io.pomelo.storage.log.CachedRange;
 import java.util.ArrayDeque;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -154,6 +155,11 @@ public final class LocalReplicatedLog implements ReplicatedLog {
   public ByteBuf readBytes(long position, int size) {
     LoggedCommand command = commands.floorEntry(position).getValue();
     return command.body().slice((int) (position - command.position()), size);
+  }
+
+  public CachedRange getCommandRange(long position) {
+    LoggedCommand command = commands.floorEntry(position).getValue();
+    return new CachedRange(command.body(), 0, command.position(), command.body().capacity());
   }
 
   /** Returns whether {@code size} bytes at {@code position} lie within one command's body. */

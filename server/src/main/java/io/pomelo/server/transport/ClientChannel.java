@@ -2,12 +2,14 @@ package io.pomelo.server.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.util.NetUtil;
 import io.pomelo.protocol.ByteBudget;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.frame.ClientConnection;
+import io.pomelo.protocol.frame.DeferredFrame;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.server.security.ChannelLogin;
@@ -46,7 +48,7 @@ final class ClientChannel implements ClientConnection {
   private volatile boolean pushWaiting;
 
   // Owned by the replica thread.
-  private List<ByteBuf> unflushedFrames = new ArrayList<>();
+  private List<Object> unflushedFrames = new ArrayList<>(); // ByteBuf or DeferredFrame
   private long unflushedBytes;
   private boolean open = true;
 
@@ -89,6 +91,19 @@ final class ClientChannel implements ClientConnection {
 
   @Override
   public void send(ByteBuf frame) {
+    if (!tryAddFrame(frame, frame.capacity())) {
+      frame.release();
+    }
+  }
+
+  @Override
+  public void sendDeferred(DeferredFrame frame) {
+    if (!tryAddFrame(frame, frame.getSize())) {
+      frame.release();
+    }
+  }
+
+  private boolean tryAddFrame(Object frame, int size) {
     if (open && unwrittenBytes.get() > DISCONNECT_LIMIT_BYTES) {
       LOGGER.warn(
           "Closing the connection of {}: it has not read {} bytes of responses",
@@ -98,15 +113,15 @@ final class ClientChannel implements ClientConnection {
       var _ = channel.close();
     }
     if (!open) {
-      frame.release();
-      return;
+      return false;
     }
     if (unflushedFrames.isEmpty()) {
       flushScheduler.accept(this);
     }
     unflushedFrames.add(frame);
-    unflushedBytes += frame.capacity();
-    addUnwrittenBytes(frame.capacity());
+    unflushedBytes += size;
+    addUnwrittenBytes(size);
+    return true;
   }
 
   @Override
@@ -140,19 +155,31 @@ final class ClientChannel implements ClientConnection {
 
   /** Returns a task for the network thread that writes the unflushed frames; there must be some. */
   Runnable takeWriteTask() {
-    List<ByteBuf> frames = unflushedFrames;
+    List<Object> frames = unflushedFrames;
     long byteCount = unflushedBytes;
     unflushedFrames = new ArrayList<>();
     unflushedBytes = 0;
     return () -> writeFrames(frames, byteCount);
   }
 
-  private void writeFrames(List<ByteBuf> frames, long byteCount) {
-    ByteBuf lastFrame = frames.removeLast();
-    for (ByteBuf frame : frames) {
-      var _ = channel.write(frame, channel.voidPromise());
+  private void writeFrames(List<Object> frames, long byteCount) {
+    Object lastFrame = frames.removeLast();
+    for (Object frame : frames) {
+      var _ = channel.write(encodeFrame(frame), channel.voidPromise());
     }
-    channel.writeAndFlush(lastFrame).addListener(_ -> onWriteCompleted(byteCount));
+    channel.writeAndFlush(encodeFrame(lastFrame)).addListener(_ -> onWriteCompleted(byteCount));
+  }
+
+  private Object encodeFrame(Object frame) {
+    try {
+      return frame instanceof DeferredFrame deferred ? deferred.encode(channel.alloc()) : frame;
+    } catch (RuntimeException | OutOfMemoryError e) {
+      // The client would otherwise wait forever for the frame's records.
+      LOGGER.error(
+          "Closing the connection of {}: cannot encode a frame", channel.remoteAddress(), e);
+      var _ = channel.close();
+      return Unpooled.EMPTY_BUFFER;
+    }
   }
 
   private void onWriteCompleted(long byteCount) {

@@ -7,6 +7,7 @@ import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.compaction.CompactedFileReader.RecordRequest;
 import io.pomelo.storage.file.FileSystem;
+import io.pomelo.storage.log.CachedRange;
 import io.pomelo.storage.log.PartialRead;
 import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.log.RecordReader;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +49,11 @@ final class ReadThroughReader implements RecordReader {
   @Override
   public boolean copyCached(long position, int size, ByteBuf target) {
     return log.copyCached(position, size, target);
+  }
+
+  @Override
+  public @Nullable CachedRange findCachedRange(long position) {
+    return log.findCachedRange(position);
   }
 
   @Override

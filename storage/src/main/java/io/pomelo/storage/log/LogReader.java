@@ -84,6 +84,11 @@ final class LogReader implements RecordReader {
   }
 
   @Override
+  public @Nullable CachedRange findCachedRange(long position) {
+    return cache.findRange(position);
+  }
+
+  @Override
   public void readRecords(long[] positions, int[] sizes, int count, ReadCallback callback) {
     ByteBuf content =
         allocator.directBuffer(Arrays.stream(sizes, 0, count).reduce(0, Math::addExact));

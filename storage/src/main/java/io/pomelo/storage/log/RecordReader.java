@@ -1,6 +1,7 @@
 package io.pomelo.storage.log;
 
 import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads applied message records by log position. All methods are called on the replica thread and
@@ -10,6 +11,14 @@ import io.netty.buffer.ByteBuf;
 public interface RecordReader {
   /** Appends the record to {@code target} if it is in memory; otherwise returns false. */
   boolean copyCached(long position, int size, ByteBuf target);
+
+  /**
+   * Returns the last log entry in memory that starts at or before {@code position}, without a copy.
+   * After null, {@link #copyCached} may still find the record.
+   */
+  default @Nullable CachedRange findCachedRange(long position) {
+    return null;
+  }
 
   /**
    * Passes the records, concatenated in the order of the request, to {@code callback}. The checksum

@@ -61,9 +61,19 @@ final class TailCache {
     return slices;
   }
 
+  /** Appends bytes to {@code target} if one entry holds them all. */
   boolean copyBytes(long position, int length, ByteBuf target) {
+    CachedRange range = findRange(position);
+    if (range == null || !range.containsBytes(position, length)) {
+      return false;
+    }
+    target.writeBytes(range.buffer(), range.getIndex(position), length);
+    return true;
+  }
+
+  @Nullable CachedRange findRange(long position) {
     TailChunk chunk = findChunk(position);
-    return chunk != null && chunk.copyBytes(position, length, target);
+    return chunk == null ? null : chunk.getRange(position);
   }
 
   /** Returns the point of entry {@code index}, which is not above the last, if it is cached. */

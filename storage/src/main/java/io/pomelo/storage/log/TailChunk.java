@@ -89,18 +89,11 @@ final class TailChunk {
     return buffer.slice(offsets[first], offsets[end] - offsets[first]).retain();
   }
 
-  /**
-   * Appends bytes to {@code target} if one entry holds them all; {@code position} is not below the
-   * start.
-   */
-  boolean copyBytes(long position, int length, ByteBuf target) {
+  /** Returns the last entry that starts at or before {@code position}; there must be one. */
+  CachedRange getRange(long position) {
     int match = Arrays.binarySearch(positions, 0, entryCount, position);
     int entry = match >= 0 ? match : -match - 2;
-    long offset = offsets[entry] + (position - positions[entry]);
-    if (offset + length > offsets[entry + 1]) {
-      return false;
-    }
-    target.writeBytes(buffer, (int) offset, length);
-    return true;
+    return new CachedRange(
+        buffer, offsets[entry], positions[entry], offsets[entry + 1] - offsets[entry]);
   }
 }

@@ -2,12 +2,14 @@ package io.pomelo.storage.staging;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.pomelo.storage.log.CachedRange;
 import io.pomelo.storage.log.PartialRead;
 import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.log.RecordReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads records from a {@link BodyCache} if possible, and otherwise from the log. */
 final class CacheFirstReader implements RecordReader {
@@ -40,6 +42,11 @@ final class CacheFirstReader implements RecordReader {
   @Override
   public boolean copyCached(long position, int size, ByteBuf target) {
     return log.copyCached(position, size, target) || cache.copyRecord(position, size, target);
+  }
+
+  @Override
+  public @Nullable CachedRange findCachedRange(long position) {
+    return log.findCachedRange(position);
   }
 
   @Override

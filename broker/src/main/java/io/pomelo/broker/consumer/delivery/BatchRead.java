@@ -3,7 +3,6 @@ package io.pomelo.broker.consumer.delivery;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.broker.core.RecordIds;
-import io.pomelo.protocol.consumer.DeliveryEntries;
 import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.log.RecordReader;
@@ -85,13 +84,6 @@ final class BatchRead implements QueueCursor.EntryVisitor {
     return recordBytes;
   }
 
-  /** Returns an upper bound of the bytes that {@link #writeEntries} appends. */
-  int getEncodedSize() {
-    return recordBytes
-        + recordCount * DeliveryEntries.RECORD_PREFIX_SIZE
-        + (sizes.size() - recordCount) * DeliveryEntries.GAP_SIZE;
-  }
-
   /** Selects from a range of {@code entries}, and returns the first offset that it has not. */
   long selectEntries(
       QueueCursor cursor,
@@ -155,31 +147,36 @@ final class BatchRead implements QueueCursor.EntryVisitor {
         });
   }
 
-  /**
-   * Appends the entries of the open cursors, advances them, and returns the bytes of the records.
-   */
-  int writeEntries(ByteBuf frame) {
+  /** Adds the entries of the open cursors, advances them, and returns the bytes of the records. */
+  int writeEntries(EntryList frame) {
     int writtenBytes = 0;
+    int index = records.readerIndex();
     writtenRecordCount = recordCount;
     for (int item = 0; item < sizes.size(); item++) {
       QueueCursor cursor = cursors.get(item);
       int size = sizes.getInt(item);
       if (cursor.isClosed()) {
-        records.skipBytes(size);
         writtenRecordCount -= size == GAP ? 0 : 1;
       } else if (size == GAP) {
-        DeliveryEntries.writeGap(
-            frame, cursor.getQueueId(), offsets.getLong(item), positions.getLong(item));
+        frame.addGap(cursor.getQueueId(), offsets.getLong(item), positions.getLong(item));
         cursor.setOffset(positions.getLong(item));
       } else {
-        DeliveryEntries.writeRecordPrefix(
-            frame, offsets.getLong(item), recordIds.toId(positions.getLong(item)));
-        frame.writeBytes(records, size);
+        frame.addRecord(
+            offsets.getLong(item), recordIds.toId(positions.getLong(item)), records, index, size);
         cursor.setOffset(offsets.getLong(item) + 1);
         writtenBytes += size;
       }
+      index += size;
     }
     return writtenBytes;
+  }
+
+  /** As {@link #writeEntries}, but copies the records at once. */
+  void encodeEntries(ByteBuf target) {
+    EntryList entries = new EntryList(sizes.size());
+    writeEntries(entries);
+    entries.writeEntries(target);
+    entries.release();
   }
 
   void release() {

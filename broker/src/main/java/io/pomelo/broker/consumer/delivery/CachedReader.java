@@ -1,18 +1,16 @@
 package io.pomelo.broker.consumer.delivery;
 
-import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.core.RecordIds;
 import io.pomelo.broker.queue.QueueTable;
-import io.pomelo.protocol.consumer.DeliveryEntries;
 import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.index.QueueIndexStore;
-import io.pomelo.storage.log.RecordReader;
+import io.pomelo.storage.log.CachedRange;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies records from the log's tail cache into a stream's frames, without allocating per record.
- * All streams share one instance, so that its scratch entries stay in the processor's cache.
+ * Adds records that are in memory to a stream's frames. All streams share one instance, so that its
+ * scratch entries stay in the processor's cache.
  */
 final class CachedReader implements QueueCursor.EntryVisitor {
   /** Why {@link #copyRecords} stopped. */
@@ -34,7 +32,7 @@ final class CachedReader implements QueueCursor.EntryVisitor {
 
   private final QueueTable queueTable;
   private final QueueIndexStore indexStore;
-  private final RecordReader recordReader;
+  private final RecordLocator locator;
   private final RecordIds recordIds;
   private final IndexEntries entries = new IndexEntries(QUANTUM_ENTRY_COUNT);
   private long processedBytes;
@@ -45,9 +43,9 @@ final class CachedReader implements QueueCursor.EntryVisitor {
   private long remainingBytes;
   private boolean hasMissedCache;
 
-  CachedReader(QueueTable queueTable, RecordReader recordReader, RecordIds recordIds) {
+  CachedReader(QueueTable queueTable, RecordLocator locator, RecordIds recordIds) {
     this.queueTable = queueTable;
-    this.recordReader = recordReader;
+    this.locator = locator;
     this.recordIds = recordIds;
     indexStore = queueTable.getIndexStore();
   }
@@ -95,7 +93,7 @@ final class CachedReader implements QueueCursor.EntryVisitor {
     if (remainingBytes <= 0) {
       return false;
     }
-    hasMissedCache = !copyRecord(offset, position, size, Objects.requireNonNull(output));
+    hasMissedCache = !addRecord(offset, position, size, Objects.requireNonNull(output));
     if (!hasMissedCache) {
       remainingBytes -= size;
       processedBytes += size + RECORD_OVERHEAD_BYTES;
@@ -103,32 +101,29 @@ final class CachedReader implements QueueCursor.EntryVisitor {
     return !hasMissedCache;
   }
 
-  /** Writes the record at the cursor's offset and advances the cursor, unless it is not cached. */
-  boolean copyNewRecord(StreamCursor cursor, long position, int size, StreamOutput target) {
-    if (!copyRecord(cursor.getOffset(), position, size, target)) {
-      return false;
-    }
-    cursor.setOffset(cursor.getOffset() + 1);
-    copiedRecordCount++;
-    return true;
+  /** Adds a record that has just been published, and returns false if it is not in memory. */
+  boolean addNewRecord(long offset, long position, int size, StreamOutput target) {
+    boolean isAdded = addRecord(offset, position, size, target);
+    copiedRecordCount += isAdded ? 1 : 0;
+    return isAdded;
   }
 
-  private boolean copyRecord(long offset, long position, int size, StreamOutput target) {
-    ByteBuf frame = target.reserveFrame(DeliveryEntries.RECORD_PREFIX_SIZE + size);
-    int entryIndex = frame.writerIndex();
-    DeliveryEntries.writeRecordPrefix(frame, offset, recordIds.toId(position));
-    if (!recordReader.copyCached(position, size, frame)) {
-      frame.writerIndex(entryIndex);
+  private boolean addRecord(long offset, long position, int size, StreamOutput target) {
+    CachedRange range = locator.findRecord(position, size);
+    if (range == null) {
       return false;
     }
+    target
+        .reserveFrame()
+        .addRecord(
+            offset, recordIds.toId(position), range.buffer(), range.getIndex(position), size);
     target.consumeCredit(size);
     return true;
   }
 
   @Override
   public void visitGap(int queueId, long startOffset, long endOffset) {
-    ByteBuf frame = Objects.requireNonNull(output).reserveFrame(DeliveryEntries.GAP_SIZE);
-    DeliveryEntries.writeGap(frame, queueId, startOffset, endOffset);
+    Objects.requireNonNull(output).reserveFrame().addGap(queueId, startOffset, endOffset);
     copiedRecordCount -= endOffset - startOffset;
   }
 }

@@ -1,57 +1,91 @@
 package io.pomelo.broker.consumer.delivery;
 
 import io.pomelo.protocol.metadata.QueueIds;
-import io.pomelo.storage.queue.Prefetch;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntToLongFunction;
 
-/** The open cursors of each queue: a linked list with at most one cursor per consumer group. */
+/**
+ * The open cursors of each queue: at most one per consumer group.
+ *
+ * <p>A queue whose few cursors all take every new message has a {@link Route} too. Its cursors are
+ * then not touched, which saves a cache miss for each, and their offsets are stale until the route
+ * is removed.
+ */
 final class CursorIndex {
-  private @Nullable StreamCursor[] headsByRow = new StreamCursor[0];
+  private static final StreamCursor[] NO_CURSORS = {};
+
+  private final IntToLongFunction endOffsets;
+
+  /** An element is replaced, not changed, so cursors may be removed during an iteration. */
+  private StreamCursor[][] cursorsByRow = {};
+
+  private long[] routesByRow = {};
   private int cursorCount;
+
+  CursorIndex(IntToLongFunction endOffsets) {
+    this.endOffsets = endOffsets;
+  }
 
   void addCursor(StreamCursor cursor) {
     cursorCount++;
     int row = QueueIds.getRow(cursor.getQueueId());
-    if (row >= headsByRow.length) {
-      headsByRow = Arrays.copyOf(headsByRow, 2 * row + 1);
+    if (row >= cursorsByRow.length) {
+      resizeRows(2 * row + 1);
     }
-    cursor.nextOfQueue = headsByRow[row];
-    headsByRow[row] = cursor;
+    StreamCursor[] cursors = cursorsByRow[row];
+    removeRoute(row);
+    cursorsByRow[row] = Arrays.copyOf(cursors, cursors.length + 1);
+    cursorsByRow[row][cursors.length] = cursor;
   }
 
   void removeCursor(StreamCursor cursor) {
-    if (--cursorCount == 0) {
-      headsByRow = new StreamCursor[0];
-      return;
-    }
     int row = QueueIds.getRow(cursor.getQueueId());
-    StreamCursor head = headsByRow[row];
-    if (cursor.equals(head)) {
-      headsByRow[row] = cursor.nextOfQueue;
-      return;
-    }
-    for (StreamCursor previous = head; previous != null; previous = previous.nextOfQueue) {
-      if (cursor.equals(previous.nextOfQueue)) {
-        previous.nextOfQueue = cursor.nextOfQueue;
-        return;
+    removeRoute(row);
+    StreamCursor[] cursors = cursorsByRow[row];
+    StreamCursor[] remaining =
+        cursors.length == 1 ? NO_CURSORS : new StreamCursor[cursors.length - 1];
+    int count = 0;
+    for (StreamCursor other : cursors) {
+      if (!other.equals(cursor)) {
+        remaining[count++] = other;
       }
+    }
+    cursorsByRow[row] = remaining;
+    if (--cursorCount == 0) {
+      resizeRows(0);
     }
   }
 
-  void prefetchCursors(Prefetch prefetch) {
-    prefetch.loadElements(headsByRow);
-    for (int i = 0; i < prefetch.getCount(); i++) {
-      int row = prefetch.getQueueId(i);
-      StreamCursor head = row < headsByRow.length ? headsByRow[row] : null;
-      if (head != null && head.nextOfQueue != null) {
-        prefetch.consume(head.nextOfQueue.getOffset());
-      }
-    }
-  }
-
-  @Nullable StreamCursor findFirstCursor(int queueId) {
+  /** Includes the cursors of earlier queues with the same row. */
+  StreamCursor[] getCursors(int queueId) {
     int row = QueueIds.getRow(queueId);
-    return row < headsByRow.length ? headsByRow[row] : null;
+    return row < cursorsByRow.length ? cursorsByRow[row] : NO_CURSORS;
+  }
+
+  /** Returns the route of the queue's row, which may belong to an earlier queue. */
+  long getRoute(int queueId) {
+    int row = QueueIds.getRow(queueId);
+    return row < routesByRow.length ? routesByRow[row] : Route.NONE;
+  }
+
+  /** A caller that removes a route must set the offsets of the cursors. */
+  void setRoute(int queueId, long route) {
+    routesByRow[QueueIds.getRow(queueId)] = route;
+  }
+
+  private void removeRoute(int row) {
+    if (routesByRow[row] != Route.NONE) {
+      routesByRow[row] = Route.NONE;
+      for (StreamCursor cursor : cursorsByRow[row]) {
+        cursor.setOffset(endOffsets.applyAsLong(cursor.getQueueId()));
+      }
+    }
+  }
+
+  private void resizeRows(int rowCount) {
+    int previousCount = Math.min(cursorsByRow.length, rowCount);
+    cursorsByRow = Arrays.copyOf(cursorsByRow, rowCount);
+    Arrays.fill(cursorsByRow, previousCount, rowCount, NO_CURSORS);
+    routesByRow = Arrays.copyOf(routesByRow, rowCount);
   }
 }

@@ -16,6 +16,11 @@ final class DeliveryStream {
   /** A stream's share of one round over all streams. */
   private static final int TURN_BYTES = 256 << 10;
 
+  /**
+   * Half of what a connection accepts, so that a stream that keeps up is not blocked by one turn.
+   */
+  private static final int NEW_RECORD_BYTES_PER_TURN = 1 << 20;
+
   private final long membershipId;
   private final StreamOutput output;
   private final StreamTable table;
@@ -32,6 +37,7 @@ final class DeliveryStream {
    */
   private int newRecordBytes;
 
+  private int slot = StreamSlots.NO_SLOT;
   private boolean isTurnRequested;
   private boolean isClosed;
 
@@ -50,6 +56,14 @@ final class DeliveryStream {
 
   long getMembershipId() {
     return membershipId;
+  }
+
+  int getSlot() {
+    return slot;
+  }
+
+  void setSlot(int slot) {
+    this.slot = slot;
   }
 
   StreamOutput getOutput() {
@@ -110,6 +124,9 @@ final class DeliveryStream {
   void recordNewRecord(int size) {
     newRecordBytes -= size;
     table.recordNewRecord(size);
+    if (newRecordBytes < NEW_RECORD_BYTES_PER_TURN / 2) {
+      table.endRoundInterval();
+    }
     enqueueTurn();
   }
 
@@ -142,6 +159,14 @@ final class DeliveryStream {
     return !isClosed && !output.getConnection().isWritable();
   }
 
+  /**
+   * Sends the open frame of a blocked stream, which would otherwise keep the log's memory retained.
+   */
+  void skipTurn() {
+    output.flushFrame();
+    newRecordBytes = 0;
+  }
+
   void runTurn(CachedReader cachedReader) {
     isTurnRequested = false;
     // Cold cursors go first too, or ready ones could take all credit from them at every turn.
@@ -161,7 +186,7 @@ final class DeliveryStream {
     }
     output.flushFrame();
     coldReader.submitReads();
-    newRecordBytes = findHead() == null ? TURN_BYTES : 0;
+    newRecordBytes = findHead() == null ? NEW_RECORD_BYTES_PER_TURN : 0;
     if (!readyCursors.isEmpty()) {
       requestTurn();
     }

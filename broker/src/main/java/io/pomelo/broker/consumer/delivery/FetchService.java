@@ -164,7 +164,7 @@ public final class FetchService {
     @Override
     public void onLoaded(BatchRead read) {
       decrementPendingCount();
-      request.sendResponse(frame -> read.writeEntries(frame.ensureWritable(read.getEncodedSize())));
+      request.sendResponse(read::encodeEntries);
       read.release();
     }
 

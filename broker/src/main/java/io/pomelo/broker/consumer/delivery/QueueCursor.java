@@ -96,6 +96,10 @@ sealed class QueueCursor permits StreamCursor {
     return scanEndOffset;
   }
 
+  final boolean hasTagFilter() {
+    return !tagFilter.equals(TagFilter.ALL);
+  }
+
   final boolean matchesTag(int tagHash) {
     return tagFilter.matchesHash(tagHash);
   }

@@ -98,7 +98,7 @@ final class ReadPipeline {
 
     private void sendResult() {
       if (isLoaded) {
-        output.consumeCredit(read.writeEntries(output.reserveFrame(read.getEncodedSize())));
+        output.consumeCredit(read.writeEntries(output.reserveFrame()));
         output.flushFrame();
       }
       pendingBytes -= read.getRecordBytes();

@@ -4,7 +4,6 @@ import io.pomelo.broker.consumer.group.TagFilter;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.storage.index.IndexEntries;
 import java.util.Comparator;
-import org.jspecify.annotations.Nullable;
 
 /** A stream's cursor. An idle one is in no work queue, and is reached only by a new message. */
 final class StreamCursor extends QueueCursor {
@@ -22,9 +21,6 @@ final class StreamCursor extends QueueCursor {
 
   /** See {@link BacklogHead#isDeferred}. */
   boolean isNextDeferred;
-
-  /** The link of {@link CursorIndex}, kept here to save a cache miss for each message. */
-  @Nullable StreamCursor nextOfQueue;
 
   StreamCursor(DeliveryStream stream, int queueId, long offset, TagFilter tagFilter) {
     super(queueId, offset, Long.MAX_VALUE, tagFilter, KeyHash.NO_KEY);

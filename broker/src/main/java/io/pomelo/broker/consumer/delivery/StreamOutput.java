@@ -1,6 +1,5 @@
 package io.pomelo.broker.consumer.delivery;
 
-import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.consumer.StreamClosed;
@@ -11,9 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A stream's frames and credit. */
 final class StreamOutput {
-  private static final int FRAME_PREFIX_SIZE = Frames.HEADER_SIZE + Integer.BYTES;
-  private static final int MIN_FRAME_CAPACITY = 4 << 10;
-  private static final int MAX_FRAME_CAPACITY = 128 << 10;
+  /** A frame ends with the entry that reaches this size. */
+  private static final int MAX_FRAME_BYTES = 128 << 10;
+
+  private static final int MIN_ENTRY_CAPACITY = 8;
 
   private final ClientConnection connection;
   private final int streamId;
@@ -22,8 +22,8 @@ final class StreamOutput {
   private boolean hasLackedCredit;
   private long idleMs;
   private long blockedAgeMs = Integer.MAX_VALUE;
-  private @Nullable ByteBuf openFrame;
-  private int nextFrameCapacity = MIN_FRAME_CAPACITY;
+  private @Nullable EntryList openFrame;
+  private int nextEntryCapacity = MIN_ENTRY_CAPACITY;
   private boolean hasSentSinceKeepAliveCheck;
 
   StreamOutput(ClientConnection connection, int streamId, int creditBytes) {
@@ -77,38 +77,28 @@ final class StreamOutput {
     return hadShortage;
   }
 
-  /**
-   * Returns an unsent DELIVER frame with {@code size} writable bytes. A full frame is sent rather
-   * than grown, which would copy its records again.
-   */
-  ByteBuf reserveFrame(int size) {
-    ByteBuf frame = openFrame;
-    if (frame == null || frame.writableBytes() < size) {
+  /** Returns the entries of an unsent DELIVER frame, to which the caller adds its own at once. */
+  EntryList reserveFrame() {
+    EntryList frame = openFrame;
+    if (frame == null || frame.getEncodedSize() >= MAX_FRAME_BYTES) {
       flushFrame();
-      frame =
-          connection.getAllocator().buffer(Math.max(FRAME_PREFIX_SIZE + size, nextFrameCapacity));
-      Frames.beginFrame(frame, FrameType.DELIVER, Frames.NO_REQUEST_ID);
-      openFrame = frame.writeInt(streamId);
+      frame = new EntryList(nextEntryCapacity);
+      openFrame = frame;
     }
     return frame;
   }
 
-  /** Sends the entries written since the last flush. */
+  /** Sends the entries added since the last flush. */
   void flushFrame() {
-    ByteBuf frame = openFrame;
-    if (frame == null) {
-      return;
-    }
+    EntryList frame = openFrame;
     openFrame = null;
-    if (frame.readableBytes() == FRAME_PREFIX_SIZE) {
-      frame.release();
-      return;
+    if (frame != null && frame.getEntryCount() > 0) {
+      // The last frame of a turn is a remainder, so the estimate falls slowly.
+      nextEntryCapacity =
+          Math.max(MIN_ENTRY_CAPACITY + frame.getEntryCount() * 5 / 4, nextEntryCapacity * 7 / 8);
+      hasSentSinceKeepAliveCheck = true;
+      connection.sendDeferred(new DeliverFrame(streamId, frame));
     }
-    nextFrameCapacity =
-        Math.clamp(2L * frame.readableBytes(), MIN_FRAME_CAPACITY, MAX_FRAME_CAPACITY);
-    hasSentSinceKeepAliveCheck = true;
-    Frames.endFrame(frame);
-    connection.send(frame);
   }
 
   /** Sends a frame without entries, unless a frame was sent since the previous call. */

@@ -20,7 +20,6 @@ import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.storage.index.QueueIndexStore;
-import io.pomelo.storage.queue.Prefetch;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -47,7 +46,9 @@ public final class StreamService implements AssignmentListener {
   private final DeliveryMonitor monitor;
   private final CachedReader cachedReader;
   private final UnappliedGrants unappliedGrants;
-  private final StreamTable streams = new StreamTable();
+  private final StreamTable streams;
+  private final RecordLocator locator;
+  private final LiveDelivery liveDelivery;
   private long lastCheckNanos;
 
   /** Readers' streams are registered under negative ids, which no membership has. */
@@ -65,9 +66,12 @@ public final class StreamService implements AssignmentListener {
     this.groups = groups;
     this.readScheduler = readScheduler;
     this.health = health;
-    monitor = new DeliveryMonitor(context.clock(), streams, groups, backlog);
     indexStore = queueTable.getIndexStore();
-    cachedReader = new CachedReader(queueTable, context.recordReader(), context.recordIds());
+    streams = new StreamTable(new CursorIndex(indexStore::getEndOffset));
+    monitor = new DeliveryMonitor(context.clock(), streams, groups, backlog);
+    locator = new RecordLocator(context.recordReader(), context.allocator());
+    cachedReader = new CachedReader(queueTable, locator, context.recordIds());
+    liveDelivery = new LiveDelivery(streams, cachedReader);
     unappliedGrants = new UnappliedGrants(context.clock());
     lastCheckNanos = context.clock().getMonotonicNanos();
     groups.addListener(this);
@@ -84,31 +88,8 @@ public final class StreamService implements AssignmentListener {
             FrameType.CLOSE_STREAM, CloseStreamRequest::decode, this::handleClose);
   }
 
-  public void prefetchQueues(Prefetch prefetch) {
-    streams.getCursorIndex().prefetchCursors(prefetch);
-  }
-
-  /**
-   * Copies the record to each cursor that has reached it, while both are in the processor's cache.
-   * The other cursors read it from the index later.
-   */
   public void onMessagePublished(int queueId, long offset, long position, int size, int tagHash) {
-    StreamCursor cursor = streams.getCursorIndex().findFirstCursor(queueId);
-    for (; cursor != null; cursor = cursor.nextOfQueue) {
-      DeliveryStream stream = cursor.getStream();
-      if (cursor.getQueueId() != queueId) {
-        // A reader has kept a queue that a move has removed, and whose row is now reused.
-        stream.removeQueue(cursor.getQueueId());
-      } else if (!cursor.isScheduled
-          && cursor.getOffset() == offset
-          && cursor.matchesTag(tagHash)
-          && stream.acceptsNewRecord(size)
-          && cachedReader.copyNewRecord(cursor, position, size, stream.getOutput())) {
-        stream.recordNewRecord(size);
-      } else {
-        stream.scheduleCursor(cursor);
-      }
-    }
+    liveDelivery.deliverRecord(queueId, offset, position, size, tagHash);
   }
 
   /** Removes the topic from readers' streams. Those of members lose it with their grants. */
@@ -128,6 +109,7 @@ public final class StreamService implements AssignmentListener {
     if (streams.runTurns(cachedReader, context.log().getApplyLagBytes(), nowNanos)) {
       context.requestPoll();
     }
+    locator.releaseBuffers();
     monitor.poll();
     if (nowNanos - lastCheckNanos >= CHECK_INTERVAL_NANOS) {
       lastCheckNanos = nowNanos;
@@ -142,6 +124,7 @@ public final class StreamService implements AssignmentListener {
   /** Closes all streams, and tells their clients to use another replica. */
   public void closeStreams(String reason) {
     streams.listStreams().forEach(stream -> stream.fail(ErrorCode.REPLICA_UNAVAILABLE, reason));
+    locator.releaseBuffers();
   }
 
   @Override

@@ -13,28 +13,27 @@ import org.jspecify.annotations.Nullable;
 
 /** The open streams of a replica, and the round-robin order of those that have work. */
 final class StreamTable {
-  /**
-   * Bounds the delay that delivery adds to replication, at a fraction of a millisecond of copying.
-   */
+  /** Bounds the delay that delivery adds to replication, at a fraction of a millisecond. */
   private static final int POLL_BYTES = 1 << 20;
 
   /**
    * A frame costs both ends several microseconds whatever it holds, so a round over many streams
    * delays the next one by this much for each. See journal/pacing.md.
    */
-  private static final long NANOS_PER_TURN = TimeUnit.MICROSECONDS.toNanos(100);
+  private static final long NANOS_PER_TURN = TimeUnit.MICROSECONDS.toNanos(150);
 
   /** A shorter interval would last until the next poll, which an idle replica delays far longer. */
-  private static final long MIN_ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long MIN_ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
-  private static final long MAX_ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
+  private static final long MAX_ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(18);
 
   /**
    * Bounds the frames that apply fills between two rounds, which no connection accounts for yet.
    */
-  private static final int NEW_RECORD_BYTES_PER_ROUND = 4 << 20;
+  private static final int NEW_RECORD_BYTES_PER_ROUND = 8 << 20;
 
-  private final CursorIndex cursorIndex = new CursorIndex();
+  private final CursorIndex cursorIndex;
+  private final StreamSlots slots = new StreamSlots();
   private final Map<Long, DeliveryStream> streamsByMembershipId = new LinkedHashMap<>();
   private final Map<ClientConnection, Map<Integer, DeliveryStream>> streamsByConnection =
       new HashMap<>();
@@ -43,6 +42,14 @@ final class StreamTable {
   private long roundIntervalNanos;
   private boolean isRoundUnfinished;
   private int newRecordBytes;
+
+  StreamTable(CursorIndex cursorIndex) {
+    this.cursorIndex = cursorIndex;
+  }
+
+  StreamSlots getSlots() {
+    return slots;
+  }
 
   CursorIndex getCursorIndex() {
     return cursorIndex;
@@ -68,6 +75,7 @@ final class StreamTable {
 
   void addStream(DeliveryStream stream) {
     StreamOutput output = stream.getOutput();
+    stream.setSlot(slots.allocateSlot(stream));
     streamsByMembershipId.put(stream.getMembershipId(), stream);
     streamsByConnection
         .computeIfAbsent(output.getConnection(), _ -> new HashMap<>())
@@ -76,6 +84,7 @@ final class StreamTable {
 
   void removeStream(DeliveryStream stream) {
     StreamOutput output = stream.getOutput();
+    slots.releaseSlot(stream.getSlot());
     streamsByMembershipId.remove(stream.getMembershipId());
     Objects.requireNonNull(streamsByConnection.get(output.getConnection()))
         .remove(output.getStreamId());
@@ -93,6 +102,14 @@ final class StreamTable {
 
   void recordNewRecord(int size) {
     newRecordBytes -= size;
+    if (newRecordBytes < NEW_RECORD_BYTES_PER_ROUND / 2) {
+      endRoundInterval();
+    }
+  }
+
+  /** Makes the next round due, because waiting would not let frames grow any further. */
+  void endRoundInterval() {
+    roundIntervalNanos = 0;
   }
 
   void enqueueStream(DeliveryStream stream) {
@@ -128,6 +145,7 @@ final class StreamTable {
       }
       DeliveryStream stream = runnableStreams.remove();
       if (stream.isBlocked()) {
+        stream.skipTurn();
         runnableStreams.add(stream);
         consecutiveBlockedCount++;
       } else {

@@ -65,6 +65,42 @@ class RandomDeliveryTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4, 5})
+  void eachGroupReceivesEveryMessageOnceWhileOthersFallBehindAndCatchUp(int groupCount) {
+    try (BrokerFixture fixture = new BrokerFixture()) {
+      Random random = new Random(groupCount);
+      TopicMetadata orders = fixture.createTopic("orders", QUEUE_COUNT);
+      TestProducer producer = fixture.newProducer("");
+      List<TestStream> streams = new ArrayList<>();
+      long[] endOffsets = new long[QUEUE_COUNT];
+
+      for (int step = 0; step < 400; step++) {
+        if (step % 20 == 0 && streams.size() < groupCount) {
+          streams.add(
+              TestMember.joinGroup(fixture, "group-" + step, 1, orders).openStream(200_000));
+        }
+        for (TestStream stream : streams) {
+          stream.connection.setWritable(random.nextInt(10) > 0);
+          stream.addCredit(random.nextInt(20) == 0 ? 120_000 : 0);
+        }
+        producer.send(generateBatch(random, orders, endOffsets, new ArrayList<>()));
+      }
+
+      List<TestEntry> expected = new ArrayList<>();
+      for (int queueId = 0; queueId < QUEUE_COUNT; queueId++) {
+        for (long offset = 0; offset < endOffsets[queueId]; offset++) {
+          expected.add(TestEntry.ofRecord(queueId, offset, queueId + "/" + offset));
+        }
+      }
+      for (TestStream stream : streams) {
+        stream.connection.setWritable(true);
+        stream.addCredit(TestStream.UNLIMITED_CREDIT);
+        assertThat(listRecordsByQueue(stream.takeEntries())).isEqualTo(expected);
+      }
+    }
+  }
+
   private static TestMessage[] generateBatch(
       Random random, TopicMetadata topic, long[] endOffsets, List<TestEntry> expected) {
     TestMessage[] batch = new TestMessage[1 + random.nextInt(200)];

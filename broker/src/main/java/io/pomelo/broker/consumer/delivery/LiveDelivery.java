@@ -1,0 +1,73 @@
+package io.pomelo.broker.consumer.delivery;
+
+/**
+ * Adds a published record to the frame of each stream that has reached it. The other streams read
+ * it from the queue's index in a later turn.
+ */
+final class LiveDelivery {
+  private final CursorIndex cursorIndex;
+  private final StreamSlots slots;
+  private final CachedReader cachedReader;
+
+  LiveDelivery(StreamTable streams, CachedReader cachedReader) {
+    cursorIndex = streams.getCursorIndex();
+    slots = streams.getSlots();
+    this.cachedReader = cachedReader;
+  }
+
+  void deliverRecord(int queueId, long offset, long position, int size, int tagHash) {
+    long route = cursorIndex.getRoute(queueId);
+    if (route == Route.NONE || !Route.belongsToQueue(route, queueId)) {
+      deliverToCursors(queueId, offset, position, size, tagHash);
+      return;
+    }
+    for (int index = 0; Route.getSlot(route, index) != StreamSlots.NO_SLOT; index++) {
+      if (!tryAddRecord(slots.getStream(Route.getSlot(route, index)), offset, position, size)) {
+        removeRoute(queueId, offset, index);
+        deliverToCursors(queueId, offset, position, size, tagHash);
+        return;
+      }
+    }
+  }
+
+  /** The first {@code servedCount} cursors have received the record at {@code offset}. */
+  private void removeRoute(int queueId, long offset, int servedCount) {
+    cursorIndex.setRoute(queueId, Route.NONE);
+    StreamCursor[] cursors = cursorIndex.getCursors(queueId);
+    for (int index = 0; index < cursors.length; index++) {
+      cursors[index].setOffset(index < servedCount ? offset + 1 : offset);
+    }
+  }
+
+  private void deliverToCursors(int queueId, long offset, long position, int size, int tagHash) {
+    StreamCursor[] cursors = cursorIndex.getCursors(queueId);
+    int servedCount = 0;
+    for (StreamCursor cursor : cursors) {
+      DeliveryStream stream = cursor.getStream();
+      if (cursor.getQueueId() != queueId) {
+        // A reader has kept a queue that a move has removed, and whose row is now reused.
+        stream.removeQueue(cursor.getQueueId());
+      } else if (!cursor.isScheduled
+          && cursor.getOffset() == offset
+          && cursor.matchesTag(tagHash)
+          && tryAddRecord(stream, offset, position, size)) {
+        cursor.setOffset(offset + 1);
+        servedCount++;
+      } else if (cursor.getOffset() <= offset) {
+        stream.scheduleCursor(cursor);
+      }
+    }
+    if (servedCount > 0 && servedCount == cursors.length) {
+      cursorIndex.setRoute(queueId, Route.createRoute(queueId, cursors));
+    }
+  }
+
+  private boolean tryAddRecord(DeliveryStream stream, long offset, long position, int size) {
+    if (!stream.acceptsNewRecord(size)
+        || !cachedReader.addNewRecord(offset, position, size, stream.getOutput())) {
+      return false;
+    }
+    stream.recordNewRecord(size);
+    return true;
+  }
+}
