@@ -11,7 +11,16 @@ import java.util.concurrent.TimeUnit;
  * the other mode. See journal/pacing.md.
  */
 final class CommitPacer {
-  static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+  /** About the duration of a large commit. A shorter interval costs CPU time and gains little. */
+  private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /**
+   * This many messages make a commit's fixed cost a small share. Waiting for more would cost much
+   * latency, since a producer whose next batch just misses an entry waits for a whole interval.
+   */
+  private static final double MESSAGES_PER_ENTRY = 256;
 
   /** Below this rate, an interval gathers too few messages to be worth its latency. */
   private static final double MIN_MESSAGES_PER_SECOND = 4000;
@@ -41,6 +50,7 @@ final class CommitPacer {
 
   private Phase phase = Phase.STEADY;
   private boolean isPaced;
+  private long pacedIntervalNanos = MAX_INTERVAL_NANOS;
   private long entryNanos;
   private long phaseStartNanos;
   private long phaseMessageCount;
@@ -59,7 +69,7 @@ final class CommitPacer {
   }
 
   long getIntervalNanos() {
-    return isPaced == (phase == Phase.STEADY) ? INTERVAL_NANOS : 0;
+    return isPaced == (phase == Phase.STEADY) ? pacedIntervalNanos : 0;
   }
 
   /** Returns how long the next entry must still wait; 0 or less if it may be written. */
@@ -98,6 +108,9 @@ final class CommitPacer {
       setPaced(false);
       return Phase.STEADY;
     }
+    pacedIntervalNanos =
+        Math.clamp(
+            (long) (MESSAGES_PER_ENTRY * 1e9 / rate), MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
     return ++periodCount < periodsPerTrial ? Phase.STEADY : Phase.SETTLING;
   }
 

@@ -16,11 +16,14 @@ class CommitPacerTest {
   private long commitNanos = 500_000;
   private long commitCount;
 
-  @Test
-  void busyOpenLoopCommitsOncePerInterval() {
-    runOpenLoop(1, 30_000);
-    runOpenLoop(10, 30_000);
-    assertThat(commitCount).isBetween(2500L, 3000L);
+  @ParameterizedTest
+  @CsvSource({"30000, 250", "100000, 390", "500000, 500"})
+  void busyOpenLoopCommitsOncePerInterval(long messagesPerSecond, long commitsPerSecond) {
+    runOpenLoop(1, messagesPerSecond);
+
+    runOpenLoop(10, messagesPerSecond);
+
+    assertThat(commitCount).isBetween(10 * commitsPerSecond, 12 * commitsPerSecond);
   }
 
   @Test
