@@ -67,7 +67,7 @@ public final class CommitLog implements LogRetention, AutoCloseable {
     this.submitted = durable;
     this.lostPoint = durableManifest.lostPoint();
     this.index = new PointIndex(durableManifest);
-    this.cache = new TailCache(allocator, options.tailCacheBytes());
+    this.cache = new TailCache(allocator, executors, options.tailCacheBytes());
     this.reader =
         new LogReader(
             files,
@@ -369,7 +369,7 @@ public final class CommitLog implements LogRetention, AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
-    cache.clear();
+    cache.close();
     reader.invalidateReadsAfter(0);
     try (pool) {
       pipeline.close();

@@ -2,6 +2,7 @@ package io.pomelo.storage.log;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.file.Blocks;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,20 +17,23 @@ import org.jspecify.annotations.Nullable;
 final class TailCache {
   private static final int MAX_CHUNK_SIZE = 4 << 20;
   private static final int MIN_CHUNK_COUNT = 16;
+  private static final int MAX_SPARE_COUNT = 4;
 
   private final ByteBufAllocator allocator;
   private final long budgetBytes;
   private final int chunkSize;
+  private final SpareChunks spareChunks;
 
   /** Contiguous up to the end of the log; none is empty. */
   private final List<TailChunk> chunks = new ArrayList<>();
 
   private long allocatedBytes;
 
-  TailCache(ByteBufAllocator allocator, long budgetBytes) {
+  TailCache(ByteBufAllocator allocator, StorageExecutors executors, long budgetBytes) {
     this.allocator = allocator;
     this.budgetBytes = budgetBytes;
     this.chunkSize = Math.clamp(budgetBytes / MIN_CHUNK_COUNT, Blocks.SIZE, MAX_CHUNK_SIZE);
+    this.spareChunks = new SpareChunks(allocator, executors, chunkSize);
   }
 
   /** Copies an entry in. Entries below {@code durablePosition} may be evicted to make room. */
@@ -95,6 +99,11 @@ final class TailCache {
     truncateAfter(0);
   }
 
+  void close() {
+    clear();
+    spareChunks.close();
+  }
+
   private @Nullable TailChunk findChunk(long position) {
     int floor = BinarySearch.findFloorIndex(chunks, TailChunk::getStartPosition, position);
     return floor < 0 ? null : chunks.get(floor);
@@ -114,7 +123,15 @@ final class TailCache {
       }
     }
     allocatedBytes += capacity;
-    return reused != null ? reused : allocator.directBuffer(capacity, capacity);
+    return reused != null ? reused : allocateBuffer(capacity);
+  }
+
+  /** Spare chunks fit into the budget, and a cache that stays small gets none. */
+  private ByteBuf allocateBuffer(int capacity) {
+    long spareBytes = Math.min(allocatedBytes / 2, budgetBytes - allocatedBytes);
+    return capacity == chunkSize
+        ? spareChunks.takeBuffer(Math.clamp(spareBytes / chunkSize, 0, MAX_SPARE_COUNT))
+        : allocator.directBuffer(capacity, capacity);
   }
 
   private ByteBuf removeChunk(int chunkIndex) {
