@@ -2,9 +2,6 @@ package io.pomelo.server.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandler;
-import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
 import java.util.List;
@@ -39,15 +36,6 @@ public enum PeerFrameType {
   private static final List<PeerFrameType> TYPES = List.of(values());
   private static final int HEADER_SIZE = Integer.BYTES + 1;
   static final int MAX_PAYLOAD_BYTES = 16 << 20;
-
-  /** Returns a decoder whose frames start at the type. */
-  static ChannelHandler createFrameDecoder() {
-    ByteToMessageDecoder decoder =
-        new LengthFieldBasedFrameDecoder(
-            HEADER_SIZE + MAX_PAYLOAD_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
-    decoder.setCumulator(Cumulators.COMPACTING);
-    return decoder;
-  }
 
   static PeerFrameType readType(ByteBuf frame) {
     int code = frame.readUnsignedByte();

@@ -63,7 +63,7 @@ public final class PeerNetwork {
     }
     channel
         .pipeline()
-        .addLast(PeerFrameType.FRAME_DECODER_NAME, PeerFrameType.createFrameDecoder())
+        .addLast(PeerFrameType.FRAME_DECODER_NAME, new PeerFrameDecoder())
         .addLast(new PeerReceiver(nodeId, replicaThread, handler, relayListener));
   }
 

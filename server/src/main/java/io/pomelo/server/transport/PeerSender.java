@@ -126,7 +126,7 @@ final class PeerSender {
     if (security != null) {
       security.secureOutboundChannel(newChannel, address);
     }
-    newChannel.pipeline().addLast(PeerFrameType.createFrameDecoder(), new ReplyHandler());
+    newChannel.pipeline().addLast(new PeerFrameDecoder(), new ReplyHandler());
   }
 
   private void onConnected(Channel newChannel) {

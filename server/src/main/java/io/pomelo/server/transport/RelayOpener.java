@@ -132,9 +132,7 @@ public final class RelayOpener {
       if (security != null) {
         security.secureOutboundChannel(target, address);
       }
-      target
-          .pipeline()
-          .addLast(PeerFrameType.FRAME_DECODER_NAME, PeerFrameType.createFrameDecoder());
+      target.pipeline().addLast(PeerFrameType.FRAME_DECODER_NAME, new PeerFrameDecoder());
       target.pipeline().addLast(this);
     }
 
