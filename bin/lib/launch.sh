@@ -9,13 +9,11 @@ jvm_options=(
   -Dsun.net.inetaddr.ttl=2
 )
 
+# The load generator schedules its own virtual threads.
+generator_access_option=--add-opens=java.base/java.lang=ALL-UNNAMED
 # Page faults of a growing heap would slow the load generator and count as broker latency.
 generator_jvm_options=(-XX:+UseZGC -XX:InitialRAMPercentage=25 -XX:ErgoHeapSizeLimit=8g
-  -XX:+AlwaysPreTouch -XX:-ZUncommit)
-# Carrier threads on every core would compete with the generator's event loops and pacers.
-if command -v nproc >/dev/null; then
-  generator_jvm_options+=("-Djdk.virtualThreadScheduler.parallelism=$(($(nproc) / 2 + 1))")
-fi
+  -XX:+AlwaysPreTouch -XX:-ZUncommit "$generator_access_option" -Djdk.trackAllThreads=false)
 
 # The AOT cache requires the same order on every machine, which a class path wildcard lacks.
 export_class_path() {

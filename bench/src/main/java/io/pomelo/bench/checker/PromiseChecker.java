@@ -28,7 +28,7 @@ public final class PromiseChecker {
   private final List<String> groups;
   private final InstantSource clock;
   private final AtomicLong nextMessageId = new AtomicLong();
-  private final Map<Long, TrackedMessage> unfinishedMessages;
+  private final UnfinishedMessages unfinishedMessages;
   private final Map<String, Map<Integer, OffsetSet>> offsetsByTopic = new ConcurrentHashMap<>();
   private final ViolationLog violations = new ViolationLog();
   private final LongAdder redeliveryCount = new LongAdder();
@@ -53,8 +53,7 @@ public final class PromiseChecker {
     this.runId = runId;
     this.groups = List.copyOf(groups);
     this.clock = clock;
-    // Sized in advance, because a resize would pause the senders that take part in it.
-    this.unfinishedMessages = new ConcurrentHashMap<>(recentMessageCount / 8);
+    this.unfinishedMessages = new UnfinishedMessages(Math.ceilDiv(recentMessageCount, 64));
     this.recentMessages = new RecentMessages(recentMessageCount);
     this.redeliveryChecker = new RedeliveryChecker(recentMessages, violations);
     this.timerChecker = new TimerChecker(clock, violations);
@@ -83,7 +82,7 @@ public final class PromiseChecker {
     if (transaction != null) {
       transaction.messages.add(message);
     }
-    unfinishedMessages.put(message.id, message);
+    unfinishedMessages.addMessage(message);
     return message;
   }
 
@@ -204,7 +203,7 @@ public final class PromiseChecker {
       return;
     }
     long id = MessageBody.getMessageId(delivery.body());
-    TrackedMessage message = unfinishedMessages.get(id);
+    TrackedMessage message = unfinishedMessages.findMessage(id);
     if (MessageBody.getRunId(delivery.body()) != runId
         || (message == null && (id < 0 || id >= nextMessageId.get()))) {
       reportDelivery(ViolationType.UNKNOWN_MESSAGE, group, delivery, "a body that was not sent");
@@ -232,9 +231,7 @@ public final class PromiseChecker {
   public boolean hasBacklog(int groupIndex, long sentCount) {
     return streamRequiredMessages(
             message ->
-                message.id < sentCount
-                    && !message.isDelayed()
-                    && !message.receivedGroups.get(groupIndex))
+                message.id < sentCount && !message.isDelayed() && !message.isReceivedBy(groupIndex))
         .findAny()
         .isPresent();
   }
@@ -256,7 +253,7 @@ public final class PromiseChecker {
 
   /** Returns the number of messages in memory: those that a group has yet to, or may, receive. */
   public int getUnfinishedCount() {
-    return unfinishedMessages.size();
+    return unfinishedMessages.getMessageCount();
   }
 
   public ViolationLog getViolations() {
@@ -273,12 +270,13 @@ public final class PromiseChecker {
             .flatMap(queues -> queues.values().stream())
             .mapToLong(OffsetSet::getRangeCount)
             .sum()
-        + unfinishedMessages.size()
+        + unfinishedMessages.getMessageCount()
         + redeliveryChecker.getReplayCount();
   }
 
   private Stream<TrackedMessage> streamRequiredMessages(Predicate<TrackedMessage> filter) {
-    return unfinishedMessages.values().stream()
+    return unfinishedMessages
+        .streamMessages()
         .filter(
             message -> {
               synchronized (message.key) {
@@ -298,7 +296,7 @@ public final class PromiseChecker {
     }
     message.key.getUndeliveredList(message).removeProhibited(message);
     recentMessages.setProhibition(message.id, prohibition);
-    unfinishedMessages.remove(message.id);
+    unfinishedMessages.removeMessage(message);
   }
 
   /** A freed message may only reappear at an offset that was already seen. */
@@ -322,7 +320,7 @@ public final class PromiseChecker {
       reportDelivery(mismatch, group, delivery, message.toString());
       return false;
     }
-    if (message.receivedGroups.get(groupIndex)) {
+    if (message.isReceivedBy(groupIndex)) {
       recordRedelivery(group, message.id, delivery);
       return false;
     }
@@ -343,9 +341,8 @@ public final class PromiseChecker {
     if (message.isDelayed()) {
       timerChecker.checkArrival(group, message, message.dueAtMs, message.getConfirmedAtMs());
     }
-    message.receivedGroups.set(groupIndex);
-    if (message.receivedGroups.cardinality() == groups.size()) {
-      unfinishedMessages.remove(message.id);
+    if (message.addReceivingGroup(groupIndex) == groups.size()) {
+      unfinishedMessages.removeMessage(message);
     }
     return true;
   }
@@ -423,7 +420,10 @@ public final class PromiseChecker {
 
   private void reportMissing(TrackedMessage message) {
     synchronized (message.key) {
-      int groupIndex = message.receivedGroups.nextClearBit(0);
+      int groupIndex = 0;
+      while (message.isReceivedBy(groupIndex)) {
+        groupIndex++;
+      }
       boolean overtaken =
           message.isDelivered()
               ? message.orderScope.highestIndexByGroup[groupIndex] > message.indexInKey

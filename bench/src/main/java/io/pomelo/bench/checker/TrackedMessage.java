@@ -32,8 +32,11 @@ public final class TrackedMessage {
   /** The link of {@link UndeliveredList}. */
   @Nullable TrackedMessage nextUndelivered;
 
-  /** One bit for each consumer group that has received the message. */
-  final BitSet receivedGroups = new BitSet();
+  // One bit for each consumer group that has received the message. The first 32 are inline, which
+  // saves each delivery two cache misses.
+  private int receivedLowGroups;
+  private @Nullable BitSet receivedHighGroups;
+  private int receivedGroupCount;
 
   // Set by the first delivery to any consumer group.
   int queue;
@@ -64,7 +67,26 @@ public final class TrackedMessage {
   }
 
   boolean isDelivered() {
-    return !receivedGroups.isEmpty();
+    return receivedGroupCount > 0;
+  }
+
+  boolean isReceivedBy(int groupIndex) {
+    return groupIndex < Integer.SIZE
+        ? (receivedLowGroups & (1 << groupIndex)) != 0
+        : receivedHighGroups != null && receivedHighGroups.get(groupIndex);
+  }
+
+  /** Adds a group that had not received the message, and returns the number of those that have. */
+  int addReceivingGroup(int groupIndex) {
+    if (groupIndex < Integer.SIZE) {
+      receivedLowGroups |= 1 << groupIndex;
+    } else {
+      if (receivedHighGroups == null) {
+        receivedHighGroups = new BitSet();
+      }
+      receivedHighGroups.set(groupIndex);
+    }
+    return ++receivedGroupCount;
   }
 
   /** Returns the time from which the broker provably had to deliver this, or {@link #NEVER}. */

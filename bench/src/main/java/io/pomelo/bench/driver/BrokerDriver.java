@@ -43,6 +43,11 @@ public interface BrokerDriver extends AutoCloseable {
     return Set.of();
   }
 
+  /** Returns the rate of blocking calls, per second, that keeps about a third of a core busy. */
+  default int getCallRatePerCarrier() {
+    return 8_000;
+  }
+
   void createTopic(TopicSpec topic);
 
   /** Deletes the topic and its subscriptions, if it exists. */

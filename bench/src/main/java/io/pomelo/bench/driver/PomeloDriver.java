@@ -1,6 +1,7 @@
 package io.pomelo.bench.driver;
 
 import io.pomelo.bench.checker.Delivery;
+import io.pomelo.bench.thread.CarrierPool;
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.Consumer;
 import io.pomelo.client.ConsumerBuilder;
@@ -32,9 +33,12 @@ public class PomeloDriver implements BrokerDriver {
    * A thread for each client would sleep between its few events, and a wake-up costs more than an
    * event. Producers have their own threads, so that no acknowledgement waits behind a delivery.
    */
-  private record ClientThreads(EventLoops producers, EventLoops consumers) {
+  private record ClientThreads(EventLoops producers, EventLoops consumers, CarrierPool handlers) {
     ClientThreads(int coreCount) {
-      this(new EventLoops(Math.ceilDiv(coreCount, 5)), new EventLoops(Math.ceilDiv(coreCount, 5)));
+      this(
+          new EventLoops(Math.ceilDiv(coreCount, 5)),
+          new EventLoops(Math.ceilDiv(coreCount, 5)),
+          new CarrierPool("handlers", coreCount));
     }
   }
 
@@ -107,6 +111,11 @@ public class PomeloDriver implements BrokerDriver {
   }
 
   @Override
+  public int getCallRatePerCarrier() {
+    return 60_000;
+  }
+
+  @Override
   public List<Path> listLocalDataDirectories() {
     return probe.listLocalDataDirectories();
   }
@@ -167,6 +176,7 @@ public class PomeloDriver implements BrokerDriver {
                     .topics(topics)
                     .ordered()
                     .concurrency(HANDLER_CONCURRENCY)
+                    .executor(threads.handlers().selectCarrier())
                     .start(message -> handler.handleDelivery(toDelivery(message)))));
   }
 
@@ -175,6 +185,7 @@ public class PomeloDriver implements BrokerDriver {
     adminConnection.close();
     threads.producers().close();
     threads.consumers().close();
+    threads.handlers().close();
   }
 
   private record PomeloMember(PomeloClient client, Consumer consumer) implements GroupMember {

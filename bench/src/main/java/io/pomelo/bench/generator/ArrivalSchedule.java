@@ -4,10 +4,11 @@ import io.pomelo.bench.report.Timeline;
 import io.pomelo.bench.workload.Flow;
 import io.pomelo.bench.workload.RateProfile;
 import io.pomelo.bench.workload.Workload;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +32,13 @@ final class ArrivalSchedule {
   /** Executions per nanosecond at the profile's peak, accumulated over the flows. */
   private final double[] cumulativeRates;
 
-  private final PriorityQueue<FlowExecution> activeExecutions =
-      new PriorityQueue<>(Comparator.comparingLong(execution -> execution.nextStepNanos));
+  /**
+   * The executions whose next step has the same gap. Arrivals and steps are processed in time
+   * order, so appending keeps them sorted, without a heap's cache miss for each comparison.
+   */
+  private record GapQueue(long gapNanos, Queue<FlowExecution> executions) {}
+
+  private final List<GapQueue> gapQueues = new ArrayList<>();
   private long nextExecutionId;
   private double nextArrivalNanos;
 
@@ -73,12 +79,13 @@ final class ArrivalSchedule {
   /** Returns the next step, or null if none is left before the end of the measured period. */
   @Nullable ScheduledStep takeNextStep() {
     long endNanos = timeline.getEndNanos();
+    Queue<FlowExecution> earliest = findEarliestQueue();
     while (nextArrivalNanos < endNanos
-        && (activeExecutions.isEmpty()
-            || nextArrivalNanos < activeExecutions.element().nextStepNanos)) {
+        && (earliest == null || nextArrivalNanos < earliest.element().nextStepNanos)) {
       addArrival();
+      earliest = findEarliestQueue();
     }
-    FlowExecution execution = activeExecutions.poll();
+    FlowExecution execution = earliest == null ? null : earliest.remove();
     if (execution == null || execution.nextStepNanos >= endNanos) {
       return null;
     }
@@ -88,10 +95,33 @@ final class ArrivalSchedule {
         new ScheduledStep(
             execution, step, execution.nextStepNanos, execution.nextStepIndex == steps.size());
     if (!scheduled.last()) {
-      execution.nextStepNanos += steps.get(execution.nextStepIndex).gap().toNanos();
-      activeExecutions.add(execution);
+      scheduleNextStep(execution);
     }
     return scheduled;
+  }
+
+  private @Nullable Queue<FlowExecution> findEarliestQueue() {
+    Queue<FlowExecution> earliest = null;
+    for (GapQueue queue : gapQueues) {
+      FlowExecution first = queue.executions().peek();
+      if (first != null
+          && (earliest == null || first.nextStepNanos < earliest.element().nextStepNanos)) {
+        earliest = queue.executions();
+      }
+    }
+    return earliest;
+  }
+
+  private void scheduleNextStep(FlowExecution execution) {
+    long gapNanos = execution.flow.steps().get(execution.nextStepIndex).gap().toNanos();
+    execution.nextStepNanos += gapNanos;
+    for (GapQueue queue : gapQueues) {
+      if (queue.gapNanos() == gapNanos) {
+        queue.executions().add(execution);
+        return;
+      }
+    }
+    gapQueues.add(new GapQueue(gapNanos, new ArrayDeque<>(List.of(execution))));
   }
 
   /** Draws arrivals at the peak rate and discards a fraction, which yields the profile's rate. */
@@ -107,7 +137,7 @@ final class ArrivalSchedule {
     while (point >= cumulativeRates[flowIndex]) {
       flowIndex++;
     }
-    activeExecutions.add(
+    scheduleNextStep(
         new FlowExecution(
             flows.get(flowIndex),
             keySpaces.get(flowIndex),

@@ -5,6 +5,7 @@ import io.pomelo.bench.checker.Outage;
 import io.pomelo.bench.driver.BrokerDriver;
 import io.pomelo.bench.driver.BrokerDriver.GroupMember;
 import io.pomelo.bench.report.Timeline;
+import io.pomelo.bench.thread.Carrier;
 import io.pomelo.bench.workload.Workload.ConsumerGroupSpec;
 import io.pomelo.bench.workload.Workload.OfflinePeriod;
 import io.pomelo.protocol.PomeloException;
@@ -197,12 +198,12 @@ public final class ConsumerGroupRunner implements AutoCloseable {
       context.checker().expectSealedQueues();
     }
     context.checker().recordDelivery(groupIndex, delivery);
-    Duration handlerTime =
-        KeySpace.isOrderKey(delivery.key())
-            ? spec.handlerTime().plus(spec.orderHandlerTime())
-            : spec.handlerTime();
-    if (handlerTime.isPositive()) {
-      Thread.sleep(handlerTime);
+    long handlerNanos = spec.handlerTime().toNanos();
+    if (spec.orderHandlerTime().isPositive() && KeySpace.isOrderKey(delivery.key())) {
+      handlerNanos += spec.orderHandlerTime().toNanos();
+    }
+    if (handlerNanos > 0) {
+      Carrier.sleepNanos(handlerNanos);
     }
   }
 

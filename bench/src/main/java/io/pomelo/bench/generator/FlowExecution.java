@@ -46,7 +46,7 @@ final class FlowExecution {
     this.random = random;
     this.keyNumber = keySpace.drawKeyNumber(executionId, random);
     this.key = keySpace.drawKeyHistory(keyNumber, flow.topicSetIndex(), random);
-    this.nextStepNanos = startNanos + flow.steps().getFirst().gap().toNanos();
+    this.nextStepNanos = startNanos;
   }
 
   /** Returns this execution's key in the topic that it uses in the given set. */

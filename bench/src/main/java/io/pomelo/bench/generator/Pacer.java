@@ -3,43 +3,47 @@ package io.pomelo.bench.generator;
 import io.pomelo.bench.generator.ArrivalSchedule.ScheduledStep;
 import io.pomelo.bench.report.CountMetric;
 import io.pomelo.bench.report.Timeline;
+import io.pomelo.bench.thread.Carrier;
 import io.pomelo.bench.workload.Flow;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
  * A thread that starts each step of one schedule at its time. A synchronous step gets a virtual
- * thread, as a request does in a service; a pipelined step is sent by the pacer itself. In a closed
- * loop, each step starts as soon as there is capacity for it.
+ * thread on the pacer's carrier, as a request does in a service; a pipelined step is sent by the
+ * pacer itself. In a closed loop, each step starts as soon as there is capacity for it.
  */
-final class Pacer implements Runnable {
+final class Pacer {
   /** How long after the end of the measured period an overdue step may still be sent. */
   private static final long OVERRUN_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final int MAX_PIPELINED_SENDS = 1 << 17;
 
   /**
-   * Above this rate, the pacer sleeps at least {@link #TICK_NANOS}. One wake-up then starts many
-   * steps; their wait counts as latency.
+   * Above this rate, the pacer sleeps until the next {@link Carrier#COARSE_TICK}. One wake-up then
+   * starts many steps; their wait counts as latency.
    */
   private static final double MIN_TICKED_RATE = 10_000;
 
-  private static final long TICK_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+  /** A pacer that is behind its schedule shares its carrier with the callers that it starts. */
+  private static final int STEPS_PER_YIELD = 64;
 
   private final RunContext context;
   private final ArrivalSchedule schedule;
-  private final List<StepExecutor> executors;
-  private final List<StepExecutor> pipelinedExecutors;
+  private final List<AtomicReference<StepExecutor>> executors;
+  private final List<AtomicReference<StepExecutor>> pipelinedExecutors;
   private final RandomGenerator random;
-  private final ThreadFactory callerFactory;
+  private final Duration tick;
+  private final Carrier carrier;
   private final int callerCount;
   private final Semaphore idleCallers;
   private final int pipelineDepth;
@@ -51,6 +55,8 @@ final class Pacer implements Runnable {
    */
   private final Queue<Integer> idleClientIndexes = new ConcurrentLinkedQueue<>();
 
+  private long callCount;
+
   /**
    * No other pacer may have any of {@code pipelinedExecutors}, so that their call order is known.
    * The elements of both lists change when the producers are replaced.
@@ -58,8 +64,8 @@ final class Pacer implements Runnable {
   Pacer(
       RunContext context,
       ArrivalSchedule schedule,
-      List<StepExecutor> executors,
-      List<StepExecutor> pipelinedExecutors,
+      List<AtomicReference<StepExecutor>> executors,
+      List<AtomicReference<StepExecutor>> pipelinedExecutors,
       int callerCount,
       RandomGenerator random) {
     this.context = context;
@@ -67,8 +73,11 @@ final class Pacer implements Runnable {
     this.executors = executors;
     this.pipelinedExecutors = pipelinedExecutors;
     this.random = random;
-    this.callerFactory =
-        Thread.ofVirtual().uncaughtExceptionHandler(context.failureHandler()).factory();
+    this.tick =
+        !context.options().saturate && schedule.getMessagesPerSecond() > MIN_TICKED_RATE
+            ? Carrier.COARSE_TICK
+            : Carrier.FINEST_TICK;
+    this.carrier = new Carrier("callers", tick);
     this.callerCount = callerCount;
     this.idleCallers = new Semaphore(callerCount);
     this.pipelineDepth = context.options().saturate ? callerCount : MAX_PIPELINED_SENDS;
@@ -78,10 +87,20 @@ final class Pacer implements Runnable {
     }
   }
 
-  /** Returns when every step has completed, or at once when the thread is interrupted. */
-  @Override
-  public void run() {
-    try {
+  /** Starts a thread that ends when every step has completed, or at once when it is interrupted. */
+  Thread startThread() {
+    if (context.options().workload.flows().stream()
+        .anyMatch(flow -> flow.mode() != Flow.Mode.PIPELINED)) {
+      return carrier.startThread(this::runSchedule);
+    }
+    // A virtual thread would be suspended at each contended monitor of a client.
+    Thread thread = context.createThreadFactory("pacer-").newThread(this::runSchedule);
+    thread.start();
+    return thread;
+  }
+
+  private void runSchedule() {
+    try (carrier) {
       if (context.options().saturate) {
         runClosedLoop();
       } else {
@@ -91,6 +110,8 @@ final class Pacer implements Runnable {
       pipelinePermits.acquire(pipelineDepth);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    } catch (RuntimeException | Error e) {
+      context.failureHandler().uncaughtException(Thread.currentThread(), e);
     }
   }
 
@@ -105,7 +126,8 @@ final class Pacer implements Runnable {
 
   private void runOpenLoop() throws InterruptedException {
     Timeline timeline = context.timeline();
-    long tickNanos = schedule.getMessagesPerSecond() > MIN_TICKED_RATE ? TICK_NANOS : 1;
+    long tickNanos =
+        Thread.currentThread().isVirtual() ? 1 : tick.toNanos(); // A carrier has its own ticks.
     for (ScheduledStep next = schedule.takeNextStep();
         next != null;
         next = schedule.takeNextStep()) {
@@ -153,6 +175,7 @@ final class Pacer implements Runnable {
     var _ =
         pipelinedExecutors
             .get(execution.pipelinedExecutorIndex)
+            .get()
             .executePipelined(execution, scheduled.step(), getStartNanos(scheduled))
             .whenComplete(
                 (acknowledged, failure) -> {
@@ -165,15 +188,19 @@ final class Pacer implements Runnable {
                 });
   }
 
+  @SuppressWarnings("ThreadPriorityCheck") // On a carrier, a yield runs the queued threads first.
   private void startCaller(ScheduledStep scheduled) throws InterruptedException {
     idleCallers.acquire();
     FlowExecution execution = scheduled.execution();
-    StepExecutor executor = executors.get(random.nextInt(executors.size()));
+    StepExecutor executor = executors.get(random.nextInt(executors.size())).get();
     // Not the previous thread itself, which would keep all earlier threads of the order reachable.
     CompletableFuture<Boolean> previousStep = execution.previousStep;
     CompletableFuture<Boolean> thisStep = new CompletableFuture<>();
     execution.previousStep = thisStep;
-    callerFactory.newThread(() -> runCaller(scheduled, executor, previousStep, thisStep)).start();
+    carrier.execute(() -> runCaller(scheduled, executor, previousStep, thisStep));
+    if (++callCount % STEPS_PER_YIELD == 0) {
+      Thread.yield();
+    }
   }
 
   private void runCaller(
@@ -186,7 +213,7 @@ final class Pacer implements Runnable {
       previousStep.join();
       Integer clientIndex = idleClientIndexes.poll();
       boolean acknowledged =
-          (clientIndex == null ? executor : pipelinedExecutors.get(clientIndex))
+          (clientIndex == null ? executor : pipelinedExecutors.get(clientIndex).get())
               .executeSynchronously(
                   scheduled.execution(), scheduled.step(), getStartNanos(scheduled));
       if (clientIndex != null) {
@@ -196,7 +223,7 @@ final class Pacer implements Runnable {
       thisStep.complete(acknowledged);
       // An exception keeps the permit, so that the run cannot finish before it sees the failure.
       idleCallers.release();
-    } catch (InterruptedException e) {
+    } catch (InterruptedException | RuntimeException | Error e) {
       context.failureHandler().uncaughtException(Thread.currentThread(), e);
     }
   }

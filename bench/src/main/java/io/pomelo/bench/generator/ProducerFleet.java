@@ -11,16 +11,16 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The sending side of a run: its clients and the pacer threads that drive them. */
 final class ProducerFleet implements AutoCloseable {
-  // The rates that leave one pacer thread idle most of the time, so that it absorbs bursts.
-  private static final double SYNCHRONOUS_RATE_PER_PACER = 60_000;
+  /** Leaves a pacer idle most of the time, so that it absorbs bursts. */
   private static final double PIPELINED_RATE_PER_PACER = 150_000;
+
   private static final int MAX_PACER_COUNT = 64;
 
   /** Separates the execution ids, and so the order keys, of different pacers. */
@@ -41,7 +41,7 @@ final class ProducerFleet implements AutoCloseable {
   private final List<Thread> pacers = new ArrayList<>();
 
   /** The pacers read this list and fixed ranges of it, so its elements are replaced in place. */
-  private final List<StepExecutor> executors = Collections.synchronizedList(new ArrayList<>());
+  private final List<AtomicReference<StepExecutor>> executors = new ArrayList<>();
 
   private int nextProducerIndex;
 
@@ -76,7 +76,7 @@ final class ProducerFleet implements AutoCloseable {
     openClients();
     producers.removeAll(oldProducers);
     for (int index = 0; index < executors.size(); index++) {
-      executors.set(index, createExecutor(producers.get(index)));
+      executors.get(index).set(createExecutor(producers.get(index)));
     }
     ParallelTasks.runForEach(oldProducers, DriverProducer::close);
   }
@@ -97,8 +97,7 @@ final class ProducerFleet implements AutoCloseable {
     long rate = options.getShardRate(groupCount);
     int callerCount = options.shard.getPositiveShare((long) options.callerCount * groupCount);
     int pacerCount = computePacerCount(rate, callerCount);
-    ThreadFactory threadFactory = context.createThreadFactory("pacer-");
-    producers.forEach(producer -> executors.add(createExecutor(producer)));
+    producers.forEach(producer -> executors.add(new AtomicReference<>(createExecutor(producer))));
     SplittableRandom random =
         new SplittableRandom(options.seed + ((long) options.shard.index() << Integer.SIZE));
     for (int index = 0; index < pacerCount; index++) {
@@ -112,19 +111,18 @@ final class ProducerFleet implements AutoCloseable {
               (double) rate / pacerCount,
               firstExecutionId,
               random.split());
-      List<StepExecutor> pipelinedExecutors =
+      List<AtomicReference<StepExecutor>> pipelinedExecutors =
           executors.subList(
               index * executors.size() / pacerCount, (index + 1) * executors.size() / pacerCount);
       pacers.add(
-          threadFactory.newThread(
-              new Pacer(
+          new Pacer(
                   context,
                   schedule,
                   executors,
                   pipelinedExecutors,
                   new Shard(index, pacerCount).getPositiveShare(callerCount),
-                  random.split())));
-      pacers.getLast().start();
+                  random.split())
+              .startThread());
     }
   }
 
@@ -154,7 +152,8 @@ final class ProducerFleet implements AutoCloseable {
     int limit = MAX_PACER_COUNT;
     for (Flow flow : workload.flows()) {
       boolean pipelined = flow.mode() == Flow.Mode.PIPELINED;
-      load += flow.share() / (pipelined ? PIPELINED_RATE_PER_PACER : SYNCHRONOUS_RATE_PER_PACER);
+      load +=
+          flow.share() / (pipelined ? PIPELINED_RATE_PER_PACER : driver.getCallRatePerCarrier());
       limit = Math.min(limit, pipelined ? context.options().clientCount : callerCount);
     }
     if (context.options().saturate) {

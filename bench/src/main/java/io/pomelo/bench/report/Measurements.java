@@ -3,6 +3,7 @@ package io.pomelo.bench.report;
 import io.pomelo.bench.checker.LateTimers;
 import io.pomelo.bench.checker.PromiseChecker;
 import io.pomelo.bench.checker.ViolationLog;
+import io.pomelo.bench.thread.Carrier;
 import io.pomelo.bench.workload.Workload;
 import java.time.Duration;
 import java.util.Arrays;
@@ -19,11 +20,12 @@ import org.agrona.collections.Int2ObjectHashMap;
 /**
  * Collects the samples of a run. Any thread may record; one thread collects and reads.
  *
- * <p>Recording threads write to stripes, so that they rarely contend. The collector swaps a
- * stripe's buffer out and reads it without its lock, so it never pauses a recording thread.
+ * <p>Each platform thread writes to a stripe, which it rarely shares and so has in its cache. The
+ * collector swaps a stripe's buffer out and reads it without its lock, so it never pauses a
+ * recording thread.
  */
 public final class Measurements {
-  private static final int STRIPE_COUNT = 64;
+  private static final int STRIPE_COUNT = 128;
 
   /** Guarded by its own monitor. */
   private static final class Stripe {
@@ -299,6 +301,6 @@ public final class Measurements {
   }
 
   private Stripe getStripe() {
-    return stripes[(int) (Thread.currentThread().threadId() % STRIPE_COUNT)];
+    return stripes[(int) (Carrier.getPlatformThreadId() % STRIPE_COUNT)];
   }
 }

@@ -1,9 +1,9 @@
 package io.pomelo.bench.report;
 
+import io.pomelo.bench.thread.Carrier;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * The phases of a run. All times in the generator are nanoseconds from the end of the warm-up, on
@@ -78,7 +78,7 @@ public final class Timeline {
       if (nowNanos >= timeNanos) {
         return nowNanos;
       }
-      LockSupport.parkNanos(timeNanos - nowNanos);
+      Carrier.sleepNanos(timeNanos - nowNanos);
     }
     throw new InterruptedException();
   }

@@ -5,7 +5,6 @@ import io.pomelo.bench.chaos.CrashableDriver;
 import io.pomelo.bench.driver.BrokerDriver;
 import io.pomelo.bench.driver.PomeloDriver;
 import io.pomelo.bench.generator.BenchRun;
-import io.pomelo.bench.generator.CarrierLimiter;
 import io.pomelo.bench.generator.MaxRateSearch;
 import io.pomelo.bench.generator.RunOptions;
 import io.pomelo.bench.plot.PlottedRun;
@@ -142,9 +141,7 @@ public class BenchRunCommand implements Callable<Integer> {
     RunOptions options = createOptions();
     reportOption.checkWritable();
     BenchReport report;
-    // A closed loop would lose throughput to each wait for a carrier.
     try (ShutdownGuard _ = new ShutdownGuard();
-        CarrierLimiter _ = saturate ? null : CarrierLimiter.start();
         BrokerDriver driver = enableCrashes(openDriver(server.getServers()), options)) {
       report = isRepeated() ? runSearch(driver, options) : runOnce(driver, options);
     }
