@@ -1,5 +1,5 @@
 # Sourced by the benchmark scripts. Each measure_* function starts a new pinned cluster, runs one
-# workload, prints one line and deletes the cluster. docs/benchmark-cases.md lists the variables.
+# workload, prints a summary and deletes the cluster. docs/benchmark-cases.md lists the variables.
 benchmark_directory=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
 pomelo=$benchmark_directory/../bin/pomelo
 
@@ -63,6 +63,7 @@ measure_run() {
     print_summary "$label-background" "$result-background" "$status"
   fi
   end_measurement
+  if [ -n "${DISK_RATE:-}" ] && [ -s "$result.json" ]; then measure_disk_rate "$label"; fi
 }
 
 # Usage: measure_chaos LABEL WORKLOAD [--OPTION=VALUE...]
@@ -81,17 +82,37 @@ begin_measurement() {
   "$pomelo" --version >/dev/null # Builds before anything is measured.
   mkdir -p "$RESULT_DIRECTORY" "$DATA_DIRECTORY"
   result=$RESULT_DIRECTORY/${1//[^[:alnum:]._-]/_}
-  rm -f "$result".{json,html,http,txt,log} "$result"-{shard-*,background*}.*
+  rm -f "$result".{json,html,http,txt,log,summary} "$result"-{shard-*,background*}.*
   work_directory=$(mktemp -d "$DATA_DIRECTORY/pomelo-benchmark-XXXXXX")
   select_options "${@:2}"
   # CLUSTER_OPTIONS is unquoted so that it can hold several options.
   cluster_options=(--groups "$GROUP_COUNT" --base-port "$BASE_PORT" --pin-cpus "$NODE_CPUS"
     --memory-budget "${MEMORY_BUDGET:-4GiB}" --disk-budget "${DISK_BUDGET:-8GiB}" ${CLUSTER_OPTIONS:-})
-  "${generator_prefix[@]}" "$benchmark_directory/sample-nodes" "$work_directory" >"$result.csv" &
-  background_pids=($!)
-  "${generator_prefix[@]}" "$benchmark_directory/sample-machine" "$work_directory" >"$result.machine.csv" &
-  background_pids+=($!)
+  background_pids=()
   shard_pids=()
+  start_sampler nodes "$result.csv" "$work_directory"
+  start_sampler machine "$result.machine.csv" "$work_directory"
+  start_sampler threads "$result.threads.csv" "$work_directory"
+  local http_addresses=()
+  if [[ ${NODE_METRICS:-on} == on && ${CLUSTER_OPTIONS:-} != *--secure* ]]; then
+    mapfile -t http_addresses < <(seq -f 127.0.0.1:%.0f $((BASE_PORT + 3)) 4 $((BASE_PORT + 12 * GROUP_COUNT)))
+  fi
+  start_sampler metrics "$result.metrics.csv" "${http_addresses[@]}"
+}
+
+# Usage: start_sampler NAME OUTPUT_FILE [ARGUMENT...]
+start_sampler() {
+  # A sampler's last sleep outlives it, and would keep a pipe of the caller open through stderr.
+  "${generator_prefix[@]}" "$benchmark_directory/sample-$1" "${@:3}" >"$2" 2>>"$result.log" &
+  background_pids+=($!)
+}
+
+# Usage: measure_disk_rate LABEL
+# Measures the disk over the length and the working set of the run that has just ended.
+measure_disk_rate() {
+  local run_s=$(($(read_field "$result" warm_up_s) + $(read_field "$result" duration_s))) disk_mib
+  disk_mib=$(cut -d, -f7 "$result.csv" | sort -n | tail -n 1)
+  echo "$1: $(DATA_DIRECTORY=$DATA_DIRECTORY "$benchmark_directory/disk-rate" "$run_s" "$disk_mib")"
 }
 
 end_measurement() {
@@ -183,22 +204,27 @@ read_field() {
   grep -so "\"$2\":[0-9]*" "$1.json" | sed -n '1s/.*://p'
 }
 
+# Usage: is_within_limits RESULT
+is_within_limits() {
+  [ "$(grep -so '"within_limits":[a-z]*' "$1.json" | tail -n 1)" = '"within_limits":true' ]
+}
+
 # Usage: summarize_report NAME AWK_ARGUMENT...
 summarize_report() {
   awk -f "$benchmark_directory/lib/read-report.awk" -f "$benchmark_directory/lib/summarize-$1.awk" "${@:2}"
 }
 
-# Usage: summarize_samples NAME RESULT CSV_FILE
+# Usage: summarize_samples NAME RESULT CSV_FILE...
 summarize_samples() {
   awk -F, -f "$benchmark_directory/lib/summarize-$1.awk" -v from_ms="$(read_field "$2" measured_from_ms)" \
-    -v duration_s="$(read_field "$2" duration_s)" -v messages_per_s="$(read_field "$2" acknowledged_per_s)" "$3"
+    -v duration_s="$(read_field "$2" duration_s)" -v messages_per_s="$(read_field "$2" acknowledged_per_s)" "${@:3}"
 }
 
 # Usage: print_summary LABEL RESULT EXIT_CODE
 print_summary() {
   local figures verdict="NOT within limits"
   figures=$(sed -n 's/^Summary: //p' "$2.txt")
-  if [ "$(grep -so '"within_limits":[a-z]*' "$2.json" | tail -n 1)" = '"within_limits":true' ]; then
+  if is_within_limits "$2"; then
     verdict="within limits"
     if [[ " ${options[*]} " == *" --saturate "* ]]; then verdict="closed loop, no latency limit"; fi
   fi
@@ -212,5 +238,9 @@ print_summary() {
     return
   fi
   figures+="; $(summarize_samples nodes "$2" "$result.csv"); $(summarize_samples machine "$2" "$result.machine.csv")"
-  echo "$1: $figures$(summarize_observer)$("$extra_figures_command" "$2")$verdict"
+  figures+=$(summarize_samples metrics "$2" "$result.metrics.csv")
+  {
+    echo "$1: $figures$(summarize_observer)$("$extra_figures_command" "$2")$verdict"
+    if [ "$2" = "$result" ]; then summarize_samples threads "$2" "$result".{metrics,threads}.csv | sort; fi
+  } | tee "$2.summary"
 }

@@ -15,6 +15,7 @@ END {
     printf "generator %.1f us/message, ", 1000 * get_increase(2) / message_count
     printf "%.1f in event loops; ", 1000 * get_increase(7) / message_count
     printf "%.2f TCP segments/message; ", get_increase(5) / message_count
+    printf "%.2g disk flushes/message; ", get_increase(8) / message_count
   }
   printf "steal %.1f%%; ", 100 * get_increase(4) / get_increase(3)
   printf "disk writes %.0f MiB/s; ", get_increase(6) / 1024 / elapsed_s

@@ -2,6 +2,7 @@ package io.pomelo.bench.driver;
 
 import io.pomelo.bench.checker.Delivery;
 import io.pomelo.bench.checker.ViolationType;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -79,6 +80,11 @@ public interface BrokerDriver extends AutoCloseable {
    */
   default OptionalLong measureClockLeadMs() {
     return OptionalLong.empty();
+  }
+
+  /** Returns the client addresses of the nodes on other machines, if they are known. */
+  default List<InetSocketAddress> listRemoteAddresses() {
+    return List.of();
   }
 
   /** Starts an ordered consumer with its own connections, which reads from the earliest message. */

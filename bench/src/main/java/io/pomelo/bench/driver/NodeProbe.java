@@ -2,8 +2,8 @@ package io.pomelo.bench.driver;
 
 import io.pomelo.client.AdminClient;
 import io.pomelo.protocol.metadata.NodeMetadata;
-import java.net.InetAddress;
-import java.net.UnknownHostException;
+import io.pomelo.server.config.HostPort;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -16,7 +16,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
-/** Finds the data directories and the clock offsets of a cluster's nodes. Thread-safe. */
+/**
+ * Finds the addresses, the data directories and the clock offsets of a cluster's nodes.
+ * Thread-safe.
+ */
 final class NodeProbe {
   /** The fastest of several round trips gives the tightest bound. */
   private static final int ROUND_COUNT = 3;
@@ -45,6 +48,13 @@ final class NodeProbe {
                     .thenApply(status -> List.of(Path.of(status.dataDirectory()))))
         .flatMap(directory -> directory.exceptionally(_ -> List.of()).join().stream())
         .filter(Files::isDirectory)
+        .toList();
+  }
+
+  synchronized List<InetSocketAddress> listRemoteAddresses() {
+    return listNodes().stream()
+        .filter(node -> !isLocal(node))
+        .map(NodeProbe::resolveAddress)
         .toList();
   }
 
@@ -110,12 +120,12 @@ final class NodeProbe {
   }
 
   private static boolean isLocal(NodeMetadata node) {
-    String address = node.clientAddress();
-    try {
-      return InetAddress.getByName(address.substring(0, address.lastIndexOf(':')))
-          .isLoopbackAddress();
-    } catch (UnknownHostException e) {
-      return false;
-    }
+    InetSocketAddress address = resolveAddress(node);
+    return !address.isUnresolved() && address.getAddress().isLoopbackAddress();
+  }
+
+  private static InetSocketAddress resolveAddress(NodeMetadata node) {
+    HostPort address = HostPort.parse(node.clientAddress());
+    return new InetSocketAddress(address.host(), address.port());
   }
 }

@@ -15,6 +15,7 @@ import io.pomelo.client.TopicSettings;
 import io.pomelo.client.TransactionState;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -118,6 +119,11 @@ public class PomeloDriver implements BrokerDriver {
   @Override
   public List<Path> listLocalDataDirectories() {
     return probe.listLocalDataDirectories();
+  }
+
+  @Override
+  public List<InetSocketAddress> listRemoteAddresses() {
+    return probe.listRemoteAddresses();
   }
 
   @Override

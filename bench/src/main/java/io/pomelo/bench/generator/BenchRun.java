@@ -18,6 +18,7 @@ import io.pomelo.bench.workload.ProducerRestart;
 import io.pomelo.bench.workload.TimerPreload;
 import io.pomelo.bench.workload.Workload;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -325,6 +326,10 @@ public final class BenchRun implements AutoCloseable {
     }
     if (driver.measureClockLeadMs().isPresent()) {
       scenarios.add(new ClockScenario(context.checker(), driver));
+    }
+    List<InetSocketAddress> remoteAddresses = driver.listRemoteAddresses();
+    if (!remoteAddresses.isEmpty()) {
+      scenarios.add(new RoundTripScenario(context, remoteAddresses));
     }
     return scenarios;
   }

@@ -34,6 +34,7 @@ public record BenchReport(
     Percentiles unreportedDeliveryMs,
     Percentiles replayDeliveryMs,
     Percentiles ledgerSyncMs,
+    Percentiles twoRoundTripsMs,
     Percentiles scheduleDelayMs,
     @Nullable PreloadReport timers,
     @Nullable RestartReport producerRestart,

@@ -24,6 +24,8 @@ public enum LatencyMetric {
   RESOLUTION,
   /** The ledger's write and sync of one decision. */
   LEDGER_SYNC,
+  /** Two consecutive TCP handshakes with a node on another machine. */
+  TWO_ROUND_TRIPS,
   /**
    * From the scheduled time to the client call: the generator's own part of the other intervals.
    */

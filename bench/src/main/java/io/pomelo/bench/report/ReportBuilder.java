@@ -56,6 +56,7 @@ public final class ReportBuilder {
         measured.getPercentiles(LatencyMetric.UNREPORTED_DELIVERY),
         measured.getPercentiles(LatencyMetric.REPLAY_DELIVERY),
         measured.getPercentiles(LatencyMetric.LEDGER_SYNC),
+        measured.getPercentiles(LatencyMetric.TWO_ROUND_TRIPS),
         measured.getPercentiles(LatencyMetric.SCHEDULE_DELAY),
         preload,
         restart,

@@ -9,6 +9,9 @@ import io.pomelo.bench.checker.ViolationType;
 import io.pomelo.bench.report.BenchReport;
 import io.pomelo.bench.workload.WorkloadFiles;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -91,6 +94,14 @@ class BenchRunTest {
     assertThat(report.durationS()).isLessThan(600);
     assertThat(bodySizes.getAverage()).isBetween(924.0, 1124.0);
     assertThat(bodySizes.getMax()).isGreaterThan(3000);
+  }
+
+  @Test
+  void measuresRoundTripsToRemoteNodes() throws Exception {
+    try (ServerSocket node = new ServerSocket(0, 1_000, InetAddress.getLoopbackAddress())) {
+      driver.remoteAddresses = List.of((InetSocketAddress) node.getLocalSocketAddress());
+      assertThat(runMixedWorkload().twoRoundTripsMs().count()).isPositive();
+    }
   }
 
   @Test

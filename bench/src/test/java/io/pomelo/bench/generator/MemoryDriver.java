@@ -11,6 +11,7 @@ import io.pomelo.bench.driver.DriverProducer;
 import io.pomelo.bench.driver.DriverProducer.DecisionOutcome;
 import io.pomelo.bench.driver.DriverProducer.OutgoingMessage;
 import io.pomelo.bench.driver.DriverProducer.PreparedTransaction;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -45,6 +46,7 @@ final class MemoryDriver implements BrokerDriver {
   Supplier<SendOutcome> sendHook = () -> SendOutcome.ACKNOWLEDGED;
 
   Set<ViolationType> toleratedViolations = Set.of();
+  List<InetSocketAddress> remoteAddresses = List.of();
 
   final Map<String, Long> endOffsetsByTopic = new ConcurrentHashMap<>();
   final AtomicInteger openClientCount = new AtomicInteger();
@@ -58,6 +60,11 @@ final class MemoryDriver implements BrokerDriver {
   @Override
   public Set<ViolationType> getToleratedViolations() {
     return toleratedViolations;
+  }
+
+  @Override
+  public List<InetSocketAddress> listRemoteAddresses() {
+    return remoteAddresses;
   }
 
   @Override

@@ -105,6 +105,7 @@ final class ReportText {
         + formatLatencyRow("acknowledged to handler", report.ackToDeliveryMs())
         + formatLatencyRow("timer due to handler", report.timerLatenessMs())
         + formatLatencyRow("ledger sync", report.ledgerSyncMs())
+        + formatLatencyRow("two bare round trips", report.twoRoundTripsMs())
         + formatLatencyRow("schedule to client call", report.scheduleDelayMs());
   }
 

@@ -52,7 +52,7 @@ public final class ServerProcesses implements AutoCloseable {
   }
 
   public Path getDataDirectory(int brokerIndex) {
-    return directory.resolve(getBrokerName(brokerIndex));
+    return directory.resolve(getBrokerName(brokerIndex), "data");
   }
 
   /**
@@ -155,6 +155,9 @@ public final class ServerProcesses implements AutoCloseable {
             .redirectOutput(Redirect.appendTo(getLogFile(name).toFile()));
     Process process = builder.start();
     servers.put(name, new Server(command, process));
+    // The samplers in benchmarks/ find a broker by this file, as they find a Pomelo node.
+    Files.writeString(
+        Files.createDirectories(directory.resolve(name)).resolve("node.pid"), process.pid() + "\n");
     return process;
   }
 
@@ -190,7 +193,7 @@ public final class ServerProcesses implements AutoCloseable {
   }
 
   private static String getBrokerName(int brokerIndex) {
-    return "broker-" + brokerIndex;
+    return "node-" + brokerIndex;
   }
 
   private static void killServer(Server server) {
