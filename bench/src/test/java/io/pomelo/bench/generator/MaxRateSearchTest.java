@@ -73,6 +73,7 @@ class MaxRateSearchTest {
         null,
         null,
         null,
+        null,
         0,
         List.of(),
         violations.size(),
