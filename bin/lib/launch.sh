@@ -12,8 +12,12 @@ jvm_options=(
 # The load generator schedules its own virtual threads.
 generator_access_option=--add-opens=java.base/java.lang=ALL-UNNAMED
 # Page faults of a growing heap would slow the load generator and count as broker latency.
-generator_jvm_options=(-XX:+UseZGC -XX:InitialRAMPercentage=25 -XX:ErgoHeapSizeLimit=8g
-  -XX:+AlwaysPreTouch -XX:-ZUncommit "$generator_access_option" -Djdk.trackAllThreads=false)
+# Unlike ZGC, Shenandoah can use transparent huge pages and compressed references. Its default free
+# threshold of 10% lasts for less than one cycle at full rate. See journal/generator-cost.md.
+generator_jvm_options=("$generator_access_option" -Djdk.trackAllThreads=false
+  -XX:InitialRAMPercentage=25 -XX:ErgoHeapSizeLimit=12g -XX:+AlwaysPreTouch
+  -XX:+UseShenandoahGC -XX:ShenandoahGCMode=generational -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders
+  -XX:+UnlockExperimentalVMOptions -XX:-ShenandoahUncommit -XX:ShenandoahMinFreeThreshold=25 -XX:MetaspaceSize=256m)
 
 # The AOT cache requires the same order on every machine, which a class path wildcard lacks.
 export_class_path() {

@@ -1,6 +1,8 @@
 package io.pomelo.bench.checker;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.SplittableRandom;
 import java.util.zip.CRC32C;
 
@@ -13,6 +15,12 @@ public final class MessageBody {
   private static final int RUN_ID_OFFSET = 4;
   private static final int MESSAGE_ID_OFFSET = 8;
 
+  // A ByteBuffer around the body would be allocated for each call.
+  private static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
   private MessageBody() {}
 
   /**
@@ -24,31 +32,31 @@ public final class MessageBody {
 
   static byte[] createBody(int runId, long messageId, int size, BodyKind kind) {
     byte[] body = new byte[size];
-    ByteBuffer buffer = ByteBuffer.wrap(body);
     SplittableRandom random = new SplittableRandom(((long) runId << 32) + messageId);
     if (kind == BodyKind.JSON) {
       OrderDocuments.writeOrder(body, MIN_SIZE, random);
     } else {
       // Filling backward lets the header overwrite the word that crosses into it.
       for (int index = size - Long.BYTES; index > MESSAGE_ID_OFFSET; index -= Long.BYTES) {
-        buffer.putLong(index, random.nextLong());
+        LONG_VIEW.set(body, index, random.nextLong());
       }
     }
-    buffer.putInt(RUN_ID_OFFSET, runId).putLong(MESSAGE_ID_OFFSET, messageId);
-    buffer.putInt(0, computeChecksum(body));
+    INT_VIEW.set(body, RUN_ID_OFFSET, runId);
+    LONG_VIEW.set(body, MESSAGE_ID_OFFSET, messageId);
+    INT_VIEW.set(body, 0, computeChecksum(body));
     return body;
   }
 
   static boolean isIntact(byte[] body) {
-    return body.length >= MIN_SIZE && ByteBuffer.wrap(body).getInt(0) == computeChecksum(body);
+    return body.length >= MIN_SIZE && (int) INT_VIEW.get(body, 0) == computeChecksum(body);
   }
 
   static int getRunId(byte[] body) {
-    return ByteBuffer.wrap(body).getInt(RUN_ID_OFFSET);
+    return (int) INT_VIEW.get(body, RUN_ID_OFFSET);
   }
 
   static long getMessageId(byte[] body) {
-    return ByteBuffer.wrap(body).getLong(MESSAGE_ID_OFFSET);
+    return (long) LONG_VIEW.get(body, MESSAGE_ID_OFFSET);
   }
 
   private static int computeChecksum(byte[] body) {

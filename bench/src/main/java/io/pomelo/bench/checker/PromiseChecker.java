@@ -53,7 +53,7 @@ public final class PromiseChecker {
     this.runId = runId;
     this.groups = List.copyOf(groups);
     this.clock = clock;
-    this.unfinishedMessages = new UnfinishedMessages(Math.ceilDiv(recentMessageCount, 64));
+    this.unfinishedMessages = new UnfinishedMessages(Math.ceilDiv(recentMessageCount, 256));
     this.recentMessages = new RecentMessages(recentMessageCount);
     this.redeliveryChecker = new RedeliveryChecker(recentMessages, violations);
     this.timerChecker = new TimerChecker(clock, violations);

@@ -29,6 +29,10 @@ public final class TrackedMessage {
   /** A later message that was delivered first, after which this one must never be delivered. */
   long overtakenById = NO_ID;
 
+  // The state of UnfinishedMessages, which reads the first field without the monitor too.
+  volatile boolean isFinished;
+  boolean isEvicted;
+
   /** The link of {@link UndeliveredList}. */
   @Nullable TrackedMessage nextUndelivered;
 

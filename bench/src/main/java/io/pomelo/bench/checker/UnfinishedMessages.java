@@ -2,7 +2,6 @@ package io.pomelo.bench.checker;
 
 import java.util.Collection;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.atomic.LongAdder;
@@ -14,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The messages that a consumer group may still receive, by id. Thread-safe.
  *
  * <p>Ids are consecutive and most messages finish within milliseconds, so a ring finds them with
- * one memory access. A message that outlives its slot moves to a hash map.
+ * one memory access. A message that outlives its slot moves to a hash map. A finished message stays
+ * in its slot, because clearing it would invalidate a cache line that all handlers are reading.
  */
 final class UnfinishedMessages {
   private final AtomicReferenceArray<@Nullable TrackedMessage> slots;
@@ -27,36 +27,39 @@ final class UnfinishedMessages {
     slots = new AtomicReferenceArray<>(Integer.highestOneBit(capacity));
     indexMask = slots.length() - 1;
     // Sized in advance, because a resize would pause the senders that take part in it.
-    evictedMessages = new ConcurrentHashMap<>(4 * capacity);
+    evictedMessages = new ConcurrentHashMap<>(32 * capacity);
   }
 
   /** The caller must not hold the monitor of a key. */
   void addMessage(TrackedMessage message) {
     messageCount.increment();
     int index = getIndex(message.id);
-    for (TrackedMessage older = slots.compareAndExchange(index, null, message);
-        older != null;
-        older = slots.compareAndExchange(index, null, message)) {
-      synchronized (older.key) {
-        if (older.equals(slots.get(index))) {
-          // In this order, a reader that misses the slot finds the entry.
-          evictedMessages.put(older.id, older);
-          slots.set(index, null);
-        }
+    TrackedMessage older;
+    do {
+      older = slots.get(index);
+      // This precedes the replacement, so a reader that misses the slot finds the map's entry.
+      if (older != null && !older.isFinished) {
+        evictMessage(older);
       }
-    }
+    } while (!slots.compareAndSet(index, older, message));
   }
 
   @Nullable TrackedMessage findMessage(long id) {
     TrackedMessage message = slots.get(getIndex(id));
-    return message != null && message.id == id ? message : evictedMessages.get(id);
+    if (message == null || message.id != id) {
+      return evictedMessages.get(id);
+    }
+    return message.isFinished ? null : message;
   }
 
   /** Removes the message if it is present. The caller must hold the monitor of its key. */
   void removeMessage(TrackedMessage message) {
-    if (slots.compareAndSet(getIndex(message.id), message, null)
-        || evictedMessages.remove(message.id) != null) {
+    if (!message.isFinished) {
+      message.isFinished = true;
       messageCount.decrement();
+      if (message.isEvicted) {
+        evictedMessages.remove(message.id);
+      }
     }
   }
 
@@ -67,8 +70,19 @@ final class UnfinishedMessages {
   /** A message that is evicted during the traversal can occur twice, but is never omitted. */
   Stream<TrackedMessage> streamMessages() {
     return Stream.concat(
-        IntStream.range(0, slots.length()).mapToObj(slots::get).filter(Objects::nonNull),
+        IntStream.range(0, slots.length())
+            .mapToObj(slots::get)
+            .filter(message -> message != null && !message.isFinished),
         Stream.of(evictedMessages.values()).flatMap(Collection::stream));
+  }
+
+  private void evictMessage(TrackedMessage message) {
+    synchronized (message.key) {
+      if (!message.isFinished) {
+        message.isEvicted = true;
+        evictedMessages.put(message.id, message);
+      }
+    }
   }
 
   private int getIndex(long id) {

@@ -103,7 +103,20 @@ public class PomeloDriver implements BrokerDriver {
 
   /** Returns a view of this driver that applies {@code options} to each consumer that it starts. */
   public PomeloDriver withConsumerOptions(UnaryOperator<ConsumerBuilder> options) {
-    return new PomeloDriver(servers, threads, adminConnection, clientOptions, options);
+    return new PomeloDriver(
+        servers,
+        threads,
+        adminConnection,
+        clientOptions,
+        consumer -> options.apply(consumerOptions.apply(consumer)));
+  }
+
+  /**
+   * Returns a view of this driver in which each member's handlers share a carrier. That is cheaper
+   * than the default executor, whose parallel handlers a fault test should keep.
+   */
+  public PomeloDriver withHandlerCarriers() {
+    return withConsumerOptions(consumer -> consumer.executor(threads.handlers().selectCarrier()));
   }
 
   @Override
@@ -182,7 +195,6 @@ public class PomeloDriver implements BrokerDriver {
                     .topics(topics)
                     .ordered()
                     .concurrency(HANDLER_CONCURRENCY)
-                    .executor(threads.handlers().selectCarrier())
                     .start(message -> handler.handleDelivery(toDelivery(message)))));
   }
 

@@ -104,6 +104,9 @@ final class PomeloProducer implements DriverProducer {
   }
 
   private SendReceipt createReceipt(SendResult result, @Nullable PreparedTransaction transaction) {
+    if (transaction == null && result.getDeliverAtMs() == 0) {
+      return SendReceipt.ACKNOWLEDGED;
+    }
     PendingTimer timer = result.getDeliverAtMs() == 0 ? null : () -> cancelTimer(result);
     return new SendReceipt(SendOutcome.ACKNOWLEDGED, transaction, timer, null);
   }

@@ -4,7 +4,6 @@ import io.pomelo.bench.checker.KeyHistory;
 import io.pomelo.bench.checker.TrackedMessage;
 import io.pomelo.bench.driver.DriverProducer.PendingTimer;
 import io.pomelo.bench.workload.Flow;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +35,7 @@ final class FlowExecution {
   final SplittableRandom random;
 
   @Nullable CancellableTimer latestTimer;
-  final List<String> unreportedTransactionIds = new ArrayList<>();
+  List<String> unreportedTransactionIds = List.of();
   private Map<Integer, KeyHistory> otherKeysByTopicSet = Map.of();
 
   FlowExecution(

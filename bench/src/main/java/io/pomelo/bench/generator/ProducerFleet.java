@@ -23,6 +23,12 @@ final class ProducerFleet implements AutoCloseable {
 
   private static final int MAX_PACER_COUNT = 64;
 
+  /**
+   * If each pacer can have this many clients, its callers use only those, whose buffers then stay
+   * in one core's cache. Most steps of an order still use another client than the previous one.
+   */
+  private static final int MIN_OWN_CLIENT_COUNT = 4;
+
   /** Separates the execution ids, and so the order keys, of different pacers. */
   private static final long EXECUTION_IDS_PER_PACER = 1_000_000_000_000L;
 
@@ -118,7 +124,9 @@ final class ProducerFleet implements AutoCloseable {
           new Pacer(
                   context,
                   schedule,
-                  executors,
+                  executors.size() >= MIN_OWN_CLIENT_COUNT * pacerCount
+                      ? pipelinedExecutors
+                      : executors,
                   pipelinedExecutors,
                   new Shard(index, pacerCount).getPositiveShare(callerCount),
                   random.split())

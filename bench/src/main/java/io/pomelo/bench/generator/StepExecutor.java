@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the steps of flows on one producer client. Thread-safe. */
@@ -122,7 +123,9 @@ final class StepExecutor {
     retainTimer(execution, sends.getLast(), receipt.timer());
     boolean killed = client.isKilled();
     if (!reported || killed) {
-      execution.unreportedTransactionIds.add(prepared.getId());
+      execution.unreportedTransactionIds =
+          Stream.concat(execution.unreportedTransactionIds.stream(), Stream.of(prepared.getId()))
+              .toList();
     }
     if (killed) {
       decider.abandonTransaction(prepared, tracked);

@@ -153,6 +153,7 @@ public class BenchRunCommand implements Callable<Integer> {
   /** Connects to {@code servers}, the value of {@code --server}. */
   protected BrokerDriver openDriver(String servers) {
     return new PomeloDriver(servers, server.findCredentials())
+        .withHandlerCarriers()
         .withClientOptions(client -> client.compression(compression))
         .withConsumerOptions(consumer -> readFromLeader ? consumer.readFromLeader() : consumer);
   }
