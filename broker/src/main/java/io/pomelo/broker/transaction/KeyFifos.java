@@ -33,6 +33,7 @@ final class KeyFifos implements Encodable {
   private final HeldMessages messages;
   private final RowPool fifos;
   private final ShardedLongMap fifosByKey;
+  private final OrderKeyFilter filter;
   private final LongArrayQueue releasableKeys = new LongArrayQueue();
 
   /**
@@ -45,6 +46,7 @@ final class KeyFifos implements Encodable {
     this.messages = messages;
     fifos = new RowPool(LENGTH + 1);
     fifosByKey = new ShardedLongMap();
+    filter = new OrderKeyFilter();
   }
 
   /** Creates a read-only snapshot of {@code original}, given one of its {@code messages}. */
@@ -52,6 +54,8 @@ final class KeyFifos implements Encodable {
     this.messages = messages;
     fifos = original.fifos.takeSnapshot();
     fifosByKey = original.fifosByKey.takeSnapshot();
+    // Encoding does not read the filter.
+    filter = original.filter;
     releasableKeys.addAll(original.releasableKeys);
   }
 
@@ -60,7 +64,7 @@ final class KeyFifos implements Encodable {
   }
 
   int getLength(long orderKey) {
-    int fifo = findFifo(orderKey);
+    int fifo = filter.mayContainKey(orderKey) ? findFifo(orderKey) : NO_ROW;
     return fifo == NO_ROW ? 0 : fifos.getInt(fifo, LENGTH);
   }
 
@@ -83,6 +87,7 @@ final class KeyFifos implements Encodable {
     if (fifo == NO_ROW) {
       fifo = fifos.allocateRow();
       fifosByKey.put(orderKey, fifo);
+      filter.addKey(orderKey);
       fifos.set(fifo, HEAD, message);
       fifos.set(fifo, LENGTH, 1);
     } else {
@@ -129,6 +134,7 @@ final class KeyFifos implements Encodable {
     int next = messages.getNextInFifo(message);
     if (next == NO_ROW) {
       fifosByKey.remove(orderKey);
+      filter.removeKey(orderKey);
       fifos.freeRow(fifo);
     } else {
       fifos.set(fifo, HEAD, next);
@@ -146,7 +152,7 @@ final class KeyFifos implements Encodable {
     long[] orderKeys = fifosByKey.listSortedKeys();
     Wire.writeVarInt(target, orderKeys.length);
     for (long orderKey : orderKeys) {
-      Wire.writeVarInt(target, getLength(orderKey));
+      Wire.writeVarInt(target, fifos.getInt(findFifo(orderKey), LENGTH));
       for (int message = fifos.getInt(findFifo(orderKey), HEAD);
           message != NO_ROW;
           message = messages.getNextInFifo(message)) {
