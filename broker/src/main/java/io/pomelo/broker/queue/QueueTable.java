@@ -68,6 +68,7 @@ public final class QueueTable implements BrokerComponent {
 
   private long[] publishedBytes = new long[0];
   private int rowLimit;
+  private long totalPublishedBytes;
   private long capturedMetadataVersion;
   private long lowestRecordPosition = Long.MAX_VALUE;
 
@@ -256,6 +257,7 @@ public final class QueueTable implements BrokerComponent {
     int row = QueueIds.getRow(queueId);
     visibleEndPositions[row] = visiblePosition + 1;
     publishedBytes[row] += size;
+    totalPublishedBytes += size;
     timeline.addMessage(visiblePosition, position, dispatcher.getCommandTimestampMs());
     lowestRecordPosition = Math.min(lowestRecordPosition, position);
     for (int i = 0; i < listeners.size(); i++) {
@@ -276,6 +278,11 @@ public final class QueueTable implements BrokerComponent {
   /** Returns a local counter of the queue's record bytes. Only its differences have a meaning. */
   public long getPublishedBytes(int queueId) {
     return getElement(publishedBytes, queueId, 0);
+  }
+
+  /** Like {@link #getPublishedBytes}, for all queues together. */
+  public long getTotalPublishedBytes() {
+    return totalPublishedBytes;
   }
 
   public boolean hasRetainedMessages(int queueId) {

@@ -26,6 +26,9 @@ final class RetentionProposer {
   private static final long RECLAIM_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long SIZE_SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Applies while no topic can be near a limit. */
+  private static final long MAX_SIZE_SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   /** Topics are also measured this often while one disk budget of log is written. */
   private static final int SIZE_SCANS_PER_BUDGET = 32;
 
@@ -50,6 +53,12 @@ final class RetentionProposer {
   private long proposedPosition;
   private long sizeScanPosition = -1;
   private long sizeScanEndNanos;
+
+  // What the last size scan began with, and its result.
+  private long sizeScanPolicyVersion;
+  private long sizeScanPublishedBytes;
+  private long headroomBytes;
+
   private long expiryScanEndNanos;
 
   RetentionProposer(
@@ -130,15 +139,25 @@ final class RetentionProposer {
         nowNanos - sizeScanEndNanos >= SIZE_SCAN_INTERVAL_NANOS
             ? 1
             : context.options().diskBudgetBytes() / SIZE_SCANS_PER_BUDGET;
-    if (appliedPosition - sizeScanPosition < minAppliedBytes) {
+    if (appliedPosition - sizeScanPosition < minAppliedBytes || areTopicsWithinLimits(nowNanos)) {
       if (isExpiryScanDue(nowNanos)) {
         startExpiryScan(new Long2LongHashMap(0));
       }
     } else if (appliedPosition >= proposedPosition) {
       sizeScanPosition = appliedPosition;
+      sizeScanPolicyVersion = policyVersion;
+      sizeScanPublishedBytes = queues.getTotalPublishedBytes();
       sizeScan =
           new TopicSizeScan(context, queues, consumers, meters, diskUsage.getOutageSpaceBytes());
     }
+  }
+
+  /** Unless a topic or a subscription changes, no backlog grows by more than what is published. */
+  private boolean areTopicsWithinLimits(long nowNanos) {
+    return policyVersion == sizeScanPolicyVersion
+        && queues.getTotalPublishedBytes() - sizeScanPublishedBytes < headroomBytes / 2
+        && nowNanos - sizeScanEndNanos < MAX_SIZE_SCAN_INTERVAL_NANOS
+        && consumers.getSynchronizer().getHorizon().areAllGroupsConfirmed();
   }
 
   private boolean isExpiryScanDue(long nowNanos) {
@@ -148,6 +167,7 @@ final class RetentionProposer {
   }
 
   private void finishSizeScan(TopicSizeScan scan, long nowNanos) {
+    headroomBytes = scan.getHeadroomBytes();
     List<QuotaViolation> violations = scan.getViolations();
     if (!quotas.isEquivalentTo(violations)) {
       violations.forEach(this::logIfNew);

@@ -76,6 +76,7 @@ final class TopicSizeScan {
   private final List<MeasuredTopic> unevaluatedTopics = new ArrayList<>();
   private final List<QuotaViolation> violations = new ArrayList<>();
   private final Long2LongHashMap cutoffsByTopicId = new Long2LongHashMap(0);
+  private long headroomBytes;
 
   TopicSizeScan(
       BrokerContext context,
@@ -87,6 +88,7 @@ final class TopicSizeScan {
     this.context = context;
     this.queues = queues;
     this.consumers = consumers;
+    headroomBytes = context.options().diskBudgetBytes();
     replays = meters.replays();
     replays.removeDeletedTopics(queues);
     meters.backlog().removeDeletedQueues();
@@ -156,6 +158,13 @@ final class TopicSizeScan {
     return cutoffsByTopicId;
   }
 
+  /**
+   * Returns how many bytes may be published before a topic can exceed a limit; it may be negative.
+   */
+  long getHeadroomBytes() {
+    return headroomBytes;
+  }
+
   private static ScanStatus runStep(IndexWalk walk) {
     try {
       return walk.runStep();
@@ -185,6 +194,8 @@ final class TopicSizeScan {
     int topicId = measured.topic().topicId();
     TopicConfig config = measured.topic().config();
     if (measured.retained() != null) {
+      headroomBytes =
+          Math.min(headroomBytes, config.retentionBytes() - measured.retained().getTotalBytes());
       searchCutoff(topicId, measured.retained(), config.retentionBytes());
     }
     TopicMeasurement backlog = measured.backlog();
@@ -219,6 +230,7 @@ final class TopicSizeScan {
   private boolean evaluateBacklog(TopicMetadata topic, TopicMeasurement backlog, long quotaBytes) {
     int topicId = topic.topicId();
     TopicConfig config = topic.config();
+    headroomBytes = Math.min(headroomBytes, quotaBytes - backlog.getTotalBytes());
     boolean exceedsAllowance = replays.evaluateBacklog(topicId, backlog, quotaBytes);
     if (backlog.getTotalBytes() <= quotaBytes) {
       return false;

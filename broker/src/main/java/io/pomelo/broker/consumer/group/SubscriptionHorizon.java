@@ -88,6 +88,15 @@ public final class SubscriptionHorizon {
     return maxMs;
   }
 
+  public boolean areAllGroupsConfirmed() {
+    for (SubscriptionSource source : sources.get()) {
+      if (!source.getCoverage().isComplete()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Lists the groups that those who copy from this one must ask themselves. */
   List<UnconfirmedGroup> listUnconfirmedGroups() {
     return sources.get().stream()
