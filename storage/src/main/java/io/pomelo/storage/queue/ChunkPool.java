@@ -60,7 +60,14 @@ final class ChunkPool {
   }
 
   void storeEntry(int address, EntryBatch source, int index) {
-    source.copyEntries(index, 1, slabs.get(address >>> slabShift), getWordIndex(address));
+    source.copyEntry(index, slabs.get(address >>> slabShift), getWordIndex(address));
+  }
+
+  /** Stores entry {@code i} of {@code source} at {@code addresses[i]}. */
+  void storeEntries(int[] addresses, EntryBatch source) {
+    for (int i = 0; i < source.getCount(); i++) {
+      storeEntry(addresses[i], source, i);
+    }
   }
 
   /** Adds {@code count} entries of one chunk to {@code target}. */

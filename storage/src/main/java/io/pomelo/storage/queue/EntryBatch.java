@@ -113,6 +113,13 @@ public class EntryBatch {
     target.put(wordIndex, words, index * ENTRY_WORDS, entryCount * ENTRY_WORDS);
   }
 
+  /** Unlike {@link #copyEntries}, this compiles to four stores, without a call. */
+  final void copyEntry(int index, LongBuffer target, int wordIndex) {
+    for (int word = 0; word < ENTRY_WORDS; word++) {
+      target.put(wordIndex + word, words[index * ENTRY_WORDS + word]);
+    }
+  }
+
   final void writeEntries(ByteBuf target) {
     for (int i = 0; i < count * ENTRY_WORDS; i++) {
       target.writeLong(words[i]);

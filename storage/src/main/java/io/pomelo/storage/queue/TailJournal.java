@@ -35,8 +35,8 @@ final class TailJournal {
     return getEndOffset() - durableOffset < limits.getMaxJournalBacklogEntries();
   }
 
-  void appendEntry(int queueId, EntryBatch source, int index) {
-    buffer.addEntry(source, index);
+  void appendEntry(int queueId, long position, int size, int tagHash, int keyHash, long attribute) {
+    buffer.addEntry(position, size, tagHash, keyHash, attribute);
     buffer.setCrossReference(buffer.getCount() - 1, queueId);
     if (buffer.isFull()) {
       flushBuffer();

@@ -36,6 +36,7 @@ final class WriteBackCache {
   private final EntryBatch scratchEntry = new EntryBatch(1);
   private final ArrayDeque<WrittenRange> evictionQueue = new ArrayDeque<>();
   private final QueueTails tails;
+  private final PendingAppends pending;
   private int writingBatchCount;
   private long writingBytes;
   private long evictableBytes;
@@ -48,6 +49,7 @@ final class WriteBackCache {
     scheduler = new WriteScheduler(limits);
     pool = new ChunkPool(limits.memoryBudgetBytes());
     tails = new QueueTails(catalog, pool);
+    pending = new PendingAppends(catalog, tails, pool, scheduler, journal.getEndOffset());
   }
 
   /** Rebuilds the tails from the journal. This call blocks. */
@@ -64,6 +66,7 @@ final class WriteBackCache {
   }
 
   long getMemoryBytes() {
+    pending.storeEntries();
     return pool.getUsedBytes();
   }
 
@@ -76,23 +79,15 @@ final class WriteBackCache {
   }
 
   long appendEntry(int queueId, long position, int size, int tagHash, int keyHash, long attribute) {
-    scratchEntry.reset(0);
-    scratchEntry.addEntry(position, size, tagHash, keyHash, attribute);
-    scratchEntry.setCrossReference(0, (int) journal.getEndOffset());
     long offset = catalog.allocateOffset(queueId);
-    pool.storeEntry(tails.extendTail(queueId, offset), scratchEntry, 0);
-    journal.appendEntry(queueId, scratchEntry, 0);
-    long unwrittenCount = catalog.getUnwrittenCount(queueId);
-    if (unwrittenCount == 1) {
-      scheduler.markDirty(queueId, unwrittenCount, journal.getEndOffset() - 1);
-    } else if (Long.bitCount(unwrittenCount) == 1) {
-      scheduler.setUnwrittenCount(queueId, unwrittenCount);
-    }
+    journal.appendEntry(queueId, position, size, tagHash, keyHash, attribute);
+    pending.addEntry(queueId, offset, position, size, tagHash, keyHash, attribute);
     return offset;
   }
 
   /** Copies {@code count} existing entries, or returns false if the first is not in memory. */
   boolean copyEntries(int queueId, long offset, int count, EntryBatch target) {
+    pending.storeEntries();
     if (!tails.containsOffset(queueId, offset)) {
       return false;
     }
@@ -102,6 +97,7 @@ final class WriteBackCache {
 
   /** Returns the first unwritten offset with at least {@code attribute}, or else the end offset. */
   long searchAttribute(int queueId, long attribute) {
+    pending.storeEntries();
     long lowOffset = catalog.getUnwrittenOffset(queueId);
     long highOffset = catalog.getEndOffset(queueId);
     // The first probe is the oldest entry, which usually ends the search.
@@ -117,6 +113,7 @@ final class WriteBackCache {
 
   /** Drops the entries below {@code offset} from a queue that has no files. */
   void discardBefore(int queueId, long offset) {
+    pending.storeEntries();
     if (offset > catalog.getUnwrittenOffset(queueId)) {
       advanceUnwrittenOffset(queueId, offset);
     }
@@ -124,6 +121,7 @@ final class WriteBackCache {
   }
 
   void releaseQueues(int queueIdLimit) {
+    pending.storeEntries();
     tails.releaseQueues(queueIdLimit);
     scheduler.releaseCleanQueues();
   }
@@ -136,6 +134,7 @@ final class WriteBackCache {
    * Writes every tail that needs the journal's {@code file}, so that a checkpoint can retire it.
    */
   void replaceJournalFile(QueueFile file) {
+    pending.storeEntries();
     scheduler.forceWritesBefore(journal.finishFile(file.firstOffset()));
   }
 
@@ -145,6 +144,7 @@ final class WriteBackCache {
 
   /** Returns whether the next checkpoint will stop referencing about a full file or more. */
   boolean hasObsoleteFiles() {
+    pending.storeEntries();
     List<QueueFile> journalFiles = catalog.getFiles(QueueFile.JOURNAL_QUEUE_ID);
     return (journalFiles.size() > 1
             && journalFiles.getFirst().endOffset() <= scheduler.getOldestJournalOffset())
@@ -154,12 +154,14 @@ final class WriteBackCache {
 
   /** Submits everything that the next catalog snapshot needs, and shortens the journal. */
   void prepareCheckpoint() {
+    pending.storeEntries();
     journal.flushBuffer();
     journal.retireFilesBefore(scheduler.getOldestJournalOffset());
   }
 
   /** Starts only as many writes as the limits require, so syncs are paced by the append rate. */
   void startWrites() {
+    pending.storeEntries();
     if (writingBatchCount == MAX_WRITING_BATCHES) {
       return;
     }
@@ -197,6 +199,7 @@ final class WriteBackCache {
   }
 
   private void finishWrite(FileAppend append) {
+    pending.storeEntries();
     WrittenRange range = WrittenRange.of(append);
     int queueId = range.queueId();
     scheduler.finishWrite(queueId);
