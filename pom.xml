@@ -16,6 +16,10 @@
     <module>client</module>
     <module>rocketmq</module>
     <module>server</module>
+    <module>sdk/client</module>
+    <module>sdk/test-broker</module>
+    <module>sdk/spring-boot-starter</module>
+    <module>sdk/application-tests</module>
     <module>bench</module>
     <module>cli</module>
     <module>peers</module>
@@ -31,6 +35,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <maven.javadoc.skip>true</maven.javadoc.skip>
+    <!-- That of the oldest supported Spring Boot: later versions add overloads. -->
+    <micrometer.version>1.15.12</micrometer.version>
     <prometheus.version>1.10.0</prometheus.version>
   </properties>
 

@@ -1,0 +1,2 @@
+/** Micrometer metrics of producers and handlers. */
+package io.pomelo.micrometer;

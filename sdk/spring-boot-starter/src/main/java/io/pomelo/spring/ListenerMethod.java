@@ -1,0 +1,63 @@
+package io.pomelo.spring;
+
+import io.pomelo.client.MessageHandler;
+import io.pomelo.client.ReceivedMessage;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.springframework.aop.support.AopUtils;
+import org.springframework.core.ResolvableType;
+import org.springframework.core.annotation.AnnotatedElementUtils;
+import org.springframework.scheduling.annotation.Async;
+import org.springframework.util.ReflectionUtils;
+
+/** Calls a {@link PomeloListener} method through its bean's proxy. */
+final class ListenerMethod {
+  private static final Map<Class<?>, Function<ReceivedMessage, Object>> CONVERTERS =
+      Map.of(
+          ReceivedMessage.class, message -> message,
+          String.class, ReceivedMessage::getBodyAsString,
+          byte[].class, ReceivedMessage::getBody);
+
+  private final Object bean;
+  private final Method method;
+
+  ListenerMethod(Object bean, Method method) {
+    if (method.getParameterCount() != 1
+        || !(takesBatch(method) || CONVERTERS.containsKey(method.getParameterTypes()[0]))) {
+      throw new IllegalStateException(
+          method + " must take one ReceivedMessage, List<ReceivedMessage>, String or byte[]");
+    }
+    if (method.getReturnType() != void.class
+        || AnnotatedElementUtils.hasAnnotation(method, Async.class)
+        || AnnotatedElementUtils.hasAnnotation(AopUtils.getTargetClass(bean), Async.class)) {
+      throw new IllegalStateException(
+          method + " must return void and must not be @Async, because returning acknowledges");
+    }
+    this.bean = bean;
+    this.method = AopUtils.selectInvocableMethod(method, bean.getClass());
+    ReflectionUtils.makeAccessible(this.method);
+  }
+
+  static boolean takesBatch(Method method) {
+    ResolvableType type = ResolvableType.forMethodParameter(method, 0);
+    return type.resolve() == List.class && type.resolveGeneric() == ReceivedMessage.class;
+  }
+
+  MessageHandler createHandler() {
+    Function<ReceivedMessage, Object> converter =
+        Objects.requireNonNull(CONVERTERS.get(method.getParameterTypes()[0]));
+    return message -> invokeWith(converter.apply(message));
+  }
+
+  void invokeWith(Object argument) throws Exception {
+    try {
+      method.invoke(bean, argument);
+    } catch (InvocationTargetException e) {
+      ReflectionUtils.rethrowException(e.getTargetException());
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The Spring Boot starter. */
+package io.pomelo.spring;

@@ -1,0 +1,2 @@
+/** A broker for applications' tests. */
+package io.pomelo.server.embedded;
