@@ -29,6 +29,34 @@ checks that its committed log contains the witnessed point, and otherwise moves 
 That election needs only a majority. The logs have diverged by then, so waiting for every node would save nothing. Only committed entries
 count as evidence: an entry can be committed by a later leader while another replica still holds uncommitted entries of a term in between.
 
+## Consumers that outlive a rollback
+
+Only producers were witnesses. A surviving consumer kept its membership and its offsets, and skipped the new messages below them until a
+producer happened to reconnect. `RestoreScenarioTest` failed in four new cases before these changes, and `RestoreTest` with stock RocketMQ consumers.
+
+| Option | Why not, or why |
+|---|---|
+| End all memberships whenever a majority has restarted | Every full restart would repeat messages and delay timers by a lease. |
+| Send the last delivered record id with each commit | A fired timer has an old id, and a filtered message has none. It also adds work to each delivery. |
+| **Make consumers witnesses, and verify a report before the connection's next request** | Chosen. It costs one small request every 2 s. |
+
+The test still failed with that alone. The outage was shorter than a lease, and a follower served the consumer's stream during the
+election. A replica now serves no consumer and renews no lease between learning of a new generation and applying its first command.
+
+A group can repeat a lost term and pass the witnessed position. The signed commit therefore also carries a record id, which no other history
+has. The same id is a lower bound for the next epoch, so ids no longer depend on the clocks where a witness survives.
+
+A restore marks the queues of subscriptions without members as reset, which already makes the broker ignore RocketMQ commits. That alone
+would deliver from the old offset for half a second, so a connection's first pull of a queue asks the leader.
+
+## What cannot be detected
+
+| Case | Why |
+|---|---|
+| No witness is newer than the snapshot | Every surviving byte equals that of a cluster which was stopped at the snapshot. A witness that is never older would put a second round trip or sync into each commit, so the last 2 s remain. |
+| No witness survives, and the clocks repeat a lost time | The leader's inputs are those of the lost leader. Only a random base differs, and 18 digits are too few for that; see [record-ids.md](record-ids.md). |
+| A RocketMQ consumer without stored offsets pulls at an offset that the restored queue has reached again | Its request equals that of a consumer which has read the new messages. The protocol has no field that the client repeats for the server. |
+
 ## Divergence
 
 The leader probed with the follower's own conflict hint, so that probe always matched. It now looks up its own point at that index. Reading

@@ -320,3 +320,17 @@ tests:
               summary: The certificate of node 0 expires within 30 days.
               runbook: docs/runbooks.md#pomelocertificateexpiring
       - {alertname: PomeloCertificateExpiring, eval_time: 3m}
+
+  - interval: 1m
+    input_series:
+      - {series: 'pomelo_health_issues{node_id="0", cause="data_lost"}', values: 0 1x30}
+      - {series: 'pomelo_health_issues{node_id="1", cause="data_lost"}', values: 0x30}
+    alert_rule_test:
+      - {alertname: PomeloVolumeRolledBack, eval_time: 0m}
+      - alertname: PomeloVolumeRolledBack
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: critical, node_id: "0", cause: "data_lost"}
+            exp_annotations:
+              summary: The group of node 0 has lost acknowledged messages.
+              runbook: docs/runbooks.md#pomelovolumerolledback

@@ -74,6 +74,13 @@ groups:
           summary: Node {{ $labels.node_id }} cannot copy another group's subscriptions, so shared topics do not expire.
           runbook: docs/runbooks.md#pomelosubscriptionsnotcopied
 
+      - alert: PomeloVolumeRolledBack
+        expr: pomelo_health_issues{cause=~"data_lost|log_diverged"} > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The group of node {{ $labels.node_id }} has lost acknowledged messages.
+          runbook: docs/runbooks.md#pomelovolumerolledback
+
       - alert: PomeloSendsRefused
         expr: rate(pomelo_refused_messages_total{reason=~"overloaded|disk_full|backlog_quota_exceeded|key_backlog_full"}[2m]) > 0
         for: 3m

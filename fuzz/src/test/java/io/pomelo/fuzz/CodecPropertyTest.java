@@ -27,12 +27,15 @@ class CodecPropertyTest {
       Set.of(
           "AppendResponse",
           "ChangeProgressRequest",
+          "DescribeQueuesResponse",
           "FindMessagesRequest",
+          "GetOffsetsResponse",
           "GroupReport",
           "NodeHealth",
           "NodeStatus",
           "NodeStatusRequest",
           "PacedProduceResponse",
+          "SignedCommit",
           "SynchronizeGroupRequest");
 
   @ParameterizedTest

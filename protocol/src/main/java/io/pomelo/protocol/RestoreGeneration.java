@@ -19,6 +19,11 @@ public final class RestoreGeneration {
     return generation << SHIFT;
   }
 
+  /** Returns the time at which {@code generation} began, by the clock of the node that began it. */
+  public static long getStartTimeMs(long generation) {
+    return TimeUnit.SECONDS.toMillis(generation);
+  }
+
   public static boolean isFirstValue(long counter) {
     return counter == getFirstValue(getGeneration(counter));
   }

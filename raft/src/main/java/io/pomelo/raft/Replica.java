@@ -272,6 +272,12 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     announceLeadership();
   }
 
+  /** Reports a witnessed commit whose entries differ from those at the same positions here. */
+  public void recordLostCommit(CommitPoint point, String witnessName) {
+    node.witnessedCommits.recordLoss(point, witnessName);
+    announceLeadership();
+  }
+
   /** Reports a result of {@link #getStoredCommit} in this data directory, before the first poll. */
   public void checkStoredCommit(CommitPoint point, String witnessName) {
     node.witnessedCommits.recordStoredCommit(point, witnessName);

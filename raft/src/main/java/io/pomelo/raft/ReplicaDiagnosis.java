@@ -33,6 +33,9 @@ final class ReplicaDiagnosis {
     node.divergenceDetector
         .describeDivergences()
         .forEach(description -> addIssue(HealthCause.LOG_DIVERGED, description));
+    node.witnessedCommits
+        .describeRecentLoss()
+        .ifPresent(description -> addIssue(HealthCause.DATA_LOST, description));
     if (hasDamage) {
       addIssue(HealthCause.DATA_DAMAGED, "is repairing damaged files from its peers; see its log");
     }

@@ -6,7 +6,9 @@ import io.pomelo.storage.log.LogPoint;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +20,11 @@ import org.slf4j.LoggerFactory;
 final class WitnessedCommits {
   private static final Logger LOGGER = LoggerFactory.getLogger(WitnessedCommits.class);
 
+  /**
+   * Nothing repairs a loss, so its health issue ends after a time that lets an alert reach someone.
+   */
+  private static final long LOSS_REPORT_DURATION_MS = TimeUnit.HOURS.toMillis(1);
+
   private record Report(CommitPoint point, String witnessName) {}
 
   private final RaftNode node;
@@ -28,6 +35,8 @@ final class WitnessedCommits {
   private CommitPoint newest = CommitPoint.NONE;
   private String witnessName = "";
   private long witnessedPosition;
+  private String lossDescription = "";
+  private long lossReportDeadlineMs;
 
   WitnessedCommits(RaftNode node) {
     this.node = node;
@@ -43,6 +52,8 @@ final class WitnessedCommits {
         point.term(),
         new Report(point, name),
         (known, report) -> point.isNewerThan(known.point()) ? report : known);
+    // The witness's next request may rely on the lost entries, and arrive before the next poll.
+    verifyReports();
     if (!point.isNewerThan(newest)) {
       return;
     }
@@ -99,23 +110,43 @@ final class WitnessedCommits {
     LogPoint termEnd = node.log.findTermEnd(point.term());
     if (termEnd == null
         || !point.isNewerThan(toCommitPoint(termEnd))
-        || RestoreGeneration.getGeneration(point.term())
-            < RestoreGeneration.getGeneration(node.getTerm())) {
+        || isOfEarlierGeneration(point)) {
       return true;
     }
     // Uncommitted entries of a later term prove nothing: the point may still replace them.
     if (node.getCommitPosition() <= termEnd.endPosition()) {
       return false;
     }
-    LOGGER.error(
-        "{} has lost entries, because a data volume of its group was rolled back: {} saw the group commit {}, but later terms follow {}",
-        node.name,
-        report.witnessName(),
-        point,
-        toCommitPoint(termEnd));
+    recordLoss(point, report.witnessName());
+    return true;
+  }
+
+  /** Begins a restore generation, unless one has begun since {@code point} was lost. */
+  void recordLoss(CommitPoint point, String name) {
+    if (isOfEarlierGeneration(point)) {
+      return;
+    }
+    lossDescription =
+        "has lost acknowledged entries, because a data volume of its group was rolled back: "
+            + name
+            + " saw the group commit "
+            + point
+            + ", but the group has continued without it";
+    lossReportDeadlineMs = node.getTimeMs() + LOSS_REPORT_DURATION_MS;
+    LOGGER.error("{} {}", node.name, lossDescription);
     node.persistentState.setVote(node.computeRestoreTerm(), RaftNode.NO_NODE);
     node.becomeFollower(RaftNode.NO_NODE);
-    return true;
+  }
+
+  Optional<String> describeRecentLoss() {
+    return node.getTimeMs() < lossReportDeadlineMs
+        ? Optional.of(lossDescription)
+        : Optional.empty();
+  }
+
+  private boolean isOfEarlierGeneration(CommitPoint point) {
+    return RestoreGeneration.getGeneration(point.term())
+        < RestoreGeneration.getGeneration(node.getTerm());
   }
 
   /** Returns whether a log that ends at {@code last} lacks a witnessed commit. */

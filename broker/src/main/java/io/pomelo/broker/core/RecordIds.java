@@ -58,6 +58,9 @@ public final class RecordIds implements BrokerComponent {
   private long[] firstIds = {0};
   private long restoreGeneration;
 
+  /** The highest id that a witness has reported to this replica. It is not replicated. */
+  private long witnessedId;
+
   /** Where the epoch begins that this leader has proposed, until it is applied. */
   private long pendingPosition = NO_POSITION;
 
@@ -108,9 +111,20 @@ public final class RecordIds implements BrokerComponent {
     restoreListeners.add(listener);
   }
 
-  /** Returns, on the leader, whether the restore listeners are about to run. */
+  /** Returns the restore generation of the applied state. */
+  public long getRestoreGeneration() {
+    return restoreGeneration;
+  }
+
+  /** Makes the epochs that this replica begins exceed {@code id}, which may have been lost. */
+  public void recordWitnessedId(long id) {
+    witnessedId = Math.max(witnessedId, id);
+  }
+
+  /** Returns whether the restore listeners are about to run. */
   public boolean isRestorePending() {
-    return pendingPosition != NO_POSITION && log.getRestoreGeneration() > restoreGeneration;
+    return log.getFormatVersion() >= FormatVersion.V2
+        && log.getRestoreGeneration() > restoreGeneration;
   }
 
   /** Must run before any other component proposes a command. */
@@ -158,6 +172,10 @@ public final class RecordIds implements BrokerComponent {
     }
     long clockId = Math.clamp(timeMs - ORIGIN_MS, 0, MAX_CLOCK_ID / IDS_PER_MS) * IDS_PER_MS;
     long lastId = Math.max(toId(dispatcher.getCommandPosition()), firstIds[firstIds.length - 1]);
+    if (witnessedId > Math.max(lastId, clockId)) {
+      // The clocks are behind a lost history, which may have continued after the witness's report.
+      return witnessedId + MAX_CLOCK_DEFICIT + random.nextLong(MAX_RANDOM_SKIP);
+    }
     return lastId - clockId > MAX_CLOCK_DEFICIT || clockId == 0 || clockId == MAX_CLOCK_ID
         ? Math.max(lastId, clockId) + random.nextLong(MAX_RANDOM_SKIP)
         : clockId;

@@ -7,25 +7,39 @@ import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.node.CommitPoint;
 import io.pomelo.protocol.node.SignedCommit;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers a recent commit of each group that the client sends messages to, and presents it on
- * each new connection. A group whose volumes were rolled back then elects no leader that lacks it.
+ * Remembers a recent commit of each group that the client sends to or consumes from, and presents
+ * it first on each new connection. A group whose volumes were rolled back thus learns of that
+ * before it accepts the client's offsets.
  */
 final class CommitWitness {
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(2);
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
+  /** The requests that producers, group members and readers repeat while they run. */
+  private static final Set<FrameType> USING_TYPES =
+      EnumSet.of(
+          FrameType.PRODUCE,
+          FrameType.PRODUCE_BEFORE,
+          FrameType.HEARTBEAT,
+          FrameType.DESCRIBE_QUEUES);
+
   private final IntFunction<@Nullable NodeMetadata> nodesById;
   private final PeriodicTask refreshTask;
   private final Map<Integer, SignedCommit> commitsByGroupId = new HashMap<>();
 
-  /** The open connections that have carried a send since the last refresh, with their node ids. */
+  /**
+   * The open connections that have carried one of {@link #USING_TYPES} since the last refresh, with
+   * their node ids.
+   */
   private final Map<NodeConnection, Integer> activeConnections = new LinkedHashMap<>();
 
   CommitWitness(ClientRuntime runtime, IntFunction<@Nullable NodeMetadata> nodesById) {
@@ -39,9 +53,11 @@ final class CommitWitness {
     }
   }
 
-  void onBatchSent(int nodeId, NodeConnection connection) {
-    activeConnections.put(connection, nodeId);
-    refreshTask.ensureScheduled();
+  void onRequestSent(FrameType type, int nodeId, NodeConnection connection) {
+    if (USING_TYPES.contains(type)) {
+      activeConnections.put(connection, nodeId);
+      refreshTask.ensureScheduled();
+    }
   }
 
   private boolean refreshCommits() {
@@ -72,6 +88,7 @@ final class CommitWitness {
   }
 
   private SignedCommit getCommit(int groupId) {
-    return commitsByGroupId.getOrDefault(groupId, new SignedCommit(groupId, CommitPoint.NONE, 0));
+    return commitsByGroupId.getOrDefault(
+        groupId, new SignedCommit(groupId, CommitPoint.NONE, 0, 0));
   }
 }

@@ -77,9 +77,7 @@ public final class ConnectionPool {
       }
       replaceConnection(nodeId, connection);
     }
-    if (call.type() == FrameType.PRODUCE || call.type() == FrameType.PRODUCE_BEFORE) {
-      witness.onBatchSent(nodeId, connection);
-    }
+    witness.onRequestSent(call.type(), nodeId, connection);
     connection.sendRequest(call, timeout, callback);
   }
 

@@ -125,7 +125,7 @@ final class QueueReader implements MessageSource {
         Callback.of(
             response -> {
               describeCount--;
-              checkGeneration(RestoreGeneration.getGeneration(response.metadataVersion()));
+              checkGeneration(response.restoreGeneration());
               describedTopicIds.add(request.topicId());
               sourceSet.requireVersion(response.metadataVersion(), replicas.getRequestNodeId());
               SubscribedTopic current = topics.findTopic(request.topicId());

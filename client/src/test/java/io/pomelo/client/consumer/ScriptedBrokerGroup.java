@@ -41,6 +41,7 @@ import io.pomelo.protocol.node.NodeRole;
 import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.protocol.node.NodeVersion;
 import io.pomelo.protocol.node.ReplicaSummary;
+import io.pomelo.protocol.node.SignedCommit;
 import io.pomelo.protocol.record.RecordContent;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -367,6 +368,7 @@ final class ScriptedBrokerGroup {
             case COMMIT_PROGRESS -> commitProgress(CommitProgressRequest.decode(body));
             case REPORT_FAILURES -> storeReport(ReportFailuresRequest.decode(body));
             case FETCH -> fetchEntries(FetchRequest.decode(body));
+            case EXCHANGE_COMMIT -> SignedCommit.decode(body);
             case DESCRIBE_QUEUES ->
                 new DescribeQueuesResponse(
                     IntStream.range(0, QUEUE_COUNT)
@@ -375,7 +377,8 @@ final class ScriptedBrokerGroup {
                                 new QueueDescription(
                                     id, 0, getEndOffset(id), QueueDescription.NO_SUBSCRIPTION))
                         .toList(),
-                    /* metadataVersion= */ 0);
+                    /* metadataVersion= */ 0,
+                    /* restoreGeneration= */ 0);
             default -> {
               handleCommand(request, body);
               yield Encodable.EMPTY;

@@ -2,20 +2,28 @@ package io.pomelo.protocol.consumer;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
 
 /**
  * The response to a {@link GetOffsetsRequest}.
  *
- * @param isReset whether an operator has set the watermark, and no consumer has confirmed that yet
+ * @param isReset whether an operator or a restore has set the watermark, and no consumer has
+ *     confirmed that yet
+ * @param restoreGeneration see {@link DescribeQueuesResponse}
  */
-public record GetOffsetsResponse(QueueDescription offsets, boolean isReset) implements Encodable {
+public record GetOffsetsResponse(QueueDescription offsets, boolean isReset, long restoreGeneration)
+    implements Encodable {
   public static GetOffsetsResponse decode(ByteBuf source) {
-    return new GetOffsetsResponse(QueueDescription.decode(source), source.readBoolean());
+    return new GetOffsetsResponse(
+        QueueDescription.decode(source),
+        source.readBoolean(),
+        source.isReadable() ? Wire.readVarLong(source) : 0);
   }
 
   @Override
   public void encode(ByteBuf target) {
     offsets.encode(target);
     target.writeBoolean(isReset);
+    Wire.writeVarLong(target, restoreGeneration);
   }
 }

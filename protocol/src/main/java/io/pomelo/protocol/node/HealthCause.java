@@ -17,7 +17,8 @@ public enum HealthCause {
   BACKLOG_QUOTA_EXCEEDED,
   TRANSACTION_UNRESOLVED,
   LOG_DIVERGED,
-  SUBSCRIPTIONS_NOT_COPIED;
+  SUBSCRIPTIONS_NOT_COPIED,
+  DATA_LOST;
 
   /** Returns false for a cause that only a view of several nodes shows. */
   public boolean isReportedByNode() {

@@ -20,7 +20,7 @@ final class ClientOffsets {
   /** An operator has reset the queue. The client's commits predate that, and are ignored. */
   record Reset(long offset, boolean isAnnounced) implements State {}
 
-  private static final int MAX_STATES_PER_CONNECTION = 1 << 18;
+  static final int MAX_STATES_PER_CONNECTION = 1 << 18;
 
   private final Map<ClientSession, Map<GroupQueue, State>> statesBySession = new HashMap<>();
 

@@ -1,7 +1,7 @@
 package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.client.runtime.PeriodicTask;
-import io.pomelo.protocol.consumer.QueueDescription;
+import io.pomelo.protocol.consumer.GetOffsetsResponse;
 import io.pomelo.rocketmq.cluster.Gateway;
 import java.time.Duration;
 import java.util.HashMap;
@@ -17,7 +17,7 @@ final class ConfirmedOffsets {
   private static final Duration MAX_AGE = Duration.ofSeconds(1);
 
   private final Gateway gateway;
-  private final Map<Integer, QueueDescription> offsetsByQueueId = new HashMap<>();
+  private final Map<Integer, GetOffsetsResponse> offsetsByQueueId = new HashMap<>();
   private final PeriodicTask expiry;
 
   ConfirmedOffsets(Gateway gateway) {
@@ -36,20 +36,21 @@ final class ConfirmedOffsets {
    * An earlier answer is returned only if more messages follow the pull's offset in it than the
    * pull can take.
    */
-  CompletableFuture<QueueDescription> loadOffsets(Pull pull) {
-    QueueDescription known = offsetsByQueueId.get(pull.getQueue().getQueueId());
-    if (known != null
+  CompletableFuture<GetOffsetsResponse> loadOffsets(Pull pull, boolean allowsReuse) {
+    GetOffsetsResponse known = offsetsByQueueId.get(pull.getQueue().getQueueId());
+    if (allowsReuse
+        && known != null
         && pull.isLongPoll()
-        && known.endOffset() - pull.getOffset() > pull.getMaxCount()) {
+        && known.offsets().endOffset() - pull.getOffset() > pull.getMaxCount()) {
       return CompletableFuture.completedFuture(known);
     }
     return gateway
         .readOffsets(pull.getQueue(), pull.getGroup())
         .thenApply(
             response -> {
-              offsetsByQueueId.put(pull.getQueue().getQueueId(), response.offsets());
+              offsetsByQueueId.put(pull.getQueue().getQueueId(), response);
               expiry.ensureScheduled();
-              return response.offsets();
+              return response;
             });
   }
 }

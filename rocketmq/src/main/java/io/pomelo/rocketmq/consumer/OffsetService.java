@@ -50,6 +50,7 @@ final class OffsetService {
   private final OffsetCommitter committer;
   private final BroadcastStarts broadcastStarts;
   private final ClientOffsets clientOffsets = new ClientOffsets();
+  private final RestoredOffsets restoredOffsets;
   private IntConsumer resetListener = _ -> {};
 
   OffsetService(
@@ -62,6 +63,11 @@ final class OffsetService {
     this.sessions = sessions;
     this.reader = reader;
     committer = new OffsetCommitter(gateway, this::handleResetCommit);
+    restoredOffsets = new RestoredOffsets(reader, clientOffsets);
+  }
+
+  RestoredOffsets getRestoredOffsets() {
+    return restoredOffsets;
   }
 
   /** {@code listener} receives the id of each queue in which a client has to be told of a reset. */

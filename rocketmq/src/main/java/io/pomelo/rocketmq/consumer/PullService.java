@@ -2,6 +2,7 @@ package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.client.cluster.RequestException;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.consumer.GetOffsetsResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.rocketmq.cluster.ConcurrencyLimit;
@@ -177,6 +178,7 @@ final class PullService {
     // A pull that does not wait asks the leader before it reports that there is nothing new.
     return tail != null
             && tail.coversOffset(pull.getOffset())
+            && offsets.getRestoredOffsets().isChecked(pull)
             && (pull.isLongPoll() || pull.getOffset() < tail.getEndOffset())
         ? tail
         : null;
@@ -229,10 +231,17 @@ final class PullService {
                   messages ->
                       sendMessages(pull, messages, tail.getMinOffset(), tail.getEndOffset()));
     }
-    return confirmedOffsets.loadOffsets(pull).thenCompose(queue -> readConfirmed(pull, queue));
+    return confirmedOffsets
+        .loadOffsets(pull, offsets.getRestoredOffsets().isChecked(pull))
+        .thenCompose(response -> readConfirmed(pull, response));
   }
 
-  private CompletableFuture<Void> readConfirmed(Pull pull, QueueDescription queue) {
+  private CompletableFuture<Void> readConfirmed(Pull pull, GetOffsetsResponse response) {
+    if (!offsets.getRestoredOffsets().checkPull(pull, response)) {
+      servePull(pull);
+      return CompletableFuture.allOf();
+    }
+    QueueDescription queue = response.offsets();
     long offset = pull.getOffset();
     if (offset < queue.endOffset()) {
       int count =
@@ -245,14 +254,17 @@ final class PullService {
           .thenCompose(range -> finishFetch(pull, range, queue));
     }
     if (offset > queue.endOffset()) {
-      // The offset may belong to an earlier queue with this number. The group's own skips nothing.
-      long nextOffset =
-          queue.watermark() == QueueDescription.NO_SUBSCRIPTION
-              ? queue.endOffset()
-              : queue.watermark();
-      answerPull(
-          pull, Pull.createOffsetMovedResponse(nextOffset, queue.startOffset(), queue.endOffset()));
-    } else if (hasExpired(pull)) {
+      return offsets
+          .getRestoredOffsets()
+          .findValidOffset(pull, queue)
+          .thenAccept(
+              nextOffset ->
+                  answerPull(
+                      pull,
+                      Pull.createOffsetMovedResponse(
+                          nextOffset, queue.startOffset(), queue.endOffset())));
+    }
+    if (hasExpired(pull)) {
       sendMessages(pull, List.of(), queue.startOffset(), queue.endOffset());
     } else {
       cache.followQueue(pull.getQueue(), queue);

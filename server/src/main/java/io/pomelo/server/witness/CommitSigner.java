@@ -18,26 +18,28 @@ import javax.crypto.spec.SecretKeySpec;
 record CommitSigner(UUID clusterId, Supplier<String> secret) {
   private static final String ALGORITHM = "HmacSHA256";
 
-  SignedCommit signCommit(int groupId, CommitPoint point) {
+  SignedCommit signCommit(int groupId, ObservedCommit commit) {
+    CommitPoint point = commit.point();
     byte[] message =
-        ByteBuffer.allocate(Integer.BYTES + 2 * Long.BYTES)
+        ByteBuffer.allocate(Integer.BYTES + 3 * Long.BYTES)
             .putInt(groupId)
             .putLong(point.term())
             .putLong(point.endPosition())
+            .putLong(commit.recordId())
             .array();
     try {
       Mac mac = Mac.getInstance(ALGORITHM);
       mac.init(new SecretKeySpec((clusterId + secret.get()).getBytes(UTF_8), ALGORITHM));
-      return new SignedCommit(groupId, point, ByteBuffer.wrap(mac.doFinal(message)).getLong());
+      return new SignedCommit(
+          groupId, point, ByteBuffer.wrap(mac.doFinal(message)).getLong(), commit.recordId());
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("the JDK lacks " + ALGORITHM, e);
     }
   }
 
-  /** Returns the point of {@code commit}, or NONE if its signature is wrong. */
-  CommitPoint verifyCommit(SignedCommit commit) {
-    return commit.equals(signCommit(commit.groupId(), commit.point()))
-        ? commit.point()
-        : CommitPoint.NONE;
+  /** Returns the content of {@code commit}, or NONE if its signature is wrong. */
+  ObservedCommit verifyCommit(SignedCommit commit) {
+    ObservedCommit content = new ObservedCommit(commit.point(), commit.recordId());
+    return commit.equals(signCommit(commit.groupId(), content)) ? content : ObservedCommit.NONE;
   }
 }

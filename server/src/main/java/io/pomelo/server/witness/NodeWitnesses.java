@@ -2,7 +2,6 @@ package io.pomelo.server.witness;
 
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.metadata.Topology;
-import io.pomelo.protocol.node.CommitPoint;
 import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.protocol.node.SignedCommit;
 import io.pomelo.raft.Replica;
@@ -30,7 +29,7 @@ public final class NodeWitnesses {
   private final NodeEnvironment environment;
   private final @Nullable WitnessFile hostFile;
   private final WitnessFile otherGroupsFile;
-  private final Map<Integer, Replica<?>> replicasByGroupId = new TreeMap<>();
+  private final Map<Integer, WitnessedReplica> replicasByGroupId = new TreeMap<>();
   private final List<RemoteWitnesses> remoteWitnesses = new ArrayList<>();
 
   /** Loads the files. Blocks. */
@@ -59,7 +58,8 @@ public final class NodeWitnesses {
   }
 
   /** Adds the replica of a broker group or of the controller, before its first poll. */
-  public void addReplica(int groupId, Replica<?> replica) {
+  public void addReplica(int groupId, Replica<?> raftReplica) {
+    WitnessedReplica replica = new WitnessedReplica(raftReplica);
     replicasByGroupId.put(groupId, replica);
     remoteWitnesses.add(
         new RemoteWitnesses(
@@ -72,16 +72,15 @@ public final class NodeWitnesses {
   /** Serves EXCHANGE_COMMIT. */
   public void handleExchange(Request request, SignedCommit commit) {
     int groupId = commit.groupId();
-    CommitPoint point = signer.verifyCommit(commit);
-    CommitPoint known;
+    ObservedCommit reported = signer.verifyCommit(commit);
+    ObservedCommit known;
     if (groupId == localGroupId) {
-      Replica<?> replica = Objects.requireNonNull(replicasByGroupId.get(groupId));
-      replica.recordWitnessedCommit(
-          point, "the client at " + request.connection().getRemoteAddress());
+      WitnessedReplica replica = Objects.requireNonNull(replicasByGroupId.get(groupId));
+      replica.recordCommit(reported, "the client at " + request.connection().getRemoteAddress());
       known = replica.getStoredCommit();
     } else {
       if (groupId == SignedCommit.CONTROLLER || topology.get().findGroup(groupId) != null) {
-        otherGroupsFile.recordCommit(groupId, point);
+        otherGroupsFile.recordCommit(groupId, reported);
       }
       known = otherGroupsFile.getCommit(groupId);
     }

@@ -9,9 +9,7 @@ import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.Topology;
-import io.pomelo.protocol.node.CommitPoint;
 import io.pomelo.protocol.node.SignedCommit;
-import io.pomelo.raft.Replica;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,18 +27,18 @@ final class RemoteWitnesses {
   private static final long MAX_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final int groupId;
-  private final Replica<?> replica;
+  private final WitnessedReplica replica;
   private final CommitSigner signer;
   private final Supplier<Topology> topology;
   private final NodeRequestSender sender;
   private final Clock clock;
-  private final Map<Integer, CommitPoint> pointsByWitnessId = new HashMap<>();
+  private final Map<Integer, ObservedCommit> commitsByWitnessId = new HashMap<>();
   private long intervalNanos = MIN_INTERVAL_NANOS;
   private long nextExchangeNanos;
 
   RemoteWitnesses(
       int groupId,
-      Replica<?> replica,
+      WitnessedReplica replica,
       CommitSigner signer,
       Supplier<Topology> topology,
       NodeRequestSender sender,
@@ -55,15 +53,16 @@ final class RemoteWitnesses {
   }
 
   void poll() {
+    replica.poll();
     long nowNanos = clock.getMonotonicNanos();
     if (nowNanos - nextExchangeNanos < 0) {
       return;
     }
     nextExchangeNanos = nowNanos + intervalNanos;
     intervalNanos = Math.min(2 * intervalNanos, MAX_INTERVAL_NANOS);
-    CommitPoint stored = replica.getStoredCommit();
+    ObservedCommit stored = replica.getStoredCommit();
     for (NodeMetadata witness : listWitnesses()) {
-      CommitPoint known = pointsByWitnessId.get(witness.nodeId());
+      ObservedCommit known = commitsByWitnessId.get(witness.nodeId());
       if (known == null || (replica.isLeader() && stored.isNewerThan(known))) {
         exchangeCommit(witness.nodeId(), stored);
       }
@@ -79,7 +78,7 @@ final class RemoteWitnesses {
         : current.listGroupNodes(groupIds.get((groupIds.indexOf(groupId) + 1) % groupIds.size()));
   }
 
-  private void exchangeCommit(int witnessId, CommitPoint stored) {
+  private void exchangeCommit(int witnessId, ObservedCommit stored) {
     sender.sendRequest(
         witnessId,
         FrameType.EXCHANGE_COMMIT,
@@ -87,9 +86,9 @@ final class RemoteWitnesses {
         new NodeRequestSender.Callback() {
           @Override
           public void onResponse(ByteBuf body) {
-            CommitPoint point = signer.verifyCommit(SignedCommit.decode(body));
-            pointsByWitnessId.put(witnessId, point);
-            replica.recordWitnessedCommit(point, "node " + witnessId);
+            ObservedCommit commit = signer.verifyCommit(SignedCommit.decode(body));
+            commitsByWitnessId.put(witnessId, commit);
+            replica.recordCommit(commit, "node " + witnessId);
           }
 
           @Override

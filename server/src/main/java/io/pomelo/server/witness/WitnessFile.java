@@ -29,7 +29,7 @@ final class WitnessFile {
   private final ChecksummedFile file;
   private final StorageExecutors executors;
   private final Clock clock;
-  private final Map<Integer, CommitPoint> pointsByGroupId = new TreeMap<>();
+  private final Map<Integer, ObservedCommit> commitsByGroupId = new TreeMap<>();
   private boolean isOutdated;
   private boolean isWriting;
   private boolean hasFailed;
@@ -43,13 +43,21 @@ final class WitnessFile {
     nextWriteNanos = clock.getMonotonicNanos();
     try {
       ByteBuf payload = file.read();
-      for (int remaining = payload == null ? 0 : Wire.readCount(payload);
-          remaining > 0;
-          remaining--) {
-        pointsByGroupId.put(Objects.requireNonNull(payload).readInt(), CommitPoint.decode(payload));
+      if (payload != null) {
+        decodeCommits(payload);
       }
     } catch (IOException e) {
       LOGGER.warn("Ignoring the witness file {}: {}", path, e.toString());
+    }
+  }
+
+  /** The record ids follow the list, and may be absent. */
+  private void decodeCommits(ByteBuf payload) {
+    for (Map.Entry<Integer, CommitPoint> entry :
+        Wire.readList(payload, source -> Map.entry(source.readInt(), CommitPoint.decode(source)))) {
+      commitsByGroupId.put(
+          entry.getKey(),
+          new ObservedCommit(entry.getValue(), payload.isReadable() ? payload.readLong() : 0));
     }
   }
 
@@ -57,13 +65,13 @@ final class WitnessFile {
     return file.path();
   }
 
-  CommitPoint getCommit(int groupId) {
-    return pointsByGroupId.getOrDefault(groupId, CommitPoint.NONE);
+  ObservedCommit getCommit(int groupId) {
+    return commitsByGroupId.getOrDefault(groupId, ObservedCommit.NONE);
   }
 
-  void recordCommit(int groupId, CommitPoint point) {
-    if (point.isNewerThan(getCommit(groupId))) {
-      pointsByGroupId.put(groupId, point);
+  void recordCommit(int groupId, ObservedCommit commit) {
+    if (commit.isNewerThan(getCommit(groupId))) {
+      commitsByGroupId.put(groupId, commit);
       isOutdated = true;
     }
   }
@@ -81,20 +89,23 @@ final class WitnessFile {
     isOutdated = false;
     isWriting = true;
     nextWriteNanos = clock.getMonotonicNanos() + WRITE_INTERVAL_NANOS;
-    Map<Integer, CommitPoint> points = new TreeMap<>(pointsByGroupId);
-    executors.supplyIo(executors.background(), () -> writePoints(points), this::completeWrite);
+    Map<Integer, ObservedCommit> commits = new TreeMap<>(commitsByGroupId);
+    executors.supplyIo(executors.background(), () -> writeCommits(commits), this::completeWrite);
   }
 
   /** Returns the cause of a failure, or an empty string. */
-  private String writePoints(Map<Integer, CommitPoint> points) {
+  private String writeCommits(Map<Integer, ObservedCommit> commits) {
     try {
       file.fileSystem().createDirectories(Objects.requireNonNull(file.path().getParent()));
       file.write(
-          target ->
-              Wire.writeList(
-                  target,
-                  points.entrySet(),
-                  (buffer, entry) -> entry.getValue().encode(buffer.writeInt(entry.getKey()))));
+          target -> {
+            Wire.writeList(
+                target,
+                commits.entrySet(),
+                (buffer, entry) ->
+                    entry.getValue().point().encode(buffer.writeInt(entry.getKey())));
+            commits.values().forEach(commit -> target.writeLong(commit.recordId()));
+          });
       return "";
     } catch (IOException e) {
       return e.toString();

@@ -3,12 +3,16 @@ package io.pomelo.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.pomelo.broker.Broker;
 import io.pomelo.client.Consumer;
 import io.pomelo.client.SendResult;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.node.CommitPoint;
+import io.pomelo.protocol.node.HealthCause;
+import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.protocol.node.SignedCommit;
+import io.pomelo.raft.Replica;
 import io.pomelo.simulation.cluster.Disk;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.cluster.ReplicaGroup;
@@ -21,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RestoreScenarioTest {
   enum Witness {
@@ -83,7 +88,7 @@ class RestoreScenarioTest {
         new EventLoop(client.process.getProcess(), () -> {}),
         leader,
         FrameType.EXCHANGE_COMMIT,
-        new SignedCommit(0, new CommitPoint(term + 1, 1L << 40), 0),
+        new SignedCommit(0, new CommitPoint(term + 1, 1L << 40), 0, 0),
         body -> response.complete(SignedCommit.decode(body)),
         (_, _) -> {});
 
@@ -140,6 +145,113 @@ class RestoreScenarioTest {
 
     assertThatThrownBy(() -> scenario.awaitResult(reader.getTermination()))
         .hasMessageContaining("was restored");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void consumerIsItsOwnWitnessOfARollback(boolean repeatsTerm) {
+    Scenario scenario = createIdleScenario(1);
+    ScriptedTopic topic = new ScriptedTopic(scenario, "scripted", 1);
+    RecordingConsumer consumer = topic.startConsumer();
+    scenario.runForMs(1000);
+    List<Disk.Image> snapshot = createBackup(scenario);
+    if (repeatsTerm) {
+      restartInNextTerm(scenario);
+    }
+    long lostTerm = getTerm(scenario);
+    topic.sendBodies(List.of("lost"));
+    consumer.awaitBodies(1);
+    topic.sender.machine.crashProcess();
+    scenario.runForMs(2500);
+
+    Runnable resume = consumer.host.machine.pauseProcess();
+    rollBackMachines(scenario, snapshot);
+    List<String> bodies = ScriptedTopic.listBodies(0, 20);
+    ScriptedClient sender = new ScriptedClient(scenario);
+    bodies.forEach(
+        body -> scenario.awaitResult(sender.producer.sendAsync(topic.buildMessage(body).build())));
+    assertThat(getTerm(scenario) == lostTerm).isEqualTo(repeatsTerm);
+    resume.run();
+
+    scenario.runUntil(
+        "the last message arrives", () -> consumer.getBodies().contains("message-19"));
+    assertThat(consumer.getBodies().stream().skip(1)).isEqualTo(bodies);
+    assertThat(listHealthCauses(scenario)).contains(HealthCause.DATA_LOST);
+  }
+
+  @Test
+  void readerTerminatesAfterARollbackThatTheControllerHasNotNoticed() {
+    Scenario scenario = createIdleScenario(1);
+    ScriptedTopic topic = new ScriptedTopic(scenario, "scripted", 1);
+    scenario.runForMs(1000);
+    List<Disk.Image> snapshot = createBackup(scenario);
+    topic.sendBodies(List.of("lost"));
+    topic.sender.machine.crashProcess();
+    Consumer reader =
+        scenario.awaitResult(
+            new ScriptedClient(scenario).client.newReader().topics("scripted").startAsync(_ -> {}));
+    scenario.runForMs(3000);
+
+    rollBackMachines(scenario, snapshot);
+
+    assertThatThrownBy(() -> scenario.awaitResult(reader.getTermination()))
+        .hasMessageContaining("was restored");
+  }
+
+  @Test
+  void idsExceedWitnessedOnesAlthoughAllClocksAreRolledBackToo() {
+    Scenario scenario = createIdleScenario(1);
+    ScriptedTopic topic = new ScriptedTopic(scenario, "scripted", 1);
+    scenario.runForMs(1000);
+    List<Disk.Image> backup = createBackup(scenario);
+    long backupTimeMs = scenario.kernel.getWallTimeMs();
+    scenario.runForMs(5000);
+    restartInNextTerm(scenario);
+    topic.sendBodies(List.of("lost"));
+    scenario.runForMs(2000);
+    long lostId = getLastRecordId(scenario);
+
+    long stepMs = backupTimeMs - scenario.kernel.getWallTimeMs();
+    scenario.cluster.getMachines().forEach(machine -> machine.getClock().stepWallTime(stepMs));
+    restoreCluster(scenario, backup);
+
+    assertThat(getLastRecordId(scenario)).isGreaterThan(lostId);
+  }
+
+  private static long getLastRecordId(Scenario scenario) {
+    Replica<Broker> leader = Scenario.getReplica(scenario.awaitLeader());
+    return leader.getStateMachine().getRecordIds().toId(leader.getAppliedPosition());
+  }
+
+  private static long getTerm(Scenario scenario) {
+    return Scenario.getReplica(scenario.awaitLeader()).getStatus().term();
+  }
+
+  private static void restartInNextTerm(Scenario scenario) {
+    scenario.cluster.getMachines().forEach(Machine::killProcess);
+    scenario.awaitRecovery();
+  }
+
+  private static List<HealthCause> listHealthCauses(Scenario scenario) {
+    List<HealthIssue> issues = new ArrayList<>();
+    scenario
+        .cluster
+        .getMachines()
+        .forEach(machine -> Scenario.getReplica(machine).collectHealthIssues(issues));
+    return issues.stream().map(HealthIssue::cause).toList();
+  }
+
+  /** Rolls back the data directories together with the hosts' witness files. */
+  private static void rollBackMachines(Scenario scenario, List<Disk.Image> snapshot) {
+    for (Machine machine : scenario.cluster.getMachines()) {
+      machine.killProcess();
+      machine
+          .getDisk()
+          .restoreImage(snapshot.get(machine.getConfig().nodeId()), /* isInPlace= */ true);
+      machine.getDisk().eraseWitnesses();
+    }
+    scenario.cluster.forgetHistory();
+    scenario.awaitLeader();
   }
 
   private static List<Disk.Image> createBackup(Scenario scenario) {

@@ -5,6 +5,7 @@ import io.pomelo.broker.consumer.group.TagFilter;
 import io.pomelo.broker.consumer.group.TopicLookup;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Dispatcher;
+import io.pomelo.broker.core.RecordIds;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
@@ -32,6 +33,7 @@ public final class FetchService {
   private final GroupState groups;
   private final ReadScheduler readScheduler;
   private final ReplicaHealth health;
+  private final RecordIds recordIds;
   private final int brokerGroupId;
   private final Map<ClientConnection, Integer> pendingFetchCounts = new HashMap<>();
 
@@ -45,6 +47,7 @@ public final class FetchService {
     this.groups = groups;
     this.readScheduler = readScheduler;
     this.health = health;
+    recordIds = context.recordIds();
     brokerGroupId = context.groupId();
     indexStore = queueTable.getIndexStore();
     Dispatcher dispatcher = context.dispatcher();
@@ -119,7 +122,8 @@ public final class FetchService {
             topic.listQueues(brokerGroupId).stream()
                 .map(queue -> describeQueue(queue.queueId(), describe.consumerGroup()))
                 .toList(),
-            queueTable.getMetadata().getVersion()));
+            queueTable.getMetadata().getVersion(),
+            recordIds.getRestoreGeneration()));
   }
 
   private QueueDescription describeQueue(int queueId, String consumerGroup) {

@@ -2,6 +2,7 @@ package io.pomelo.broker.consumer.delivery;
 
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Dispatcher;
+import io.pomelo.broker.core.RecordIds;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.raft.machine.ReplicatedLog;
@@ -18,6 +19,7 @@ public final class ReplicaHealth {
 
   private final ReplicatedLog log;
   private final Dispatcher dispatcher;
+  private final RecordIds recordIds;
 
   // Bytes alone miss a stalled disk under light traffic, so lag is also measured as the time that
   // apply takes to reach a sampled commit position.
@@ -33,6 +35,7 @@ public final class ReplicaHealth {
   public ReplicaHealth(BrokerContext context) {
     log = context.log();
     dispatcher = context.dispatcher();
+    recordIds = context.recordIds();
     sampleNanos = context.clock().getMonotonicNanos();
   }
 
@@ -56,6 +59,9 @@ public final class ReplicaHealth {
 
   /** Returns why consumers should use another replica, or null if they can use this one. */
   @Nullable String findUnavailabilityReason() {
+    if (recordIds.isRestorePending()) {
+      return "the group was restored, and has yet to reset its consumers";
+    }
     if (log.isLeader()) {
       return null;
     }

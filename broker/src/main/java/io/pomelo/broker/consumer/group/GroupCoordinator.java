@@ -78,7 +78,7 @@ public final class GroupCoordinator {
     leases = new LeaseTable(context.clock());
     state.addListener(leases);
     recordIds = context.recordIds();
-    recordIds.addRestoreListener(this::endAllMemberships);
+    recordIds.addRestoreListener(this::resetConsumers);
     joinDelayEndNanos = clock.getMonotonicNanos();
     Dispatcher dispatcher = context.dispatcher();
     dispatcher.registerRequestHandler(
@@ -157,8 +157,11 @@ public final class GroupCoordinator {
     proposer.proposeCommand(CommandType.REMOVE_MEMBER, new LeaveGroupRequest(membershipId));
   }
 
-  /** A member that has outlived a restore is ahead of its queues, and would skip new messages. */
-  private void endAllMemberships(long unusedId) {
+  /** Consumers that outlive a restore have offsets of the lost history, which must not count. */
+  private void resetConsumers(long unusedId) {
+    state.getDirectory().listSubscriptions().stream()
+        .filter(subscription -> subscription.getMembers().isEmpty())
+        .forEach(Subscription::markQueuesReset);
     if (!state.getMembers().isEmpty()) {
       joinDelayEndNanos = clock.getMonotonicNanos() + LeaseTable.EXPIRY_NANOS;
     }
@@ -235,7 +238,9 @@ public final class GroupCoordinator {
   /** Answers a request for which a majority has confirmed this leader since the request arrived. */
   private void renewLease(Request request, long membershipId, int knownVersion) {
     Member member = state.findMember(membershipId);
-    if (member == null || expiredMembershipIds.contains(membershipId)) {
+    if (member == null
+        || expiredMembershipIds.contains(membershipId)
+        || recordIds.isRestorePending()) {
       request.sendError(ErrorCode.UNKNOWN_MEMBER, GroupState.describeUnknownMember(membershipId));
     } else if (isSuspended(membershipId)) {
       request.sendError(

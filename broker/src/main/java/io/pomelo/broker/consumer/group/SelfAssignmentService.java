@@ -79,6 +79,7 @@ public final class SelfAssignmentService {
     if (directory.getLastLockPosition() > directory.getExpiredLockPosition()) {
       scheduleExpiry(directory.getLastLockPosition());
     }
+
     Dispatcher dispatcher = context.dispatcher();
     dispatcher.registerRequestHandler(
         FrameType.REPORT_MEMBERS, ReportMembersRequest::decode, this::handleMemberReport);
@@ -195,7 +196,8 @@ public final class SelfAssignmentService {
     return new GetOffsetsResponse(
         new QueueDescription(
             queueId, index.getStartOffset(queueId), index.getEndOffset(queueId), watermark),
-        subscription != null && subscription.getSelfAssignment().isReset(queueId));
+        subscription != null && subscription.getSelfAssignment().isReset(queueId),
+        context.recordIds().getRestoreGeneration());
   }
 
   private void proposeRequest(

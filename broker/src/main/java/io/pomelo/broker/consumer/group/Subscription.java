@@ -116,6 +116,12 @@ final class Subscription {
     group.addRangeCount(progress.getRangeCount());
   }
 
+  void markQueuesReset() {
+    for (int slot = 0; slot < queues.getSlotCount(); slot++) {
+      selfAssignment.markReset(queues.getQueueId(slot));
+    }
+  }
+
   void setProgress(int slot, QueueProgress replacement) {
     // A reset may have moved the queue's predecessors back too.
     progress.setHandoverComplete(slot, false);

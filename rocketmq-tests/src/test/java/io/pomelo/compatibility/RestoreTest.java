@@ -1,0 +1,114 @@
+package io.pomelo.compatibility;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.client.Message;
+import io.pomelo.client.PomeloClient;
+import io.pomelo.client.Producer;
+import io.pomelo.client.TopicSettings;
+import io.pomelo.server.cluster.LocalCluster;
+import io.pomelo.server.config.Setting;
+import io.pomelo.server.config.Settings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.rocketmq.client.consumer.DefaultMQPushConsumer;
+import org.apache.rocketmq.common.UtilAll;
+import org.apache.rocketmq.common.message.MessageExt;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
+
+/** Consumers that keep running while the cluster returns to an earlier copy of its data. */
+@Isolated
+class RestoreTest extends Scenario {
+  private LocalCluster cluster;
+
+  @Test
+  void survivingConsumersSkipNothing(@TempDir Path directory) throws Exception {
+    Assumptions.assumeTrue(TestCluster.isPomelo(), "the scenario needs Pomelo");
+    cluster =
+        addResource(
+            LocalCluster.builder(directory.resolve("cluster"))
+                .memoryBudget(256L << 20)
+                .diskBudget(256L << 20)
+                .budgets(new Settings().set(Setting.ROCKETMQ_DRAIN_TIME, "0s"))
+                .start());
+    try (PomeloClient client = openClient()) {
+      client.newAdminClient().createTopic(topic, 1, TopicSettings.NONE);
+    }
+    DefaultMQPushConsumer member = createPushConsumer(createName("members"));
+    DefaultMQPushConsumer broadcast = createBroadcastConsumer();
+    List<MessageExt> memberMessages = startConsumer(member);
+    List<MessageExt> broadcastMessages = startConsumer(broadcast);
+    awaitAssertion(
+        () -> {
+          sendBodies("saved", 1);
+          assertThat(memberMessages).isNotEmpty();
+          assertThat(broadcastMessages).isNotEmpty();
+          try (PomeloClient client = openClient()) {
+            assertThat(client.newAdminClient().getConsumerGroups().listSubscriptions())
+                .isNotEmpty();
+          }
+        });
+    cluster.close();
+    for (int nodeId : cluster.listNodeIds()) {
+      copyDirectory(cluster.getDataDirectory(nodeId), directory.resolve("copy-" + nodeId));
+    }
+    cluster.startNodes();
+    List<String> lost = sendBodies("lost", 10);
+    awaitBodies(memberMessages, lost);
+    awaitBodies(broadcastMessages, lost);
+    member.suspend();
+    broadcast.suspend();
+
+    cluster.close();
+    for (int nodeId : cluster.listNodeIds()) {
+      UtilAll.deleteFile(cluster.getDataDirectory(nodeId).toFile());
+      copyDirectory(directory.resolve("copy-" + nodeId), cluster.getDataDirectory(nodeId));
+    }
+    cluster.startNodes();
+
+    // The broadcast consumer returns before the queue has reached its offset, and the member after.
+    List<String> early = sendBodies("early", 5);
+    broadcast.resume();
+    awaitBodies(broadcastMessages, early);
+    List<String> late = sendBodies("late", 10);
+    memberMessages.clear();
+    member.resume();
+    awaitBodies(memberMessages, late);
+    assertThat(getBodies(memberMessages).stream().filter(body -> !body.startsWith("saved")))
+        .isEqualTo(Stream.concat(early.stream(), late.stream()).toList());
+  }
+
+  private List<MessageExt> startConsumer(DefaultMQPushConsumer consumer) throws Exception {
+    consumer.setNamesrvAddr(cluster.getConfigs().getFirst().rocketMqAddress().toString());
+    consumer.setConsumeThreadMin(1);
+    consumer.setConsumeThreadMax(1);
+    return consumeConcurrently(consumer);
+  }
+
+  private PomeloClient openClient() {
+    return PomeloClient.builder().servers(cluster.getServers()).build();
+  }
+
+  private List<String> sendBodies(String prefix, int count) {
+    List<String> bodies = createBodies(count).stream().map(body -> prefix + body).toList();
+    try (PomeloClient client = openClient();
+        Producer producer = client.newProducer()) {
+      bodies.forEach(body -> producer.send(Message.builder(topic).key("key").body(body).build()));
+    }
+    return bodies;
+  }
+
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
+  }
+}
