@@ -3,21 +3,31 @@ package io.pomelo.client.consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.pomelo.client.ReceivedMessage;
 import io.pomelo.protocol.consumer.DeliveryEntries;
 import io.pomelo.protocol.record.MessageRecord;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A heap copy of one record, decoded on demand, and a node of a {@link KeyFifo}'s list. */
 final class BufferedMessage implements ReceivedMessage {
+  private static final int CACHE_LINE_BYTES = 64;
+
   private final OwnedQueue queue;
   private final long offset;
   private final long position;
-  private final ByteBuf record;
+  private final byte[] record;
+
+  // Decoded or copied while they are in the event loop's cache. Each would cost a handler thread a
+  // cache miss.
+  private final int size;
+  private final int keyLength;
+  private final int bodyIndex;
+  private final int queueIndex;
+  private final String topicName;
 
   private final @Nullable MessageOrigin origin;
   private @Nullable BufferedMessage next;
@@ -30,13 +40,17 @@ final class BufferedMessage implements ReceivedMessage {
     this.queue = queue;
     this.offset = entries.getStartOffset();
     this.position = entries.getPosition();
-    this.record =
-        Unpooled.wrappedBuffer(
-            ByteBufUtil.getBytes(buffer, index, MessageRecord.getSize(buffer, index)));
+    this.size = MessageRecord.getSize(buffer, index);
+    this.record = new byte[size];
+    buffer.getBytes(index, record);
+    this.keyLength = MessageRecord.getKeyLength(buffer, index);
+    this.bodyIndex = MessageRecord.getBodyIndex(buffer, index) - index;
+    this.queueIndex = queue.getQueueIndex();
+    this.topicName = queue.getTopicName();
     this.refetched = refetched;
     this.origin =
-        queue.getTopic().isRetryTopic()
-            ? MessageOrigin.fromProperties(MessageRecord.getProperties(record, 0))
+        queue.isRetryQueue()
+            ? MessageOrigin.fromProperties(MessageRecord.getProperties(wrapRecord(), 0))
             : null;
   }
 
@@ -47,49 +61,46 @@ final class BufferedMessage implements ReceivedMessage {
 
   @Override
   public String getTopic() {
-    return origin == null ? queue.getTopic().metadata().name() : origin.topic();
+    return origin == null ? topicName : origin.topic();
   }
 
   @Override
   public String getKey() {
-    String key = MessageRecord.getKey(record, 0);
+    String key = new String(record, MessageRecord.HEADER_SIZE, keyLength, UTF_8);
     return origin == null
         ? key
-        : MessageOrigin.getOriginalKey(key, MessageRecord.getProperties(record, 0));
+        : MessageOrigin.getOriginalKey(key, MessageRecord.getProperties(wrapRecord(), 0));
   }
 
   @Override
   public String getTag() {
-    return MessageRecord.getTag(record, 0);
+    return MessageRecord.getTag(wrapRecord(), 0);
   }
 
   @Override
   public Map<String, String> getProperties() {
-    Map<String, String> properties = MessageRecord.getProperties(record, 0);
+    Map<String, String> properties = MessageRecord.getProperties(wrapRecord(), 0);
     return origin == null ? properties : MessageOrigin.removeOriginProperties(properties);
   }
 
   @Override
   public byte[] getBody() {
-    return MessageRecord.getBody(record, 0);
+    return Arrays.copyOfRange(record, bodyIndex, size);
   }
 
   @Override
   public ByteBuffer getBodyBuffer() {
-    return record
-        .nioBuffer(MessageRecord.getBodyIndex(record, 0), MessageRecord.getBodyLength(record, 0))
-        .asReadOnlyBuffer();
+    return ByteBuffer.wrap(record, bodyIndex, size - bodyIndex).slice().asReadOnlyBuffer();
   }
 
   @Override
   public String getBodyAsString() {
-    return record.toString(
-        MessageRecord.getBodyIndex(record, 0), MessageRecord.getBodyLength(record, 0), UTF_8);
+    return new String(record, bodyIndex, size - bodyIndex, UTF_8);
   }
 
   @Override
   public int getQueueIndex() {
-    return queue.getQueueIndex();
+    return queueIndex;
   }
 
   @Override
@@ -99,12 +110,12 @@ final class BufferedMessage implements ReceivedMessage {
 
   @Override
   public long getDeliverAtMs() {
-    return origin == null ? MessageRecord.getDeliverAtMs(record, 0) : origin.deliverAtMs();
+    return origin == null ? MessageRecord.getDeliverAtMs(wrapRecord(), 0) : origin.deliverAtMs();
   }
 
   @Override
   public long getCreatedAtMs() {
-    return origin == null ? MessageRecord.getCreatedAtMs(record, 0) : origin.createdAtMs();
+    return origin == null ? MessageRecord.getCreatedAtMs(wrapRecord(), 0) : origin.createdAtMs();
   }
 
   @Override
@@ -137,7 +148,7 @@ final class BufferedMessage implements ReceivedMessage {
   }
 
   int getSize() {
-    return record.capacity();
+    return size;
   }
 
   boolean isRefetched() {
@@ -158,5 +169,17 @@ final class BufferedMessage implements ReceivedMessage {
 
   void setLocalFailureCount(int localFailureCount) {
     this.localFailureCount = localFailureCount;
+  }
+
+  /**
+   * Reads the key and the start of the body, and returns a meaningless value that depends on both.
+   */
+  int loadIntoCache() {
+    return record[Math.min(MessageRecord.HEADER_SIZE, size - 1)]
+        + record[Math.min(bodyIndex + CACHE_LINE_BYTES, size - 1)];
+  }
+
+  private ByteBuf wrapRecord() {
+    return Unpooled.wrappedBuffer(record);
   }
 }

@@ -1,7 +1,6 @@
 package io.pomelo.client.consumer;
 
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A handler call that waits for a remote client to take its message. An adapter checks it at that
@@ -17,8 +16,6 @@ public final class DeferredCall {
     }
   }
 
-  static final ThreadLocal<@Nullable HandlerWorker> CURRENT_WORKER = new ThreadLocal<>();
-
   private final HandlerTask task;
 
   private DeferredCall(HandlerTask task) {
@@ -28,7 +25,7 @@ public final class DeferredCall {
   /** Returns the call of the {@link io.pomelo.client.MessageHandler} that runs on this thread. */
   public static DeferredCall ofCurrentThread() {
     HandlerWorker worker =
-        Objects.requireNonNull(CURRENT_WORKER.get(), "the thread runs no handler");
+        Objects.requireNonNull(HandlerWorker.CURRENT.get(), "the thread runs no handler");
     return new DeferredCall(Objects.requireNonNull(worker.findCall()).work().listTasks().get(0));
   }
 

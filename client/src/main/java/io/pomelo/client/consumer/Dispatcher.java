@@ -27,6 +27,7 @@ final class Dispatcher {
   private final ConsumerContext context;
   private final OwnedQueues queues;
   private final MessageBuffer messages = new MessageBuffer();
+  private final Prefetcher prefetcher = new Prefetcher();
   private final Deadline lease;
   private final Refetcher refetcher;
   private final Runnable budgetListener;
@@ -76,10 +77,13 @@ final class Dispatcher {
   /** Dispatches the {@link DeliveryEntries} in {@code buffer}; returns the size of all records. */
   long acceptEntries(ByteBuf buffer) {
 
+    // A key whose task has completed then needs no second round trip.
+    context.handlerPool().reportOutcomes();
     long recordBytes = 0;
     List<KeyFifo> newFifos = new ArrayList<>();
     DeliveryEntries entries = new DeliveryEntries(buffer);
     try {
+      prefetcher.loadQueues(queues, buffer);
       while (entries.readNext()) {
         recordBytes +=
             entries.isRecord() ? MessageRecord.getSize(buffer, entries.getRecordIndex()) : 0;
@@ -96,9 +100,17 @@ final class Dispatcher {
       throw e;
     }
     // Tasks start only now, so that each covers all messages of its key in the buffer.
-    newFifos.forEach(this::advanceFifo);
+    boolean mayDispatch = mayDispatch(getNowNanos());
+    for (KeyFifo fifo : newFifos) {
+      advanceFifo(fifo, mayDispatch);
+    }
     context.handlerPool().exchangeTasks();
     return recordBytes;
+  }
+
+  /** Any thread may call this. */
+  long getHaltVersion() {
+    return queues.getHaltVersion();
   }
 
   long getNowNanos() {
@@ -120,7 +132,7 @@ final class Dispatcher {
     if (fifo.getState() == State.IDLE) {
       advanceFifo(fifo);
     } else {
-      fifo.setHasWaitingMessages(true);
+      fifo.onMessagesWaiting();
     }
   }
 
@@ -205,7 +217,7 @@ final class Dispatcher {
       OwnedQueue queue, DeliveryEntries entries, ByteBuf buffer, List<KeyFifo> newFifos) {
     KeyFifo fifo = queue.getOrCreateFifo(context.options().ordering().getFifoKey(entries, buffer));
     if (fifo.getState() != State.IDLE) {
-      fifo.setHasWaitingMessages(true);
+      fifo.onMessagesWaiting();
     } else if (fifo.getMessageCount() == 0) {
       newFifos.add(fifo);
     }
@@ -218,6 +230,10 @@ final class Dispatcher {
 
   /** Takes the next step for a FIFO that waits for nothing. */
   private void advanceFifo(KeyFifo fifo) {
+    advanceFifo(fifo, false);
+  }
+
+  private void advanceFifo(KeyFifo fifo, boolean isLeaseChecked) {
     OwnedQueue queue = fifo.getQueue();
     if (queue.isStopped()) {
       // A newer grant may have suspended the same key.
@@ -230,11 +246,13 @@ final class Dispatcher {
       // This wait lasts as long as another handler call, so it must hold no budget.
       messages.dropMessages(fifo, 0);
       suspendFifo(fifo);
-    } else if (fifo.getMessageCount() > 0) {
-      startTask(fifo);
-    } else {
+    } else if (fifo.getMessageCount() == 0) {
       fifo.setState(State.WAITING);
       refetcher.refetchMessages(fifo);
+    } else if (isLeaseChecked || mayDispatch(getNowNanos())) {
+      startTask(fifo);
+    } else {
+      suspendFifo(fifo);
     }
   }
 
@@ -244,14 +262,13 @@ final class Dispatcher {
   }
 
   private void startTask(KeyFifo fifo) {
-    if (!mayDispatch(context.getClock().getMonotonicNanos())) {
-      suspendFifo(fifo);
-      return;
-    }
-    fifo.setState(State.RUNNING);
-    fifo.setHasWaitingMessages(fifo.hasDroppedMessages());
     fifo.prepareAttempt();
-    context.handlerPool().submitTask(new HandlerTask(this, fifo));
+    HandlerTask task = new HandlerTask(this, fifo);
+    fifo.setRunningTask(task);
+    if (fifo.hasDroppedMessages()) {
+      task.markAwaited();
+    }
+    context.handlerPool().submitTask(task);
   }
 
   private void handleFailure(KeyFifo fifo, Throwable failure, boolean isFailureShared) {

@@ -11,9 +11,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -22,20 +20,17 @@ import org.jspecify.annotations.Nullable;
  * tasks.
  *
  * <p>A worker is an executor task that drains the shared ready queue and then ends. It starts
- * others only if the queued tasks would take longer than their wake-ups, so fast handlers use one
- * thread per batch. As many workers may be starting as are running, plus one. Blocking handlers
- * thus double their number with each scheduling delay, which on a busy machine can exceed the
- * duration of a call.
+ * others only if the queued tasks would wait too long for it, so fast handlers use one thread per
+ * batch. As many workers may be starting as are running, plus one. Blocking handlers thus double
+ * their number with each scheduling delay, which on a busy machine can exceed the duration of a
+ * call.
  *
  * <p>Workers wake the event loop only if something waits for an outcome; otherwise it collects
  * outcomes with its next frame or poll.
  */
 final class HandlerPool {
-  private static final long WAKE_UP_COST_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
-  private static final int TASKS_PER_MEAN = 64;
 
-  /** The event loop of the client whose worker the thread is running. */
-  private static final ThreadLocal<@Nullable Executor> WORKER_EVENT_LOOP = new ThreadLocal<>();
+  private static final int TASKS_PER_MEAN = 64;
 
   private record Flush(long startNanos) implements HandlerWorker.Work {
     @Override
@@ -59,20 +54,23 @@ final class HandlerPool {
   /** The running workers, and those that have ended since the last poll. */
   private final ConcurrentLinkedQueue<HandlerWorker> workers = new ConcurrentLinkedQueue<>();
 
-  private final ConcurrentLinkedQueue<HandlerTask> readyTasks = new ConcurrentLinkedQueue<>();
-  private final ConcurrentLinkedQueue<HandlerTask> completedTasks = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger readyTaskCount = new AtomicInteger();
+  private final ReadyTasks readyTasks = new ReadyTasks();
+  private final CompletedTasks completedTasks = new CompletedTasks();
+  private final Prefetcher prefetcher = new Prefetcher();
   private final AtomicLong unreportedBytes = new AtomicLong();
   private final AtomicBoolean collectionScheduled = new AtomicBoolean();
 
   private final WorkerCounts workerCounts;
 
-  private volatile long meanTaskNanos = WAKE_UP_COST_NANOS;
+  private volatile long meanTaskNanos = WorkerCounts.MIN_WAIT_NANOS;
   private volatile boolean closing;
   private volatile boolean resumed;
   private volatile boolean stopped;
   private volatile long reportThresholdBytes;
-  private @Nullable HandlerTask oldestTaskAtLastPoll;
+
+  /** The number of the task that was the oldest ready one at the last poll, or -1. */
+  private long oldestTaskAtLastPoll = -1;
+
   private boolean abandoned;
 
   HandlerPool(
@@ -99,7 +97,8 @@ final class HandlerPool {
 
   /** Returns whether the caller is a worker of the client that has {@code eventLoop}. */
   static boolean isHandlerThread(Executor eventLoop) {
-    return eventLoop.equals(WORKER_EVENT_LOOP.get());
+    HandlerWorker worker = HandlerWorker.CURRENT.get();
+    return worker != null && eventLoop.equals(worker.getEventLoop());
   }
 
   /** Prevents handler calls until {@link #resumeCalls}. Any thread may call this. */
@@ -133,28 +132,38 @@ final class HandlerPool {
 
   /** Queues a task. Call {@link #exchangeTasks} after a batch of these. */
   void submitTask(HandlerTask task) {
-    readyTaskCount.incrementAndGet();
-    readyTasks.add(task);
+    readyTasks.addTask(task);
   }
 
   /** Reports the outcomes of completed tasks, and ensures that a worker runs the queued ones. */
   void exchangeTasks() {
+    reportOutcomes();
+    readyTasks.publishTasks();
+    startWorkerForReadyTasks();
+  }
+
+  /** Call {@link #exchangeTasks} afterward. */
+  void reportOutcomes() {
+    List<HandlerTask> tasks = completedTasks.takeTasks();
+    if (tasks.isEmpty()) {
+      return;
+    }
     unreportedBytes.set(0);
+    prefetcher.loadFifos(tasks);
     long meanNanos = meanTaskNanos;
-    for (HandlerTask task = completedTasks.poll(); task != null; task = completedTasks.poll()) {
+    for (HandlerTask task : tasks) {
       meanNanos += (task.getDurationNanos() - meanNanos) / TASKS_PER_MEAN;
       if (!abandoned) {
         task.reportOutcome();
       }
     }
     meanTaskNanos = meanNanos;
-    startWorkerForReadyTasks();
   }
 
   /** Like {@link #exchangeTasks}, and detects that formerly fast handlers have begun to block. */
   void poll() {
-    HandlerTask oldestTask = readyTasks.peek();
-    if (oldestTask != null && oldestTask.equals(oldestTaskAtLastPoll)) {
+    long oldestTask = readyTasks.isEmpty() ? -1 : readyTasks.getTakenCount();
+    if (oldestTask >= 0 && oldestTask == oldestTaskAtLastPoll) {
       meanTaskNanos = HandlerTask.TIME_SLICE_NANOS;
     }
     oldestTaskAtLastPoll = oldestTask;
@@ -207,24 +216,17 @@ final class HandlerPool {
   /** Completes the queued tasks that may no longer run, so that they wait for no worker. */
   void cancelStoppedTasks() {
     long nowNanos = clock.getMonotonicNanos();
+    readyTasks.publishTasks();
     List<HandlerTask> remainingTasks = new ArrayList<>();
-    for (HandlerTask task = takeReadyTask(); task != null; task = takeReadyTask()) {
+    for (HandlerTask task = readyTasks.takeTask(); task != null; task = readyTasks.takeTask()) {
       if (task.mayCallHandler(nowNanos)) {
         remainingTasks.add(task);
       } else {
-        completedTasks.add(task);
+        completedTasks.addTask(task);
       }
     }
     remainingTasks.forEach(this::submitTask);
     exchangeTasks();
-  }
-
-  private @Nullable HandlerTask takeReadyTask() {
-    HandlerTask task = readyTasks.poll();
-    if (task != null) {
-      readyTaskCount.decrementAndGet();
-    }
-    return task;
   }
 
   /** A partial batch keeps growing until a running worker takes it, or until the next poll. */
@@ -232,7 +234,7 @@ final class HandlerPool {
     if (!readyTasks.isEmpty()
         && (handler.batchHandler() == null
             || workerCounts.isEmpty()
-            || readyTaskCount.get() >= options.maxBatchSize())) {
+            || readyTasks.getCount() >= options.maxBatchSize())) {
       startWorker();
     }
   }
@@ -264,14 +266,13 @@ final class HandlerPool {
 
   private void runWorker() {
     workerCounts.onWorkerStarted();
-    HandlerWorker worker = new HandlerWorker();
+    HandlerWorker worker = new HandlerWorker(eventLoop);
     workers.add(worker);
-    Executor outerEventLoop = WORKER_EVENT_LOOP.get();
-    WORKER_EVENT_LOOP.set(eventLoop);
-    DeferredCall.CURRENT_WORKER.set(worker);
+    HandlerWorker outerWorker = HandlerWorker.CURRENT.get();
+    HandlerWorker.CURRENT.set(worker);
     try {
       long unflushedNanos = 0;
-      for (HandlerTask task = takeReadyTask(); task != null; task = takeReadyTask()) {
+      for (HandlerTask task = readyTasks.takeTask(); task != null; task = readyTasks.takeTask()) {
         BatchHandler batchHandler = handler.batchHandler();
         unflushedNanos +=
             batchHandler == null || task.isIsolated()
@@ -284,8 +285,7 @@ final class HandlerPool {
       }
       flushOutput(worker);
     } finally {
-      WORKER_EVENT_LOOP.set(outerEventLoop);
-      DeferredCall.CURRENT_WORKER.remove();
+      HandlerWorker.CURRENT.set(outerWorker);
       worker.markEnded();
       workerCounts.onWorkerEnded();
     }
@@ -295,10 +295,7 @@ final class HandlerPool {
 
   /** Returns the duration of the task's calls. */
   private long runTask(HandlerWorker worker, HandlerTask task) {
-    long queuedNanos = readyTaskCount.get() * Math.min(meanTaskNanos, WAKE_UP_COST_NANOS);
-    if (queuedNanos >= WAKE_UP_COST_NANOS) {
-      startWorkers(queuedNanos / WAKE_UP_COST_NANOS);
-    }
+    startWorkers(workerCounts.computeShortage(readyTasks.getCount(), meanTaskNanos));
     task.setStartNanos(clock.getMonotonicNanos());
     worker.beginCall(task);
     task.callHandler(handler.messageHandler(), options, clock);
@@ -312,7 +309,7 @@ final class HandlerPool {
     HandlerBatch batch = new HandlerBatch(options.maxBatchSize(), clock.getMonotonicNanos());
     for (HandlerTask task = firstTask;
         task != null;
-        task = batch.isFull() ? null : takeBatchableTask()) {
+        task = batch.isFull() ? null : readyTasks.takeTaskIf(next -> !next.isIsolated())) {
       batch.addTask(task);
     }
     if (batch.isFull() && !readyTasks.isEmpty()) {
@@ -329,17 +326,6 @@ final class HandlerPool {
     worker.endCall();
     batch.listTasks().forEach(this::finishTask);
     return firstTask.getDurationNanos();
-  }
-
-  private @Nullable HandlerTask takeBatchableTask() {
-    HandlerTask oldestTask = readyTasks.peek();
-    HandlerTask task = oldestTask == null || oldestTask.isIsolated() ? null : takeReadyTask();
-    if (task != null && task.isIsolated()) {
-      // Another worker took the oldest task in between.
-      submitTask(task);
-      return null;
-    }
-    return task;
   }
 
   private void finishTask(HandlerTask task) {
@@ -364,7 +350,7 @@ final class HandlerPool {
   private void completeTask(HandlerTask task) {
     // The event loop sets a FIFO's waiting flag and then drains this queue. Because the order is
     // the opposite here, one of the two threads sees the other's write.
-    completedTasks.add(task);
+    completedTasks.addTask(task);
     boolean holdsCredit = unreportedBytes.addAndGet(task.getHandledBytes()) >= reportThresholdBytes;
     if ((holdsCredit || task.isOutcomeUrgent()) && collectionScheduled.compareAndSet(false, true)) {
       eventLoop.execute(

@@ -27,6 +27,10 @@ final class HandlerTask implements HandlerWorker.Work {
   private final BufferedMessage firstMessage;
   private final int messageCount;
   private final boolean isIsolated;
+  private final long haltVersion;
+
+  /** Whether later messages of the FIFO wait for the outcome. */
+  private volatile boolean isAwaited;
 
   /** The index of the message in the current call; its complement once the task is sealed. */
   private volatile int callIndex;
@@ -41,6 +45,9 @@ final class HandlerTask implements HandlerWorker.Work {
   private @Nullable Throwable failure;
   private boolean isFailureShared;
 
+  /** The link of {@link CompletedTasks}. */
+  @Nullable HandlerTask previousCompleted;
+
   // Owned by the event loop.
   private int acknowledgedCount;
   private boolean isFinished;
@@ -52,10 +59,15 @@ final class HandlerTask implements HandlerWorker.Work {
     this.firstMessage = fifo.getFirstMessage();
     this.messageCount = fifo.getMessageCount();
     this.isIsolated = fifo.isIsolated();
+    this.haltVersion = dispatcher.getHaltVersion();
   }
 
   Dispatcher getDispatcher() {
     return dispatcher;
+  }
+
+  BufferedMessage getFirstMessage() {
+    return firstMessage;
   }
 
   KeyFifo getFifo() {
@@ -106,7 +118,8 @@ final class HandlerTask implements HandlerWorker.Work {
   }
 
   boolean mayCallHandler(long nowNanos) {
-    return fifo.getQueue().isDispatchable() && dispatcher.mayDispatch(nowNanos);
+    return (haltVersion == dispatcher.getHaltVersion() || fifo.getQueue().isDispatchable())
+        && dispatcher.mayDispatch(nowNanos);
   }
 
   /** Appends a prefix of the messages to {@code batch}, until that has {@code maxSize}. */
@@ -187,7 +200,13 @@ final class HandlerTask implements HandlerWorker.Work {
 
   /** Returns whether the FIFO has work that cannot start until the outcome is reported. */
   boolean isOutcomeUrgent() {
-    return handledCount < messageCount || fifo.hasWaitingMessages();
+    return handledCount < messageCount || isAwaited;
+  }
+
+  void markAwaited() {
+    if (!isAwaited) {
+      isAwaited = true;
+    }
   }
 
   boolean hasRequestedStop() {

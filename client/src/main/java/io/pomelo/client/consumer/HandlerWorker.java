@@ -1,6 +1,7 @@
 package io.pomelo.client.consumer;
 
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +27,22 @@ final class HandlerWorker {
     }
   }
 
+  /** The worker that the thread is running. */
+  static final ThreadLocal<@Nullable HandlerWorker> CURRENT = new ThreadLocal<>();
+
+  private final Executor eventLoop;
   private final Thread thread = Thread.currentThread();
   private final AtomicReference<@Nullable Work> currentWork = new AtomicReference<>();
   private volatile boolean isInterrupting;
   private volatile boolean hasEnded;
+
+  HandlerWorker(Executor eventLoop) {
+    this.eventLoop = eventLoop;
+  }
+
+  Executor getEventLoop() {
+    return eventLoop;
+  }
 
   void beginCall(Work work) {
     currentWork.setRelease(work);

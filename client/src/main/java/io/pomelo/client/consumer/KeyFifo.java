@@ -37,8 +37,7 @@ final class KeyFifo {
   private long isolatedEndOffset;
   private int reservedBytes;
 
-  /** Read by the handler thread, which then reports its task's completion without delay. */
-  private volatile boolean hasWaitingMessages;
+  private @Nullable HandlerTask runningTask;
 
   KeyFifo(OwnedQueue queue, long key) {
     this.queue = queue;
@@ -60,6 +59,7 @@ final class KeyFifo {
   void setState(State newState) {
     queue.addRunningTasks((newState == State.RUNNING ? 1 : 0) - (state == State.RUNNING ? 1 : 0));
     state = newState;
+    runningTask = null;
   }
 
   int getMessageCount() {
@@ -156,7 +156,7 @@ final class KeyFifo {
   boolean isIsolated() {
     return failureCount > 0
         || getFirstMessage().getOffset() < isolatedEndOffset
-        || queue.getTopic().isRetryTopic();
+        || queue.isRetryQueue();
   }
 
   /** Replaces the prefetch bytes held in place of a dropped first message; returns the change. */
@@ -166,13 +166,15 @@ final class KeyFifo {
     return delta;
   }
 
-  boolean hasWaitingMessages() {
-    return hasWaitingMessages;
+  void setRunningTask(HandlerTask task) {
+    setState(State.RUNNING);
+    runningTask = task;
   }
 
-  void setHasWaitingMessages(boolean value) {
-    if (hasWaitingMessages != value) {
-      hasWaitingMessages = value;
+  /** Has the running task, if there is one, report its completion without delay. */
+  void onMessagesWaiting() {
+    if (runningTask != null) {
+      runningTask.markAwaited();
     }
   }
 }

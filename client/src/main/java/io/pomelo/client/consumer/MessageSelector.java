@@ -61,7 +61,7 @@ record MessageSelector(List<String> tags, List<SqlFilter> conditions) {
     return new TopicSubscription(topicId, List.of(), KeyHash.hashKey(description.getBytes(UTF_8)));
   }
 
-  private boolean selectsAll() {
+  boolean selectsAll() {
     return tags.isEmpty() && conditions.isEmpty();
   }
 }

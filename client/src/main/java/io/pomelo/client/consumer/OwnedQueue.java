@@ -31,6 +31,9 @@ final class OwnedQueue {
   private final int queueIndex;
   private final int epoch;
   private final boolean hasGrantRanges;
+  private final String topicName;
+  private final boolean isRetryQueue;
+  private final boolean hasSelector;
 
   /** The offsets below {@link #nextOffset} that still need a successful handler call. */
   private final OffsetSet pendingOffsets = new OffsetSet();
@@ -48,6 +51,7 @@ final class OwnedQueue {
   private boolean progressChanged;
 
   private boolean stopped;
+  private boolean removed;
   private @Nullable Revocation revocation;
 
   /**
@@ -55,7 +59,7 @@ final class OwnedQueue {
    */
   private long refetchedGapEndOffset;
 
-  /** Whether the queue is paused or stopped. Read by handler threads before each handler call. */
+  /** Whether the queue is paused or stopped. */
   private volatile boolean halted;
 
   OwnedQueue(OwnedQueues owner, SubscribedTopic topic, QueueGrant grant) {
@@ -68,11 +72,28 @@ final class OwnedQueue {
     this.queueIndex = metadata.index();
     this.epoch = grant.epoch();
     this.hasGrantRanges = !grantProgress.ranges().isEmpty();
+    this.topicName = topic.metadata().name();
+    this.isRetryQueue = topic.isRetryTopic();
+    this.hasSelector = !topic.selector().selectsAll();
     this.nextOffset = grant.progress().watermark();
   }
 
   SubscribedTopic getTopic() {
     return topic;
+  }
+
+  String getTopicName() {
+    return topicName;
+  }
+
+  boolean isRetryQueue() {
+    return isRetryQueue;
+  }
+
+  /** Reads the state that a message changes, and returns a meaningless value that depends on it. */
+  int loadIntoCache() {
+    return (handover == null ? runningTaskCount : 0)
+        + (pendingOffsets.contains(nextOffset) ? 1 : 0);
   }
 
   int getQueueIndex() {
@@ -142,7 +163,7 @@ final class OwnedQueue {
     nextOffset = entries.getEndOffset();
     if (!entries.isRecord()
         || (hasGrantRanges && trySkipAcknowledged(offset))
-        || !topic.selector().matchesRecord(buffer, entries.getRecordIndex())) {
+        || (hasSelector && !topic.selector().matchesRecord(buffer, entries.getRecordIndex()))) {
       markProgressChanged();
       return false;
     }
@@ -282,12 +303,13 @@ final class OwnedQueue {
   void markStopped() {
     acknowledgeExpiredOffsets();
     stopped = true;
-    halted = true;
+    setPaused(true);
   }
 
   /** Prevents or allows further handler calls, unless the queue is stopped. */
   void setPaused(boolean isPaused) {
     halted = isPaused || stopped;
+    owner.onHaltChanged();
   }
 
   /** Returns whether the queue is neither paused nor stopped. Any thread may call this. */
@@ -312,6 +334,15 @@ final class OwnedQueue {
 
   boolean isStopped() {
     return stopped;
+  }
+
+  /** Returns whether the grant has left its {@link OwnedQueues}. */
+  boolean isRemoved() {
+    return removed;
+  }
+
+  void markRemoved() {
+    removed = true;
   }
 
   void addRunningTasks(int delta) {

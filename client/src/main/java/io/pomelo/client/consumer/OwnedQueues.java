@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ final class OwnedQueues {
   private final Set<OwnedQueue> repositionedQueues = new LinkedHashSet<>();
   private final StoppingGrants stoppingGrants = new StoppingGrants();
   private volatile int queueCount;
+  private final AtomicLong haltVersion = new AtomicLong();
 
   OwnedQueues(ConsumerContext context, int groupId) {
     this.clusterId = context.cluster().getMetadataCache().getMetadata().getClusterId();
@@ -47,16 +49,32 @@ final class OwnedQueues {
     return queueCount;
   }
 
+  /**
+   * Changes after any queue is paused or stopped. Until then, a handler thread need not read its
+   * queue, which the event loop keeps writing to.
+   */
+  long getHaltVersion() {
+    return haltVersion.get();
+  }
+
+  void onHaltChanged() {
+    haltVersion.incrementAndGet();
+  }
+
   /** Adds a queue, and replaces an earlier grant of it. */
   OwnedQueue addQueue(SubscribedTopic topic, QueueGrant grant) {
     OwnedQueue queue = new OwnedQueue(this, topic, grant);
-    queuesById.put(scrambleId(grant.queueId()), queue);
+    OwnedQueue replaced = queuesById.put(scrambleId(grant.queueId()), queue);
+    if (replaced != null) {
+      replaced.markRemoved();
+    }
     queueCount = queuesById.size();
     return queue;
   }
 
   void removeQueue(OwnedQueue queue) {
-    if (containsQueue(queue)) {
+    if (!queue.isRemoved()) {
+      queue.markRemoved();
       queuesById.remove(scrambleId(queue.getQueueId()));
     }
     queueCount = queuesById.size();
@@ -68,11 +86,7 @@ final class OwnedQueues {
 
   /** A bijection that spreads runs of ids, which would make the map's linear probing slow. */
   private static int scrambleId(int queueId) {
-    return Integer.reverseBytes(queueId * 0x9e3779b9);
-  }
-
-  boolean containsQueue(OwnedQueue queue) {
-    return queue.equals(findQueue(queue.getQueueId()));
+    return Integer.reverse(queueId * 0x9e3779b9);
   }
 
   List<OwnedQueue> listQueues() {
@@ -91,7 +105,8 @@ final class OwnedQueues {
   }
 
   List<OwnedQueue> takeRepositionedQueues() {
-    List<OwnedQueue> queues = repositionedQueues.stream().filter(this::containsQueue).toList();
+    List<OwnedQueue> queues =
+        repositionedQueues.stream().filter(queue -> !queue.isRemoved()).toList();
     repositionedQueues.clear();
     return queues;
   }
@@ -108,7 +123,7 @@ final class OwnedQueues {
   List<OwnedQueue> takeChangedQueues() {
     List<OwnedQueue> queues = changedQueues;
     changedQueues = new ArrayList<>();
-    queues.removeIf(queue -> !containsQueue(queue));
+    queues.removeIf(OwnedQueue::isRemoved);
     return queues;
   }
 }

@@ -73,10 +73,15 @@ final class ProgressCommitter {
       callback.onResponse(new CommitProgressResponse(List.of()));
       return;
     }
-    changedQueues.sort(Comparator.comparingInt(OwnedQueue::getQueueId));
-    List<OwnedQueue> releasedQueues =
-        changedQueues.stream().filter(OwnedQueue::isReleasable).toList();
-    List<QueueCommit> commits = changedQueues.stream().map(OwnedQueue::takeCommit).toList();
+    List<OwnedQueue> releasedQueues = new ArrayList<>();
+    List<QueueCommit> commits = new ArrayList<>(changedQueues.size());
+    for (OwnedQueue queue : changedQueues) {
+      commits.add(queue.takeCommit());
+      if (queue.isReleasable()) {
+        releasedQueues.add(queue);
+      }
+    }
+    commits.sort(Comparator.comparingInt(QueueCommit::queueId));
     committing = true;
     leader.sendWithRetries(
         new Call<>(

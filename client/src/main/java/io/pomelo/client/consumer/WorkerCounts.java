@@ -1,9 +1,21 @@
 package io.pomelo.client.consumer;
 
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The numbers of starting and running workers of a {@link HandlerPool}. Thread-safe. */
 final class WorkerCounts {
+  /**
+   * Tasks wait this long for a running worker, since each further one costs a wake-up and contends
+   * for them.
+   */
+  static final long MIN_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  // Among many workers they wait longer, so that a worker serves several blocking calls before it
+  // ends.
+  private static final long WAIT_NANOS_PER_WORKER = TimeUnit.MICROSECONDS.toNanos(50);
+  private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
   private static final long ONE_RUNNING = 1L << Integer.SIZE;
 
   private final int concurrency;
@@ -13,6 +25,21 @@ final class WorkerCounts {
 
   WorkerCounts(int concurrency) {
     this.concurrency = concurrency;
+  }
+
+  /**
+   * Returns how many workers must join the running ones to keep the wait of {@code readyCount}
+   * tasks short.
+   */
+  long computeShortage(long readyCount, long meanTaskNanos) {
+    long runningCount = counts.get() / ONE_RUNNING;
+    long waitNanos =
+        Math.min(MIN_WAIT_NANOS + (runningCount - 1) * WAIT_NANOS_PER_WORKER, MAX_WAIT_NANOS);
+    return meanTaskNanos >= waitNanos
+        ? readyCount
+        : (readyCount + runningCount) * meanTaskNanos / (waitNanos + meanTaskNanos)
+            + 1
+            - runningCount;
   }
 
   /**

@@ -22,6 +22,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -156,6 +157,37 @@ class HandlerPoolTest {
     assertThat(startedBodies).containsExactly("a-hung", "b1", "d1");
     assertThat(fixture.brokers.getProgress(0))
         .isEqualTo(new QueueProgress(callReturns ? 1 : 0, List.of(new OffsetRange(2, 4))));
+  }
+
+  @Test
+  void concurrentWorkersHandleEachMessageOnceAndInKeyOrder() {
+    int keyCount = 500;
+    int roundCount = 40;
+    Map<String, List<Integer>> roundsByKey = new ConcurrentHashMap<>();
+    CompletableFuture<Consumer> start =
+        fixture
+            .newBuilder()
+            .executor(executor)
+            .concurrency(16)
+            .startAsync(
+                message -> {
+                  LockSupport.parkNanos(message.getOffset() % 7 == 0 ? 100_000 : 0);
+                  roundsByKey
+                      .computeIfAbsent(message.getKey(), key -> new CopyOnWriteArrayList<>())
+                      .add(Integer.valueOf(message.getBodyAsString()));
+                });
+    fixture.advanceUntil(start::isDone);
+
+    for (int round = 0; round < roundCount; round++) {
+      appendDistinctKeys(keyCount, Integer.toString(round));
+      fixture.advanceMs(5);
+    }
+    fixture.advanceUntil(
+        () -> fixture.brokers.getProgress(0).watermark() == (long) keyCount * roundCount);
+
+    assertThat(roundsByKey.values())
+        .hasSize(keyCount)
+        .containsOnly(IntStream.range(0, roundCount).boxed().toList());
   }
 
   @Test

@@ -246,7 +246,7 @@ public final class MessageRecord {
     return buffer.slice(getPropertiesIndex(buffer, index), getPropertiesLength(buffer, index));
   }
 
-  static int getKeyLength(ByteBuf buffer, int index) {
+  public static int getKeyLength(ByteBuf buffer, int index) {
     return buffer.getUnsignedShort(index + KEY_LENGTH_OFFSET);
   }
 

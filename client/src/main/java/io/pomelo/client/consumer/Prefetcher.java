@@ -1,0 +1,41 @@
+package io.pomelo.client.consumer;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.consumer.DeliveryEntries;
+import java.util.List;
+
+/**
+ * Reads the state of many messages in short loops before it is needed, so that the processor
+ * overlaps their cache misses. With thousands of queues, those are most of a message's cost.
+ */
+final class Prefetcher {
+  private final int[] queueIds = new int[64];
+
+  /** Keeps the compiler from removing the reads. */
+  @SuppressWarnings("UnusedVariable")
+  private int sink;
+
+  /** Loads the queues of the {@link DeliveryEntries} in {@code buffer}, without consuming them. */
+  void loadQueues(OwnedQueues queues, ByteBuf buffer) {
+    int readerIndex = buffer.readerIndex();
+    DeliveryEntries entries = new DeliveryEntries(buffer);
+    while (buffer.isReadable()) {
+      int count = 0;
+      while (count < queueIds.length && entries.readNext()) {
+        queueIds[count++] = entries.getQueueId();
+      }
+      for (int i = 0; i < count; i++) {
+        OwnedQueue queue = queues.findQueue(queueIds[i]);
+        sink += queue == null ? 0 : queue.loadIntoCache();
+      }
+    }
+    buffer.readerIndex(readerIndex);
+  }
+
+  /** Loads what acknowledging the messages of {@code tasks} changes. */
+  void loadFifos(List<HandlerTask> tasks) {
+    for (HandlerTask task : tasks) {
+      sink += task.getFirstMessage().getSize() + task.getFifo().getQueue().loadIntoCache();
+    }
+  }
+}
