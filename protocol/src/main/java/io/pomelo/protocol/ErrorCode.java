@@ -97,7 +97,7 @@ public enum ErrorCode {
 
   /** Returns the constant with the wire number {@code code}. */
   public static ErrorCode fromCode(int code) {
-    ErrorCode errorCode = BY_CODE.get(code);
+    ErrorCode errorCode = code == 0 ? NONE : BY_CODE.get(code);
     if (errorCode == null) {
       throw Wire.newMalformedException("unknown error code " + code);
     }

@@ -28,8 +28,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A queue's <i>backlog</i> is its unexpired messages from the first one that a subscription has
  * not acknowledged, or all of them if it has no subscription. Its <i>reserved</i> messages are
- * those that cannot expire because another broker group may have a subscription that is unknown
- * here.
+ * those since another broker group's outage stopped the topic's expiry.
  */
 final class TopicSizeScan {
   private static final Logger LOGGER = LoggerFactory.getLogger(TopicSizeScan.class);

@@ -1,8 +1,10 @@
 package io.pomelo.client.cluster;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.Frames;
 import java.util.function.Function;
 
 /**
@@ -15,5 +17,12 @@ public record Call<T>(FrameType type, Encodable body, Function<ByteBuf, T> decod
   /** Returns a call whose response has no body. */
   public static Call<Encodable> withEmptyResponse(FrameType type, Encodable body) {
     return new Call<>(type, body, response -> Encodable.EMPTY);
+  }
+
+  /** Returns the request's frame, which the caller owns. */
+  ByteBuf encodeFrame(ByteBufAllocator allocator, int requestId) {
+    return body instanceof FramedBody framed
+        ? framed.encodeFrame(type, requestId)
+        : Frames.encodeFrame(allocator, type, requestId, body);
   }
 }

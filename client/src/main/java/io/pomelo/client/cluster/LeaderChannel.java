@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests to the leader of one Raft group.
@@ -40,11 +41,16 @@ public final class LeaderChannel {
   private final ConnectionPool connections;
   private final RaftGroup group;
   private final LeaderSearch search;
-  private final Set<Attempt<?>> attempts = new LinkedHashSet<>();
+
+  /** In order of transmission. The first one has not ended, but later ones may have. */
+  private final Queue<Attempt<?>> attempts = new ArrayDeque<>();
+
+  private final Queue<Runnable> deferredRequests = new ArrayDeque<>(0);
   private final Set<WaitingRetry> waitingRetries = new LinkedHashSet<>();
   private final Queue<Callback<Integer>> leaderWaiters = new ArrayDeque<>(0);
   private final PeriodicTask silenceCheck;
   private int leaderId;
+  private boolean isLeaderPacing;
   private long lastProgressNanos;
 
   LeaderChannel(
@@ -94,13 +100,38 @@ public final class LeaderChannel {
       runtime.execute(() -> callback.onFailure(search.getFailure()));
       return;
     }
+    long nowNanos = runtime.getClock().getMonotonicNanos();
     if (attempts.isEmpty()) {
-      lastProgressNanos = runtime.getClock().getMonotonicNanos();
+      lastProgressNanos = nowNanos;
     }
     Attempt<T> attempt = new Attempt<>(leaderId, callback);
     attempts.add(attempt);
-    silenceCheck.ensureScheduled();
+    silenceCheck.ensureScheduledBy(lastProgressNanos + SILENCE_BEFORE_PROBE_NANOS, nowNanos);
     connections.sendRequest(leaderId, call, timeout, attempt);
+    releaseDeferredRequests();
+  }
+
+  /** Records whether the leader's latest response says that it paces its commits. */
+  public void setLeaderPacing(boolean isPacing) {
+    isLeaderPacing = isPacing;
+  }
+
+  /**
+   * Runs {@code task}, which sends a small request. While a pacing leader owes a response, it waits
+   * for that or for the next request, so that both share a packet and so do their responses.
+   */
+  void runWithNextRequest(Runnable task) {
+    if (isLeaderPacing && !attempts.isEmpty()) {
+      deferredRequests.add(task);
+    } else {
+      runtime.execute(task);
+    }
+  }
+
+  private void releaseDeferredRequests() {
+    while (!deferredRequests.isEmpty()) {
+      deferredRequests.remove().run();
+    }
   }
 
   /** Reports the id of the leader once it has answered a probe. */
@@ -149,12 +180,14 @@ public final class LeaderChannel {
     if (attempts.isEmpty() && !hasWaiters) {
       return false;
     }
-    if (hasWaiters
-        || runtime.getClock().getMonotonicNanos() - lastProgressNanos
-            >= SILENCE_BEFORE_PROBE_NANOS + silenceCheck.getLagAllowanceNanos()) {
+    releaseDeferredRequests();
+    long nowNanos = runtime.getClock().getMonotonicNanos();
+    long probeNanos = lastProgressNanos + SILENCE_BEFORE_PROBE_NANOS;
+    if (hasWaiters || nowNanos - probeNanos >= silenceCheck.getLagAllowanceNanos()) {
       search.probeReplicas();
     }
-    return true;
+    silenceCheck.ensureScheduledBy(hasWaiters ? nowNanos : probeNanos, nowNanos);
+    return false;
   }
 
   private void runWaitingRetries() {
@@ -214,7 +247,9 @@ public final class LeaderChannel {
   /** One transmission. Its outcome is ignored once a leader change has failed it. */
   private final class Attempt<T> implements Callback<T> {
     private final int nodeId;
-    private final Callback<T> callback;
+
+    /** Null once the attempt has ended. */
+    private @Nullable Callback<T> callback;
 
     Attempt(int nodeId, Callback<T> callback) {
       this.nodeId = nodeId;
@@ -223,15 +258,18 @@ public final class LeaderChannel {
 
     @Override
     public void onResponse(T response) {
-      if (attempts.remove(this)) {
+      Callback<T> receiver = takeCallback();
+      if (receiver != null) {
         lastProgressNanos = runtime.getClock().getMonotonicNanos();
-        callback.onResponse(response);
+        receiver.onResponse(response);
+        releaseDeferredRequests();
       }
     }
 
     @Override
     public void onFailure(RequestException failure) {
-      if (!attempts.remove(this)) {
+      Callback<T> receiver = takeCallback();
+      if (receiver == null) {
         return;
       }
       if (nodeId == leaderId) {
@@ -242,7 +280,17 @@ public final class LeaderChannel {
           default -> {}
         }
       }
-      callback.onFailure(failure);
+      receiver.onFailure(failure);
+      releaseDeferredRequests();
+    }
+
+    private @Nullable Callback<T> takeCallback() {
+      Callback<T> receiver = callback;
+      callback = null;
+      while (!attempts.isEmpty() && attempts.element().callback == null) {
+        attempts.remove();
+      }
+      return receiver;
     }
   }
 }

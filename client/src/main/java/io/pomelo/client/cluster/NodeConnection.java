@@ -108,17 +108,12 @@ final class NodeConnection implements Connection.Listener {
 
   <T> void sendRequest(Call<T> call, Duration timeout, Callback<T> callback) {
     lastRequestId = lastRequestId % Integer.MAX_VALUE + 1;
-    ByteBuf frame =
-        Frames.encodeFrame(runtime.getAllocator(), call.type(), lastRequestId, call.body());
+    ByteBuf frame = call.encodeFrame(runtime.getAllocator(), lastRequestId);
+    long nowNanos = runtime.getClock().getMonotonicNanos();
     pendingRequests.put(
         lastRequestId,
-        new PendingRequest<>(
-            call.decoder(),
-            runtime.getClock().getMonotonicNanos(),
-            timeout,
-            frame.readableBytes(),
-            callback));
-    timeoutCheck.ensureScheduled();
+        new PendingRequest<>(call.decoder(), nowNanos, timeout, frame.readableBytes(), callback));
+    timeoutCheck.ensureScheduledBy(nowNanos + timeout.toNanos(), nowNanos);
     connection.send(frame);
   }
 
@@ -220,10 +215,12 @@ final class NodeConnection implements Connection.Listener {
     List<PendingRequest<?>> requests = List.copyOf(pendingRequests.values());
     PendingRequest<?> oldest = requests.get(0);
     long silenceNanos = Math.min(nowNanos - oldest.sentAtNanos, nowNanos - lastReceivedNanos);
-    if (silenceNanos
-        > SILENCE_LIMIT_NANOS
+    long remainingNanos =
+        SILENCE_LIMIT_NANOS
             + timeoutCheck.getLagAllowanceNanos()
-            + oldest.frameSize * TRANSMISSION_NANOS_PER_BYTE) {
+            + oldest.frameSize * TRANSMISSION_NANOS_PER_BYTE
+            - silenceNanos;
+    if (remainingNanos < 0) {
       recordFailure();
       close("no response for " + TimeUnit.NANOSECONDS.toMillis(silenceNanos) + " ms");
       return false;
@@ -236,8 +233,12 @@ final class NodeConnection implements Connection.Listener {
                 ErrorCode.TIMEOUT,
                 "no response from " + address + " within " + request.timeout.toMillis() + " ms",
                 true));
+      } else if (request.callback != null) {
+        remainingNanos =
+            Math.min(remainingNanos, request.timeout.toNanos() - (nowNanos - request.sentAtNanos));
       }
     }
-    return true;
+    timeoutCheck.ensureScheduledBy(nowNanos + remainingNanos, nowNanos);
+    return false;
   }
 }

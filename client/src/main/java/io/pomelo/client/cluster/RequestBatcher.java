@@ -98,7 +98,7 @@ public final class RequestBatcher<T> {
 
     void addItem(PendingItem<T> item) {
       if (items.isEmpty()) {
-        cluster.getRuntime().execute(this::sendRequests);
+        leader.runWithNextRequest(this::sendRequests);
       }
       items.add(item);
     }

@@ -1,12 +1,14 @@
 package io.pomelo.client.producer;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.pomelo.client.SendRefusedException;
 import io.pomelo.client.cluster.Call;
+import io.pomelo.client.cluster.FramedBody;
 import io.pomelo.client.cluster.MessageId;
-import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.Frames;
 import io.pomelo.protocol.producer.PacedProduceResponse;
 import io.pomelo.protocol.producer.ProduceBatch;
 import io.pomelo.protocol.producer.ProduceResponse;
@@ -24,17 +26,26 @@ import java.util.function.Predicate;
 final class Batch {
   static final int FULL_BYTES = 256 << 10;
 
+  private static final int HEADERS_SIZE = Frames.HEADER_SIZE + ProduceBatch.HEADER_SIZE;
+
   private final List<PendingSend> sends = new ArrayList<>();
+
+  /** The records follow space for the headers of a PRODUCE frame. */
   private ByteBuf records;
+
+  /**
+   * Whether a connection has got {@link #records} as a frame, which it may not have written yet.
+   */
+  private boolean isShared;
+
   private long deadlineNanos;
   private long requiredMetadataVersion;
   private long minRoutingVersion = Long.MAX_VALUE;
   private long bufferBytes;
   private int recordCount;
 
-  /** Takes ownership of the empty buffer {@code records}. */
-  Batch(ByteBuf records) {
-    this.records = records;
+  Batch(ByteBufAllocator allocator, int expectedBytes) {
+    records = allocator.buffer(HEADERS_SIZE + expectedBytes).writerIndex(HEADERS_SIZE);
   }
 
   List<PendingSend> getSends() {
@@ -42,7 +53,7 @@ final class Batch {
   }
 
   int getRecordBytes() {
-    return records.writerIndex();
+    return records.writerIndex() - HEADERS_SIZE;
   }
 
   long getBufferBytes() {
@@ -67,6 +78,7 @@ final class Batch {
    */
   boolean canAccept(PendingSend send, Route route) {
     return route.getRequiredMetadataVersion() <= minRoutingVersion
+        && !isShared
         && !isFull()
         && getRecordBytes() + send.getRecordBytes() <= Limits.MAX_BATCH_BYTES;
   }
@@ -90,8 +102,9 @@ final class Batch {
       return;
     }
     List<PendingSend> oldSends = List.copyOf(sends);
-    ByteBuf oldRecords = records;
-    records = oldRecords.alloc().heapBuffer();
+    ByteBuf oldRecords = records.skipBytes(HEADERS_SIZE);
+    records = oldRecords.alloc().buffer().writeZero(HEADERS_SIZE);
+    isShared = false;
     sends.clear();
     bufferBytes = 0;
     recordCount = 0;
@@ -111,13 +124,7 @@ final class Batch {
     ProduceBatch header =
         new ProduceBatch(
             sessionId, epoch, sequence, acknowledgedSequence, requiredMetadataVersion, recordCount);
-    Encodable body =
-        target -> {
-          target.capacity(target.writerIndex() + ProduceBatch.HEADER_SIZE + getRecordBytes());
-          header.encode(target);
-          target.writeBytes(records, 0, getRecordBytes());
-        };
-    return new Call<>(FrameType.PRODUCE, body, PacedProduceResponse::decode);
+    return new Call<>(FrameType.PRODUCE, new RequestBody(header), PacedProduceResponse::decode);
   }
 
   /** Completes the stored sends, and adds the rejected ones to {@code failedSends}, unreported. */
@@ -160,5 +167,33 @@ final class Batch {
     sends.add(send);
     bufferBytes += send.getBufferBytes();
     recordCount += send.getMessages().size();
+  }
+
+  private final class RequestBody implements FramedBody {
+    private final ProduceBatch header;
+
+    RequestBody(ProduceBatch header) {
+      this.header = header;
+    }
+
+    @Override
+    public void encode(ByteBuf target) {
+      target.capacity(target.writerIndex() + ProduceBatch.HEADER_SIZE + getRecordBytes());
+      header.encode(target);
+      target.writeBytes(records, HEADERS_SIZE, getRecordBytes());
+    }
+
+    @Override
+    public ByteBuf encodeFrame(FrameType type, int requestId) {
+      if (isShared) {
+        return Frames.encodeFrame(records.alloc(), type, requestId, this);
+      }
+      isShared = true;
+      int frameSize = records.writerIndex();
+      Frames.beginFrame(records.clear(), type, requestId);
+      header.encode(records);
+      Frames.endFrame(records.writerIndex(frameSize));
+      return records.duplicate().retain();
+    }
   }
 }

@@ -44,7 +44,7 @@ final class BatchQueue extends SendQueue {
     Batch batch = batches.peekLast();
     if (batch == null || !batch.canAccept(send, route)) {
       int expectedBytes = batch == null ? previousBatchBytes : batch.getRecordBytes();
-      batch = new Batch(allocator.heapBuffer(expectedBytes + send.getRecordBytes()));
+      batch = new Batch(allocator, expectedBytes + send.getRecordBytes());
       batches.add(batch);
     }
     batch.addSend(send, route);

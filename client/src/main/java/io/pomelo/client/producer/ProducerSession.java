@@ -139,7 +139,18 @@ final class ProducerSession {
 
   /** Transmits whatever the session's state allows. */
   void sendBatches() {
-    timeoutCheck.ensureScheduled();
+    long nowNanos = runtime.getClock().getMonotonicNanos();
+    boolean isDrained = advanceWindow(nowNanos);
+    SequencedBatch oldest = window.peek();
+    if (oldest != null && oldest.transmitted) {
+      timeoutCheck.ensureScheduledBy(oldest.batch.getDeadlineNanos(), nowNanos);
+    } else if (!isDrained || oldest != null || lastFailure != null) {
+      timeoutCheck.ensureScheduled();
+    }
+  }
+
+  /** Returns true if only the lack of a batch has stopped it; the buffer then reports the next. */
+  private boolean advanceWindow(long nowNanos) {
     if (buffer.isOutdated(groupId)) {
       // The group may be gone, so batches that it has certainly not stored do not wait for it.
       if (requestsInFlight == 0 && !window.isEmpty() && !window.element().possiblyStored) {
@@ -148,9 +159,8 @@ final class ProducerSession {
       reportFailures();
     }
     if (retryPending) {
-      return;
+      return false;
     }
-    long nowNanos = runtime.getClock().getMonotonicNanos();
     if (window.isEmpty() && nowNanos - lastActiveNanos > IDLE_NANOS_BEFORE_CONFIRMATION) {
       epochConfirmed = false;
     }
@@ -158,20 +168,20 @@ final class ProducerSession {
       if (requestsInFlight == 0 && buffer.hasBatch(groupId)) {
         openSession();
       }
-      return;
+      return false;
     }
     if (leaderChecksDeadlines.getAsBoolean()
         && (leaderClock == null || !leaderClock.isValidFor(leader.getLeaderId(), nowNanos))) {
       if (requestsInFlight == 0 && (!window.isEmpty() || buffer.hasBatch(groupId))) {
         readLeaderClock();
       }
-      return;
+      return false;
     }
     long byteCount = 0;
     for (SequencedBatch entry : window) {
       // After a pause, a retry can precede the timeout check. Its caller may have moved on by then.
       if (!entry.transmitted && hasExpired(entry.batch, nowNanos)) {
-        return;
+        return false;
       }
       if (!entry.transmitted && mayTransmitAfter(requestsInFlight, byteCount)) {
         transmitBatch(entry, nowNanos);
@@ -182,13 +192,13 @@ final class ProducerSession {
     // that forever. So one that is about to expire is not transmitted, or gets no more successors.
     long cutoffNanos = nowNanos + sendTimeout.toNanos() / 10;
     if (!window.isEmpty() && window.element().batch.hasExpired(cutoffNanos)) {
-      return;
+      return false;
     }
     while (failedSends.isEmpty() && mayTransmitAfter(window.size(), byteCount)) {
       Optional<Batch> batch =
           buffer.takeBatch(groupId, batchPacer.selectDemand(window.size(), nowNanos));
       if (batch.isEmpty()) {
-        return;
+        return true;
       }
       if (hasExpired(batch.get(), cutoffNanos)) {
         buffer.returnBatch(groupId, batch.get());
@@ -198,6 +208,7 @@ final class ProducerSession {
         transmitBatch(assignSequence(batch.get()), nowNanos);
       }
     }
+    return false;
   }
 
   private boolean hasExpired(Batch batch, long timeNanos) {
@@ -312,7 +323,10 @@ final class ProducerSession {
     outcomeHandler.run();
     if (!retryPending) {
       sendBatches();
-    } else if (requestsInFlight == 0) {
+      return;
+    }
+    timeoutCheck.ensureScheduled();
+    if (requestsInFlight == 0) {
       scheduleRetry();
     }
   }
@@ -320,6 +334,7 @@ final class ProducerSession {
   private void handleResponse(SequencedBatch entry, PacedProduceResponse response) {
     entry.response = response.outcome();
     batchPacer.recordResponse(entry.transmittedAtNanos, response.commitIntervalNanos());
+    leader.setLeaderPacing(response.commitIntervalNanos() > 0);
     lastActiveNanos = entry.transmittedAtNanos;
     while (!window.isEmpty() && window.element().response != null) {
       completeBatch(window.remove());
@@ -340,8 +355,9 @@ final class ProducerSession {
         new MessageId(
             metadataCache.getMetadata().getClusterId(), groupId, response.firstRecordPosition()),
         failedSends);
-    if (response.rejections().stream()
-        .anyMatch(rejection -> rejection.errorCode() == ErrorCode.TOPIC_NOT_FOUND)) {
+    if (!response.rejections().isEmpty()
+        && response.rejections().stream()
+            .anyMatch(rejection -> rejection.errorCode() == ErrorCode.TOPIC_NOT_FOUND)) {
       metadataCache.loadLatest(sendTimeout, Callback.of(metadata -> {}, failure -> {}));
     }
   }
