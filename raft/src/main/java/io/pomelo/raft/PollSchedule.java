@@ -1,5 +1,11 @@
 package io.pomelo.raft;
 
+import io.pomelo.raft.config.Timeouts;
+import io.pomelo.raft.replication.Follower;
+import io.pomelo.raft.replication.Leader;
+import io.pomelo.raft.state.ReplicaContext;
+import io.pomelo.raft.state.RoleTransitions;
+import io.pomelo.storage.log.CommitLog;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -12,31 +18,35 @@ final class PollSchedule {
 
   private static final long IDLE_AFTER_MS = 1000;
 
-  private final RaftNode node;
+  private final ReplicaContext context;
+  private final CommitLog log;
+  private final RoleTransitions roles;
   private long appliedPosition;
   private long activityTimeMs;
 
-  PollSchedule(RaftNode node) {
-    this.node = node;
+  PollSchedule(ReplicaContext context, CommitLog log, RoleTransitions roles) {
+    this.context = context;
+    this.log = log;
+    this.roles = roles;
   }
 
   void recordPoll(long newAppliedPosition) {
-    if (newAppliedPosition != appliedPosition || newAppliedPosition != node.log.getEndPosition()) {
+    if (newAppliedPosition != appliedPosition || newAppliedPosition != log.getEndPosition()) {
       appliedPosition = newAppliedPosition;
-      activityTimeMs = node.getTimeMs();
+      activityTimeMs = context.getTimeMs();
     }
   }
 
   long getMaxDelayMs() {
     long pacingDelayNanos =
-        node.getRoleState() instanceof Leader leader ? leader.getPacingDelayNanos() : 0;
+        roles.getRoleState() instanceof Leader leader ? leader.getPacingDelayNanos() : 0;
     if (pacingDelayNanos > 0) {
       return Math.ceilDiv(pacingDelayNanos, TimeUnit.MILLISECONDS.toNanos(1));
     }
-    if (node.getTimeMs() - activityTimeMs < IDLE_AFTER_MS) {
+    if (context.getTimeMs() - activityTimeMs < IDLE_AFTER_MS) {
       return Replica.POLL_INTERVAL_MS;
     }
-    return switch (node.getRoleState()) {
+    return switch (roles.getRoleState()) {
       case Leader _ -> Timeouts.HEARTBEAT_INTERVAL_MS;
       // Election timeouts keep their precision: they are longer than this state lasts.
       case Follower follower when follower.isRefusingPreVotes() -> IDLE_FOLLOWER_DELAY_MS;

@@ -1,9 +1,8 @@
 package io.pomelo.raft;
 
-import io.netty.buffer.ByteBuf;
-import io.pomelo.protocol.FormatVersion;
-import io.pomelo.protocol.RestoreGeneration;
-import io.pomelo.raft.machine.StateMachine;
+import io.pomelo.raft.config.Timeouts;
+import io.pomelo.raft.election.Candidate;
+import io.pomelo.raft.election.VoteHandler;
 import io.pomelo.raft.message.AppendRequest;
 import io.pomelo.raft.message.AppendResponse;
 import io.pomelo.raft.message.HistoryUpdate;
@@ -12,80 +11,96 @@ import io.pomelo.raft.message.Notification;
 import io.pomelo.raft.message.PeerMessage;
 import io.pomelo.raft.message.VoteRequest;
 import io.pomelo.raft.message.VoteResponse;
+import io.pomelo.raft.replication.Follower;
+import io.pomelo.raft.replication.Leader;
+import io.pomelo.raft.rollback.DivergenceDetector;
+import io.pomelo.raft.rollback.RestoreDetector;
+import io.pomelo.raft.rollback.WitnessedCommits;
+import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.LogPositions;
+import io.pomelo.raft.state.PeerMessenger;
+import io.pomelo.raft.state.PersistentState;
+import io.pomelo.raft.state.ReplicaContext;
+import io.pomelo.raft.state.ReplicaHealth;
+import io.pomelo.raft.state.RoleState;
+import io.pomelo.raft.state.RoleTransitions;
 import io.pomelo.storage.log.CommitLog;
-import io.pomelo.storage.log.LogPoint;
-import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The consensus state that outlives a role, the transitions between roles, and the routing of
- * messages to them. It decides what is committed and knows nothing of the state machine.
+ * Makes the transitions between roles, and routes messages to them. It decides what is committed
+ * and knows nothing of the state machine.
  */
-final class RaftNode {
-  static final int NO_NODE = -1;
+final class RaftNode implements RoleTransitions {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftNode.class);
 
-  final String name;
-  final ReplicaIdentity identity;
-  final ReplicaOptions options;
-  final ReplicaEnvironment environment;
-  final CommitLog log;
-  final PersistentState persistentState;
-  final WitnessedCommits witnessedCommits;
-  final DivergenceDetector divergenceDetector;
-
-  private final ActiveClock activeClock;
+  private final ReplicaContext context;
+  private final CommitLog log;
+  private final PersistentState persistentState;
+  private final GroupState group;
+  private final LogPositions positions;
+  private final ReplicaHealth health;
+  private final PeerMessenger messenger;
+  private final WitnessedCommits witnessedCommits;
+  private final DivergenceDetector divergenceDetector;
   private final VoteHandler voteHandler;
   private final RestoreDetector restoreDetector;
   private RoleState role;
-  private Membership membership;
-  private int formatVersion = FormatVersion.V1;
-  private long commitPosition;
-  private long leaderCommitPosition;
-  private long leaderStartPosition;
-  private long catchUpPosition;
-  private long maxReportedPosition = Long.MAX_VALUE;
-  private long leaderContactDeadlineNanos;
-  private boolean isBlockedByDamage;
-  private long nextHandoverTimeMs;
-  private long backlogDelayMs = StateMachine.UNKNOWN_DELAY;
 
   /** The latest time at which the node knew a leader. */
   private long leaderKnownTimeMs;
 
   RaftNode(
-      String name,
-      ReplicaIdentity identity,
-      ReplicaOptions options,
-      ReplicaEnvironment environment,
+      ReplicaContext context,
       CommitLog log,
       PersistentState persistentState,
-      Membership membership) {
-    this.name = name;
-    this.identity = identity;
-    this.options = options;
-    this.environment = environment;
+      GroupState group,
+      LogPositions positions,
+      ReplicaHealth health,
+      PeerMessenger messenger) {
+    this.context = context;
     this.log = log;
     this.persistentState = persistentState;
-    this.membership = membership;
-    activeClock = new ActiveClock(environment.clock());
-    catchUpPosition = log.getStartPosition();
-    leaderContactDeadlineNanos = environment.clock().getMonotonicNanos();
-    voteHandler = new VoteHandler(this);
-    restoreDetector = new RestoreDetector(this);
-    witnessedCommits = new WitnessedCommits(this);
-    divergenceDetector = new DivergenceDetector(this);
-    role = new Follower(this, NO_NODE, Timeouts.drawRetryMs(environment.random()));
+    this.group = group;
+    this.positions = positions;
+    this.health = health;
+    this.messenger = messenger;
+    witnessedCommits = new WitnessedCommits(context, log, persistentState, group, positions, this);
+    divergenceDetector =
+        new DivergenceDetector(context, log, persistentState, group, witnessedCommits);
+    voteHandler =
+        new VoteHandler(
+            context,
+            log,
+            persistentState,
+            group,
+            messenger,
+            this,
+            witnessedCommits,
+            divergenceDetector);
+    restoreDetector =
+        new RestoreDetector(
+            context, log, persistentState, group, positions, messenger, this, witnessedCommits);
+    role =
+        new Follower(
+            context,
+            log,
+            persistentState,
+            group,
+            positions,
+            health,
+            messenger,
+            this,
+            GroupState.NO_NODE,
+            Timeouts.drawRetryMs(context.environment().random()));
     // Entries and the term are written in parallel, so the log can be ahead after a crash.
-    long logTerm = Math.max(log.getLast().term(), getVotingPoint().term());
-    if (logTerm > getTerm()) {
-      persistentState.setVote(logTerm, NO_NODE);
+    long logTerm = Math.max(log.getLast().term(), persistentState.getVotingPoint(log).term());
+    if (logTerm > persistentState.getTerm()) {
+      persistentState.setVote(logTerm, GroupState.NO_NODE);
     }
     restoreDetector.recordStoredPrefixes();
   }
@@ -94,14 +109,14 @@ final class RaftNode {
     if (message instanceof HistoryUpdate update) {
       restoreDetector.handleUpdate(sender, update);
     } else if (restoreDetector.isStartupCheckDone()) {
-      if (sender.term() > getTerm()) {
-        persistentState.setVote(sender.term(), NO_NODE);
-        becomeFollower(NO_NODE);
+      if (sender.term() > persistentState.getTerm()) {
+        persistentState.setVote(sender.term(), GroupState.NO_NODE);
+        becomeFollower(GroupState.NO_NODE);
       }
-      if (sender.term() == getTerm()) {
+      if (sender.term() == persistentState.getTerm()) {
         handleCurrentTermMessage(sender, message);
       } else if (message instanceof AppendRequest || message instanceof VoteRequest) {
-        sendMessage(sender.nodeId(), Notification.STALE_TERM);
+        messenger.sendMessage(sender.nodeId(), Notification.STALE_TERM);
       }
     }
   }
@@ -112,15 +127,16 @@ final class RaftNode {
         followLeader(sender.nodeId()).handleAppend(request);
       }
     } else if (message instanceof AppendResponse response && role instanceof Leader leader) {
-      divergenceDetector.forwardResponse(leader, sender, response);
+      divergenceDetector.forwardResponse(
+          leader, sender, response, () -> handleMessage(sender, response));
     } else if (message instanceof VoteRequest request) {
       voteHandler.handleRequest(sender.nodeId(), request);
     } else if (message instanceof VoteResponse response && role instanceof Candidate candidate) {
       candidate.handleResponse(sender, response);
     } else if (message == Notification.TIMEOUT_NOW && canCampaign()) {
-      startElection();
+      startElection(persistentState.getTerm() + 1);
     } else if (message == Notification.STEPPED_DOWN && role.getLeaderId() == sender.nodeId()) {
-      becomeFollower(NO_NODE);
+      becomeFollower(GroupState.NO_NODE);
     }
   }
 
@@ -129,15 +145,16 @@ final class RaftNode {
       return follower;
     }
 
-    LOGGER.info("{} follows node {} in term {}", name, leaderId, getTerm());
-    return becomeFollower(leaderId);
+    LOGGER.info(
+        "{} follows node {} in term {}", context.name(), leaderId, persistentState.getTerm());
+    return startFollowing(leaderId);
   }
 
   /** Begins a poll: advances the clock of the timeouts and, on the leader, the commit position. */
   void beginPoll() {
-    activeClock.advanceTime();
-    if (role.getLeaderId() != NO_NODE) {
-      leaderKnownTimeMs = getTimeMs();
+    context.activeClock().advanceTime();
+    if (role.getLeaderId() != GroupState.NO_NODE) {
+      leaderKnownTimeMs = context.getTimeMs();
     }
     if (role instanceof Leader leader) {
       leader.advanceCommitPosition();
@@ -156,33 +173,22 @@ final class RaftNode {
     log.poll();
   }
 
-  /** Sends {@code message}; the entries of an {@link AppendRequest} move to the transport. */
-  void sendMessage(int nodeId, PeerMessage message) {
-    sendMessage(nodeId, message, persistentState.getRestoreId());
+  @Override
+  public void becomeFollower(int leaderId) {
+    startFollowing(leaderId);
   }
 
-  void sendMessage(int nodeId, PeerMessage message, long restoreId) {
-    ByteBuf buffer = environment.allocator().buffer();
-    new MessageHeader(
-            message.getType(),
-            identity.clusterId(),
-            identity.nodeId(),
-            identity.directoryId(),
-            restoreId,
-            getTerm())
-        .encode(buffer);
-    message.encode(buffer);
-    if (message instanceof AppendRequest request && request.entries().isReadable()) {
-      buffer =
-          environment.allocator().compositeBuffer().addComponents(true, buffer, request.entries());
-    }
-    environment.transport().send(nodeId, buffer);
-  }
-
-  Follower becomeFollower(int leaderId) {
-    RandomGenerator random = environment.random();
+  private Follower startFollowing(int leaderId) {
+    RandomGenerator random = context.environment().random();
     Follower follower =
         new Follower(
+            context,
+            log,
+            persistentState,
+            group,
+            positions,
+            health,
+            messenger,
             this,
             leaderId,
             role instanceof Leader
@@ -192,114 +198,83 @@ final class RaftNode {
     return follower;
   }
 
-  void startPreVote() {
-    changeRole(new Candidate(this, /* isPreVote= */ true));
+  @Override
+  public void startPreVote() {
+    changeRole(
+        new Candidate(
+            context,
+            log,
+            persistentState,
+            group,
+            messenger,
+            this,
+            witnessedCommits,
+            /* isPreVote= */ true));
   }
 
-  void startElection() {
-    startElection(getTerm() + 1);
+  @Override
+  public void startElection(long term) {
+    persistentState.setVote(term, context.identity().nodeId());
+    LOGGER.info("{} starts an election for term {}", context.name(), persistentState.getTerm());
+    changeRole(
+        new Candidate(
+            context,
+            log,
+            persistentState,
+            group,
+            messenger,
+            this,
+            witnessedCommits,
+            /* isPreVote= */ false));
   }
 
-  void startElection(long term) {
-    persistentState.setVote(term, identity.nodeId());
-    LOGGER.info("{} starts an election for term {}", name, getTerm());
-    changeRole(new Candidate(this, /* isPreVote= */ false));
-  }
-
-  /** Takes the lead; {@code verifiedRestoreIds} are the restored voters of a unanimous election. */
-  void becomeLeader(Set<Long> verifiedRestoreIds) {
-    LOGGER.info("{} leads term {} from position {}", name, getTerm(), log.getEndPosition());
+  @Override
+  public void becomeLeader(Set<Long> verifiedRestoreIds) {
+    LOGGER.info(
+        "{} leads term {} from position {}",
+        context.name(),
+        persistentState.getTerm(),
+        log.getEndPosition());
     persistentState.setRestored(false);
-    changeRole(new Leader(this, verifiedRestoreIds));
+    changeRole(
+        new Leader(
+            context,
+            log,
+            persistentState,
+            group,
+            positions,
+            health,
+            messenger,
+            this,
+            verifiedRestoreIds));
   }
 
   private void changeRole(RoleState newRole) {
     RoleState oldRole = role;
     role = newRole;
+    group.setLeaderId(newRole.getLeaderId());
     oldRole.close();
   }
 
-  boolean canCampaign() {
+  @Override
+  public boolean canCampaign() {
     // A node whose removal is uncommitted can have the longest log, and then only it can win.
     boolean isRemoved =
-        !membership.getNodeIds().contains(identity.nodeId()) && log.getLast().index() > 0;
-    return (isVoter() || isRemoved)
+        !group.getMembership().getNodeIds().contains(context.identity().nodeId())
+            && log.getLast().index() > 0;
+    return (group.isVoter() || isRemoved)
         && restoreDetector.isStartupCheckDone()
-        && !isRebuilding()
+        && !persistentState.isRebuilding()
         && log.getLostPoint() == null
-        && !isDiskStalled()
-        && (!isBlockedByDamage
-            || getTimeMs() - leaderKnownTimeMs >= Timeouts.DAMAGED_CANDIDATE_DELAY_MS);
-  }
-
-  /** Returns whether apply waits for a repair. */
-  boolean isBlockedByDamage() {
-    return isBlockedByDamage;
-  }
-
-  void setBlockedByDamage(boolean isBlockedByDamage) {
-    this.isBlockedByDamage = isBlockedByDamage;
-  }
-
-  /**
-   * Returns the point that a candidate's log must reach to get this node's vote. It covers every
-   * entry that the node has acknowledged, including entries that it has since lost to corruption.
-   */
-  LogPoint getVotingPoint() {
-    LogPoint last =
-        Objects.requireNonNullElse(persistentState.getPointBeforeRebuild(), log.getLast());
-    LogPoint lost = log.getLostPoint();
-    return lost != null && lost.isNewerThan(last) ? lost : last;
-  }
-
-  /**
-   * Records that the log starts after the newest checkpoint. The node then cannot lead, so the
-   * entries that it receives count neither toward commits nor against candidates.
-   */
-  void beginRebuild() {
-    persistentState.setPointBeforeRebuild(getVotingPoint());
-  }
-
-  void endRebuild() {
-    persistentState.setPointBeforeRebuild(null);
-  }
-
-  boolean isRebuilding() {
-    return persistentState.getPointBeforeRebuild() != null;
-  }
-
-  long getBacklogDelayMs() {
-    return backlogDelayMs;
-  }
-
-  /** Sets the value that a follower reports to its leader. */
-  void setBacklogDelayMs(long backlogDelayMs) {
-    this.backlogDelayMs = backlogDelayMs;
-  }
-
-  long getMaxReportedPosition() {
-    return maxReportedPosition;
-  }
-
-  /** Limits the durable position that a follower reports, and so the log that its leader sends. */
-  void setMaxReportedPosition(long position) {
-    maxReportedPosition = position;
-  }
-
-  void recordLeaderContact(AppendRequest request) {
-    leaderContactDeadlineNanos =
-        environment.clock().getMonotonicNanos() + TimeUnit.SECONDS.toNanos(1);
-    leaderCommitPosition = Math.max(leaderCommitPosition, request.commitPosition());
-    leaderStartPosition = request.startPosition();
-    catchUpPosition = request.catchUpPosition();
+        && !health.isDiskStalled()
+        && (!health.isBlockedByDamage()
+            || context.getTimeMs() - leaderKnownTimeMs >= Timeouts.DAMAGED_CANDIDATE_DELAY_MS);
   }
 
   /** Returns whether the node is in contact with its group, and its data is complete. */
   boolean canServeReads() {
     return role instanceof Leader
-        || (leaderContactDeadlineNanos - environment.clock().getMonotonicNanos() > 0
-            && !isLearner()
-            && log.getLostPoint() == null);
+        || (group.hasRecentLeaderContact() && !isLearner() && log.getLostPoint() == null);
   }
 
   /**
@@ -313,113 +288,19 @@ final class RaftNode {
   }
 
   boolean isLearner() {
-    return !isVoter() || isRebuilding() || persistentState.isRestored();
+    return !group.isVoter() || persistentState.isRebuilding() || persistentState.isRestored();
   }
 
-  boolean isVoter() {
-    return membership.voters().contains(identity.toVoter());
-  }
-
-  boolean isDiskStalled() {
-    return TimeUnit.NANOSECONDS.toMillis(log.getWriteStallNanos()) >= Timeouts.DISK_STALL_MS;
-  }
-
-  boolean isDiskFull() {
-    return log.isDiskFull() || log.getUsableDiskBytes() < options.minFreeDiskBytes();
-  }
-
-  /** Returns the other nodes of the membership. */
-  List<Integer> getPeerIds() {
-    return membership.getNodeIds().stream().filter(nodeId -> nodeId != identity.nodeId()).toList();
-  }
-
-  RoleState getRoleState() {
+  @Override
+  public RoleState getRoleState() {
     return role;
   }
 
-  long getTerm() {
-    return persistentState.getTerm();
+  WitnessedCommits getWitnessedCommits() {
+    return witnessedCommits;
   }
 
-  /** Returns the first term of the next restore generation. */
-  long computeRestoreTerm() {
-    return RestoreGeneration.computeNextValue(getTerm(), environment.clock().getWallTimeMs());
-  }
-
-  long getTimeMs() {
-    return activeClock.getTimeMs();
-  }
-
-  Membership getMembership() {
-    return membership;
-  }
-
-  void setMembership(Membership membership) {
-    this.membership = membership;
-  }
-
-  /** Returns the group's version as of the last applied command. */
-  int getFormatVersion() {
-    return formatVersion;
-  }
-
-  void setFormatVersion(int formatVersion) {
-    this.formatVersion = formatVersion;
-  }
-
-  /** Returns the end of the local entries that are known to be committed. */
-  long getCommitPosition() {
-    return commitPosition;
-  }
-
-  /** Returns the end of the entries that are both committed and locally durable. */
-  long getDurableCommitPosition() {
-    return Math.min(commitPosition, log.getDurable().endPosition());
-  }
-
-  /**
-   * Returns the end of the entries that may be applied. The leader does not wait for its own disk
-   * if a majority of others has an entry, which stays in the tail cache until it is durable. A
-   * checkpoint waits for that, and may be needed to free space, so the entry must need none.
-   */
-  long getApplicablePosition() {
-    long maxPosition =
-        Math.min(
-            log.getPreparedPosition(),
-            log.getDurable().endPosition() + options.log().tailCacheBytes() / 2);
-    return role instanceof Leader && commitPosition <= maxPosition
-        ? commitPosition
-        : getDurableCommitPosition();
-  }
-
-  /** Returns when this node may next give up leadership because its disk is slow. */
-  long getNextHandoverTimeMs() {
-    return nextHandoverTimeMs;
-  }
-
-  void setNextHandoverTimeMs(long timeMs) {
-    nextHandoverTimeMs = timeMs;
-  }
-
-  long getLeaderStartPosition() {
-    return leaderStartPosition;
-  }
-
-  void raiseCommitPosition(long position) {
-    commitPosition = Math.max(commitPosition, position);
-  }
-
-  /** Returns the group's commit position, which on a lagging follower is beyond the local log. */
-  long getGroupCommitPosition() {
-    return Math.max(commitPosition, leaderCommitPosition);
-  }
-
-  /** Returns the lowest position that a lagging follower needs; any replica may have to send it. */
-  long getCatchUpPosition() {
-    return catchUpPosition;
-  }
-
-  void setCatchUpPosition(long catchUpPosition) {
-    this.catchUpPosition = catchUpPosition;
+  DivergenceDetector getDivergenceDetector() {
+    return divergenceDetector;
   }
 }

@@ -6,12 +6,38 @@ import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.metrics.MetricSample;
 import io.pomelo.protocol.node.CommitPoint;
 import io.pomelo.protocol.node.HealthIssue;
+import io.pomelo.raft.apply.Applier;
+import io.pomelo.raft.apply.CatchUpThrottle;
+import io.pomelo.raft.apply.Checkpointer;
+import io.pomelo.raft.apply.StateLoader;
+import io.pomelo.raft.apply.StoredState;
+import io.pomelo.raft.config.Membership;
+import io.pomelo.raft.config.ReplicaEnvironment;
+import io.pomelo.raft.config.ReplicaIdentity;
+import io.pomelo.raft.config.ReplicaOptions;
+import io.pomelo.raft.config.Timeouts;
+import io.pomelo.raft.election.LeadershipTransfer;
 import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.raft.machine.StateMachine;
+import io.pomelo.raft.machine.StateMachineFactory;
 import io.pomelo.raft.message.MessageHeader;
 import io.pomelo.raft.message.PeerMessage;
 import io.pomelo.raft.message.RepairMessage;
 import io.pomelo.raft.message.SnapshotMessage;
+import io.pomelo.raft.repair.Repairer;
+import io.pomelo.raft.repair.Scrubber;
+import io.pomelo.raft.replication.FollowerProgress;
+import io.pomelo.raft.replication.Leader;
+import io.pomelo.raft.snapshot.SnapshotReceiver;
+import io.pomelo.raft.snapshot.SnapshotSender;
+import io.pomelo.raft.state.ActiveClock;
+import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.LogPositions;
+import io.pomelo.raft.state.PeerMessenger;
+import io.pomelo.raft.state.PersistentState;
+import io.pomelo.raft.state.ReplicaContext;
+import io.pomelo.raft.state.ReplicaHealth;
+import io.pomelo.raft.state.StoredLog;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.log.CommitLog;
@@ -51,6 +77,13 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     }
   }
 
+  private final ReplicaContext context;
+  private final CommitLog log;
+  private final PersistentState persistentState;
+  private final GroupState group;
+  private final LogPositions positions;
+  private final ReplicaHealth health;
+  private final PeerMessenger messenger;
   private final RaftNode node;
   private final StateLoader<M> stateLoader;
   private final SnapshotReceiver snapshotReceiver;
@@ -75,25 +108,47 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
 
   private boolean isClosed;
 
-  private Replica(Path directory, RaftNode node, StateLoader<M> stateLoader, StoredState state)
+  private Replica(
+      Path directory,
+      ReplicaContext context,
+      StoredLog storedLog,
+      PersistentState persistentState,
+      StateLoader<M> stateLoader,
+      StoredState state)
       throws IOException {
-    this.node = node;
+    this.context = context;
+    this.persistentState = persistentState;
+    log = storedLog.log();
+    group =
+        new GroupState(context.identity(), context.environment().clock(), storedLog.membership());
+    positions = new LogPositions(log, context.options(), group);
+    health = new ReplicaHealth(log, context.options());
+    messenger = new PeerMessenger(context, persistentState);
+    node = new RaftNode(context, log, persistentState, group, positions, health, messenger);
     this.stateLoader = stateLoader;
     snapshotReceiver =
-        new SnapshotReceiver(node, stateLoader.getDirectories(), this::installSnapshot);
-    leadershipTransfer = new LeadershipTransfer(node);
-    catchUpThrottle = new CatchUpThrottle(node);
-    repairer = new Repairer(node);
-    pollSchedule = new PollSchedule(node);
-    scrubber = new Scrubber(node, directory);
+        new SnapshotReceiver(
+            context,
+            log,
+            persistentState,
+            group,
+            positions,
+            messenger,
+            stateLoader.getDirectories(),
+            this::installSnapshot);
+    leadershipTransfer = new LeadershipTransfer(context, group, node);
+    catchUpThrottle = new CatchUpThrottle(context, log, positions);
+    repairer = new Repairer(context, log, persistentState, group, positions, health, messenger);
+    pollSchedule = new PollSchedule(context, log, node);
+    scrubber = new Scrubber(context, log, persistentState, directory);
     scrubber.addMetadataTask(stateLoader.getDirectories()::repairPointer);
     generation = startGeneration(state);
-    if (node.log.getEndPosition() > 0) {
+    if (log.getEndPosition() > 0) {
       LOGGER.info(
           "{} has applied its log up to position {} of {}",
-          node.name,
+          context.name(),
           getAppliedPosition(),
-          node.log.getEndPosition());
+          log.getEndPosition());
     }
     updateRecoveryEnd();
   }
@@ -142,10 +197,10 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
                 + ", and the group has no other replica to repair it from; restore the data directory from a backup");
       }
       String name = "Replica " + directory.getFileName() + " of node " + identity.nodeId();
-      RaftNode node =
-          new RaftNode(
-              name, identity, options, environment, log, persistentState, storedLog.membership());
-      return new Replica<>(directory, node, stateLoader, state);
+      ReplicaContext context =
+          new ReplicaContext(
+              name, identity, options, environment, new ActiveClock(environment.clock()));
+      return new Replica<>(directory, context, storedLog, persistentState, stateLoader, state);
     } catch (IOException | RuntimeException e) {
       log.close();
       throw e;
@@ -153,30 +208,31 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   }
 
   private Generation<M> startGeneration(StoredState storedState) throws IOException {
-    StateLoader.LoadedMachine<M> loaded = stateLoader.createMachine(storedState, this, node);
+    StateLoader.LoadedMachine<M> loaded = stateLoader.createMachine(storedState, this, log, group);
     Path directory = loaded.state().directory();
-    Checkpointer checkpointer = new Checkpointer(node, loaded.machine(), loaded.state());
-    Applier applier = new Applier(node, loaded.machine(), checkpointer);
+    Checkpointer checkpointer =
+        new Checkpointer(context, log, group, positions, loaded.machine(), loaded.state());
+    Applier applier = new Applier(context, log, group, positions, loaded.machine(), checkpointer);
     // Replicas compact independently, so the log of one may lack what the checkpoint of another
     // needs.
-    if (checkpointer.getNewestPositions().retainedPosition() < node.log.getStartPosition()) {
-      node.beginRebuild();
+    if (checkpointer.getNewestPositions().retainedPosition() < log.getStartPosition()) {
+      persistentState.beginRebuild(log);
     } else {
-      node.endRebuild();
+      persistentState.endRebuild();
     }
-    node.raiseCommitPosition(Math.min(applier.getAppliedPosition(), node.log.getEndPosition()));
+    positions.raiseCommitPosition(Math.min(applier.getAppliedPosition(), log.getEndPosition()));
     watchStores(loaded, checkpointer);
     return new Generation<>(
         directory,
         loaded.machine(),
         applier,
         checkpointer,
-        new SnapshotSender(node, checkpointer, directory));
+        new SnapshotSender(context, messenger, checkpointer, directory));
   }
 
   private void watchStores(StateLoader.LoadedMachine<M> loaded, Checkpointer checkpointer) {
     List<RepairableStore> stores = new ArrayList<>(loaded.machine().listStores());
-    stores.add(node.log.getRepairableStore());
+    stores.add(log.getRepairableStore());
     repairer.setStores(
         stores,
         position -> {
@@ -190,7 +246,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   private void replaceGeneration(Path directory) {
     generation.close();
     try {
-      generation = startGeneration(StoredState.open(directory, node.environment));
+      generation = startGeneration(StoredState.open(directory, context.environment()));
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }
@@ -203,11 +259,11 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     Path oldDirectory = generation.directory();
     replaceGeneration(directory);
     scrubber.verifySnapshot(generation.machine().listStores());
-    LOGGER.info("{} installed the checkpoint at position {}", node.name, getAppliedPosition());
-    StorageExecutors executors = node.environment.executors();
+    LOGGER.info("{} installed the checkpoint at position {}", context.name(), getAppliedPosition());
+    StorageExecutors executors = context.environment().executors();
     executors.executeIo(
         executors.background(),
-        () -> node.environment.fileSystem().deleteRecursively(oldDirectory));
+        () -> context.environment().fileSystem().deleteRecursively(oldDirectory));
   }
 
   /** Returns the current state machine. Installing a snapshot replaces it, so do not keep it. */
@@ -223,17 +279,19 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
       sender = MessageHeader.decode(message);
       body = sender.type().decodeBody(message);
     } catch (PomeloException | IndexOutOfBoundsException e) {
-      LOGGER.warn("{} drops a message from node {}: {}", node.name, fromNodeId, e.getMessage());
+      LOGGER.warn(
+          "{} drops a message from node {}: {}", context.name(), fromNodeId, e.getMessage());
       return;
     }
-    if (!sender.clusterId().equals(node.identity.clusterId()) || sender.nodeId() != fromNodeId) {
+    if (!sender.clusterId().equals(context.identity().clusterId())
+        || sender.nodeId() != fromNodeId) {
       LOGGER.warn(
           "{} drops a message from node {} of cluster {}: expected node {} of cluster {}",
-          node.name,
+          context.name(),
           sender.nodeId(),
           sender.clusterId(),
           fromNodeId,
-          node.identity.clusterId());
+          context.identity().clusterId());
       return;
     }
     switch (body) {
@@ -263,24 +321,24 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
 
   /** Returns a commit for witnesses to remember, or NONE. This replica's disk contains it. */
   public CommitPoint getStoredCommit() {
-    return node.witnessedCommits.getStoredCommit();
+    return node.getWitnessedCommits().getStoredCommit();
   }
 
   /** Reports a result of {@link #getStoredCommit} on any replica of the group. */
   public void recordWitnessedCommit(CommitPoint point, String witnessName) {
-    node.witnessedCommits.recordCommit(point, witnessName);
+    node.getWitnessedCommits().recordCommit(point, witnessName);
     announceLeadership();
   }
 
   /** Reports a witnessed commit whose entries differ from those at the same positions here. */
   public void recordLostCommit(CommitPoint point, String witnessName) {
-    node.witnessedCommits.recordLoss(point, witnessName);
+    node.getWitnessedCommits().recordLoss(point, witnessName);
     announceLeadership();
   }
 
   /** Reports a result of {@link #getStoredCommit} in this data directory, before the first poll. */
   public void checkStoredCommit(CommitPoint point, String witnessName) {
-    node.witnessedCommits.recordStoredCommit(point, witnessName);
+    node.getWitnessedCommits().recordStoredCommit(point, witnessName);
   }
 
   /**
@@ -300,15 +358,15 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   /** Commits, applies, handles timeouts, and starts the writes and sends for everything pending. */
   public void poll() {
     node.beginPoll();
-    if (node.isRebuilding()) {
-      node.log.setRecyclableBytes(0, /* isReuseExpected= */ false);
+    if (persistentState.isRebuilding()) {
+      log.setRecyclableBytes(0, /* isReuseExpected= */ false);
       snapshotReceiver.poll(generation.machine().getHeadroomBytes());
     } else if (repairer.isRecovered()) {
       generation.applier().applyEntries();
       generation.checkpointer().poll();
       catchUpThrottle.poll(generation.machine(), generation.checkpointer());
     } else if (repairer.canRepeatRecovery()) {
-      LOGGER.info("{} repeats the recovery of its repaired state", node.name);
+      LOGGER.info("{} repeats the recovery of its repaired state", context.name());
       replaceGeneration(generation.directory());
     }
     updateRecoveryEnd();
@@ -321,7 +379,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
       generation.machine().poll();
       scrubber.poll();
     }
-    node.setBacklogDelayMs(generation.machine().getBacklogDelayMs());
+    health.setBacklogDelayMs(generation.machine().getBacklogDelayMs());
     node.endPoll();
     leadershipTransfer.poll();
     announceLeadership();
@@ -338,7 +396,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
    * where they wait for the space that other I/O frees.
    */
   public long getDiskWaitNanos() {
-    return node.log.isDiskFull() ? 0 : node.log.getWriteStallNanos();
+    return log.isDiskFull() ? 0 : log.getWriteStallNanos();
   }
 
   private void updateRecoveryEnd() {
@@ -350,12 +408,12 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
       recoveryEndPosition =
           Math.min(
               recoveryEndPosition,
-              Math.max(node.getGroupCommitPosition(), node.log.getEndPosition()));
+              Math.max(positions.getGroupCommitPosition(), log.getEndPosition()));
     }
   }
 
   private boolean isLeaderKnown() {
-    return node.getRoleState().getLeaderId() != RaftNode.NO_NODE;
+    return group.getLeaderId() != GroupState.NO_NODE;
   }
 
   private Role getRole() {
@@ -384,23 +442,33 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   public ReplicaStatus getStatus() {
     return new ReplicaStatus(
         getRole(),
-        node.getTerm(),
+        persistentState.getTerm(),
         getLeaderId(),
-        node.log.getStartPosition(),
+        log.getStartPosition(),
         getAppliedPosition(),
-        node.getCommitPosition(),
-        node.log.getDurable().endPosition(),
-        node.log.getEndPosition(),
-        node.getMembership());
+        positions.getCommitPosition(),
+        log.getDurable().endPosition(),
+        log.getEndPosition(),
+        group.getMembership());
   }
 
   public void collectMetrics(List<MetricSample> samples) {
-    ReplicaMetrics.collectMetrics(node, findLeader(), getApplyLagBytes(), samples);
+    ReplicaMetrics.collectMetrics(
+        log, persistentState, group, findLeader(), getApplyLagBytes(), samples);
   }
 
   /** Adds the replica's current problems to {@code issues}. */
   public void collectHealthIssues(List<HealthIssue> issues) {
-    new ReplicaDiagnosis(node, issues)
+    new ReplicaDiagnosis(
+            context,
+            log,
+            group,
+            positions,
+            health,
+            node,
+            node.getWitnessedCommits(),
+            node.getDivergenceDetector(),
+            issues)
         .collectIssues(getStatus(), isRecovering(), repairer.hasDamage());
   }
 
@@ -433,7 +501,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
    * result.
    */
   public boolean addNode(int nodeId) {
-    Membership membership = node.getMembership();
+    Membership membership = group.getMembership();
     if (membership.getNodeIds().contains(nodeId)) {
       throw new IllegalArgumentException("node " + nodeId + " is already in the group");
     }
@@ -444,7 +512,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   /** Removes {@code nodeId}, which may be the leader. The result is as for {@link #addNode}. */
   public boolean removeNode(int nodeId) {
     Leader leader = findLeader();
-    return leader != null && leader.changeMembership(node.getMembership().removeNode(nodeId));
+    return leader != null && leader.changeMembership(group.getMembership().removeNode(nodeId));
   }
 
   @Override
@@ -454,8 +522,8 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
 
   @Override
   public int getLeaderId() {
-    int leaderId = node.getRoleState().getLeaderId();
-    return leaderId == node.identity.nodeId() && !isLeader() ? RaftNode.NO_NODE : leaderId;
+    int leaderId = group.getLeaderId();
+    return leaderId == context.identity().nodeId() && !isLeader() ? GroupState.NO_NODE : leaderId;
   }
 
   @Override
@@ -464,7 +532,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     if (leader == null) {
       throw new IllegalStateException(
           "node "
-              + node.identity.nodeId()
+              + context.identity().nodeId()
               + " proposed command type "
               + commandType
               + ", but does not lead");
@@ -474,7 +542,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
 
   @Override
   public int getFormatVersion() {
-    return node.getFormatVersion();
+    return group.getFormatVersion();
   }
 
   @Override
@@ -513,14 +581,14 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   public boolean isRecovering() {
     // Without a leader nothing can be replayed, and the checkpoint is the best state there is.
     boolean mustCatchUp =
-        hasLostState || isLeaderKnown() || node.getTimeMs() < Timeouts.FIRST_LEADER_MS;
+        hasLostState || isLeaderKnown() || context.getTimeMs() < Timeouts.FIRST_LEADER_MS;
     return !isLeader()
         && (node.isLearner() || (getAppliedPosition() < recoveryEndPosition && mustCatchUp));
   }
 
   @Override
   public long getApplyLagBytes() {
-    return Math.max(0, node.getGroupCommitPosition() - getAppliedPosition());
+    return Math.max(0, positions.getGroupCommitPosition() - getAppliedPosition());
   }
 
   @Override
@@ -530,7 +598,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
 
   @Override
   public long getRestoreGeneration() {
-    return RestoreGeneration.getGeneration(node.getTerm());
+    return RestoreGeneration.getGeneration(persistentState.getTerm());
   }
 
   @Override
@@ -569,10 +637,10 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   public void close() {
     if (!isClosed) {
       isClosed = true;
-      node.becomeFollower(RaftNode.NO_NODE);
+      node.becomeFollower(GroupState.NO_NODE);
       announceLeadership();
       generation.close();
-      node.log.close();
+      log.close();
     }
   }
 }

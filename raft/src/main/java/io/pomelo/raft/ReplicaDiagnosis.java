@@ -2,16 +2,50 @@ package io.pomelo.raft;
 
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
+import io.pomelo.raft.replication.ClockSkewMonitor;
+import io.pomelo.raft.replication.FollowerProgress;
+import io.pomelo.raft.replication.Leader;
+import io.pomelo.raft.rollback.DivergenceDetector;
+import io.pomelo.raft.rollback.WitnessedCommits;
+import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.LogPositions;
+import io.pomelo.raft.state.ReplicaContext;
+import io.pomelo.raft.state.ReplicaHealth;
+import io.pomelo.raft.state.RoleTransitions;
+import io.pomelo.storage.log.CommitLog;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Lists the problems of a replica and, on a leader, those of its followers. */
 final class ReplicaDiagnosis {
-  private final RaftNode node;
+  private final ReplicaContext context;
+  private final CommitLog log;
+  private final GroupState group;
+  private final LogPositions positions;
+  private final ReplicaHealth health;
+  private final RoleTransitions roles;
+  private final WitnessedCommits witnessedCommits;
+  private final DivergenceDetector divergenceDetector;
   private final List<HealthIssue> issues;
 
-  ReplicaDiagnosis(RaftNode node, List<HealthIssue> issues) {
-    this.node = node;
+  ReplicaDiagnosis(
+      ReplicaContext context,
+      CommitLog log,
+      GroupState group,
+      LogPositions positions,
+      ReplicaHealth health,
+      RoleTransitions roles,
+      WitnessedCommits witnessedCommits,
+      DivergenceDetector divergenceDetector,
+      List<HealthIssue> issues) {
+    this.context = context;
+    this.log = log;
+    this.group = group;
+    this.positions = positions;
+    this.health = health;
+    this.roles = roles;
+    this.witnessedCommits = witnessedCommits;
+    this.divergenceDetector = divergenceDetector;
     this.issues = issues;
   }
 
@@ -22,37 +56,37 @@ final class ReplicaDiagnosis {
           "is catching up, at position "
               + status.appliedPosition()
               + " of "
-              + node.getGroupCommitPosition());
+              + positions.getGroupCommitPosition());
     }
-    if (node.getRoleState().getLeaderId() == RaftNode.NO_NODE
-        && node.witnessedCommits.isMissingFrom(node.log.getLast())) {
+    if (group.getLeaderId() == GroupState.NO_NODE
+        && witnessedCommits.isMissingFrom(log.getLast())) {
       addIssue(
           HealthCause.REPLICA_RECOVERING,
-          node.witnessedCommits.describeMissingCommit() + "; start the group's other nodes");
+          witnessedCommits.describeMissingCommit() + "; start the group's other nodes");
     }
-    node.divergenceDetector
+    divergenceDetector
         .describeDivergences()
         .forEach(description -> addIssue(HealthCause.LOG_DIVERGED, description));
-    node.witnessedCommits
+    witnessedCommits
         .describeRecentLoss()
         .ifPresent(description -> addIssue(HealthCause.DATA_LOST, description));
     if (hasDamage) {
       addIssue(HealthCause.DATA_DAMAGED, "is repairing damaged files from its peers; see its log");
     }
-    if (node.isDiskStalled()) {
+    if (health.isDiskStalled()) {
       addIssue(
           HealthCause.DISK_STALLED,
           "has waited "
-              + TimeUnit.NANOSECONDS.toMillis(node.log.getWriteStallNanos())
+              + TimeUnit.NANOSECONDS.toMillis(log.getWriteStallNanos())
               + " ms for a log write");
     }
-    if (node.isDiskFull()) {
+    if (health.isDiskFull()) {
       addIssue(
           HealthCause.DISK_FULL,
-          "has " + (node.log.getUsableDiskBytes() >> 20) + " MiB of free disk space");
+          "has " + (log.getUsableDiskBytes() >> 20) + " MiB of free disk space");
     }
-    if (node.getRoleState() instanceof Leader leader) {
-      node.getPeerIds().forEach(followerId -> checkFollower(leader, followerId));
+    if (roles.getRoleState() instanceof Leader leader) {
+      group.getPeerIds().forEach(followerId -> checkFollower(leader, followerId));
     }
   }
 
@@ -74,6 +108,6 @@ final class ReplicaDiagnosis {
   }
 
   private void addIssue(HealthCause cause, String description) {
-    issues.add(new HealthIssue(cause, node.name + " " + description));
+    issues.add(new HealthIssue(cause, context.name() + " " + description));
   }
 }

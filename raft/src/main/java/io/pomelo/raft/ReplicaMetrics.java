@@ -2,6 +2,11 @@ package io.pomelo.raft;
 
 import io.pomelo.protocol.metrics.Metric;
 import io.pomelo.protocol.metrics.MetricSample;
+import io.pomelo.raft.replication.FollowerProgress;
+import io.pomelo.raft.replication.Leader;
+import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.PersistentState;
+import io.pomelo.storage.log.CommitLog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,17 +15,22 @@ final class ReplicaMetrics {
   private ReplicaMetrics() {}
 
   static void collectMetrics(
-      RaftNode node, @Nullable Leader leader, long applyLagBytes, List<MetricSample> samples) {
+      CommitLog log,
+      PersistentState persistentState,
+      GroupState group,
+      @Nullable Leader leader,
+      long applyLagBytes,
+      List<MetricSample> samples) {
     samples.add(MetricSample.ofFlag(Metric.REPLICA_IS_LEADER, leader != null));
-    samples.add(MetricSample.ofCount(Metric.REPLICA_TERM, node.getTerm()));
+    samples.add(MetricSample.ofCount(Metric.REPLICA_TERM, persistentState.getTerm()));
     samples.add(MetricSample.ofCount(Metric.APPLY_LAG_BYTES, applyLagBytes));
-    samples.add(node.log.getSyncLatency().toSample(Metric.FSYNC_LATENCY_SECONDS));
-    for (int followerId : node.getPeerIds()) {
+    samples.add(log.getSyncLatency().toSample(Metric.FSYNC_LATENCY_SECONDS));
+    for (int followerId : group.getPeerIds()) {
       FollowerProgress progress =
           leader == null ? null : leader.getQuorum().findProgress(followerId);
       if (progress != null) {
         String label = Integer.toString(followerId);
-        long lagBytes = node.log.getEndPosition() - progress.getDurablePosition();
+        long lagBytes = log.getEndPosition() - progress.getDurablePosition();
         samples.add(new MetricSample(Metric.FOLLOWER_LAG_BYTES, label, (double) lagBytes));
         progress
             .findClockSkewMs()

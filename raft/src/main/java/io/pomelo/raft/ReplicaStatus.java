@@ -1,5 +1,7 @@
 package io.pomelo.raft;
 
+import io.pomelo.raft.config.Membership;
+
 /**
  * An immutable view of a replica, for status commands and metrics.
  *

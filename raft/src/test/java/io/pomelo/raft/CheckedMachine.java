@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.pomelo.raft.config.ReplicaEnvironment;
 import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.StorageExecutors;

@@ -3,6 +3,7 @@ package io.pomelo.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.pomelo.raft.config.Membership;
 import io.pomelo.raft.simulation.SimulatedNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -2,6 +2,7 @@ package io.pomelo.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pomelo.raft.config.Timeouts;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.pomelo.raft.config.ReplicaOptions;
+import io.pomelo.raft.config.ScrubOptions;
 import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.raft.simulation.SimulatedGroup;
 import io.pomelo.raft.simulation.SimulatedNode;

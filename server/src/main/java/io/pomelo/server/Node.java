@@ -4,7 +4,7 @@ import io.pomelo.broker.Broker;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.BootstrapPlan;
-import io.pomelo.raft.PeerTransport;
+import io.pomelo.raft.config.PeerTransport;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.IoOptions.ThreadRole;
 import io.pomelo.server.config.NodeConfig;

@@ -3,7 +3,7 @@ package io.pomelo.server;
 import io.netty.buffer.ByteBufAllocator;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.frame.NodeRequestSender;
-import io.pomelo.raft.PeerTransport;
+import io.pomelo.raft.config.PeerTransport;
 import io.pomelo.server.transport.PeerFrameType;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.file.FileSystem;

@@ -1,8 +1,8 @@
 package io.pomelo.server;
 
 import io.pomelo.broker.core.BrokerOptions;
-import io.pomelo.raft.ReplicaOptions;
-import io.pomelo.raft.ScrubOptions;
+import io.pomelo.raft.config.ReplicaOptions;
+import io.pomelo.raft.config.ScrubOptions;
 import io.pomelo.server.config.Budgets;
 import io.pomelo.server.config.IoOptions;
 import io.pomelo.storage.log.LogOptions;

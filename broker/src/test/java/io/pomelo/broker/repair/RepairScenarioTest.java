@@ -16,7 +16,7 @@ import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.metadata.GetMetadataRequest;
 import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.raft.Role;
-import io.pomelo.raft.ScrubOptions;
+import io.pomelo.raft.config.ScrubOptions;
 import io.pomelo.raft.message.RepairMessage;
 import io.pomelo.raft.simulation.SimulatedGroup;
 import io.pomelo.raft.simulation.SimulatedNode;

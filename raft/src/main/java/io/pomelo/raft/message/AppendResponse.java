@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param sequence that request's sequence
  * @param durablePosition the end of the entries that match the leader's log and are synced
  * @param isRebuilding whether the follower lacks a checkpoint for its log
- * @param isUnfitToLead whether the follower has too little disk space, or waits for a repair
+ * @param isIneligibleAsLeader whether the follower has too little disk space, or waits for a repair
  * @param isUsingDiskReserve whether one of its writes has lacked disk space
  * @param conflictHint null if the request was accepted; otherwise the last point of the follower's
  *     log that may match the leader's
@@ -24,7 +24,7 @@ public record AppendResponse(
     long durablePosition,
     long wallTimeMs,
     boolean isRebuilding,
-    boolean isUnfitToLead,
+    boolean isIneligibleAsLeader,
     boolean isUsingDiskReserve,
     @Nullable LogPoint conflictHint,
     int maxFormatVersion,
@@ -38,7 +38,10 @@ public record AppendResponse(
   @Override
   public void encode(ByteBuf target) {
     target.writeLong(sequence).writeLong(durablePosition).writeLong(wallTimeMs);
-    target.writeBoolean(isRebuilding).writeBoolean(isUnfitToLead).writeBoolean(isUsingDiskReserve);
+    target
+        .writeBoolean(isRebuilding)
+        .writeBoolean(isIneligibleAsLeader)
+        .writeBoolean(isUsingDiskReserve);
     target.writeBoolean(conflictHint != null);
     if (conflictHint != null) {
       conflictHint.encode(target);
@@ -52,7 +55,7 @@ public record AppendResponse(
         durablePosition,
         wallTimeMs,
         isRebuilding,
-        isUnfitToLead,
+        isIneligibleAsLeader,
         isUsingDiskReserve,
         hint,
         maxFormatVersion,

@@ -2,13 +2,13 @@ package io.pomelo.raft.simulation;
 
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.ManualClock;
-import io.pomelo.raft.Membership;
 import io.pomelo.raft.Replica;
-import io.pomelo.raft.ReplicaEnvironment;
-import io.pomelo.raft.ReplicaIdentity;
-import io.pomelo.raft.ReplicaOptions;
-import io.pomelo.raft.StateMachineFactory;
+import io.pomelo.raft.config.Membership;
+import io.pomelo.raft.config.ReplicaEnvironment;
+import io.pomelo.raft.config.ReplicaIdentity;
+import io.pomelo.raft.config.ReplicaOptions;
 import io.pomelo.raft.machine.StateMachine;
+import io.pomelo.raft.machine.StateMachineFactory;
 import io.pomelo.storage.log.LogOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;

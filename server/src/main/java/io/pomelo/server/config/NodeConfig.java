@@ -2,7 +2,7 @@ package io.pomelo.server.config;
 
 import io.pomelo.protocol.Units;
 import io.pomelo.protocol.node.NodeStatus;
-import io.pomelo.raft.ScrubOptions;
+import io.pomelo.raft.config.ScrubOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;

@@ -7,7 +7,7 @@ import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.raft.OfflineReplica;
 import io.pomelo.raft.OfflineReplica.StoredCheckpoint;
-import io.pomelo.raft.StateMachineFactory;
+import io.pomelo.raft.machine.StateMachineFactory;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.checkpoint.CheckpointFile;
 import io.pomelo.storage.checkpoint.CheckpointStore;

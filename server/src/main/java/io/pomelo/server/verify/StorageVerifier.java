@@ -9,7 +9,7 @@ import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.raft.OfflineReplica;
-import io.pomelo.raft.StateMachineFactory;
+import io.pomelo.raft.machine.StateMachineFactory;
 import io.pomelo.server.NodeDirectory;
 import io.pomelo.server.ReplicaFactory;
 import io.pomelo.server.verify.VerificationReport.ReplicaReport;

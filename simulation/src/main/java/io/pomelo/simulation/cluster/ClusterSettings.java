@@ -2,8 +2,8 @@ package io.pomelo.simulation.cluster;
 
 import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.protocol.FormatVersion;
-import io.pomelo.raft.ReplicaOptions;
-import io.pomelo.raft.ScrubOptions;
+import io.pomelo.raft.config.ReplicaOptions;
+import io.pomelo.raft.config.ScrubOptions;
 import io.pomelo.server.ReplicaLimits;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.SeededRandom;

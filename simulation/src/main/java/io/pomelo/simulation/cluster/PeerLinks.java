@@ -1,7 +1,7 @@
 package io.pomelo.simulation.cluster;
 
 import io.netty.buffer.ByteBuf;
-import io.pomelo.raft.PeerTransport;
+import io.pomelo.raft.config.PeerTransport;
 import io.pomelo.server.transport.PeerFrameType;
 import io.pomelo.server.transport.PeerHandler;
 import io.pomelo.simulation.kernel.EventLoop;

@@ -6,7 +6,7 @@ import io.pomelo.bench.checker.Outage;
 import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.client.ReceivedMessage;
 import io.pomelo.protocol.record.MessageRecord;
-import io.pomelo.raft.ReplicaOptions;
+import io.pomelo.raft.config.ReplicaOptions;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.storage.log.LogOptions;
 import java.util.ArrayList;

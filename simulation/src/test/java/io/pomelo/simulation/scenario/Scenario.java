@@ -7,7 +7,7 @@ import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.raft.Replica;
-import io.pomelo.raft.ReplicaOptions;
+import io.pomelo.raft.config.ReplicaOptions;
 import io.pomelo.server.NodeReplicas;
 import io.pomelo.server.ReplicaLimits;
 import io.pomelo.simulation.Simulation;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.raft.Replica;
-import io.pomelo.raft.ReplicaOptions;
+import io.pomelo.raft.config.ReplicaOptions;
 import io.pomelo.server.verify.StorageVerifier;
 import io.pomelo.server.verify.VerificationReport;
 import io.pomelo.simulation.cluster.Disk;

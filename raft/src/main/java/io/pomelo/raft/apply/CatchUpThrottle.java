@@ -1,0 +1,69 @@
+package io.pomelo.raft.apply;
+
+import io.pomelo.raft.machine.StateMachine;
+import io.pomelo.raft.state.LogPositions;
+import io.pomelo.raft.state.ReplicaContext;
+import io.pomelo.storage.log.CommitLog;
+
+/**
+ * Pauses replication to a follower that is short of space. The leader admits sends by its own disk
+ * use, so the log can arrive faster than this node's checkpoints and compaction release it.
+ */
+public final class CatchUpThrottle {
+  /** Bounds the delay if nothing can be released, or if commits come to depend on this follower. */
+  private static final long MAX_PAUSE_MS = 3000;
+
+  // A longer pause lasts while the group commits without this follower, and it is releasing space.
+  // These are the longest gaps in either.
+  private static final long MAX_COMMIT_GAP_MS = 500;
+  private static final long MAX_RELEASE_GAP_MS = 100;
+
+  private final ReplicaContext context;
+  private final CommitLog log;
+  private final LogPositions positions;
+  private boolean wasPauseNeeded;
+  private long pausePosition;
+  private long pauseDeadlineMs;
+  private boolean isPaused;
+  private long groupCommitPosition;
+  private long groupCommitTimeMs;
+  private long releaseTimeMs;
+
+  public CatchUpThrottle(ReplicaContext context, CommitLog log, LogPositions positions) {
+    this.context = context;
+    this.log = log;
+    this.positions = positions;
+  }
+
+  /** Called only while the node is not rebuilding. */
+  public void poll(StateMachine machine, Checkpointer checkpointer) {
+    long durablePosition = log.getDurable().endPosition();
+    // Commits may depend on a follower that is not lagging, so it pauses as late as possible.
+    boolean isLagging =
+        positions.getGroupCommitPosition() - durablePosition
+            > 2 * context.options().maxInflightBytes();
+    boolean isPauseNeeded = isLagging ? machine.isShortOfSpace() : machine.isNearDiskBudget();
+    if (isPauseNeeded && !wasPauseNeeded) {
+      isPaused = true;
+      pausePosition = durablePosition;
+      pauseDeadlineMs = context.getTimeMs() + MAX_PAUSE_MS;
+    }
+    wasPauseNeeded = isPauseNeeded;
+    isPaused = isPaused && isPauseNeeded && mayContinuePause(checkpointer);
+    positions.setMaxReportedPosition(isPaused ? pausePosition : Long.MAX_VALUE);
+  }
+
+  private boolean mayContinuePause(Checkpointer checkpointer) {
+    long nowMs = context.getTimeMs();
+    if (positions.getGroupCommitPosition() > groupCommitPosition) {
+      groupCommitPosition = positions.getGroupCommitPosition();
+      groupCommitTimeMs = nowMs;
+    }
+    if (checkpointer.isReleasingSpace()) {
+      releaseTimeMs = nowMs;
+    }
+    return nowMs < pauseDeadlineMs
+        || (nowMs - groupCommitTimeMs < MAX_COMMIT_GAP_MS
+            && nowMs - releaseTimeMs < MAX_RELEASE_GAP_MS);
+  }
+}

@@ -1,0 +1,223 @@
+package io.pomelo.raft.apply;
+
+import io.pomelo.raft.machine.StateMachine;
+import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.LogPositions;
+import io.pomelo.raft.state.ReplicaContext;
+import io.pomelo.storage.checkpoint.CheckpointFile;
+import io.pomelo.storage.checkpoint.CheckpointStore;
+import io.pomelo.storage.log.CommitLog;
+import io.pomelo.storage.log.LogPoint;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when to checkpoint, and deletes the log prefix that the checkpoints make unnecessary. */
+public final class Checkpointer {
+  private static final long MIN_INTERVAL_MS = 250;
+
+  /**
+   * Replaces that minimum while space is short, since each compaction pass awaits two checkpoints.
+   */
+  private static final long MIN_URGENT_INTERVAL_MS = 25;
+
+  /** The interval when the only reason for a checkpoint is to release log segments. */
+  private static final long RELEASE_INTERVAL_MS = 3000;
+
+  /**
+   * Shortens the interval in bytes once that time has passed. After a crash of all nodes, replay
+   * delays every due timer, and a whole interval of small messages takes seconds.
+   */
+  private static final int TIMED_INTERVAL_DIVISOR = 8;
+
+  /** How long a snapshot transfer keeps its checkpoint after its last request. */
+  private static final long PIN_DURATION_MS = 3000;
+
+  private static final long BUSY_DURATION_MS = 20_000;
+
+  /**
+   * Bounds the log that a restart replays during a transfer, in a lagging follower's allowances.
+   */
+  private static final int PINNED_ALLOWANCES = 2;
+
+  private final ReplicaContext context;
+  private final CommitLog log;
+  private final GroupState group;
+  private final LogPositions positions;
+  private final StateMachine machine;
+  private final CheckpointStore store;
+  private CheckpointPositions newest;
+  private long publishedCount;
+  private long publishTimeMs;
+  private boolean isRequested;
+  private long pinDeadlineMs;
+  private long pinnedNumber;
+  private long lastSegment;
+  private long busyDeadlineMs;
+
+  /** Releases the checkpoint being published, once the log is durable up to its position. */
+  private @Nullable Runnable publicationRelease;
+
+  private long publicationPosition;
+
+  public Checkpointer(
+      ReplicaContext context,
+      CommitLog log,
+      GroupState group,
+      LogPositions positions,
+      StateMachine machine,
+      StoredState state) {
+    this.context = context;
+    this.log = log;
+    this.group = group;
+    this.positions = positions;
+    this.machine = machine;
+    store = state.store();
+    newest = state.getPositions();
+  }
+
+  /** Returns whether work is under way that may free disk space. */
+  boolean isReleasingSpace() {
+    return store.isPublishing() || machine.needsCheckpoint() || machine.isCompacting();
+  }
+
+  public CheckpointPositions getNewestPositions() {
+    return newest;
+  }
+
+  public List<CheckpointFile> getNewestFiles() {
+    return store.getNewestFiles();
+  }
+
+  /** Returns the newest checkpoint's number, which is meaningful until this object is closed. */
+  public long getNewestNumber() {
+    return publishedCount;
+  }
+
+  /** Returns the space for the two retained checkpoint files and for one that is being written. */
+  public long getCheckpointBytes() {
+    List<CheckpointFile> files = store.getNewestFiles();
+    return files.isEmpty() ? 0 : 3 * files.getLast().length();
+  }
+
+  /**
+   * Asks for a checkpoint that needs no log below {@code retainedPosition}. It may take several
+   * calls.
+   */
+  public void requestCheckpoint(long retainedPosition) {
+    machine.requestRetainedPosition(retainedPosition);
+    isRequested = true;
+  }
+
+  /** Keeps the files of checkpoint {@code number} for a while, by delaying its second successor. */
+  public void pinCheckpoint(long number) {
+    machine.onSnapshotRead();
+    if (context.getTimeMs() >= pinDeadlineMs || number <= pinnedNumber) {
+      pinnedNumber = number;
+      pinDeadlineMs = context.getTimeMs() + PIN_DURATION_MS;
+    }
+  }
+
+  /**
+   * Starts a checkpoint if one is due. The machine has applied exactly the log up to {@code
+   * applied}.
+   */
+  void checkpointIfDue(LogPoint applied) {
+    long elapsedMs = context.getTimeMs() - publishTimeMs;
+    long replayBytes = applied.endPosition() - newest.applied().endPosition();
+    boolean isPinned =
+        context.getTimeMs() < pinDeadlineMs
+            && publishedCount == pinnedNumber + 1
+            && replayBytes < PINNED_ALLOWANCES * context.options().catchUpRetentionBytes()
+            && !machine.isShortOfSpace();
+    if (store.isPublishing()
+        || isPinned
+        || elapsedMs < MIN_URGENT_INTERVAL_MS
+        || (elapsedMs < MIN_INTERVAL_MS
+            && !(machine.needsCheckpoint() && machine.isShortOfSpace()))) {
+      return;
+    }
+    if (isRequested
+        || machine.needsCheckpoint()
+        || store.needsCheckpoint()
+        || replayBytes >= context.options().checkpointIntervalBytes()
+        || (elapsedMs >= RELEASE_INTERVAL_MS
+            && replayBytes >= context.options().checkpointIntervalBytes() / TIMED_INTERVAL_DIVISOR)
+        // The log can be deleted or compacted only below the older checkpoint.
+        || (replayBytes >= log.getSegmentSize() / 2 && machine.isShortOfSpace())
+        || ((elapsedMs >= RELEASE_INTERVAL_MS || machine.isShortOfSpace())
+            && getRetainedPosition(applied) - newest.previousRetainedPosition()
+                >= log.getSegmentSize())) {
+      publishCheckpoint(
+          new CheckpointPositions(
+              applied, getRetainedPosition(applied), newest.retainedPosition()));
+    }
+  }
+
+  private long getRetainedPosition(LogPoint applied) {
+    // The machine reports a lower bound, which may decrease. An earlier bound stays valid.
+    return Math.clamp(
+        machine.getRetainedPosition(), newest.retainedPosition(), applied.endPosition());
+  }
+
+  private void publishCheckpoint(CheckpointPositions checkpointPositions) {
+    isRequested = false;
+    store.publish(
+        builder -> {
+          // Invariant I1: the leader may have applied entries that are not on its own disk yet.
+          publicationPosition = checkpointPositions.applied().endPosition();
+          if (publicationPosition > log.getDurable().endPosition()) {
+            publicationRelease = builder.delayPublication();
+          }
+          checkpointPositions.addTo(builder);
+          builder.addFormatVersion(group.getFormatVersion());
+          machine.captureCheckpoint(builder);
+          builder.onPublished(
+              () -> {
+                newest = checkpointPositions;
+                publishedCount++;
+                publishTimeMs = context.getTimeMs();
+              });
+        });
+  }
+
+  /** Continues a publication that waits for the log, and deletes the unneeded log prefix. */
+  public void poll() {
+    if (publicationRelease != null && log.getDurable().endPosition() >= publicationPosition) {
+      publicationRelease.run();
+      publicationRelease = null;
+    }
+    deleteLogPrefix();
+  }
+
+  /**
+   * A follower that exceeds its allowance needs a snapshot anyway, so nothing is kept for it. Its
+   * rebuild then starts with the whole allowance.
+   */
+  private void deleteLogPrefix() {
+    long position = Math.min(newest.retainedPosition(), newest.previousRetainedPosition());
+    long catchUpBytes = position - positions.getCatchUpPosition();
+    if (catchUpBytes > 0
+        && catchUpBytes <= context.options().catchUpRetentionBytes()
+        && !machine.isShortOfSpace()) {
+      position = positions.getCatchUpPosition();
+    }
+    log.deletePrefix(position);
+    log.setRecyclableBytes(machine.getHeadroomBytes() / 2, isLogBusy());
+  }
+
+  /**
+   * Returns whether the log has recently entered a segment, and so has a use for extra free ones.
+   */
+  private boolean isLogBusy() {
+    long segment = log.getEndPosition() / log.getSegmentSize();
+    if (segment != lastSegment) {
+      lastSegment = segment;
+      busyDeadlineMs = context.getTimeMs() + BUSY_DURATION_MS;
+    }
+    return context.getTimeMs() < busyDeadlineMs;
+  }
+
+  public void close() {
+    store.close();
+  }
+}

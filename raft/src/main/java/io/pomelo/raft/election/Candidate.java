@@ -1,0 +1,131 @@
+package io.pomelo.raft.election;
+
+import io.pomelo.protocol.RestoreGeneration;
+import io.pomelo.raft.config.Timeouts;
+import io.pomelo.raft.config.Voter;
+import io.pomelo.raft.message.MessageHeader;
+import io.pomelo.raft.message.VoteRequest;
+import io.pomelo.raft.message.VoteResponse;
+import io.pomelo.raft.rollback.WitnessedCommits;
+import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.PeerMessenger;
+import io.pomelo.raft.state.PersistentState;
+import io.pomelo.raft.state.ReplicaContext;
+import io.pomelo.raft.state.RoleState;
+import io.pomelo.raft.state.RoleTransitions;
+import io.pomelo.storage.log.CommitLog;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * One round of an election. A pre-vote round changes no durable state, so a node that cannot win
+ * never raises the group's term.
+ */
+public final class Candidate implements RoleState {
+  private final ReplicaContext context;
+  private final CommitLog log;
+  private final PersistentState persistentState;
+  private final GroupState group;
+  private final PeerMessenger messenger;
+  private final RoleTransitions roles;
+  private final WitnessedCommits witnessedCommits;
+  private final boolean isPreVote;
+
+  /** The voters that have granted their vote, each with its restore id. */
+  private final Map<Voter, Long> grants = new HashMap<>();
+
+  private long deadlineMs;
+  private long nextRequestTimeMs;
+
+  public Candidate(
+      ReplicaContext context,
+      CommitLog log,
+      PersistentState persistentState,
+      GroupState group,
+      PeerMessenger messenger,
+      RoleTransitions roles,
+      WitnessedCommits witnessedCommits,
+      boolean isPreVote) {
+    this.context = context;
+    this.log = log;
+    this.persistentState = persistentState;
+    this.group = group;
+    this.messenger = messenger;
+    this.roles = roles;
+    this.witnessedCommits = witnessedCommits;
+    this.isPreVote = isPreVote;
+    deadlineMs = context.getTimeMs() + Timeouts.drawElectionMs(context.environment().random());
+    grants.put(context.identity().toVoter(), persistentState.getRestoreId());
+  }
+
+  boolean isPreVote() {
+    return isPreVote;
+  }
+
+  public void handleResponse(MessageHeader sender, VoteResponse response) {
+    if (response.isPreVote() != isPreVote) {
+      return;
+    }
+    if (response.isGranted()) {
+      grants.put(new Voter(sender.nodeId(), sender.directoryId()), sender.restoreId());
+    } else if (!isPreVote) {
+      // The vote is probably split, and waiting for the full timeout would prolong the outage.
+      long retryTimeMs =
+          context.getTimeMs() + 2 * Timeouts.drawRetryMs(context.environment().random());
+      deadlineMs = Math.min(deadlineMs, retryTimeMs);
+    }
+  }
+
+  @Override
+  public void poll() {
+    if (!persistentState.isVoteDurable()) {
+      // The round begins when the node's own vote is durable, however slow its disk is.
+      deadlineMs = Math.max(deadlineMs, context.getTimeMs() + Timeouts.MIN_ELECTION_MS);
+    } else if (isUnanimous() || hasMajority()) {
+      winRound();
+    } else if (context.getTimeMs() >= deadlineMs) {
+      roles.becomeFollower(GroupState.NO_NODE);
+    } else if (context.getTimeMs() >= nextRequestTimeMs) {
+      sendRequests();
+    }
+  }
+
+  /** An election that only unanimity wins may follow a loss, so it begins a restore generation. */
+  private void winRound() {
+    if (!hasMajority()
+        && (isPreVote || !RestoreGeneration.isFirstValue(persistentState.getTerm()))) {
+      roles.startElection(persistentState.computeRestoreTerm(context.environment().clock()));
+    } else if (isPreVote) {
+      roles.startElection(persistentState.getTerm() + 1);
+    } else {
+      roles.becomeLeader(isUnanimous() ? Set.copyOf(grants.values()) : Set.of());
+    }
+  }
+
+  /** A restored voter may have forgotten entries, so its vote is not part of a majority. */
+  private boolean hasMajority() {
+    return !witnessedCommits.isMissingFrom(log.getLast())
+        && group
+                .getMembership()
+                .computeMajorityValue(
+                    voter -> Objects.equals(grants.get(voter), MessageHeader.NOT_RESTORED) ? 1 : 0)
+            == 1;
+  }
+
+  /** If every voter agrees, no newer log exists, so restored voters count too. */
+  private boolean isUnanimous() {
+    return grants.keySet().containsAll(group.getMembership().voters());
+  }
+
+  private void sendRequests() {
+    nextRequestTimeMs = context.getTimeMs() + Timeouts.HEARTBEAT_INTERVAL_MS;
+    for (Voter voter : group.getMembership().voters()) {
+      if (!grants.containsKey(voter)) {
+        messenger.sendMessage(
+            voter.nodeId(), new VoteRequest(isPreVote, voter.directoryId(), log.getLast()));
+      }
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package io.pomelo.raft.replication;
+
+import io.pomelo.raft.config.Timeouts;
+import io.pomelo.raft.state.LogPositions;
+import io.pomelo.raft.state.ReplicaContext;
+import io.pomelo.raft.state.ReplicaHealth;
+import io.pomelo.storage.log.CommitLog;
+import java.util.concurrent.TimeUnit;
+
+/** Decides when a leader's disk is so slow that another node should lead. */
+final class DiskHandoverPolicy {
+  private final ReplicaContext context;
+  private final CommitLog log;
+  private final LogPositions positions;
+  private final ReplicaHealth health;
+  private final Quorum quorum;
+  private final CommitLatency commitLatency;
+  private final DiskLagMonitor diskLag;
+
+  DiskHandoverPolicy(
+      ReplicaContext context,
+      CommitLog log,
+      LogPositions positions,
+      ReplicaHealth health,
+      Quorum quorum) {
+    this.context = context;
+    this.log = log;
+    this.positions = positions;
+    this.health = health;
+    this.quorum = quorum;
+    commitLatency = new CommitLatency(context, log, positions);
+    diskLag = new DiskLagMonitor(context, log, positions);
+  }
+
+  /** Advances the measurements of all voters; call it at each poll. */
+  void measureDisks() {
+    commitLatency.updateSample();
+    diskLag.recordPosition(log.getDurable().endPosition(), commitLatency);
+    quorum.measureDiskLag(commitLatency);
+  }
+
+  /**
+   * Requires evidence that another disk works. Commits are none: they may have stopped, since a
+   * lagging follower needs reads from this disk.
+   */
+  boolean isStallHandoverDue() {
+    return isStallTooLong() && hasFollowerSyncedMore();
+  }
+
+  void recordHandover() {
+    health.setNextHandoverTimeMs(context.getTimeMs() + Timeouts.DISK_HANDOVER_INTERVAL_MS);
+  }
+
+  private boolean isStallTooLong() {
+    long stallMs = TimeUnit.NANOSECONDS.toMillis(log.getWriteStallNanos());
+    if (!isHandoverCostly()) {
+      return stallMs >= Timeouts.DISK_STALL_MS;
+    }
+    boolean isBlocking =
+        isApplyWaiting() || quorum.getReplicators().stream().anyMatch(Replicator::isReading);
+    return stallMs >= Timeouts.MAX_DISK_WAIT_MS
+        && (isBlocking || stallMs >= commitLatency.getSlowLatencyMs());
+  }
+
+  boolean isSlowDiskHandoverDue() {
+    long slowTimeMs = diskLag.getSlowTimeMs();
+    if (isHandoverCostly()) {
+      return isApplyWaiting() && slowTimeMs >= Timeouts.MAX_DISK_WAIT_MS;
+    }
+    return slowTimeMs >= (isApplyWaiting() ? Timeouts.URGENT_SLOW_DISK_MS : Timeouts.SLOW_DISK_MS);
+  }
+
+  private boolean isApplyWaiting() {
+    return positions.getApplicablePosition() < positions.getCommitPosition();
+  }
+
+  /** An election needs several writes in a row, so it takes seconds if the other disks are slow. */
+  private boolean isHandoverCostly() {
+    return context.getTimeMs() < health.getNextHandoverTimeMs()
+        || commitLatency.getSlowLatencyMs() >= Timeouts.DISK_STALL_MS;
+  }
+
+  private boolean hasFollowerSyncedMore() {
+    return quorum.getReplicators().stream()
+        .anyMatch(
+            replicator -> {
+              FollowerProgress progress = replicator.getProgress();
+              return progress != null
+                  && progress.getDurablePosition() > log.getDurable().endPosition();
+            });
+  }
+}

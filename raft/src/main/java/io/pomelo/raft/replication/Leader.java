@@ -1,0 +1,327 @@
+package io.pomelo.raft.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.raft.config.Membership;
+import io.pomelo.raft.config.Timeouts;
+import io.pomelo.raft.message.AppendResponse;
+import io.pomelo.raft.message.MessageHeader;
+import io.pomelo.raft.message.Notification;
+import io.pomelo.raft.state.EntryPayload;
+import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.LogPositions;
+import io.pomelo.raft.state.PeerMessenger;
+import io.pomelo.raft.state.PersistentState;
+import io.pomelo.raft.state.ReplicaContext;
+import io.pomelo.raft.state.ReplicaHealth;
+import io.pomelo.raft.state.RoleState;
+import io.pomelo.raft.state.RoleTransitions;
+import io.pomelo.storage.log.CommitLog;
+import io.pomelo.storage.log.LogEntry;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Leads one term: forms entries, commits them, changes the membership and steps down. */
+public final class Leader implements RoleState {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Leader.class);
+
+  private final ReplicaContext context;
+  private final CommitLog log;
+  private final PersistentState persistentState;
+  private final GroupState group;
+  private final LogPositions positions;
+  private final ReplicaHealth health;
+  private final PeerMessenger messenger;
+  private final RoleTransitions roles;
+  private final Quorum quorum;
+  private final ClockSkewMonitor clockSkewMonitor;
+  private final DiskHandoverPolicy diskHandover;
+  private final CommitPacer pacer;
+  private final VersionNegotiation versionNegotiation;
+
+  /** The end of this term's first entry. Earlier entries commit only together with it. */
+  private final long firstEntryEndPosition;
+
+  /** The entry that collects proposals; empty while there are none. */
+  private final ByteBuf openEntry;
+
+  /** The end of this term's first entry with the current membership. */
+  private long membershipEndPosition;
+
+  private long nextMaintenanceTimeMs;
+
+  public Leader(
+      ReplicaContext context,
+      CommitLog log,
+      PersistentState persistentState,
+      GroupState group,
+      LogPositions positions,
+      ReplicaHealth health,
+      PeerMessenger messenger,
+      RoleTransitions roles,
+      Set<Long> verifiedRestoreIds) {
+    this.context = context;
+    this.log = log;
+    this.persistentState = persistentState;
+    this.group = group;
+    this.positions = positions;
+    this.health = health;
+    this.messenger = messenger;
+    this.roles = roles;
+    quorum = new Quorum(context, log, group, positions, messenger, roles, verifiedRestoreIds);
+    clockSkewMonitor = new ClockSkewMonitor(context);
+    diskHandover = new DiskHandoverPolicy(context, log, positions, health, quorum);
+    pacer = new CommitPacer(readMonotonicNanos());
+    versionNegotiation = new VersionNegotiation(context, log, persistentState, group, this);
+    openEntry = context.environment().allocator().buffer();
+    appendMembershipEntry();
+    firstEntryEndPosition = log.getEndPosition();
+  }
+
+  public long getFirstEntryEndPosition() {
+    return firstEntryEndPosition;
+  }
+
+  /** Negotiates the format version, once all earlier terms are applied. */
+  public void negotiateVersion(long appliedPosition) {
+    if (appliedPosition >= firstEntryEndPosition) {
+      versionNegotiation.poll();
+    }
+  }
+
+  /** Returns whether the state machine may begin to serve requests as the leader. */
+  public boolean isReady(long appliedPosition) {
+    return appliedPosition >= firstEntryEndPosition
+        && versionNegotiation.isSettled(appliedPosition);
+  }
+
+  public Quorum getQuorum() {
+    return quorum;
+  }
+
+  /** Returns the end of everything proposed so far. */
+  public long getProposedPosition() {
+    return log.getEndPosition() + openEntry.readableBytes();
+  }
+
+  /** Adds a command to the open entry, and returns the log position of its body. */
+  public long proposeCommand(int commandType, ByteBuf body) {
+    if (openEntry.readableBytes() + body.readableBytes() > context.options().batchBytes()) {
+      sealOpenEntry();
+    }
+    if (!openEntry.isReadable()) {
+      EntryPayload.beginEntry(openEntry, group.getMembership());
+    }
+    return log.getEndPosition() + EntryPayload.writeCommand(openEntry, commandType, body);
+  }
+
+  private void appendMembershipEntry() {
+    EntryPayload.beginEntry(openEntry, group.getMembership());
+    sealOpenEntry();
+    membershipEndPosition = log.getEndPosition();
+  }
+
+  private void sealOpenEntry() {
+    if (openEntry.isReadable()) {
+      // Retention ages messages by this timestamp, so one wrong clock should not determine it.
+      long majorityTimeMs = quorum.computeWallTimeMs();
+      long timestampMs =
+          majorityTimeMs == Long.MIN_VALUE
+              ? context.environment().clock().getWallTimeMs()
+              : majorityTimeMs;
+      LogEntry.seal(
+          openEntry,
+          log.getLast(),
+          EntryPayload.ENTRY_TYPE,
+          persistentState.getTerm(),
+          timestampMs);
+      log.append(openEntry, 0);
+      openEntry.clear();
+      pacer.recordEntry(readMonotonicNanos());
+    }
+  }
+
+  public CommitPacer getPacer() {
+    return pacer;
+  }
+
+  /** Returns how long the open entry still waits for the pacer; 0 if it does not. */
+  public long getPacingDelayNanos() {
+    return openEntry.isReadable() ? Math.max(0, pacer.getRemainingNanos(readMonotonicNanos())) : 0;
+  }
+
+  private long readMonotonicNanos() {
+    return context.environment().clock().getMonotonicNanos();
+  }
+
+  public void handleResponse(MessageHeader sender, AppendResponse response) {
+    quorum.handleResponse(sender, response);
+    clockSkewMonitor.recordReading(sender.nodeId(), response.wallTimeMs());
+  }
+
+  public boolean isClockSkewed(int followerId) {
+    return clockSkewMonitor.isSkewed(followerId);
+  }
+
+  public void advanceCommitPosition() {
+    long position = quorum.computeDurablePosition();
+    if (position >= firstEntryEndPosition) {
+      positions.raiseCommitPosition(position);
+    }
+  }
+
+  @Override
+  public void replicateLog() {
+    // Proposals accumulate until the previous entry is written here, or committed without this
+    // disk.
+    boolean isPaced = getPacingDelayNanos() > 0;
+    if (!isPaced && (!log.isWriting() || positions.getCommitPosition() == log.getEndPosition())) {
+      sealOpenEntry();
+    }
+    for (Replicator replicator : quorum.getReplicators()) {
+      replicator.sendRequests();
+      // A paced entry follows soon, and carries the commit position.
+      if (!isPaced) {
+        replicator.announceCommit();
+      }
+    }
+  }
+
+  @Override
+  public void poll() {
+    quorum.completeConfirmations();
+    replicateLog();
+    positions.setCatchUpPosition(quorum.computeCatchUpPosition());
+    diskHandover.measureDisks();
+    if (context.getTimeMs() >= nextMaintenanceTimeMs) {
+      nextMaintenanceTimeMs = context.getTimeMs() + Timeouts.HEARTBEAT_INTERVAL_MS;
+      promoteLearners();
+      stepDownIfIneligible();
+    }
+  }
+
+  private void stepDownIfIneligible() {
+    if (!quorum.checkContact()) {
+      // In a one-way partition, the followers have received every heartbeat until now.
+      group
+          .getPeerIds()
+          .forEach(nodeId -> messenger.sendMessage(nodeId, Notification.STEPPED_DOWN));
+      stepDown("a majority is unreachable");
+    } else if (!group.isVoter() && isMembershipCommitted()) {
+      String reason = "it was removed from the group";
+      if (!transferLeadership(GroupState.NO_NODE, reason)) {
+        stepDown(reason);
+      }
+    } else if (diskHandover.isStallHandoverDue()) {
+      handOverForDisk("its disk is stalled");
+    } else if (quorum.getReplicators().stream().anyMatch(Replicator::hasReadFailure)) {
+      String reason = "it cannot read entries that a follower needs";
+      // If the damaged entry is uncommitted, the followers can elect a leader without it.
+      if (!transferLeadership(GroupState.NO_NODE, reason) && health.isBlockedByDamage()) {
+        stepDown(reason);
+      }
+    } else if (health.isBlockedByDamage()) {
+      transferLeadership(GroupState.NO_NODE, "it waits for a repair");
+    } else if (health.isDiskFull()) {
+      transferLeadership(GroupState.NO_NODE, "its disk is full");
+    } else if (diskHandover.isSlowDiskHandoverDue()) {
+      handOverForDisk("its disk is much slower than its followers'");
+    }
+  }
+
+  private void handOverForDisk(String reason) {
+    if (transferLeadership(GroupState.NO_NODE, reason)) {
+      diskHandover.recordHandover();
+    }
+  }
+
+  /**
+   * Steps down in favor of {@code targetId}, or of any voter if that is NO_NODE. Returns false and
+   * keeps leading unless the successor could serve at once.
+   */
+  public boolean transferLeadership(int targetId, String reason) {
+    FollowerProgress successor = null;
+    for (Replicator replicator : quorum.getReplicators()) {
+      replicator.sendRequests();
+      FollowerProgress progress = replicator.getProgress();
+      if (progress != null
+          && (targetId == GroupState.NO_NODE || targetId == progress.getVoter().nodeId())
+          && replicator.hasSentWholeLog()
+          && progress.isReadyToLead()
+          && (successor == null || progress.getCaughtUpTimeMs() > successor.getCaughtUpTimeMs())) {
+        successor = progress;
+      }
+    }
+    if (successor == null) {
+      return false;
+    }
+    messenger.sendMessage(successor.getVoter().nodeId(), Notification.TIMEOUT_NOW);
+    stepDown(reason);
+    return true;
+  }
+
+  private void stepDown(String reason) {
+    LOGGER.info("{} steps down in term {}: {}", context.name(), persistentState.getTerm(), reason);
+    roles.becomeFollower(GroupState.NO_NODE);
+  }
+
+  /** A replaced directory takes two changes: the old voter leaves, and then the new one joins. */
+  private void promoteLearners() {
+    for (Replicator replicator : quorum.getReplicators()) {
+      FollowerProgress progress = replicator.getProgress();
+      if (progress != null
+          && !progress.isVoter()
+          && progress.isCaughtUp()
+          && progress.getMaxFormatVersion() >= group.getFormatVersion()) {
+        Membership current = group.getMembership();
+        int nodeId = progress.getVoter().nodeId();
+        changeMembership(
+            current.learnerIds().contains(nodeId)
+                ? current.putVoter(progress.getVoter())
+                : current.putLearner(nodeId));
+        return;
+      }
+    }
+  }
+
+  /**
+   * Appends {@code membership}, which differs from the current one by at most one voter. Returns
+   * false while the current one is uncommitted: two pending changes could have disjoint majorities.
+   */
+  public boolean changeMembership(Membership membership) {
+    if (!isMembershipCommitted()) {
+      return false;
+    }
+    LOGGER.info("{} changes the group to {}", context.name(), membership);
+    sealOpenEntry();
+    group.setMembership(membership);
+    quorum.updateReplicators();
+    appendMembershipEntry();
+    return true;
+  }
+
+  private boolean isMembershipCommitted() {
+    return positions.getCommitPosition() >= membershipEndPosition;
+  }
+
+  @Override
+  public int getLeaderId() {
+    return context.identity().nodeId();
+  }
+
+  @Override
+  public boolean isRefusingPreVotes() {
+    return true;
+  }
+
+  @Override
+  public void onPeerDisconnected(int nodeId) {
+    quorum.onPeerDisconnected(nodeId);
+  }
+
+  @Override
+  public void close() {
+    openEntry.release();
+    quorum.failConfirmations();
+  }
+}

@@ -1,0 +1,212 @@
+package io.pomelo.raft.replication;
+
+import io.pomelo.raft.config.Timeouts;
+import io.pomelo.raft.machine.ReplicatedLog;
+import io.pomelo.raft.machine.StateMachine;
+import io.pomelo.raft.message.AppendResponse;
+import io.pomelo.raft.message.MessageHeader;
+import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.LogPositions;
+import io.pomelo.raft.state.PeerMessenger;
+import io.pomelo.raft.state.ReplicaContext;
+import io.pomelo.raft.state.RoleTransitions;
+import io.pomelo.storage.log.CommitLog;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's replicators, and the facts that follow from a majority of their responses. */
+public final class Quorum {
+  private record Confirmation(long sequence, ReplicatedLog.ConfirmationCallback callback) {}
+
+  private final ReplicaContext context;
+  private final CommitLog log;
+  private final GroupState group;
+  private final LogPositions positions;
+  private final PeerMessenger messenger;
+  private final RoleTransitions roles;
+  private final Set<Long> verifiedRestoreIds;
+  private final Map<Integer, Replicator> replicators = new LinkedHashMap<>();
+  private final Deque<Confirmation> confirmations = new ArrayDeque<>();
+  private long lastSequence;
+  private long contactTimeMs;
+
+  Quorum(
+      ReplicaContext context,
+      CommitLog log,
+      GroupState group,
+      LogPositions positions,
+      PeerMessenger messenger,
+      RoleTransitions roles,
+      Set<Long> verifiedRestoreIds) {
+    this.context = context;
+    this.log = log;
+    this.group = group;
+    this.positions = positions;
+    this.messenger = messenger;
+    this.roles = roles;
+    this.verifiedRestoreIds = verifiedRestoreIds;
+    contactTimeMs = context.getTimeMs();
+    updateReplicators();
+  }
+
+  /** Makes the replicators match the node's membership. */
+  void updateReplicators() {
+    List<Integer> peerIds = group.getPeerIds();
+    replicators.keySet().retainAll(peerIds);
+    for (int peerId : peerIds) {
+      replicators.computeIfAbsent(
+          peerId,
+          id ->
+              new Replicator(
+                  context, log, group, positions, messenger, roles, id, () -> ++lastSequence));
+    }
+  }
+
+  public Collection<Replicator> getReplicators() {
+    return replicators.values();
+  }
+
+  /** Returns null unless {@code nodeId} is a follower that has responded. */
+  public @Nullable FollowerProgress findProgress(int nodeId) {
+    Replicator replicator = replicators.get(nodeId);
+    return replicator == null ? null : replicator.getProgress();
+  }
+
+  public void onPeerDisconnected(int nodeId) {
+    Replicator replicator = replicators.get(nodeId);
+    if (replicator != null) {
+      replicator.onDisconnected();
+    }
+  }
+
+  void handleResponse(MessageHeader sender, AppendResponse response) {
+    Replicator replicator = replicators.get(sender.nodeId());
+    FollowerProgress newRun =
+        replicator == null ? null : replicator.handleResponse(sender, response);
+    if (newRun == null || newRun.isTrusted()) {
+      return;
+    }
+    // A restored follower may have forgotten that it elected a newer leader. It counts once the
+    // other voters, or a unanimous election, have ruled that out.
+    if (verifiedRestoreIds.contains(sender.restoreId())) {
+      newRun.markTrusted();
+    } else {
+      confirmLeadership(
+          isConfirmed -> {
+            if (isConfirmed) {
+              newRun.markTrusted();
+            }
+          });
+    }
+  }
+
+  public void confirmLeadership(ReplicatedLog.ConfirmationCallback callback) {
+    confirmations.add(new Confirmation(lastSequence + 1, callback));
+    replicators.values().forEach(Replicator::scheduleHeartbeat);
+  }
+
+  void completeConfirmations() {
+    // A callback may add a confirmation, which must wait for the next poll.
+    for (int count = confirmations.size(); count > 0; count--) {
+      if (confirmations.element().sequence()
+          > computeMajorityValue(Long.MAX_VALUE, FollowerProgress::getSequence)) {
+        return;
+      }
+      confirmations.remove().callback().onCompleted(true);
+    }
+  }
+
+  void failConfirmations() {
+    while (!confirmations.isEmpty()) {
+      confirmations.remove().callback().onCompleted(false);
+    }
+  }
+
+  long computeDurablePosition() {
+    return computeMajorityValue(
+        log.getDurable().endPosition(), FollowerProgress::getDurablePosition);
+  }
+
+  void measureDiskLag(CommitLatency commitLatency) {
+    for (Replicator replicator : replicators.values()) {
+      FollowerProgress progress = replicator.getProgress();
+      if (progress != null) {
+        progress.measureDiskLag(commitLatency);
+      }
+    }
+  }
+
+  public long computeWallTimeMs() {
+    return computeMajorityValue(
+        context.environment().clock().getWallTimeMs(), FollowerProgress::getWallTimeMs);
+  }
+
+  /** See {@link ReplicatedLog#getFollowerBacklogDelayMs}. */
+  public long computeBacklogDelayMs() {
+    return replicators.values().stream()
+        .map(Replicator::getProgress)
+        .filter(Objects::nonNull)
+        .mapToLong(FollowerProgress::getBacklogDelayMs)
+        .filter(delayMs -> delayMs != StateMachine.UNKNOWN_DELAY)
+        .sorted()
+        .limit(group.getMembership().voters().size() / 2)
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns whether every majority includes a follower that has only its disk reserve left. */
+  public boolean isMajorityDiskFull() {
+    int fullCount = 0;
+    for (Replicator replicator : replicators.values()) {
+      FollowerProgress progress = replicator.getProgress();
+      if (progress != null && progress.isUsingDiskReserve() && progress.isVoter()) {
+        fullCount++;
+      }
+    }
+    return 2 * fullCount >= group.getMembership().voters().size();
+  }
+
+  /** Returns whether a majority has responded within an election timeout. */
+  boolean checkContact() {
+    contactTimeMs =
+        Math.max(
+            contactTimeMs,
+            computeMajorityValue(context.getTimeMs(), FollowerProgress::getResponseTimeMs));
+    return context.getTimeMs() - contactTimeMs < Timeouts.MAX_ELECTION_MS;
+  }
+
+  /** Returns the lowest retained position that a follower needs. */
+  long computeCatchUpPosition() {
+    long position = log.getEndPosition();
+    for (Replicator replicator : replicators.values()) {
+      if (replicator.getRequiredPosition() >= log.getStartPosition()) {
+        position = Math.min(position, replicator.getRequiredPosition());
+      }
+    }
+    return Math.min(position, log.getDurable().endPosition());
+  }
+
+  private long computeMajorityValue(long ownValue, ToLongFunction<FollowerProgress> followerValue) {
+    return group
+        .getMembership()
+        .computeMajorityValue(
+            voter -> {
+              if (voter.nodeId() == context.identity().nodeId()) {
+                return ownValue;
+              }
+              FollowerProgress progress =
+                  Objects.requireNonNull(replicators.get(voter.nodeId())).getProgress();
+              return progress != null && progress.isTrusted() && progress.getVoter().equals(voter)
+                  ? followerValue.applyAsLong(progress)
+                  : Long.MIN_VALUE;
+            });
+  }
+}

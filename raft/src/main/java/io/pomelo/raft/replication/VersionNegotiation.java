@@ -1,0 +1,75 @@
+package io.pomelo.raft.replication;
+
+import io.netty.buffer.Unpooled;
+import io.pomelo.protocol.RestoreGeneration;
+import io.pomelo.raft.config.Timeouts;
+import io.pomelo.raft.state.EntryPayload;
+import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.PersistentState;
+import io.pomelo.raft.state.ReplicaContext;
+import io.pomelo.storage.log.CommitLog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Raises the group's format version to the highest one that every member reports to a leader. */
+final class VersionNegotiation {
+  private static final Logger LOGGER = LoggerFactory.getLogger(VersionNegotiation.class);
+
+  private final ReplicaContext context;
+  private final GroupState group;
+  private final Leader leader;
+
+  /**
+   * Until this time, a new or restored group waits for its members' reports before it serves
+   * requests.
+   */
+  private long reportDeadlineMs;
+
+  private int proposedVersion;
+  private long proposalPosition;
+
+  /** Must be created before the leader appends its first entry. */
+  VersionNegotiation(
+      ReplicaContext context,
+      CommitLog log,
+      PersistentState persistentState,
+      GroupState group,
+      Leader leader) {
+    this.context = context;
+    this.group = group;
+    this.leader = leader;
+    reportDeadlineMs =
+        log.getEndPosition() == 0 || RestoreGeneration.isFirstValue(persistentState.getTerm())
+            ? context.getTimeMs() + Timeouts.MIN_ELECTION_MS
+            : 0;
+  }
+
+  /** Returns whether the version is as high as it will be without a change of the members. */
+  boolean isSettled(long appliedPosition) {
+    return context.getTimeMs() >= reportDeadlineMs && appliedPosition > proposalPosition;
+  }
+
+  /** The caller has applied all earlier terms, so the node's version is the log's latest. */
+  void poll() {
+    int groupVersion = Math.max(group.getFormatVersion(), proposedVersion);
+    int commonVersion = context.options().maxFormatVersion();
+    if (groupVersion < commonVersion) {
+      for (Replicator replicator : leader.getQuorum().getReplicators()) {
+        FollowerProgress progress = replicator.getProgress();
+        // An old report may be from a process that has since been replaced by an earlier release.
+        if (progress == null
+            || context.getTimeMs() - progress.getResponseTimeMs() > Timeouts.MAX_ELECTION_MS) {
+          return;
+        }
+        commonVersion = Math.min(commonVersion, progress.getMaxFormatVersion());
+      }
+    }
+    reportDeadlineMs = 0;
+    if (groupVersion < commonVersion) {
+      LOGGER.info("{} raises the group's format version to {}", context.name(), commonVersion);
+      proposedVersion = commonVersion;
+      proposalPosition =
+          leader.proposeCommand(EntryPayload.RAISE_FORMAT_VERSION, Unpooled.copyInt(commonVersion));
+    }
+  }
+}

@@ -1,0 +1,248 @@
+package io.pomelo.raft.snapshot;
+
+import io.netty.buffer.ByteBufUtil;
+import io.pomelo.raft.apply.StateDirectories;
+import io.pomelo.raft.message.SnapshotMessage;
+import io.pomelo.raft.message.SnapshotMessage.Chunk;
+import io.pomelo.raft.message.SnapshotMessage.ChunkRequest;
+import io.pomelo.raft.message.SnapshotMessage.Manifest;
+import io.pomelo.raft.message.SnapshotMessage.ManifestRequest;
+import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.LogPositions;
+import io.pomelo.raft.state.PeerMessenger;
+import io.pomelo.raft.state.PersistentState;
+import io.pomelo.raft.state.ReplicaContext;
+import io.pomelo.raft.state.TokenBucket;
+import io.pomelo.storage.StorageExecutors;
+import io.pomelo.storage.WriteQueue;
+import io.pomelo.storage.log.CommitLog;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fetches a checkpoint for a replica whose log starts after its own. The retained log, which is far
+ * larger, arrives first through ordinary replication, so the sender pins its checkpoint only
+ * briefly.
+ */
+public final class SnapshotReceiver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotReceiver.class);
+  private static final long RETRY_INTERVAL_MS = 500;
+  private static final int MAX_CHUNK_ATTEMPTS = 10;
+
+  private enum Phase {
+    AWAITING_CHUNK,
+    WRITING,
+    AWAITING_LOG
+  }
+
+  private final ReplicaContext context;
+  private final CommitLog log;
+  private final PersistentState persistentState;
+  private final GroupState group;
+  private final LogPositions positions;
+  private final PeerMessenger messenger;
+  private final StateDirectories directories;
+  private final Consumer<Path> onInstalled;
+  private final StorageExecutors executors;
+  private final WriteQueue writes;
+  private final TokenBucket rate;
+  private @Nullable Download download;
+  private long nextRequestTimeMs;
+  private boolean wasLogPaused;
+
+  /** {@code onInstalled} receives the new state directory once it is durably the current one. */
+  public SnapshotReceiver(
+      ReplicaContext context,
+      CommitLog log,
+      PersistentState persistentState,
+      GroupState group,
+      LogPositions positions,
+      PeerMessenger messenger,
+      StateDirectories directories,
+      Consumer<Path> onInstalled) {
+    this.context = context;
+    this.log = log;
+    this.persistentState = persistentState;
+    this.group = group;
+    this.positions = positions;
+    this.messenger = messenger;
+    this.directories = directories;
+    this.onInstalled = onInstalled;
+    executors = context.environment().executors();
+    writes = new WriteQueue(executors, executors.background());
+    rate = new TokenBucket(context.options().rebuildBytesPerSecond());
+  }
+
+  /**
+   * Called only while the node is rebuilding. {@code headroomBytes} does not account for the
+   * download.
+   */
+  public void poll(long headroomBytes) {
+    if (download != null) {
+      download.limitLogGrowth(headroomBytes);
+      download.poll();
+      return;
+    }
+    // Ends the pause of an abandoned download, or of the catch-up before this rebuild.
+    positions.setMaxReportedPosition(Long.MAX_VALUE);
+    // No checkpoint of the leader needs these entries, and the disk may not hold them all.
+    log.deletePrefix(Math.min(positions.getLeaderStartPosition(), positions.getCommitPosition()));
+    int leaderId = group.getLeaderId();
+    long lagBytes = positions.getGroupCommitPosition() - positions.getCommitPosition();
+    if (leaderId != GroupState.NO_NODE
+        && lagBytes <= context.options().maxInflightBytes()
+        && context.getTimeMs() >= nextRequestTimeMs) {
+      sendRequest(leaderId, new ManifestRequest(log.getStartPosition()));
+    }
+  }
+
+  public void handleManifest(int senderId, Manifest manifest) {
+    if (download == null && persistentState.isRebuilding()) {
+      download = new Download(senderId, manifest);
+      nextRequestTimeMs = 0;
+      LOGGER.info(
+          "{} fetches the checkpoint at position {} from node {}: {} files, {} bytes",
+          context.name(),
+          manifest.appliedPosition(),
+          senderId,
+          manifest.files().size(),
+          download.files.getSize());
+    }
+  }
+
+  public void handleChunk(Chunk chunk) {
+    if (download != null) {
+      download.handleChunk(chunk);
+    }
+  }
+
+  private void sendRequest(int senderId, SnapshotMessage request) {
+    nextRequestTimeMs = context.getTimeMs() + RETRY_INTERVAL_MS;
+    messenger.sendMessage(senderId, request);
+  }
+
+  private final class Download {
+    private final int senderId;
+    private final Manifest manifest;
+    private final SnapshotFiles files;
+    private final long logStartPosition = log.getStartPosition();
+
+    /**
+     * A pause can let the leader delete entries that this log needs, so a second attempt makes
+     * none.
+     */
+    private final boolean mayPauseLog = !wasLogPaused;
+
+    private Phase phase = Phase.AWAITING_CHUNK;
+    private long offset;
+    private int attemptCount;
+
+    Download(int senderId, Manifest manifest) {
+      this.senderId = senderId;
+      this.manifest = manifest;
+      wasLogPaused = false;
+      files =
+          new SnapshotFiles(
+              context.environment().fileSystem(), directories.allocatePath(), manifest.files());
+    }
+
+    /**
+     * Pauses replication if the log, which cannot be shortened now, would leave no space for the
+     * files.
+     */
+    void limitLogGrowth(long headroomBytes) {
+      if (log.getStartPosition() != logStartPosition) {
+        positions.setMaxReportedPosition(Long.MAX_VALUE);
+      } else if (mayPauseLog && !wasLogPaused && headroomBytes < files.getSize() && isLogReady()) {
+        wasLogPaused = true;
+        positions.setMaxReportedPosition(positions.getDurableCommitPosition());
+      }
+    }
+
+    void poll() {
+      if (phase == Phase.AWAITING_CHUNK
+          && context.getTimeMs() >= nextRequestTimeMs
+          && rate.hasTokens(context.getTimeMs())) {
+        // Without the sender, the new leader may be unable to commit until this node is rebuilt.
+        int leaderId = group.getLeaderId();
+        boolean isSenderReplaced = leaderId != GroupState.NO_NODE && leaderId != senderId;
+        if (++attemptCount <= (isSenderReplaced ? 1 : MAX_CHUNK_ATTEMPTS)) {
+          sendRequest(senderId, new ChunkRequest(manifest.snapshotId(), offset));
+        } else {
+          abandonFiles();
+        }
+      } else if (phase == Phase.AWAITING_LOG && isLogReady()) {
+        installFiles();
+      }
+    }
+
+    void handleChunk(Chunk chunk) {
+      if (phase != Phase.AWAITING_CHUNK
+          || chunk.snapshotId() != manifest.snapshotId()
+          || chunk.offset() != offset) {
+        return;
+      }
+      byte[] content = ByteBufUtil.getBytes(chunk.content());
+      phase = Phase.WRITING;
+      offset += content.length;
+      rate.removeTokens(content.length);
+      writes.submitTask(() -> files.writeChunk(chunk.offset(), content), this::finishChunk);
+    }
+
+    private void finishChunk() {
+      if (offset < files.getSize()) {
+        phase = Phase.AWAITING_CHUNK;
+        attemptCount = 0;
+        nextRequestTimeMs = 0;
+      } else {
+        syncFilesFrom(0);
+      }
+    }
+
+    /**
+     * Syncing thousands of small files is slow, so it starts when the sender is no longer needed.
+     */
+    private void syncFilesFrom(int fileIndex) {
+      if (fileIndex < files.getFileCount()) {
+        executors.executeIo(
+            executors.background(),
+            () -> files.syncFile(fileIndex),
+            () -> syncFilesFrom(fileIndex + 1));
+      } else {
+        executors.executeIo(
+            executors.background(), files::syncDirectories, () -> phase = Phase.AWAITING_LOG);
+      }
+    }
+
+    /** The log must also hold an entry, since that supplies the membership. */
+    private boolean isLogReady() {
+      long position = positions.getDurableCommitPosition();
+      return position >= manifest.appliedPosition() && position > log.getStartPosition();
+    }
+
+    private void installFiles() {
+      phase = Phase.WRITING;
+      writes.submitTask(
+          () -> directories.makeCurrent(files.getDirectory()),
+          () -> {
+            download = null;
+            onInstalled.accept(files.getDirectory());
+          });
+    }
+
+    private void abandonFiles() {
+      LOGGER.warn(
+          "{} restarts its snapshot transfer: node {} does not send offset {}",
+          context.name(),
+          senderId,
+          offset);
+      download = null;
+      executors.executeIo(
+          executors.background(),
+          () -> context.environment().fileSystem().deleteRecursively(files.getDirectory()));
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package io.pomelo.raft.state;
+
+import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.FormatVersion;
+import io.pomelo.raft.config.Membership;
+import io.pomelo.raft.config.ReplicaIdentity;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** The group as one replica knows it: its members, its leader and its format version. */
+public final class GroupState {
+  public static final int NO_NODE = -1;
+
+  private final ReplicaIdentity identity;
+  private final Clock clock;
+  private Membership membership;
+  private int formatVersion = FormatVersion.V1;
+  private int leaderId = NO_NODE;
+  private long leaderContactDeadlineNanos;
+
+  public GroupState(ReplicaIdentity identity, Clock clock, Membership membership) {
+    this.identity = identity;
+    this.clock = clock;
+    this.membership = membership;
+    leaderContactDeadlineNanos = clock.getMonotonicNanos();
+  }
+
+  /** Returns the node that has won the current term, or {@link #NO_NODE} if none is known. */
+  public int getLeaderId() {
+    return leaderId;
+  }
+
+  public void setLeaderId(int leaderId) {
+    this.leaderId = leaderId;
+  }
+
+  public boolean isLocalLeader() {
+    return leaderId == identity.nodeId();
+  }
+
+  public void recordLeaderContact() {
+    leaderContactDeadlineNanos = clock.getMonotonicNanos() + TimeUnit.SECONDS.toNanos(1);
+  }
+
+  public boolean hasRecentLeaderContact() {
+    return leaderContactDeadlineNanos - clock.getMonotonicNanos() > 0;
+  }
+
+  /** Returns the other nodes of the membership. */
+  public List<Integer> getPeerIds() {
+    return membership.getNodeIds().stream().filter(nodeId -> nodeId != identity.nodeId()).toList();
+  }
+
+  public boolean isVoter() {
+    return membership.voters().contains(identity.toVoter());
+  }
+
+  public Membership getMembership() {
+    return membership;
+  }
+
+  public void setMembership(Membership membership) {
+    this.membership = membership;
+  }
+
+  /** Returns the group's version as of the last applied command. */
+  public int getFormatVersion() {
+    return formatVersion;
+  }
+
+  public void setFormatVersion(int formatVersion) {
+    this.formatVersion = formatVersion;
+  }
+}

@@ -1,0 +1,23 @@
+package io.pomelo.raft.state;
+
+import io.pomelo.raft.config.ReplicaEnvironment;
+import io.pomelo.raft.config.ReplicaIdentity;
+import io.pomelo.raft.config.ReplicaOptions;
+import io.pomelo.raft.config.Timeouts;
+
+/**
+ * What every part of a replica is given, and none changes.
+ *
+ * @param name begins the replica's log messages
+ */
+public record ReplicaContext(
+    String name,
+    ReplicaIdentity identity,
+    ReplicaOptions options,
+    ReplicaEnvironment environment,
+    ActiveClock activeClock) {
+  /** Returns the time by which {@link Timeouts} are measured. */
+  public long getTimeMs() {
+    return activeClock.getTimeMs();
+  }
+}

@@ -1,0 +1,56 @@
+package io.pomelo.raft.state;
+
+import io.pomelo.raft.config.ReplicaOptions;
+import io.pomelo.raft.config.Timeouts;
+import io.pomelo.raft.machine.StateMachine;
+import io.pomelo.storage.log.CommitLog;
+import java.util.concurrent.TimeUnit;
+
+/** The local conditions that decide whether a replica should lead, and that it reports. */
+public final class ReplicaHealth {
+  private final CommitLog log;
+  private final ReplicaOptions options;
+  private boolean isBlockedByDamage;
+  private long nextHandoverTimeMs;
+  private long backlogDelayMs = StateMachine.UNKNOWN_DELAY;
+
+  public ReplicaHealth(CommitLog log, ReplicaOptions options) {
+    this.log = log;
+    this.options = options;
+  }
+
+  public boolean isDiskStalled() {
+    return TimeUnit.NANOSECONDS.toMillis(log.getWriteStallNanos()) >= Timeouts.DISK_STALL_MS;
+  }
+
+  public boolean isDiskFull() {
+    return log.isDiskFull() || log.getUsableDiskBytes() < options.minFreeDiskBytes();
+  }
+
+  /** Returns whether apply waits for a repair. */
+  public boolean isBlockedByDamage() {
+    return isBlockedByDamage;
+  }
+
+  public void setBlockedByDamage(boolean isBlockedByDamage) {
+    this.isBlockedByDamage = isBlockedByDamage;
+  }
+
+  public long getBacklogDelayMs() {
+    return backlogDelayMs;
+  }
+
+  /** Sets the value that a follower reports to its leader. */
+  public void setBacklogDelayMs(long backlogDelayMs) {
+    this.backlogDelayMs = backlogDelayMs;
+  }
+
+  /** Returns when this node may next give up leadership because its disk is slow. */
+  public long getNextHandoverTimeMs() {
+    return nextHandoverTimeMs;
+  }
+
+  public void setNextHandoverTimeMs(long timeMs) {
+    nextHandoverTimeMs = timeMs;
+  }
+}
