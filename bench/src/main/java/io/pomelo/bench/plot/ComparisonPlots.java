@@ -13,10 +13,6 @@ import java.util.stream.Stream;
 
 /** Plots in which each run or trial is one point or bar. */
 final class ComparisonPlots {
-  private static final int BAR_LEFT = 250;
-  private static final int MAX_BAR_WIDTH = 430;
-  private static final int BAR_PITCH = 28;
-
   private ComparisonPlots() {}
 
   static Optional<String> plotLatencyByThroughput(List<PlottedRun> runs) {
@@ -58,33 +54,6 @@ final class ComparisonPlots {
               .map(point -> new Point(point.x(), base.y() * point.x() / base.x())));
     }
     return chart.renderSvg();
-  }
-
-  static Optional<String> plotThroughput(List<PlottedRun> runs) {
-    if (runs.size() < 2) {
-      return Optional.empty();
-    }
-    double maxRate =
-        runs.stream().mapToDouble(run -> run.report().sustainedPerS()).reduce(1, Math::max);
-    Markup svg = Markup.startSvg("Sustained messages per second", 48 + runs.size() * BAR_PITCH);
-    List<String> labels = runs.stream().map(PlottedRun::label).distinct().toList();
-    int y = 40;
-    for (PlottedRun run : runs) {
-      double width = run.report().sustainedPerS() / maxRate * MAX_BAR_WIDTH;
-      svg.addLine(
-          "<text x='%d' y='%d' text-anchor='end'>%s</text>", BAR_LEFT - 8, y + 14, run.label());
-      svg.addLine(
-          "<rect x='%d' y='%d' width='%.1f' height='20' fill='%s'/>",
-          BAR_LEFT, y, width, Markup.getColor(labels.indexOf(run.label())));
-      svg.addLine(
-          "<text x='%.1f' y='%d'>%,.0f%s</text>",
-          BAR_LEFT + width + 6,
-          y + 14,
-          run.report().sustainedPerS(),
-          run.report().withinLimits() ? "" : " (not within limits)");
-      y += BAR_PITCH;
-    }
-    return Optional.of(svg.addFragment("</svg>").toString());
   }
 
   static void addLimits(LineChart chart, PlottedRun run) {

@@ -20,7 +20,7 @@ public enum Plot {
    */
   public Optional<String> renderSvg(List<PlottedRun> runs) {
     return switch (this) {
-      case THROUGHPUT -> ComparisonPlots.plotThroughput(runs);
+      case THROUGHPUT -> ThroughputBars.plotThroughput(runs);
       case THROUGHPUT_BY_GROUPS -> ComparisonPlots.plotThroughputByGroups(runs);
       case LATENCY_BY_THROUGHPUT -> ComparisonPlots.plotLatencyByThroughput(runs);
       case GOODPUT_BY_LOAD -> LoadPlots.plotGoodput(runs);

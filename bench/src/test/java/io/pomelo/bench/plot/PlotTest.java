@@ -8,7 +8,6 @@ import io.pomelo.bench.report.Shard;
 import io.pomelo.bench.report.TestRecords;
 import java.io.ByteArrayInputStream;
 import java.util.List;
-import java.util.stream.DoubleStream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,16 +38,6 @@ class PlotTest {
         .contains("Latency over time", "Throughput over time", "timer burst", "a &lt; b\nc")
         .containsSubsequence("</table>", "<svg")
         .doesNotContain("against", "<b>");
-  }
-
-  @Test
-  void choosesRoundTicksThatContainTheValues() {
-    Axis linear = Axis.createLinear(DoubleStream.of(3, 213));
-    assertThat(linear.ticks()).containsExactly(0.0, 50.0, 100.0, 150.0, 200.0, 250.0);
-    assertThat(linear.getFraction(125)).isEqualTo(0.5);
-    Axis logarithmic = Axis.createLogarithmic(DoubleStream.of(0, 3, 50));
-    assertThat(logarithmic.ticks()).containsExactly(1.0, 10.0, 100.0);
-    assertThat(logarithmic.getFraction(10)).isEqualTo(0.5);
   }
 
   private static PlottedRun createRun(String label, int groupCount) {

@@ -47,8 +47,10 @@ record ReportFile(Path path, JsonNode root) {
 
   PlottedRun toPlottedRun(String label) throws IOException {
     if (root instanceof ObjectNode fields) {
-      // Reports of version 0.1 lack this field.
-      fields.putIfAbsent("ack_to_delivery_ms", MAPPER.valueToTree(new Percentiles(0, 0, 0, 0, 0)));
+      // Reports of version 0.1 lack these fields.
+      for (String name : List.of("ack_to_delivery_ms", "two_round_trips_ms")) {
+        fields.putIfAbsent(name, MAPPER.valueToTree(new Percentiles(0, 0, 0, 0, 0)));
+      }
     }
     BenchReport report = convertNode(root, BenchReport.class);
     return root.hasNonNull("trials")

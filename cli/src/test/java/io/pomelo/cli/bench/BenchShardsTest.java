@@ -92,6 +92,14 @@ class BenchShardsTest {
         .isZero();
     assertThat(image).content().startsWith("<svg").contains("all shards: acknowledgement p99");
 
+    Path oldReport = directory.resolve("version-0.1.json");
+    Files.writeString(
+        oldReport,
+        Files.readString(merged)
+            .replaceAll("\"(ack_to_delivery|two_round_trips)_ms\":\\{[^}]*},", ""));
+    assertThat(oldReport).content().doesNotContain("two_round_trips_ms");
+    assertThat(runCommand("bench", "plot", oldReport, "--html", image).exitCode()).isZero();
+
     CommandResult incomplete = runCommand("bench", "merge", first);
     assertThat(incomplete.exitCode()).isOne();
     assertThat(incomplete.output()).contains("the report of shard 1/2 is missing");
