@@ -34,6 +34,7 @@ final class Dispatcher {
   private final BlockedKeys blockedKeys = new BlockedKeys();
   private final StoppingGrants stoppingGrants;
   private final SlowCallMonitor slowCallMonitor;
+  private final HotKeyGuard hotKeyGuard;
   private final Deadline closeDeadline;
   private List<KeyFifo> suspendedFifos = new ArrayList<>();
   private boolean isResumeDue;
@@ -53,10 +54,12 @@ final class Dispatcher {
     this.budgetListener = budgetListener;
     this.stoppingGrants = queues.getStoppingGrants();
     this.closeDeadline = new Deadline(context.getClock());
+    this.hotKeyGuard = new HotKeyGuard(context, messages);
     this.slowCallMonitor = new SlowCallMonitor(context, queues, messages, this);
   }
 
   void poll() {
+    hotKeyGuard.poll();
     if (slowCallMonitor.checkCalls() || isResumeDue) {
       if (isResumeDue) {
         resumeFifos();
@@ -195,8 +198,15 @@ final class Dispatcher {
    * @param isFailureShared whether another message of the same batch may have caused it
    */
   void onTaskCompleted(
-      KeyFifo fifo, int handledCount, @Nullable Throwable failure, boolean isFailureShared) {
+      KeyFifo fifo,
+      int handledCount,
+      long durationNanos,
+      @Nullable Throwable failure,
+      boolean isFailureShared) {
     messages.acknowledgeMessages(fifo, handledCount);
+    if (failure == null && handledCount > 0) {
+      hotKeyGuard.checkBacklog(fifo, (double) durationNanos / handledCount);
+    }
     if (failure == null
         || failure instanceof StopConsumingException
         || failure instanceof DeferredCall.WithdrawnException
@@ -286,7 +296,7 @@ final class Dispatcher {
         failure,
         isStored -> {
           if (isStored || fifo.getQueue().isStopped()) {
-            onTaskCompleted(fifo, isStored ? 1 : 0, null, false);
+            onTaskCompleted(fifo, isStored ? 1 : 0, 0, null, false);
           } else {
             scheduleRetry(fifo, failure);
           }

@@ -180,6 +180,11 @@ final class HandlerPool {
     return !readyTasks.isEmpty();
   }
 
+  /** Returns whether the concurrency limit allows another worker. */
+  boolean hasFreeWorkers() {
+    return !workerCounts.isFull();
+  }
+
   /** Omits abandoned calls. */
   List<HandlerWorker.Call> listRunningCalls() {
     return abandoned

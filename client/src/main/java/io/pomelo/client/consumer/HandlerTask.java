@@ -192,9 +192,10 @@ final class HandlerTask implements HandlerWorker.Work {
       fifo.isolateThrough(lastBatchedOffset);
     }
     if (isInterrupted) {
-      dispatcher.onTaskCompleted(fifo, 0, null, false);
+      dispatcher.onTaskCompleted(fifo, 0, 0, null, false);
     } else {
-      dispatcher.onTaskCompleted(fifo, handledCount - acknowledgedCount, failure, isFailureShared);
+      dispatcher.onTaskCompleted(
+          fifo, handledCount - acknowledgedCount, durationNanos, failure, isFailureShared);
     }
   }
 

@@ -30,6 +30,7 @@ final class KeyFifo {
   private @Nullable BufferedMessage head;
   private @Nullable BufferedMessage tail;
   private int messageCount;
+  private long deliveredBytes;
   private long droppedStartOffset;
   private long droppedEndOffset;
   private int failureCount;
@@ -66,6 +67,11 @@ final class KeyFifo {
     return messageCount;
   }
 
+  /** Returns the size of the buffered messages that were not refetched. */
+  long getDeliveredBytes() {
+    return deliveredBytes;
+  }
+
   BufferedMessage getFirstMessage() {
     return Objects.requireNonNull(head);
   }
@@ -86,11 +92,13 @@ final class KeyFifo {
     }
     tail = message;
     messageCount++;
+    deliveredBytes += message.isRefetched() ? 0 : message.getSize();
   }
 
   BufferedMessage removeFirstMessage() {
     BufferedMessage first = getFirstMessage();
     head = first.getNext();
+    deliveredBytes -= first.isRefetched() ? 0 : first.getSize();
     // The application may keep the message, which must not keep its successors reachable.
     first.setNext(null);
     if (--messageCount == 0) {

@@ -76,4 +76,9 @@ final class WorkerCounts {
   boolean isEmpty() {
     return counts.get() == 0;
   }
+
+  boolean isFull() {
+    long current = counts.get();
+    return current / ONE_RUNNING + current % ONE_RUNNING >= concurrency;
+  }
 }
