@@ -54,7 +54,7 @@ final class BulkLoad {
   }
 
   private PomeloClient createClient() {
-    return PomeloClient.builder().servers(servers).build();
+    return NativeClients.createClient(servers);
   }
 
   private void runWorkload() throws InterruptedException {

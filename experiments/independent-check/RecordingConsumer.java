@@ -10,11 +10,11 @@ final class RecordingConsumer {
   public static void main(String[] arguments) throws Exception {
     History history = new History(arguments[1]);
     String group = arguments[2];
-    PomeloClient client = PomeloClient.builder().servers(arguments[0]).build();
+    PomeloClient client = NativeClients.createClient(arguments[0]);
     ConsumerBuilder builder =
         client.newConsumer(group).retryBackoff(Duration.ofMillis(20), Duration.ofMillis(500));
     switch (group) {
-      case "ordered", "batched" -> builder.topics("orders", "payments", "timers").ordered();
+      case "ordered", "batched" -> builder.topics("orders", "payments", "timers", "invoices").ordered();
       case "filtered" -> builder.topic("orders", "red").orderedByQueue();
       case "unordered" -> builder.topics("orders", "payments").unordered().deadLetterAfter(4);
       case "timing" -> builder.topics("timers").orderedByQueue();

@@ -4,7 +4,6 @@ import static io.pomelo.client.TransactionState.UNKNOWN;
 
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.Message;
-import io.pomelo.client.PomeloClient;
 import io.pomelo.client.ProducerOptions;
 import io.pomelo.client.SendOutcomeUnknownException;
 import io.pomelo.client.SendRefusedException;
@@ -55,7 +54,7 @@ final class RecordingProducer {
     history = new History(arguments[1]);
     endTimeMs = System.currentTimeMillis() + 1000 * Long.parseLong(arguments[3]);
     maxDelayNs = 1_000_000 * Long.parseLong(arguments[4]);
-    admin = PomeloClient.builder().servers(arguments[0]).build().newAdminClient();
+    admin = NativeClients.createClient(arguments[0]).newAdminClient();
     // The short timeout produces refused and unknown outcomes; the long one retries through faults.
     List<TransactionProducer> producers =
         List.of(createProducer(arguments[0], 900), createProducer(arguments[0], 10_000));
@@ -83,7 +82,7 @@ final class RecordingProducer {
   }
 
   private static TransactionProducer createProducer(String servers, long timeoutMs) {
-    return PomeloClient.builder().servers(servers).build().newTransactionProducer(
+    return NativeClients.createClient(servers).newTransactionProducer(
         "checkout",
         check -> resolveState(check.transactionId(), ROLLED_BACK),
         ProducerOptions.DEFAULT.withSendTimeout(Duration.ofMillis(timeoutMs)));
@@ -162,7 +161,8 @@ final class RecordingProducer {
     List<NumberedMessage> messages = List.of(
         createMessage("orders", key, 0, transactionNumber),
         createMessage("payments", key, 0, transactionNumber),
-        createMessage("timers", key, selectDueTimeMs(), transactionNumber));
+        createMessage("timers", key, selectDueTimeMs(), transactionNumber),
+        createMessage("invoices", key, 0, transactionNumber));
     Transaction transaction;
     try {
       transaction = producer.prepare(messages.stream().map(NumberedMessage::message).toList());
@@ -180,7 +180,15 @@ final class RecordingProducer {
     if (random.nextBoolean()) {
       sendSynchronously(createMessage("orders", key, 0, 0));
     }
+    // With transaction-order=commit, the first of these precedes the transaction's invoice.
+    boolean surroundsDecision = random.nextInt(4) == 0;
+    if (surroundsDecision) {
+      sendSynchronously(createMessage("invoices", key, 0, 0));
+    }
     decideTransaction(transaction);
+    if (surroundsDecision) {
+      sendSynchronously(createMessage("invoices", key, 0, 0));
+    }
   }
 
   private void decideTransaction(Transaction transaction) {

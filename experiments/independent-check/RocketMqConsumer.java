@@ -13,12 +13,12 @@ final class RocketMqConsumer {
   public static void main(String[] arguments) throws Exception {
     History history = new History(arguments[1]);
     String group = arguments[2];
-    DefaultMQPushConsumer consumer = new DefaultMQPushConsumer(group);
+    DefaultMQPushConsumer consumer = new DefaultMQPushConsumer(group, RocketMqProducer.createSigner());
     RocketMqProducer.applyDocumentedSettings(consumer, arguments[0]);
     consumer.setConsumeFromWhere(ConsumeFromWhere.CONSUME_FROM_FIRST_OFFSET);
     switch (group) {
       case "rocketmq_ordered" -> {
-        for (String topic : List.of("orders", "payments", "timers")) {
+        for (String topic : List.of("orders", "payments", "timers", "invoices")) {
           consumer.subscribe(topic, "*");
         }
       }

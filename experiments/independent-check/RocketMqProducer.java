@@ -4,6 +4,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.rocketmq.acl.common.AclClientRPCHook;
+import org.apache.rocketmq.acl.common.SessionCredentials;
 import org.apache.rocketmq.client.ClientConfig;
 import org.apache.rocketmq.client.exception.MQBrokerException;
 import org.apache.rocketmq.client.exception.MQClientException;
@@ -16,6 +18,7 @@ import org.apache.rocketmq.client.producer.TransactionMQProducer;
 import org.apache.rocketmq.common.message.Message;
 import org.apache.rocketmq.common.message.MessageClientIDSetter;
 import org.apache.rocketmq.common.message.MessageExt;
+import org.apache.rocketmq.remoting.RPCHook;
 import org.apache.rocketmq.remoting.exception.RemotingException;
 
 /**
@@ -29,8 +32,8 @@ final class RocketMqProducer {
   // Above the numbers of RecordingProducer.
   private static final AtomicLong LAST_NUMBER = new AtomicLong(1_000_000_000);
   private static final Map<String, String> LEDGER = new ConcurrentHashMap<>();
-  private static final DefaultMQProducer RETRYING_PRODUCER = new DefaultMQProducer("retrying");
-  private static final TransactionMQProducer SINGLE_PRODUCER = new TransactionMQProducer("single");
+  private static final DefaultMQProducer RETRYING_PRODUCER = new DefaultMQProducer("retrying", createSigner());
+  private static final TransactionMQProducer SINGLE_PRODUCER = new TransactionMQProducer("single", createSigner());
   private static History history;
 
   private final int senderId;
@@ -45,6 +48,13 @@ final class RocketMqProducer {
     client.setNamesrvAddr(nameServers);
     client.setPollNameServerInterval(1000);
     client.setHeartbeatBrokerInterval(3000);
+    client.setUseTLS(createSigner() != null);
+  }
+
+  /** Returns null for a cluster without security. */
+  static RPCHook createSigner() {
+    String name = System.getenv("ACCESS_KEY");
+    return name == null ? null : new AclClientRPCHook(new SessionCredentials(name, System.getenv("SECRET_KEY")));
   }
 
   public static void main(String[] arguments) throws Exception {

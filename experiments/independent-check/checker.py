@@ -10,6 +10,9 @@ DEAD_LETTER_MODULUS = 1009
 MAX_LATENESS_US = 5_000_000
 # A route query, then the timeout of a pull that went to a silent host.
 ROCKETMQ_SILENCE_US = 31_000_000
+# The most by which the record of a result is assumed to follow its report to the application.
+REPORT_DELAY_US = 500_000
+COMMIT_ORDER_TOPIC = "invoices"
 CLOCK_WINDOW_US = 10_000_000
 ORDERED_GROUPS = ("ordered", "batched", "filtered", "timing", "rocketmq_ordered")
 SUBSCRIPTIONS = {
@@ -19,9 +22,9 @@ SUBSCRIPTIONS = {
     "rocketmq_filtered": lambda send: send.topic == "orders" and send.tag == "red",
     "rocketmq_timing": lambda send: send.topic == "timers",
     "filtered": lambda send: send.topic == "orders" and send.tag == "red",
-    "unordered": lambda send: send.topic != "timers",
+    "unordered": lambda send: send.topic in ("orders", "payments"),
     "timing": lambda send: send.topic == "timers",
-    "dead": lambda send: send.topic != "timers" and send.number % DEAD_LETTER_MODULUS == 0,
+    "dead": lambda send: send.topic in ("orders", "payments") and send.number % DEAD_LETTER_MODULUS == 0,
 }
 
 Delivery = namedtuple("Delivery", "time number topic key tag checksum message_id queue offset status member")
@@ -84,6 +87,7 @@ class History:
             for time, (kind, *fields) in read_events(path):
                 self.add_producer_event(time, kind, fields)
         self.faults = [event for path in directory.glob("faults*") for event in read_events(path)]
+        self.growth_intervals = self.get_intervals("growth")
         self.clock_offsets = estimate_clock_offsets(directory)
         self.bulk_counts = [BulkCount(*fields[:2], int(fields[2]), fields[3] == "true", int(fields[4]))
                             for path in directory.glob("bulk*") for _, fields in read_events(path)]
@@ -145,6 +149,11 @@ class History:
         decisions = self.decisions.get(self.transaction_ids.get(send.transaction_number), ())
         return min((time for time, state, outcome in decisions if (state, outcome) == ("COMMITTED", "OK")), default=inf)
 
+    def get_earliest_commit_position(self, send):
+        """Returns the time of the decision, or of an earlier seal at which the transaction may have been open."""
+        decision_time = self.ledger.get(self.transaction_ids.get(send.transaction_number), (send.time,))[0]
+        return min([decision_time] + [max(start, send.time) for _, start, end in self.growth_intervals if send.time < end])
+
     def get_expectation(self, send):
         """Returns 'required', 'optional', or the reason why the message must not be delivered."""
         if send.outcome == "refused":
@@ -181,12 +190,41 @@ def check_outcomes(history):
 
 
 def check_availability(history):
-    """Odd native senders have the default send timeout, with which only the loss of a majority fails a send."""
-    outages = history.get_intervals("outage") + history.get_intervals("first_election")
+    """Odd native senders share a producer with the default send timeout. Its send may fail only if it overlaps a period
+    without a majority or without space, or if it was called behind such a send of its key, before that one's result."""
+    outages = [interval for kind in ("outage", "first_election", "no_space") for interval in history.get_intervals(kind)]
+    failed_calls, excused_sends = defaultdict(list), defaultdict(list)
     for send in history.sends.values():
         if send.outcome != "acknowledged" and send.is_native() and int(send.sender) % 2:
-            if not any(send.time < end and start < send.result_time for _, start, end in outages):
-                yield "failed_with_majority", send
+            failed_calls[send.transaction_number or send.number].append(send)
+
+    def is_excused(send):
+        return any(send.time < end and start < send.result_time for _, start, end in outages) or (
+            (send.outcome, send.detail) == ("refused", "PREDECESSOR_REJECTED")
+            and any(send.time < earlier.result_time for earlier in excused_sends[send.topic, send.key]))
+
+    # The messages of a transaction are one call, and fail together.
+    for sends in sorted(failed_calls.values(), key=lambda sends: sends[0].time):
+        if any(map(is_excused, sends)):
+            for send in sends:
+                excused_sends[send.topic, send.key].append(send)
+        else:
+            yield from (("failed_with_majority", send) for send in sends)
+
+
+def check_successors(history):
+    """A failed send fails each later send of its key that was called before the failure was reported."""
+    sends = [history.sends[number] for number in sorted(history.sends) if history.sends[number].key.startswith("pipelined")]
+    previous_sends, failures = {}, {}
+    for next_send in sends:
+        # A sender's call has returned when it records its next send.
+        if send := previous_sends.get(next_send.sender):
+            failure = failures.get(send.key)
+            if send.outcome != "acknowledged":
+                failures[send.key] = send
+            elif failure and next_send.time < failure.result_time - REPORT_DELAY_US:
+                yield "acknowledged_behind_failure", (send, failure)
+        previous_sends[next_send.sender] = next_send
 
 
 def check_completeness(history):
@@ -247,6 +285,11 @@ def check_first_delivery_order(history, sends):
                 yield "due_time_order", send
             earliest_firing = min(earliest_firing, max(send.due_time, history.get_confirmation_time(send)))
             continue
+        if send.topic == COMMIT_ORDER_TOPIC and send.transaction_number:
+            if earliest_acknowledgement < history.get_earliest_commit_position(send):
+                yield "commit_order", send
+            earliest_acknowledgement = min(earliest_acknowledgement, history.get_confirmation_time(send))
+            continue
         if lowest_numbers.get(send.sender, inf) < send.number:
             yield "call_order", send
         elif earliest_acknowledgement < send.time:
@@ -263,7 +306,9 @@ def check_order(history):
     for group in ORDERED_GROUPS:
         deliveries_by_key = defaultdict(list)
         for delivery in history.deliveries[group]:
-            deliveries_by_key[delivery.topic, delivery.key].append(delivery)
+            # A sealed queue fires its timers independently of its successors.
+            queue = delivery.queue if delivery.topic == "timers" and history.growth_intervals else None
+            deliveries_by_key[delivery.topic, delivery.key, queue].append(delivery)
         for deliveries in deliveries_by_key.values():
             ranks, previous_calls, next_rank = {}, {}, 0
             handled_count, may_overlap = 0, False
@@ -359,8 +404,8 @@ def main():
     history = History(Path(sys.argv[1]))
     print_counts(history)
     violations = Counter()
-    for check in (check_outcomes, check_availability, check_completeness, check_content, check_order, check_lateness,
-                  check_bulk_load):
+    for check in (check_outcomes, check_availability, check_successors, check_completeness, check_content, check_order,
+                  check_lateness, check_bulk_load):
         for rule, evidence in check(history):
             violations[rule] += 1
             if violations[rule] <= 5:

@@ -2,7 +2,9 @@
 import copy
 import gc
 import sys
+from collections import defaultdict
 from dataclasses import replace
+from math import inf
 from pathlib import Path
 
 import checker
@@ -25,6 +27,7 @@ def generate_mutations(history):
     transaction_number = sends[transactional.number].transaction_number
     transaction_id = history.transaction_ids[transaction_number]
     timers = [item for item in timing if item.key == "timer-0" and sends[item.number].outcome == "acknowledged"]
+    timers = [item for item in timers if item.queue == timers[-1].queue]
     late_timer = timers[0]._replace(time=timing[-1].time + 60_000_000)
     single_attempt = next(item for item in ordered if sends[item.number].sender.startswith("single"))
 
@@ -39,6 +42,23 @@ def generate_mutations(history):
     yield "timer_lost", check, "cancellations", {timers[0].number: {"TIMER_NOT_FOUND"}}
     yield "failed_with_majority", checker.check_availability, "sends", {
         send.number: replace(send, outcome="refused", time=0, result_time=1)}
+    for _, start, _ in history.get_intervals("outage")[:1]:
+        end = ordered[-1].time
+        timed_out = replace(send, number=-2, time=start, result_time=end + 10, outcome="refused", detail="TIMEOUT")
+        successor = replace(timed_out, number=-1, time=end + 9, result_time=end + 20, detail="PREDECESSOR_REJECTED")
+        for change in ({"key": "other"}, {"time": end + 11}, {"detail": "TIMEOUT"}, {"outcome": "unknown"}):
+            yield "failed_with_majority", checker.check_availability, "sends", {-2: timed_out, -1: replace(successor, **change)}
+        yield "failed_with_majority", checker.check_availability, "sends", {-2: replace(timed_out, sender="0"), -1: successor}
+    yield "acknowledged_behind_failure", checker.check_successors, "sends", {
+        send.number: replace(send, outcome="refused", result_time=ordered[-1].time)}
+
+    invoices = defaultdict(dict)
+    for item in ordered:
+        if item.topic == checker.COMMIT_ORDER_TOPIC and item.key.startswith("order") and item.status == "handled":
+            invoices[item.key].setdefault(item.number, item)
+    before, committed, after = next(
+        items.values() for items in invoices.values()
+        if len(items) == 3 and all(history.get_confirmation_time(sends[number]) < inf for number in items))
 
     check = checker.check_completeness
     yield "lost", check, "deliveries", {"ordered": [item for item in ordered if item.number != first.number]}
@@ -61,6 +81,8 @@ def generate_mutations(history):
         ("offset_not_unique", checker.check_content, "ordered", [first, first._replace(offset=second.offset)]),
         ("call_order", checker.check_order, "ordered", [second, first]),
         ("acknowledgement_order", checker.check_order, "ordered", [other_sender, hot[0]]),
+        ("commit_order", checker.check_order, "ordered", [committed, before]),
+        ("acknowledgement_order", checker.check_order, "ordered", [after, committed]),
         ("due_time_order", checker.check_order, "timing", [timers[-1], timers[0]]),
         ("skipped", checker.check_order, "ordered", [first, second, third, first, third]),
         ("skipped", checker.check_order, "batched",

@@ -1,6 +1,7 @@
 """Runs the recording clients on this machine, so that all their events have one clock."""
 import contextlib
 import itertools
+import os
 import random
 import signal
 import subprocess
@@ -24,6 +25,29 @@ def run_cli(*arguments):
     if result.returncode:
         raise RuntimeError(f"pomelo {arguments} exited with {result.returncode}: {result.stderr}")
     return result
+
+
+def read_credential():
+    """Returns the name, the secret and the authority's certificate from POMELO_CREDENTIALS, or None."""
+    if path := os.environ.get("POMELO_CREDENTIALS"):
+        text = Path(path).read_text()
+        fields = dict(line.split("=", 1) for line in text.splitlines() if line.startswith(("name=", "secret=")))
+        return fields["name"], fields["secret"], text[text.index("-----BEGIN"):]
+
+
+def flip_bytes(directory, generator):
+    """Flips one byte in a quarter of the files, and yields each path and offset. It skips the second copy of metadata
+    files, because a node is documented to stop if both are damaged."""
+    paths = sorted(Path(parent, name) for parent, _, names in os.walk(directory) for name in names if not name.endswith(".1"))
+    for path in generator.sample(paths, len(paths) // 4):
+        try:
+            with open(path, "r+b", buffering=0) as file:
+                offset = int(generator.random() * os.fstat(file.fileno()).st_size)
+                if original := os.pread(file.fileno(), 1, offset):
+                    os.pwrite(file.fileno(), bytes([original[0] ^ 0xFF]), offset)
+                    yield path, offset
+        except FileNotFoundError:
+            continue  # A running node deleted the file.
 
 
 def compile_clients(java_home, class_directory):
@@ -50,6 +74,9 @@ class Recorder:
         self.clients = {}
         self.member_ids = itertools.count()
         self.last_interruption_time = 0
+        self.client_environment = dict(os.environ)
+        if credential := read_credential():
+            self.client_environment |= {"ACCESS_KEY": credential[0], "SECRET_KEY": credential[1]}
 
     def record_event(self, *fields):
         print(time.time_ns() // 1000, *fields, file=self.fault_file)
@@ -62,7 +89,8 @@ class Recorder:
                    prefix + role, servers, self.history_directory / name, *map(str, arguments)]
         with open(self.directory / f"{name}.log", "w") as log:
             # A process group that has a stopped member gets SIGHUP when it becomes orphaned.
-            self.clients[name] = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
+            self.clients[name] = subprocess.Popen(
+                command, stdout=log, stderr=log, env=self.client_environment, start_new_session=True)
 
     def start_consumer(self, group):
         self.start_client(f"consumer-{group}-{next(self.member_ids)}", "Consumer", group)
@@ -72,6 +100,7 @@ class Recorder:
         compile_clients(java_home, self.directory / "classes")
         for topic in ("orders", "payments", "timers"):
             run_cli("topic", "create", topic, "--server", self.servers)
+        run_cli("topic", "create", "invoices", "--transaction-order", "commit", "--server", self.servers)
         for group in 2 * REPLICATED_GROUPS + ("ordered", "timing", "rocketmq_filtered", "rocketmq_timing"):
             self.start_consumer(group)
         time.sleep(10)

@@ -1,8 +1,12 @@
 #!/usr/bin/env python3
-"""Records and checks a cluster on other machines. The operator injects the node faults, and lists them for 'check'."""
+"""Records and checks a cluster on other machines. The operator injects the node faults, and lists them for 'check'.
+For a secured cluster, set POMELO_CREDENTIALS to a credential that was created with --admin."""
 import argparse
+import base64
+import random
 import signal
 import socket
+import ssl
 import subprocess
 import sys
 import tempfile
@@ -14,14 +18,16 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 from checker import read_events
-from recorder import NATIVE_JARS, Recorder, check_history, compile_clients, run_cli
+from recorder import NATIVE_JARS, Recorder, check_history, compile_clients, flip_bytes, read_credential, run_cli
 
 HTTP_PORT_OFFSET = 3
 # The fault list has another clock than the clients. This covers the difference and the rounding of its times.
 FAULT_TIME_MARGIN_US = 200_000
 STOPPING_FAULTS = ("kill", "pause", "power_loss", "partition")
-SILENT_FAULTS = ("pause", "power_loss", "partition", "client_partition")
-FAULTS = {*STOPPING_FAULTS, *SILENT_FAULTS, "slow_disk", "overload", "wrong_clock", "restart", "wipe", "packet_loss"}
+# A stock RocketMQ consumer is documented to notice these late.
+SILENT_FAULTS = ("pause", "power_loss", "partition", "client_partition", "growth")
+FAULTS = {*STOPPING_FAULTS, *SILENT_FAULTS, "slow_disk", "overload", "wrong_clock", "restart", "wipe", "packet_loss",
+          "full_disk", "damage"}
 
 
 def get_time_us():
@@ -55,9 +61,15 @@ def probe_clock(node, address, file):
 
 
 def probe_role(node, host, port, file):
+    scheme, headers, tls_context = "http", {}, None
+    if credential := read_credential():
+        name, secret, authority = credential
+        scheme, tls_context = "https", ssl.create_default_context(cadata=authority)
+        headers["Authorization"] = "Basic " + base64.b64encode(f"{name}:{secret}".encode()).decode()
+    request = urllib.request.Request(f"{scheme}://{host}:{port + HTTP_PORT_OFFSET}/metrics", headers=headers)
     while True:
         try:
-            with urllib.request.urlopen(f"http://{host}:{port + HTTP_PORT_OFFSET}/metrics", timeout=1) as response:
+            with urllib.request.urlopen(request, timeout=1, context=tls_context) as response:
                 lines = response.read().decode().splitlines()
             is_leader = any(line.startswith("pomelo_replica_is_leader") and float(line.split()[-1]) for line in lines)
             role = "leader" if is_leader else "follower"
@@ -73,7 +85,7 @@ def record_history(options):
     """Runs the recording clients, kills and pauses consumers, and samples each node's clock and role."""
     recorder = Recorder(options.servers, options.directory, options.seed)
     clock_file, role_file = (open(recorder.history_directory / name, "w", buffering=1) for name in ("clocks", "roles"))
-    for node, (host, port) in enumerate(options.servers):
+    for node, (host, port) in enumerate(options.servers + options.added_servers):
         threading.Thread(target=probe_clock, args=(node, (host, options.clock_port), clock_file), daemon=True).start()
         threading.Thread(target=probe_role, args=(node, host, port, role_file), daemon=True).start()
     try:
@@ -100,6 +112,12 @@ def run_bulk_load(options):
                         servers, options.file, options.topic, str(options.rate), str(options.duration)], check=True)
 
 
+def damage_files(options):
+    """Flips one byte in a quarter of the files of a node's data directory. Use it only on a test cluster."""
+    for path, offset in flip_bytes(options.directory, random.Random(options.seed)):
+        print(path, offset)
+
+
 def derive_intervals(line, roles):
     """Yields (kind, subject, start, end) for a line of the fault list."""
     fault, node_list, *times = line.split()
@@ -114,7 +132,11 @@ def derive_intervals(line, roles):
     yield "effect", f"{fault}:{description}", requested, removed
     if fault in SILENT_FAULTS:
         yield "silence", "any", requested, removed
+    if fault == "growth":
+        yield "growth", "any", requested, removed + FAULT_TIME_MARGIN_US
     for group, count in Counter(node // 3 for node in nodes).items():
+        if fault == "full_disk" and count > 1:
+            yield "no_space", group, requested, removed
         if fault in STOPPING_FAULTS and count > 1:
             samples = [(time_us, node, role) for time_us, node, role in roles if time_us > removed and node // 3 == group]
             # The majority has returned when a second node answers, even if it is still recovering.
@@ -144,7 +166,8 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     subparsers = parser.add_subparsers(required=True)
     commands = {}
-    for name, function in (("clock", serve_clock), ("record", record_history), ("bulk", run_bulk_load), ("check", check_record)):
+    for name, function in (("clock", serve_clock), ("record", record_history), ("bulk", run_bulk_load),
+                           ("damage", damage_files), ("check", check_record)):
         commands[name] = subparsers.add_parser(name, help=function.__doc__, description=function.__doc__)
         commands[name].set_defaults(function=function)
     for name in ("record", "bulk"):
@@ -154,7 +177,11 @@ def main():
         commands[name].add_argument("--duration", type=int, required=True, help="seconds of load")
     for name in ("clock", "record"):
         commands[name].add_argument("--clock-port", type=int, required=True, help="UDP port of 'clock' on the nodes")
-    commands["record"].add_argument("--seed", type=int, required=True)
+    for name in ("record", "damage"):
+        commands[name].add_argument("--seed", type=int, required=True)
+    commands["damage"].add_argument("directory", type=Path)
+    commands["record"].add_argument("--added-servers", type=parse_addresses, default=[],
+                                    help="like --servers, for the nodes that the operator adds during the run")
     commands["record"].add_argument("--max-delay-ms", type=int, default=80, help="between a sending thread's operations")
     commands["record"].add_argument("directory", type=Path, help="output directory, which must not exist")
     commands["bulk"].add_argument("--topic", required=True)

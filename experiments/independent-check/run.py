@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from recorder import RECOVERY_TIMEOUT_S, Recorder, check_history, run_cli
+from recorder import RECOVERY_TIMEOUT_S, Recorder, check_history, flip_bytes, run_cli
 
 
 class Experiment(Recorder):
@@ -93,18 +93,8 @@ class Experiment(Recorder):
         (self.directory / "backup").rename(self.get_data_directory(node))
 
     def flip_bytes(self, node):
-        """Skips the second copy of metadata files: a node is documented to stop if both are damaged."""
-        paths = sorted(Path(parent, name) for parent, _, names in os.walk(self.get_data_directory(node))
-                       for name in names if not name.endswith(".1"))
-        for path in self.random.sample(paths, len(paths) // 4):
-            try:
-                with open(path, "r+b", buffering=0) as file:
-                    offset = int(self.random.random() * os.fstat(file.fileno()).st_size)
-                    if original := os.pread(file.fileno(), 1, offset):
-                        os.pwrite(file.fileno(), bytes([original[0] ^ 0xFF]), offset)
-                        self.record_event("flip", path.relative_to(self.directory), offset)
-            except FileNotFoundError:
-                continue  # A running node deleted the file.
+        for path, offset in flip_bytes(self.get_data_directory(node), self.random):
+            self.record_event("flip", path.relative_to(self.directory), offset)
 
     def lose_disk_with_lagging_peer(self, nodes, modify_disk):
         """Only the stopped node has the newest entries, so the other two must not form a majority."""
