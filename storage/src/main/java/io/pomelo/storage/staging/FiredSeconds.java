@@ -14,6 +14,9 @@ final class FiredSeconds {
   /** Applies to slots, and to pages above {@link #SHORTAGE_SHARE} of the memory. */
   private static final long MIN_RETENTION_MS = 3000;
 
+  /** Pages are released in short steps until they are this late. */
+  private static final long MAX_RELEASE_DELAY_MS = 1000;
+
   private static final double SHORTAGE_SHARE = 0.9;
 
   /** Bounds the indexing in one poll. */
@@ -56,7 +59,7 @@ final class FiredSeconds {
   void poll(long wallTimeMs) {
     latestPollMs = wallTimeMs;
     for (StagedSecond second : loadingSeconds.stream().limit(MAX_ADVANCED_LOADS).toList()) {
-      if (second.advanceLoad()) {
+      if (second.advanceLoad(StagedSecond.RECORDS_PER_STEP)) {
         loadingSeconds.remove(second);
         addSecond(second);
       }
@@ -66,7 +69,11 @@ final class FiredSeconds {
       residentSeconds.add(persistedSeconds.remove());
     }
     long retentionMs = cache.hasReachedShare(SHORTAGE_SHARE) ? MIN_RETENTION_MS : RETENTION_MS;
-    long remainingCount = StagedSecond.RECORDS_PER_STEP;
+    boolean isUrgent =
+        retentionMs < RETENTION_MS
+            || hasExpiredEntry(residentSeconds, RETENTION_MS + MAX_RELEASE_DELAY_MS);
+    long remainingCount =
+        isUrgent ? StagedSecond.RECORDS_PER_STEP : StagedSecond.RECORDS_PER_SHORT_STEP;
     while (remainingCount > 0 && hasExpiredEntry(residentSeconds, retentionMs)) {
       StagedSecond oldest = residentSeconds.getFirst().second();
       remainingCount -= oldest.releasePages(remainingCount);

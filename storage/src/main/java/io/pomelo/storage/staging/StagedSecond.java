@@ -11,8 +11,14 @@ import org.jspecify.annotations.Nullable;
  * until the second is <i>loaded</i>.
  */
 final class StagedSecond {
-  /** Index updates for this many records take well under a millisecond. */
+  /** Index updates for this many records take up to 3 ms, because each misses the cache. */
   static final int RECORDS_PER_STEP = 4096;
+
+  /** The step that delays other work less, for when there is time. */
+  static final int RECORDS_PER_SHORT_STEP = 512;
+
+  /** This many steps take at most 1 s of the 3 s that a load has. */
+  private static final int MAX_SHORT_STEPS = 100;
 
   private final long startMs;
   private final BodyCache cache;
@@ -146,13 +152,20 @@ final class StagedSecond {
     }
   }
 
-  /** Reads and indexes a few more pages, and returns whether all records are indexed. */
-  boolean advanceLoad() {
+  /** Returns the size of a step that loads a pending second in time. */
+  int getRecordsPerStep() {
+    return Math.clamp(recordCount / MAX_SHORT_STEPS, RECORDS_PER_SHORT_STEP, RECORDS_PER_STEP);
+  }
+
+  /**
+   * Reads pages, indexes about {@code maxRecordCount} records, and returns whether all are indexed.
+   */
+  boolean advanceLoad(int maxRecordCount) {
     if (!isLoadStarted) {
       isLoadStarted = true;
       closeOpenPage();
     }
-    for (int count = 0; count < RECORDS_PER_STEP && !unindexedPages.isEmpty(); ) {
+    for (int count = 0; count < maxRecordCount && !unindexedPages.isEmpty(); ) {
       BodyPage page = unindexedPages.remove();
       cache.indexPage(page);
       indexedPages.add(page);

@@ -173,7 +173,7 @@ public final class TimerBodyStore {
       second = addSecond(secondMs);
     }
     swappingSeconds.remove(second);
-    return second.advanceLoad();
+    return second.advanceLoad(second.getRecordsPerStep());
   }
 
   public void setLogReadsPaused(boolean isPaused) {
