@@ -147,6 +147,11 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   }
 
   @Override
+  public long prefetchQueue(int queueId) {
+    return streams.prefetchQueue(queueId);
+  }
+
+  @Override
   public void onMessagePublished(int queueId, long offset, long position, int size, int tagHash) {
     streams.onMessagePublished(queueId, offset, position, size, tagHash);
   }

@@ -16,7 +16,6 @@ import io.pomelo.protocol.producer.ProduceBatch;
 import io.pomelo.protocol.producer.ProduceResponse;
 import io.pomelo.protocol.producer.ProduceResponse.Rejection;
 import io.pomelo.protocol.record.MessageRecord;
-import io.pomelo.storage.queue.Prefetch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -37,8 +36,6 @@ final class RecordRouter {
   private static final int MAX_PENDING_SECONDS = 16_384;
 
   private static final long LONG_OVERDUE_MS = TimeUnit.HOURS.toMillis(1);
-
-  private static final int PREFETCH_RECORD_COUNT = 64;
 
   private record Refusal(ErrorCode errorCode, String message) {}
 
@@ -90,7 +87,11 @@ final class RecordRouter {
   private final TransactionService transactions;
   private final BacklogQuotas quotas;
   private final KeyUsageTracker keyUsage;
-  private final Prefetch prefetch = new Prefetch(PREFETCH_RECORD_COUNT);
+
+  private final RecordPrefetcher prefetcher;
+
+  /** The key backlog that {@link #checkRecord} last found. */
+  private int checkedKeyBacklog;
 
   RecordRouter(
       RecordIds recordIds,
@@ -107,6 +108,7 @@ final class RecordRouter {
     this.timers = timers;
     this.transactions = transactions;
     this.quotas = quotas;
+    prefetcher = new RecordPrefetcher(queues);
   }
 
   boolean hasCapacity() {
@@ -127,7 +129,7 @@ final class RecordRouter {
     int prefetchedEnd = end;
     while (end < records.writerIndex()) {
       if (end >= prefetchedEnd) {
-        prefetchedEnd = prefetchState(records, end);
+        prefetchedEnd = prefetcher.prefetchRecords(records, end, batch.recordCount());
       }
       int start = end;
       int firstRecordIndex = recordIndex;
@@ -153,20 +155,6 @@ final class RecordRouter {
       }
     }
     return new ProduceResponse(recordIds.toId(position), List.copyOf(rejections));
-  }
-
-  /** Prefetches for some records from {@code start} on, and returns the index after them. */
-  private int prefetchState(ByteBuf records, int start) {
-    int index = start;
-    prefetch.clear();
-    for (;
-        index < records.writerIndex() && !prefetch.isFull();
-        index += MessageRecord.getSize(records, index)) {
-      prefetch.addQueueId(MessageRecord.getQueueId(records, index));
-      prefetch.consume(transactions.getKeyBacklog(records, index));
-    }
-    queues.prefetchQueues(prefetch);
-    return index;
   }
 
   private @Nullable Refusal checkRecord(
@@ -202,7 +190,8 @@ final class RecordRouter {
     }
     long deliverAtMs = MessageRecord.getDeliverAtMs(records, index);
     if (deliverAtMs == MessageRecord.NOT_DELAYED) {
-      return checkKeyBacklog(topic, transactions.getKeyBacklog(records, index));
+      checkedKeyBacklog = transactions.getKeyBacklog(records, index);
+      return checkKeyBacklog(topic, checkedKeyBacklog);
     }
     if (deliverAtMs > timestampMs + Limits.MAX_DELAY_MS + CLOCK_TOLERANCE_MS) {
       return DELAY_TOO_LONG;
@@ -223,7 +212,9 @@ final class RecordRouter {
         : WAITING_MEMORY_FULL;
   }
 
-  /** Accepts the record at {@code index}, and the rest of its transaction. */
+  /**
+   * Accepts the record at {@code index}, which was just checked, and the rest of its transaction.
+   */
   private void acceptRecord(ProducerSession session, ByteBuf records, int index, long position) {
     int queueId = MessageRecord.getQueueId(records, index);
     int size = MessageRecord.getSize(records, index);
@@ -235,7 +226,7 @@ final class RecordRouter {
           records, index, position, session.getId(), session.getProducerGroup());
     } else if (deliverAtMs != MessageRecord.NOT_DELAYED) {
       timers.scheduleTimer(deliverAtMs, queueId, position, size, tagHash, keyHash);
-    } else if (transactions.getKeyBacklog(records, index) > 0) {
+    } else if (checkedKeyBacklog > 0) {
       transactions.holdMessage(records, index, position);
     } else {
       queues.publishMessage(queueId, position, size, tagHash, keyHash);

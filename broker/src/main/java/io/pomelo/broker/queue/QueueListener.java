@@ -1,15 +1,16 @@
 package io.pomelo.broker.queue;
 
 import io.pomelo.protocol.metadata.TopicMetadata;
-import io.pomelo.storage.queue.Prefetch;
 
 /** Observes the queue table during apply. */
 public interface QueueListener {
   /** Called once per message, after its index entry is appended. */
   void onMessagePublished(int queueId, long offset, long position, int size, int tagHash);
 
-  /** Announces likely calls of {@link #onMessagePublished}. */
-  default void prefetchQueues(Prefetch prefetch) {}
+  /** Like {@link QueueTable#prefetchQueue}, for {@link #onMessagePublished}. */
+  default long prefetchQueue(int queueId) {
+    return 0;
+  }
 
   /** Called after the queues of {@code topic} are removed from the table. */
   void onTopicDeleted(TopicMetadata topic);

@@ -28,7 +28,6 @@ import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.compaction.ReferenceScan;
 import io.pomelo.storage.index.QueueIndexStore;
-import io.pomelo.storage.queue.Prefetch;
 import io.pomelo.storage.queue.QueueStoreContext;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -234,16 +233,24 @@ public final class QueueTable implements BrokerComponent {
     return indexStore.hasCapacity();
   }
 
-  /** Loads what {@link #publishMessage} needs into the processor's cache. Ids may be invalid. */
-  public void prefetchQueues(Prefetch prefetch) {
-    prefetch.loadElements(topics);
-    prefetch.loadElements(expiredPositions);
-    prefetch.loadElements(visibleEndPositions);
-    prefetch.loadElements(publishedBytes);
-    indexStore.prefetchQueues(prefetch);
-    for (int i = 0; i < listeners.size(); i++) {
-      listeners.get(i).prefetchQueues(prefetch);
+  /**
+   * Loads what {@link #publishMessage} needs into the processor's cache. {@code queueId} need not
+   * exist. Java has no prefetch instruction, so the caller must store the result in a field.
+   */
+  public long prefetchQueue(int queueId) {
+    int row = QueueIds.getRow(queueId);
+    if (row >= rowLimit) {
+      return 0;
     }
+    long sum =
+        (topics[row] == null ? 0 : 1)
+            + visibleEndPositions[row]
+            + publishedBytes[row]
+            + indexStore.getEndOffset(queueId);
+    for (int i = 0; i < listeners.size(); i++) {
+      sum += listeners.get(i).prefetchQueue(queueId);
+    }
+    return sum;
   }
 
   /** Appends a message to its queue during apply. A message of a deleted topic is dropped. */

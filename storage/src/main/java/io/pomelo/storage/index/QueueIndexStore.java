@@ -5,7 +5,6 @@ import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.queue.EntryBatch;
 import io.pomelo.storage.queue.EntryCursor;
-import io.pomelo.storage.queue.Prefetch;
 import io.pomelo.storage.queue.QueueKind;
 import io.pomelo.storage.queue.QueueStore;
 import io.pomelo.storage.queue.QueueStoreContext;
@@ -119,11 +118,6 @@ public final class QueueIndexStore {
     return queues.appendEntry(
             QueueIds.getRow(queueId), position, size, tagHash, keyHash, visiblePosition)
         - getBaseOffset(queueId);
-  }
-
-  public void prefetchQueues(Prefetch prefetch) {
-    rows.prefetchRows(prefetch);
-    queues.prefetchQueues(prefetch);
   }
 
   /** Returns the lowest offset that this replica holds. The first entries may be expired. */

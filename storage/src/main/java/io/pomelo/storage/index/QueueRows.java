@@ -5,7 +5,6 @@ import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
-import io.pomelo.storage.queue.Prefetch;
 import java.util.Arrays;
 
 /**
@@ -42,12 +41,6 @@ final class QueueRows {
       origins = Arrays.copyOf(origins, 2 * Integer.highestOneBit(row | 1));
     }
     origins[row] = baseOffset << QueueIds.GENERATION_BITS | QueueIds.getGeneration(queueId);
-  }
-
-  void prefetchRows(Prefetch prefetch) {
-    if (origins.length > 0) {
-      prefetch.loadElements(origins);
-    }
   }
 
   void captureCheckpoint(CheckpointBuilder builder) {

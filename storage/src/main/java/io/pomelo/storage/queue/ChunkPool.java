@@ -54,11 +54,6 @@ final class ChunkPool {
     return chunkId * CHUNK_ENTRIES + (int) (offset % CHUNK_ENTRIES);
   }
 
-  /** Returns the first word of an entry. */
-  long loadWord(int address) {
-    return slabs.get(address >>> slabShift).get(getWordIndex(address));
-  }
-
   void storeEntry(int address, EntryBatch source, int index) {
     source.copyEntry(index, slabs.get(address >>> slabShift), getWordIndex(address));
   }

@@ -110,11 +110,6 @@ final class QueueCatalog implements Encodable {
     unwrittenOffsets[queueId] = offset;
   }
 
-  void prefetchOffsets(Prefetch prefetch) {
-    prefetch.loadElements(endOffsets);
-    prefetch.loadElements(unwrittenOffsets);
-  }
-
   /** Returns the offset of a new entry. */
   long allocateOffset(int queueId) {
     ensureQueueCount(queueId + 1);

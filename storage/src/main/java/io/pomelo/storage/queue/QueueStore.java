@@ -131,12 +131,6 @@ public final class QueueStore {
     return catalog.getEndOffset(queueId);
   }
 
-  /** Loads what {@link #appendEntry} needs into the processor's cache. */
-  public void prefetchQueues(Prefetch prefetch) {
-    catalog.prefetchOffsets(prefetch);
-    cache.prefetchTails(prefetch);
-  }
-
   /** Appends an entry and returns its offset. */
   public long appendEntry(
       int queueId, long position, int size, int tagHash, int keyHash, long attribute) {

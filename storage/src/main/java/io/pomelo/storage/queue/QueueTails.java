@@ -42,22 +42,6 @@ final class QueueTails {
     return !isEmpty(queueId) && offset >= startOffsets[queueId];
   }
 
-  void prefetchTails(Prefetch prefetch) {
-    prefetch.loadElements(lastChunkIds);
-    prefetch.loadElements(startOffsets);
-    prefetch.loadElements(rings);
-    for (int i = 0; i < prefetch.getCount(); i++) {
-      int queueId = prefetch.getQueueId(i);
-      if (!isEmpty(queueId)) {
-        long offset = catalog.getEndOffset(queueId);
-        // Both loads, because a branch on the chunk boundary would be mispredicted.
-        prefetch.consume(
-            getChunkId(queueId, offset)
-                + pool.loadWord(ChunkPool.getAddress(lastChunkIds[queueId], offset)));
-      }
-    }
-  }
-
   /** Extends a tail to include {@code offset}, and returns the pool address for that entry. */
   int extendTail(int queueId, long offset) {
     if (isEmpty(queueId)) {

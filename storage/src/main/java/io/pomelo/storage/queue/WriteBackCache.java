@@ -74,10 +74,6 @@ final class WriteBackCache {
     return scheduler.isWriting(queueId);
   }
 
-  void prefetchTails(Prefetch prefetch) {
-    tails.prefetchTails(prefetch);
-  }
-
   long appendEntry(int queueId, long position, int size, int tagHash, int keyHash, long attribute) {
     long offset = catalog.allocateOffset(queueId);
     journal.appendEntry(queueId, position, size, tagHash, keyHash, attribute);

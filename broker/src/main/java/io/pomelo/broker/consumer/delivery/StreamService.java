@@ -92,6 +92,11 @@ public final class StreamService implements AssignmentListener {
     liveDelivery.deliverRecord(queueId, offset, position, size, tagHash);
   }
 
+  /** Loads the queue's route into the processor's cache, and returns it. */
+  public long prefetchQueue(int queueId) {
+    return streams.getCursorIndex().getRoute(queueId);
+  }
+
   /** Removes the topic from readers' streams. Those of members lose it with their grants. */
   public void onTopicDeleted(TopicMetadata topic) {
     for (DeliveryStream stream : listReaderStreams()) {
