@@ -98,7 +98,7 @@ final class BlockDamage implements Damage {
           words,
           (int) (rest.firstOffset() - blocks.firstOffset()) * EntryBatch.ENTRY_WORDS,
           rest.takeBlocks(1).getEntryCount());
-      target.put(EntryBlock.encodeBlocks(file.queueId(), entries));
+      EntryBlock.encodeBlocks(file.queueId(), entries, target);
     }
     return target.flip();
   }

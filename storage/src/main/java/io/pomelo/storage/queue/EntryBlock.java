@@ -13,6 +13,7 @@ final class EntryBlock {
   private static final int HEADER_BYTES = 32;
   private static final int HEADER_WORDS = HEADER_BYTES / Long.BYTES;
   static final int MAX_ENTRIES = (Blocks.SIZE - HEADER_BYTES) / EntryBatch.ENTRY_BYTES;
+  private static final byte[] ZEROS = new byte[Blocks.SIZE];
   private static final short FORMAT_VERSION = 1;
 
   private static final int CHECKSUM_INDEX = 0;
@@ -32,13 +33,13 @@ final class EntryBlock {
     return Math.ceilDiv(entryCount, MAX_ENTRIES);
   }
 
-  static ByteBuffer encodeBlocks(int queueId, EntryBatch entries) {
-    int blockCount = countBlocks(entries.getCount());
-    ByteBuffer blocks = ByteBuffer.allocate(blockCount * Blocks.SIZE);
-    for (int i = 0; i < blockCount; i++) {
-      new EntryBlock(blocks, i).encode(queueId, entries, i * MAX_ENTRIES);
+  /** Writes the blocks at the position of {@code target}, which is aligned, and advances it. */
+  static void encodeBlocks(int queueId, EntryBatch entries, ByteBuffer target) {
+    for (int i = 0; i < countBlocks(entries.getCount()); i++) {
+      new EntryBlock(target, target.position() / Blocks.SIZE)
+          .encode(queueId, entries, i * MAX_ENTRIES);
+      target.position(target.position() + Blocks.SIZE);
     }
-    return blocks;
   }
 
   long getFirstOffset() {
@@ -80,6 +81,7 @@ final class EntryBlock {
 
   private void encode(int queueId, EntryBatch entries, int firstIndex) {
     int count = Math.min(MAX_ENTRIES, entries.getCount() - firstIndex);
+    bytes.put(0, ZEROS);
     bytes.putShort(VERSION_INDEX, FORMAT_VERSION);
     bytes.putShort(COUNT_INDEX, (short) count);
     bytes.putLong(FIRST_OFFSET_INDEX, entries.getFirstOffset() + firstIndex);

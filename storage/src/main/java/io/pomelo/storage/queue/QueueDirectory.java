@@ -34,6 +34,9 @@ final class QueueDirectory {
   private final WriteQueue writes;
   private final Path path;
 
+  /** Belongs to the background executor. */
+  private ByteBuffer writeBuffer = ByteBuffer.allocate(0);
+
   /** Set by {@link #close}. No later change or barrier completes. */
   private volatile boolean isStopped;
 
@@ -178,12 +181,19 @@ final class QueueDirectory {
     }
     FileAppend append = appends.getFirst();
     try (FileHandle handle = fileSystem.open(resolveFile(append.file()), OpenMode.WRITE)) {
-      handle.writeFully(
-          EntryBlock.encodeBlocks(append.file().queueId(), append.entries()),
-          (long) append.firstBlockIndex() * Blocks.SIZE);
+      handle.writeFully(encodeBlocks(append), (long) append.firstBlockIndex() * Blocks.SIZE);
       // Recursion keeps each file open until its sync, which then reports any write-back error.
       writeAndSync(appends.subList(1, appends.size()));
       handle.sync();
     }
+  }
+
+  private ByteBuffer encodeBlocks(FileAppend append) {
+    int length = EntryBlock.countBlocks(append.entries().getCount()) * Blocks.SIZE;
+    if (writeBuffer.capacity() < length) {
+      writeBuffer = ByteBuffer.allocate(length);
+    }
+    EntryBlock.encodeBlocks(append.file().queueId(), append.entries(), writeBuffer.clear());
+    return writeBuffer.flip();
   }
 }
