@@ -46,6 +46,13 @@ import org.jspecify.annotations.Nullable;
 public final class QueueTable implements BrokerComponent {
   private static final String SECTION = "queues";
 
+  // Discarding searches a queue's tail, which misses the processor's cache about ten times. Near
+  // the disk budget, all queues expire several times a second, so one pass is spread over 5 s.
+  private static final long DISCARD_INTERVAL_MS = 10;
+  private static final int DISCARD_STEPS_PER_PASS = 500;
+  private static final int MIN_DISCARDS_PER_STEP = 32;
+  private static final int MAX_DISCARDS_PER_STEP = 256;
+
   private final BrokerContext context;
   private final MetadataUpdateCache metadataUpdates = new MetadataUpdateCache();
   private final Dispatcher dispatcher;
@@ -68,6 +75,7 @@ public final class QueueTable implements BrokerComponent {
   private long[] publishedBytes = new long[0];
   private int rowLimit;
   private long totalPublishedBytes;
+  private long nextDiscardMs = Long.MIN_VALUE;
   private long capturedMetadataVersion;
   private long lowestRecordPosition = Long.MAX_VALUE;
 
@@ -327,6 +335,13 @@ public final class QueueTable implements BrokerComponent {
 
   @Override
   public void poll() {
+    long nowMs = context.clock().getMonotonicMs();
+    if (nowMs >= nextDiscardMs) {
+      nextDiscardMs = nowMs + DISCARD_INTERVAL_MS;
+      indexStore.limitDiscards(
+          Math.clamp(
+              rowLimit / DISCARD_STEPS_PER_PASS, MIN_DISCARDS_PER_STEP, MAX_DISCARDS_PER_STEP));
+    }
     indexStore.poll();
   }
 

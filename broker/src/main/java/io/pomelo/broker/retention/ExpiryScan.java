@@ -28,7 +28,11 @@ import org.slf4j.LoggerFactory;
  */
 final class ExpiryScan {
   private static final Logger LOGGER = LoggerFactory.getLogger(ExpiryScan.class);
-  private static final int QUEUES_PER_POLL = 128;
+  private static final int QUEUES_PER_POLL = 2048;
+
+  /** Limits the queues whose progress is looked up, which misses the processor's cache. */
+  private static final int LOOKUPS_PER_POLL = 128;
+
   private static final int MAX_READS_IN_FLIGHT = 8;
 
   private final QueueTable queues;
@@ -37,9 +41,11 @@ final class ExpiryScan {
   private final long reclaimCutoff;
   private final Long2LongHashMap sizeCutoffsByTopicId;
   private final long[] positions;
+  private final long[] acknowledgedPositions;
   private final Long2LongHashMap ageCutoffsByRetention = new Long2LongHashMap(-1);
   private final IndexEntries entries = new IndexEntries(1);
   private int nextRow;
+  private int lookupCount;
   private int readsInFlight;
 
   /** The rows whose queues hold messages, and would advance. */
@@ -48,13 +54,18 @@ final class ExpiryScan {
   /**
    * The cutoffs are visible positions. Acknowledged messages below {@code reclaimCutoff} expire at
    * any age.
+   *
+   * @param acknowledgedPositions by row, a visible position below which all subscriptions have
+   *     acknowledged all messages. The scan raises these for later ones
    */
   ExpiryScan(
       QueueTable queues,
       ConsumerService consumers,
       long nowMs,
       long reclaimCutoff,
-      Long2LongHashMap sizeCutoffsByTopicId) {
+      Long2LongHashMap sizeCutoffsByTopicId,
+      long[] acknowledgedPositions) {
+    this.acknowledgedPositions = acknowledgedPositions;
     this.queues = queues;
     this.consumers = consumers;
     this.nowMs = nowMs;
@@ -66,7 +77,10 @@ final class ExpiryScan {
   /** Scans a bounded number of queues, and returns whether the pass is complete. */
   boolean advance(Runnable pollRequest) {
     int end = Math.min(positions.length, nextRow + QUEUES_PER_POLL);
-    for (; nextRow < end && readsInFlight < MAX_READS_IN_FLIGHT; nextRow++) {
+    lookupCount = 0;
+    for (;
+        nextRow < end && lookupCount < LOOKUPS_PER_POLL && readsInFlight < MAX_READS_IN_FLIGHT;
+        nextRow++) {
       int queueId = queues.getQueueId(nextRow);
       TopicMetadata topic = queues.findTopic(queueId);
       if (topic != null && !queues.getSeals().isInheriting(topic.topicId())) {
@@ -114,6 +128,12 @@ final class ExpiryScan {
       positions[QueueIds.getRow(queueId)] = cutoff;
       return;
     }
+    int row = QueueIds.getRow(queueId);
+    if (cutoff <= acknowledgedPositions[row]) {
+      raisePosition(queueId, cutoff);
+      return;
+    }
+    lookupCount++;
     QueueIndexStore indexStore = queues.getIndexStore();
     long offset = consumers.getLowestUnacknowledgedOffset(queueId);
     if (offset < 0 || dropsBacklog(topic)) {
@@ -123,6 +143,7 @@ final class ExpiryScan {
       return;
     }
     if (offset >= indexStore.getEndOffset(queueId)) {
+      acknowledgedPositions[row] = queues.getLastVisiblePosition(queueId) + 1;
       raisePosition(queueId, cutoff);
     } else if (indexStore.readCached(queueId, offset, 1, entries)) {
       raisePositionUpTo(queueId, cutoff, entries);
@@ -160,6 +181,7 @@ final class ExpiryScan {
 
   private void raisePositionUpTo(int queueId, long cutoff, IndexEntries unacknowledged) {
     if (unacknowledged.getCount() > 0) {
+      acknowledgedPositions[QueueIds.getRow(queueId)] = unacknowledged.getVisiblePosition(0);
       raisePosition(queueId, Math.min(cutoff, unacknowledged.getVisiblePosition(0)));
     }
   }

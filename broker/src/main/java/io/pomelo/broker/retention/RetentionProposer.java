@@ -54,6 +54,11 @@ final class RetentionProposer {
   private long sizeScanPosition = -1;
   private long sizeScanEndNanos;
 
+  /** What earlier expiry scans have found. It is valid while the policy version is unchanged. */
+  private long[] acknowledgedPositions = {};
+
+  private long acknowledgedPolicyVersion = -1;
+
   // What the last size scan began with, and its result.
   private long sizeScanPolicyVersion;
   private long sizeScanPublishedBytes;
@@ -194,7 +199,13 @@ final class RetentionProposer {
               : diskUsage.getReclaimPosition();
       long reclaimCutoff =
           reclaimPosition == 0 ? 0 : queues.getTimeline().findPositionByRecord(reclaimPosition);
-      expiryScan = new ExpiryScan(queues, consumers, nowMs, reclaimCutoff, cutoffsByTopicId);
+      if (acknowledgedPolicyVersion != policyVersion) {
+        acknowledgedPolicyVersion = policyVersion;
+        acknowledgedPositions = new long[queues.getRowLimit()];
+      }
+      expiryScan =
+          new ExpiryScan(
+              queues, consumers, nowMs, reclaimCutoff, cutoffsByTopicId, acknowledgedPositions);
     }
   }
 }

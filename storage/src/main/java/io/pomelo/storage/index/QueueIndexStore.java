@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
@@ -33,18 +32,15 @@ public final class QueueIndexStore {
     void onFailure(IOException failure);
   }
 
-  private static final int MAX_DISCARDS_PER_POLL = 32;
-
   private final QueueStore queues;
   private final QueueRows rows;
-  private final Executor replicaThread;
   private final BitSet rowsToDiscard = new BitSet();
   private long[] expiredPositions = {};
   private int nextDiscardRow;
+  private long remainingDiscardCount = Long.MAX_VALUE;
 
-  private QueueIndexStore(QueueStore queues, QueueRows rows, Executor replicaThread) {
+  private QueueIndexStore(QueueStore queues, QueueRows rows) {
     this.rows = rows;
-    this.replicaThread = replicaThread;
     this.queues = queues;
   }
 
@@ -53,8 +49,7 @@ public final class QueueIndexStore {
       QueueStoreContext context, long memoryBudgetBytes, Checkpoint checkpoint) throws IOException {
     return new QueueIndexStore(
         QueueStore.open(context, QueueKind.INDEX, memoryBudgetBytes, checkpoint),
-        new QueueRows(checkpoint),
-        context.executors().replica());
+        new QueueRows(checkpoint));
   }
 
   /**
@@ -189,6 +184,11 @@ public final class QueueIndexStore {
     }
   }
 
+  /** Lets the polls until the next call discard entries of up to {@code queueCount} queues. */
+  public void limitDiscards(int queueCount) {
+    remainingDiscardCount = queueCount;
+  }
+
   /** Removes all entries of the queue. Its start offset becomes its end offset. */
   public void deleteQueue(int queueId) {
     if (ownsRow(queueId)) {
@@ -243,7 +243,7 @@ public final class QueueIndexStore {
   }
 
   private void discardExpiredEntries() {
-    for (int i = 0; i < MAX_DISCARDS_PER_POLL; i++) {
+    for (; remainingDiscardCount > 0; remainingDiscardCount--) {
       int row = rowsToDiscard.nextSetBit(nextDiscardRow);
       nextDiscardRow = row + 1;
       if (row < 0) {
@@ -253,7 +253,5 @@ public final class QueueIndexStore {
         rowsToDiscard.clear(row);
       }
     }
-    // A poll follows each task.
-    replicaThread.execute(() -> {});
   }
 }
