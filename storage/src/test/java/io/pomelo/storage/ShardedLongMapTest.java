@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ShardedLongMapTest {
@@ -45,5 +46,19 @@ class ShardedLongMapTest {
               assertThat(Arrays.stream(keys).map(snapshot::get).boxed().toList())
                   .isEqualTo(List.copyOf(expected.values()));
             });
+  }
+
+  @Test
+  void mapIsUsableAfterItsShardsHaveSplitAndEmptied() {
+    ShardedLongMap map = new ShardedLongMap();
+    long[] keys = LongStream.range(0, 50_000).map(index -> index << 12).toArray();
+    for (int round = 0; round < 2; round++) {
+      Arrays.stream(keys).forEach(key -> map.put(key, key));
+      ShardedLongMap snapshot = map.takeSnapshot();
+
+      assertThat(Arrays.stream(keys).map(map::remove).toArray()).isEqualTo(keys);
+      assertThat(map.listSortedKeys()).isEmpty();
+      assertThat(snapshot.listSortedKeys()).isEqualTo(keys);
+    }
   }
 }

@@ -68,6 +68,21 @@ class RetentionServiceTest {
   }
 
   @Test
+  void resetProtectsMessagesThatAnEarlierScanFoundAcknowledged() {
+    producer.send(TestMessage.of(orders, "a", LARGE_BODY));
+    advanceAndReclaim(RETENTION_MS / 2);
+    producer.send(TestMessage.of(orders, "a", "recent"));
+    acknowledgeUpTo("stock", 2);
+    advanceAndReclaim(RETENTION_MS * 3 / 4);
+    assertThat(fixture.readBodies("orders")).containsExactly("recent");
+
+    new TestSubscription(fixture, orders, "stock").resetToOffset(1);
+    advanceAndReclaim(2 * RETENTION_MS);
+
+    assertThat(fixture.readBodies("orders")).containsExactly("recent");
+  }
+
+  @Test
   void timerAgesFromItsFiring() {
     producer.send(
         TestMessage.of(orders, "a", "timer")
