@@ -105,3 +105,25 @@ seals, a gap in a redelivery of timers is still not detected.
 | `TimerFiringTest` reads the body from memory | Stricter: it compares the bytes after an eviction, for two delays |
 | `ControllerTest`, `ClusterMetadataTest`, `AdminClientTest`, `TopicLimitsTest` | They follow a changed limit, format, error code and message. None tests a fault |
 | `ClusterCommandTest` expects certificates instead of a refusal | As strict: other hosts still get no unsecured node without `--insecure` |
+
+## Second reading of the changes since fe53309
+
+A model that wrote none of these changes compared each test with its version on fe53309, or with its first version if it is newer.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TimerCheckTest` | An outage restarts the 5 s instead of removing the bound | Stricter. Two cases that were excused now expect `LATE`, none went the other way, and both sides of the new boundary are tested to the millisecond |
+| `PurgeCrashTest` | A tenth of the commands send timers to a deleted queue, and sweeps run | As strict: the same seeds, and exactly the live timers must fire, in order. Firings of the deleted queue are ignored, so this test does not show that a sweep removes anything |
+| `MessageCommandTest`, `ConsoleOutageTest` | Kill the leader and a follower instead of two fixed nodes | As strict. A leader that survives its followers can give a complete answer until it steps down, so the old tests could fail on correct behavior. The assertions are unchanged, and one is added. Neither test now covers the loss of both followers |
+| `DueTimesTest` | Absolute times are realistic, and the born time is no longer a parameter | As strict. A time that has passed on the node's clock must still be kept to the millisecond, and the row that expects no delay is unchanged. The test no longer allows the producer's clock to turn a timer into a plain message |
+
+### The independent check's `failed_with_majority`
+
+The rule allowed a send with the default timeout to fail only if it overlapped a period without a majority or a leader. It flagged 16 sends
+that were refused with `PREDECESSOR_REJECTED` just after an election. The promises allow those: P2 forbids storing a send before an earlier
+one of its key that the application may send again, and [the producer's documentation](../docs/producers.md#order) states the refusal.
+
+The new rule excuses a further send only if all of this holds: it was *refused*, with that code; an earlier send of the same producer, topic
+and key failed and is itself excused; and it was called before that send's result. The other messages of its transaction fail with it. Five
+new mutations break one condition each, and the rule must report them. A new rule, `acknowledged_behind_failure`, checks the converse, which
+nothing checked before.
