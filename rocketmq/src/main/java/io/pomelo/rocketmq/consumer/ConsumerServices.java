@@ -5,6 +5,7 @@ import io.pomelo.rocketmq.cluster.BrokerDirectory;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.cluster.LocalQueue;
 import io.pomelo.rocketmq.cluster.MessageReader;
+import io.pomelo.rocketmq.remoting.RequestCode;
 import io.pomelo.rocketmq.remoting.RequestDispatcher;
 import io.pomelo.rocketmq.session.SessionRegistry;
 import java.util.Map;
@@ -15,6 +16,7 @@ public final class ConsumerServices {
   private final OffsetService offsets;
   private final LockService locks;
   private final PullService pulls;
+  private final AssignmentService assignments;
 
   /** {@code cacheBytes} limits the recent messages that are kept for pulls. */
   public ConsumerServices(
@@ -25,6 +27,7 @@ public final class ConsumerServices {
       long cacheBytes) {
     BroadcastStarts broadcastStarts = new BroadcastStarts(gateway, reader);
     offsets = new OffsetService(gateway, sessions, reader, broadcastStarts);
+    assignments = new AssignmentService(gateway, sessions);
     locks = new LockService(gateway, sessions, offsets);
     pulls =
         new PullService(
@@ -42,6 +45,7 @@ public final class ConsumerServices {
     offsets.registerHandlers(dispatcher);
     locks.registerHandlers(dispatcher);
     pulls.registerHandlers(dispatcher);
+    dispatcher.registerHandler(RequestCode.QUERY_ASSIGNMENT, assignments::handleQuery);
   }
 
   /**

@@ -1,6 +1,6 @@
 package io.pomelo.rocketmq.message;
 
-import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import io.airlift.compress.zstd.ZstdInputStream;
 import io.pomelo.protocol.Limits;
 import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.ResponseCode;
@@ -37,7 +37,7 @@ public final class CompressedBodies {
             (systemFlags >> CODEC_SHIFT) & CODEC_MASK, new ByteArrayInputStream(body))) {
       restored = stream.readNBytes(Limits.MAX_BODY_BYTES + 1);
     } catch (IOException | RuntimeException e) {
-      // The LZ4 library reports some invalid input with unchecked exceptions.
+      // The libraries report some invalid input with unchecked exceptions.
       throw new RemotingException(
           ResponseCode.MESSAGE_ILLEGAL, "cannot decompress the body: " + e.getMessage());
     }
@@ -53,7 +53,8 @@ public final class CompressedBodies {
     return switch (codec) {
       case 0, 3 -> new InflaterInputStream(source); // Clients before 4.9.4 name no codec.
       case 1 -> new LZ4FrameInputStream(source);
-      case 2 -> new ZstdInputStreamNoFinalizer(source);
+      // A native library could not be loaded from a noexec temporary directory.
+      case 2 -> new ZstdInputStream(source);
       default -> throw new IOException("unknown compression type " + codec);
     };
   }

@@ -52,6 +52,10 @@ final class RemotingAuthorizer {
           () -> checkSubscription(CONSUMER_GROUP);
       case CONSUMER_SEND_MSG_BACK, GET_CONSUMER_LIST_BY_GROUP -> () -> checkGroup(CONSUMER_GROUP);
       case LOCK_BATCH_MQ, UNLOCK_BATCH_MQ -> this::checkLocks;
+      case QUERY_ASSIGNMENT ->
+          () ->
+              principal.checkPermission(
+                  CONSUMER_GROUP, request.parseBody().path("consumerGroup").asString(""));
       case QUERY_MESSAGE -> () -> checkTopic(CONSUME);
       case VIEW_MESSAGE_BY_ID -> () -> principal.checkAnyPermission(CONSUME);
       case SEARCH_OFFSET_BY_TIMESTAMP,

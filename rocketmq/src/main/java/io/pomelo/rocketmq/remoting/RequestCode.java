@@ -7,7 +7,8 @@ import java.util.stream.Collectors;
 
 /**
  * The requests that the adapter serves, under RocketMQ's names: what each does, and which header
- * fields name its topic and group. Requests 34, 41, 42, 46 and 200 name them in their body instead.
+ * fields name its topic and group. Requests 34, 41, 42, 46, 200 and 400 name them in their body
+ * instead.
  */
 public enum RequestCode {
   GET_ROUTEINFO_BY_TOPIC(105, Action.DESCRIBE, "topic", ""),
@@ -29,6 +30,7 @@ public enum RequestCode {
   UPDATE_CONSUMER_OFFSET(15, Action.CONSUME, "topic", "consumerGroup"),
   CONSUMER_SEND_MSG_BACK(36, Action.CONSUME, "", "group"),
   GET_CONSUMER_LIST_BY_GROUP(38, Action.CONSUME, "", "consumerGroup"),
+  QUERY_ASSIGNMENT(400, Action.CONSUME, "", ""),
   LOCK_BATCH_MQ(41, Action.CONSUME, "", ""),
   UNLOCK_BATCH_MQ(42, Action.CONSUME, "", ""),
   QUERY_MESSAGE(12, Action.CONSUME, "topic", ""),

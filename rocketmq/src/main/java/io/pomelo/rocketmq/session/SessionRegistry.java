@@ -65,7 +65,10 @@ public final class SessionRegistry {
     dispatcher.registerSynchronousHandler(
         RequestCode.UNREGISTER_CLIENT, this::handleUnregistration);
     dispatcher.registerSynchronousHandler(
-        RequestCode.GET_CONSUMER_LIST_BY_GROUP, this::listMemberIds);
+        RequestCode.GET_CONSUMER_LIST_BY_GROUP,
+        request ->
+            RemotingResponse.ofJson(
+                Map.of("consumerIdList", listMemberIds(getSession(request), request.getGroup()))));
     dispatcher.registerSynchronousHandler(
         RequestCode.CHECK_CLIENT_CONFIG, SessionRegistry::checkFilter);
   }
@@ -229,11 +232,10 @@ public final class SessionRegistry {
   }
 
   /**
-   * A consumer that is missing from the list would drop its queues. After an error it keeps them.
+   * Returns the client ids that share the group's queues. A consumer that is missing from the list
+   * would drop its queues. After an error it keeps them.
    */
-  private RemotingResponse listMemberIds(RemotingRequest request) {
-    String group = request.getGroup();
-    ClientSession session = getSession(request);
+  public List<String> listMemberIds(ClientSession session, String group) {
     PomeloException denial = session.getDenialsByGroup().get(group);
     if (denial != null) {
       throw denial;
@@ -244,14 +246,11 @@ public final class SessionRegistry {
           "this connection has sent no heartbeat for consumer group '" + group + "'");
     }
     GroupSubscriptions subscriptions = getSubscriptions(group);
-    return RemotingResponse.ofJson(
-        Map.of(
-            "consumerIdList",
-            listConsumers(group).stream()
-                .filter(member -> !subscriptions.isSuperseded(member.getConsumer(group)))
-                .map(ClientSession::getClientId)
-                .distinct()
-                .toList()));
+    return listConsumers(group).stream()
+        .filter(member -> !subscriptions.isSuperseded(member.getConsumer(group)))
+        .map(ClientSession::getClientId)
+        .distinct()
+        .toList();
   }
 
   private static RemotingResponse checkFilter(RemotingRequest request) {
