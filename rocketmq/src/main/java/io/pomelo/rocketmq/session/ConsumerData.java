@@ -1,7 +1,9 @@
 package io.pomelo.rocketmq.session;
 
 import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.metadata.TopicNames;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
@@ -31,8 +33,15 @@ public record ConsumerData(
       SubscriptionData subscription = SubscriptionData.fromJson(element);
       subscriptions.put(subscription.topic(), subscription);
     }
+    String group = checkGroupName(json.path("groupName").asString(""));
+    // With broker-side assignment, a client adds the retry topics of pop consumption. They never
+    // exist here, and would make its subscription look wider than those of other members.
+    for (String topic : List.copyOf(subscriptions.keySet())) {
+      subscriptions.remove(TopicNames.getRetryTopic(group) + "_" + topic);
+      subscriptions.remove(TopicNames.getRetryTopic(group) + "+" + topic);
+    }
     return new ConsumerData(
-        checkGroupName(json.path("groupName").asString("")),
+        group,
         json.path("consumeType").asString(""),
         json.path("messageModel").asString(""),
         json.path("consumeFromWhere").asString(""),
