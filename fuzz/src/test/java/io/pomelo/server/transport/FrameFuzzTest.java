@@ -16,8 +16,10 @@ import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.frame.RequestHandler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -45,20 +47,15 @@ class FrameFuzzTest {
     Deque<Runnable> replicaTasks = new ArrayDeque<>();
     EmbeddedChannel channel = new EmbeddedChannel();
     channel.freezeTime();
+    ResponseOutbox outbox = new ResponseOutbox(Runnable::run);
+    Executor replicaThread = task -> Collections.addAll(replicaTasks, task, outbox::flush);
     ClientChannel connection =
-        new ClientChannel(
-            channel,
-            null,
-            new ByteBudget(BUDGET_BYTES),
-            replicaTasks::add,
-            unflushed -> replicaTasks.add(() -> unflushed.takeWriteTask().run()));
+        new ClientChannel(channel, null, new ByteBudget(BUDGET_BYTES), replicaTasks::add, outbox);
     RequestQueue queue =
         new RequestQueue(
             channel,
             connection,
-            new ByteBudget(BUDGET_BYTES),
-            replicaTasks::add,
-            new EchoHandler());
+            new RequestInbox(new ByteBudget(BUDGET_BYTES), replicaThread, new EchoHandler()));
     channel.pipeline().addLast(new RequestDecoder(queue, new ByteBudget(BUDGET_BYTES)));
     for (int offset = 0; offset < input.length; offset += readSize) {
       channel.writeInbound(

@@ -2,6 +2,7 @@ package io.pomelo.protocol.frame;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.security.Principal;
 
 /** A node's end of a client connection, as a replica thread uses it. */
@@ -10,6 +11,11 @@ public interface ClientConnection {
 
   /** Queues a whole frame and takes ownership of it. A closed connection discards it. */
   void send(ByteBuf frame);
+
+  /** Encodes a frame and queues it, in order with all others. */
+  default void sendFrame(FrameType type, int requestId, Encodable body) {
+    send(Frames.encodeFrame(getAllocator(), type, requestId, body));
+  }
 
   /** Like {@link #send}, but the connection may leave the encoding to its own thread. */
   default void sendDeferred(DeferredFrame frame) {

@@ -31,7 +31,7 @@ public record Request(ClientConnection connection, FrameType type, int requestId
   /** Sends a successful response, unless the request is one-way. */
   public void sendResponse(Encodable body) {
     if (requestId != Frames.NO_REQUEST_ID) {
-      connection.send(Frames.encodeFrame(connection.getAllocator(), type, requestId, body));
+      connection.sendFrame(type, requestId, body);
     }
   }
 

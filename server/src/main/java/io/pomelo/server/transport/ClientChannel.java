@@ -2,54 +2,39 @@ package io.pomelo.server.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.EventLoop;
 import io.netty.util.NetUtil;
 import io.pomelo.protocol.ByteBudget;
-import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.DeferredFrame;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.server.security.ChannelLogin;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The outbound half of a client connection. The replica thread collects frames during a poll, and
  * the channel's network thread writes them with one flush.
  */
 final class ClientChannel implements ClientConnection {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ClientChannel.class);
 
   /** Pushes stop here, which bounds how long a response waits behind deliveries. */
   private static final long PUSH_LIMIT_BYTES = 2 << 20;
 
-  /** Responses cannot wait, so a client that sends requests and reads nothing is disconnected. */
-  private static final long DISCONNECT_LIMIT_BYTES = 4L * Limits.MAX_FRAME_BYTES;
-
   private final Channel channel;
   private final @Nullable ChannelLogin login;
   private final ByteBudget responseBudget;
+  private final ResponseOutbox outbox;
+  private final ChannelWriter writer;
   private final Executor replicaThread;
-  private final Consumer<ClientChannel> flushScheduler;
-
-  /** The capacity of the frames between {@link #send} and the socket. */
-  private final AtomicLong unwrittenBytes = new AtomicLong();
 
   private volatile boolean pushWaiting;
 
   // Owned by the replica thread.
-  private List<Object> unflushedFrames = new ArrayList<>(); // ByteBuf or DeferredFrame
-  private long unflushedBytes;
+
   private boolean open = true;
 
   ClientChannel(
@@ -57,12 +42,13 @@ final class ClientChannel implements ClientConnection {
       @Nullable ChannelLogin login,
       ByteBudget responseBudget,
       Executor replicaThread,
-      Consumer<ClientChannel> flushScheduler) {
+      ResponseOutbox outbox) {
     this.channel = channel;
     this.login = login;
-    this.responseBudget = responseBudget;
+    writer = new ChannelWriter(channel, login != null, responseBudget, this::onWriteCompleted);
     this.replicaThread = replicaThread;
-    this.flushScheduler = flushScheduler;
+    this.outbox = outbox;
+    this.responseBudget = responseBudget;
   }
 
   @Override
@@ -91,37 +77,34 @@ final class ClientChannel implements ClientConnection {
 
   @Override
   public void send(ByteBuf frame) {
-    if (!tryAddFrame(frame, frame.capacity())) {
+    if (!tryAddFrame(frame)) {
       frame.release();
     }
   }
 
   @Override
   public void sendDeferred(DeferredFrame frame) {
-    if (!tryAddFrame(frame, frame.getSize())) {
+    if (!tryAddFrame(frame)) {
       frame.release();
     }
   }
 
-  private boolean tryAddFrame(Object frame, int size) {
-    if (open && unwrittenBytes.get() > DISCONNECT_LIMIT_BYTES) {
-      LOGGER.warn(
-          "Closing the connection of {}: it has not read {} bytes of responses",
-          channel.remoteAddress(),
-          unwrittenBytes.get());
+  @Override
+  public void sendFrame(FrameType type, int requestId, Encodable body) {
+    if (type == FrameType.PRODUCE || type == FrameType.DECIDE_TRANSACTIONS) {
+      outbox.addAcknowledgement(writer, type, requestId, body);
+    } else {
+      ClientConnection.super.sendFrame(type, requestId, body);
+    }
+  }
+
+  private boolean tryAddFrame(Object frame) {
+    if (open && writer.tryReserveBytes(ChannelWriter.getReservedBytes(frame))) {
+      outbox.addFrame(writer, frame);
+    } else {
       open = false;
-      var _ = channel.close();
     }
-    if (!open) {
-      return false;
-    }
-    if (unflushedFrames.isEmpty()) {
-      flushScheduler.accept(this);
-    }
-    unflushedFrames.add(frame);
-    unflushedBytes += size;
-    addUnwrittenBytes(size);
-    return true;
+    return open;
   }
 
   @Override
@@ -136,7 +119,7 @@ final class ClientChannel implements ClientConnection {
 
   /** A connection that has drained is writable even while slow ones use up the shared budget. */
   private boolean hasPushCapacity() {
-    long byteCount = unwrittenBytes.get();
+    long byteCount = writer.getUnwrittenBytes();
     return byteCount == 0 || (byteCount < PUSH_LIMIT_BYTES && !responseBudget.isExceeded());
   }
 
@@ -149,49 +132,10 @@ final class ClientChannel implements ClientConnection {
     open = false;
   }
 
-  EventLoop getEventLoop() {
-    return channel.eventLoop();
-  }
-
-  /** Returns a task for the network thread that writes the unflushed frames; there must be some. */
-  Runnable takeWriteTask() {
-    List<Object> frames = unflushedFrames;
-    long byteCount = unflushedBytes;
-    unflushedFrames = new ArrayList<>();
-    unflushedBytes = 0;
-    return () -> writeFrames(frames, byteCount);
-  }
-
-  private void writeFrames(List<Object> frames, long byteCount) {
-    Object lastFrame = frames.removeLast();
-    for (Object frame : frames) {
-      var _ = channel.write(encodeFrame(frame), channel.voidPromise());
-    }
-    channel.writeAndFlush(encodeFrame(lastFrame)).addListener(_ -> onWriteCompleted(byteCount));
-  }
-
-  private Object encodeFrame(Object frame) {
-    try {
-      return frame instanceof DeferredFrame deferred ? deferred.encode(channel.alloc()) : frame;
-    } catch (RuntimeException | OutOfMemoryError e) {
-      // The client would otherwise wait forever for the frame's records.
-      LOGGER.error(
-          "Closing the connection of {}: cannot encode a frame", channel.remoteAddress(), e);
-      var _ = channel.close();
-      return Unpooled.EMPTY_BUFFER;
-    }
-  }
-
-  private void onWriteCompleted(long byteCount) {
-    addUnwrittenBytes(-byteCount);
+  private void onWriteCompleted() {
     if (pushWaiting) {
       pushWaiting = false;
       replicaThread.execute(() -> {});
     }
-  }
-
-  private void addUnwrittenBytes(long byteCount) {
-    unwrittenBytes.addAndGet(byteCount);
-    responseBudget.addBytes(byteCount);
   }
 }

@@ -21,10 +21,8 @@ import io.pomelo.server.security.ConnectionLimits;
 import io.pomelo.server.security.NodeSecurity;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts client connections on the network threads, and serves them on the replica thread. */
@@ -43,8 +41,8 @@ public final class ClientListener implements AutoCloseable {
   private final ByteBudget requestBudget;
   private final ByteBudget responseBudget;
 
-  /** The writes of the current poll, for each network thread. Owned by the replica thread. */
-  private final Map<EventLoop, List<ClientChannel>> unflushedChannels = new LinkedHashMap<>();
+  private final Map<EventLoop, RequestInbox> inboxes = new ConcurrentHashMap<>();
+  private final Map<EventLoop, ResponseOutbox> outboxes = new ConcurrentHashMap<>();
 
   private @Nullable RelayOpener relayOpener;
   private volatile long readIntervalNanos;
@@ -62,8 +60,7 @@ public final class ClientListener implements AutoCloseable {
             budgets.getNetworkThreadCount(),
             new DefaultThreadFactory("network"),
             executor ->
-                new NetworkIoHandler(
-                    ioHandlers.newHandler(executor), replicaThread, () -> readIntervalNanos));
+                new NetworkIoHandler(ioHandlers.newHandler(executor), () -> readIntervalNanos));
     this.replicaThread = replicaThread;
     this.handler = handler;
     this.limits = limits;
@@ -129,22 +126,15 @@ public final class ClientListener implements AutoCloseable {
   private void serveChannel(Channel channel, @Nullable ChannelLogin login) {
     Sockets.setUnacknowledgedTimeout(channel, UNACKNOWLEDGED_TIMEOUT);
     PacedCloser.addToChannel(channel);
+    ResponseOutbox outbox = outboxes.computeIfAbsent(channel.eventLoop(), ResponseOutbox::new);
+    RequestInbox inbox =
+        inboxes.computeIfAbsent(
+            channel.eventLoop(), _ -> new RequestInbox(requestBudget, replicaThread, handler));
     ClientChannel connection =
-        new ClientChannel(channel, login, responseBudget, replicaThread, this::scheduleFlush);
-    RequestQueue queue =
-        new RequestQueue(
-            channel,
-            connection,
-            requestBudget,
-            task -> NetworkIoHandler.submitTask(replicaThread, task),
-            handler);
-    channel.pipeline().addLast(new RequestDecoder(queue, partialFrameBudget));
-  }
+        new ClientChannel(channel, login, responseBudget, replicaThread, outbox);
+    RequestQueue queue = new RequestQueue(channel, connection, inbox);
 
-  private void scheduleFlush(ClientChannel connection) {
-    unflushedChannels
-        .computeIfAbsent(connection.getEventLoop(), _ -> new ArrayList<>())
-        .add(connection);
+    channel.pipeline().addLast(new RequestDecoder(queue, partialFrameBudget));
   }
 
   /** Paces the network threads' reads in proportion to the leader's commits. */
@@ -156,15 +146,7 @@ public final class ClientListener implements AutoCloseable {
 
   /** Hands all frames sent since the last call to the network threads, with one task for each. */
   public void flushResponses() {
-    if (unflushedChannels.isEmpty()) {
-      return;
-    }
-    unflushedChannels.forEach(
-        (eventLoop, connections) -> {
-          List<Runnable> writes = connections.stream().map(ClientChannel::takeWriteTask).toList();
-          eventLoop.execute(() -> writes.forEach(Runnable::run));
-        });
-    unflushedChannels.clear();
+    outboxes.values().forEach(ResponseOutbox::flush);
   }
 
   /** Closes all connections. The replica thread must have halted its tasks. */

@@ -6,7 +6,6 @@ import io.netty.util.concurrent.FastThreadLocal;
 import io.pomelo.server.spin.ForwardingIoHandler;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -21,33 +20,30 @@ final class NetworkIoHandler extends ForwardingIoHandler {
   private static final FastThreadLocal<@Nullable NetworkIoHandler> READING =
       new FastThreadLocal<>();
 
-  private final Executor replicaThread;
   private final LongSupplier readIntervalNanos;
-  private List<Runnable> replicaTasks = new ArrayList<>();
+  private final List<Runnable> roundEndTasks = new ArrayList<>();
 
   /** The time of the first request of the latest round that had any. */
   private long roundStartNanos = System.nanoTime();
 
   private volatile @Nullable Thread parkedThread;
 
-  NetworkIoHandler(IoHandler delegate, Executor replicaThread, LongSupplier readIntervalNanos) {
+  NetworkIoHandler(IoHandler delegate, LongSupplier readIntervalNanos) {
     super(delegate);
-    this.replicaThread = replicaThread;
+
     this.readIntervalNanos = readIntervalNanos;
   }
 
-  /**
-   * Passes {@code task} to the replica thread, in order. During a round, that happens at its end.
-   */
-  static void submitTask(Executor replicaThread, Runnable task) {
+  /** Runs {@code task} when the current round ends, or at once if there is none. */
+  static void runAfterRound(Runnable task) {
     NetworkIoHandler handler = READING.get();
     if (handler == null) {
-      replicaThread.execute(task);
+      task.run();
     } else {
-      if (handler.replicaTasks.isEmpty()) {
+      if (handler.roundEndTasks.isEmpty()) {
         handler.roundStartNanos = System.nanoTime();
       }
-      handler.replicaTasks.add(task);
+      handler.roundEndTasks.add(task);
     }
   }
 
@@ -68,15 +64,8 @@ final class NetworkIoHandler extends ForwardingIoHandler {
       return super.run(context);
     } finally {
       READING.set(null);
-      submitTasks();
-    }
-  }
-
-  private void submitTasks() {
-    if (!replicaTasks.isEmpty()) {
-      List<Runnable> tasks = replicaTasks;
-      replicaTasks = new ArrayList<>();
-      replicaThread.execute(() -> tasks.forEach(Runnable::run));
+      roundEndTasks.forEach(Runnable::run);
+      roundEndTasks.clear();
     }
   }
 

@@ -99,7 +99,7 @@ final class RequestDecoder extends ByteToMessageDecoder {
     if (Frames.hasFlag(frame, Frames.FLAG_COMPRESSED)) {
       submitCompressedFrame(context, type, frame);
     } else {
-      submitFrame(type, frame);
+      submitFrame(type, input, frameSize);
     }
     input.skipBytes(frameSize);
   }
@@ -111,16 +111,25 @@ final class RequestDecoder extends ByteToMessageDecoder {
     }
     ByteBuf original = Frames.decompressFrame(context.alloc(), Lz4Codec.getFastestCodec(), frame);
     try {
-      submitFrame(type, original);
+      submitFrame(type, original, original.readableBytes());
     } finally {
       original.release();
     }
   }
 
-  private void submitFrame(FrameType type, ByteBuf frame) {
-    ByteBuf body = Frames.getBody(frame);
-    ProduceBatch.validateFrame(type, body);
-    queue.addRequest(type, Frames.getRequestId(frame), body);
+  /** Submits the frame at the reader index of {@code stream}, and leaves the indexes unchanged. */
+  private void submitFrame(FrameType type, ByteBuf stream, int frameSize) {
+    int start = stream.readerIndex();
+    int end = stream.writerIndex();
+    int requestId = Frames.getRequestId(stream);
+    try {
+      // A slice would allocate a NIO view for each record's checksum.
+      ProduceBatch.validateFrame(
+          type, stream.setIndex(start + Frames.HEADER_SIZE, start + frameSize));
+      queue.addRequest(type, requestId, stream.slice());
+    } finally {
+      stream.setIndex(start, end);
+    }
   }
 
   private static PomeloException newOverloadException(int frameSize) {

@@ -2,22 +2,16 @@ package io.pomelo.server.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.pomelo.protocol.ByteBudget;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Frames;
-import io.pomelo.protocol.frame.Request;
-import io.pomelo.protocol.frame.RequestHandler;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Passes one connection's requests to the replica thread in order, with one task for each read
- * cycle. Used on the connection's network thread.
+ * Bounds one connection's requests in the {@link RequestInbox}. Used on the connection's network
+ * thread.
  *
  * <p>Reading pauses only until the replica thread has handled this connection's own requests. A
  * busy producer therefore never stops another client's heartbeats, and its own wait only for the
@@ -26,36 +20,26 @@ import java.util.concurrent.atomic.AtomicLong;
 final class RequestQueue {
   private static final long CONNECTION_LIMIT_BYTES = 1 << 20;
 
-  /** Approximates the heap that a queued request uses, so that empty requests are bounded too. */
-  private static final int REQUEST_OVERHEAD_BYTES = 128;
+  /** Requests are counted in steps of this size, since the counter is shared between threads. */
+  private static final long ACCOUNTING_STEP_BYTES = 32 << 10;
 
   private final Channel channel;
   private final ClientChannel connection;
-  private final ByteBudget requestBudget;
-  private final Executor replicaThread;
-  private final RequestHandler handler;
+  private final RequestInbox inbox;
   private final AtomicLong queuedBytes = new AtomicLong();
-  private List<Runnable> batch = new ArrayList<>();
-  private long batchBytes;
+  private long uncountedBytes;
 
-  RequestQueue(
-      Channel channel,
-      ClientChannel connection,
-      ByteBudget requestBudget,
-      Executor replicaThread,
-      RequestHandler handler) {
+  RequestQueue(Channel channel, ClientChannel connection, RequestInbox inbox) {
     this.channel = channel;
     this.connection = connection;
-    this.requestBudget = requestBudget;
-    this.replicaThread = replicaThread;
-    this.handler = handler;
+    this.inbox = inbox;
   }
 
   boolean isBudgetExceeded() {
-    return requestBudget.isExceeded();
+    return inbox.isBudgetExceeded();
   }
 
-  /** Retains {@code body} and queues the request, unless it exceeds a quota. */
+  /** Queues the request, unless it exceeds a quota. */
   void addRequest(FrameType type, int requestId, ByteBuf body) {
     try {
       connection.admitRequest(type, body);
@@ -66,54 +50,38 @@ final class RequestQueue {
       }
       return;
     }
-    body.retain();
-    batchBytes += body.readableBytes() + REQUEST_OVERHEAD_BYTES;
-    batch.add(
-        () -> {
-          try {
-            handler.dispatchRequest(new Request(connection, type, requestId), body);
-          } finally {
-            body.release();
-          }
-        });
+    uncountedBytes += body.readableBytes() + RequestInbox.REQUEST_OVERHEAD_BYTES;
+    inbox.addRequest(connection, type, requestId, body);
   }
 
   /** Sends an error frame, in the order of the requests and subject to the response limits. */
   void addError(FrameType type, int requestId, PomeloException error) {
     ErrorCode errorCode = error.getErrorCode();
     ErrorResponse body = new ErrorResponse(ErrorResponse.NO_LEADER, error.getMessage());
-    batchBytes += body.message().length() + REQUEST_OVERHEAD_BYTES;
-    batch.add(
+    uncountedBytes += body.message().length() + RequestInbox.REQUEST_OVERHEAD_BYTES;
+    inbox.addTask(
         () ->
-            connection.send(Frames.encodeError(channel.alloc(), type, requestId, errorCode, body)));
+            connection.send(Frames.encodeError(channel.alloc(), type, requestId, errorCode, body)),
+        body.message().length());
   }
 
   void addClosure() {
-    batch.add(
-        () -> {
-          connection.markClosed();
-          handler.onConnectionClosed(connection);
-        });
+    inbox.addClosure(connection);
   }
 
+  /** Ends a read cycle. */
   void submitBatch() {
-    if (batch.isEmpty()) {
-      return;
+    if (uncountedBytes >= ACCOUNTING_STEP_BYTES || (uncountedBytes > 0 && isBudgetExceeded())) {
+      long byteCount = uncountedBytes;
+      uncountedBytes = 0;
+      boolean pausesReads =
+          queuedBytes.addAndGet(byteCount) > CONNECTION_LIMIT_BYTES || isBudgetExceeded();
+      inbox.addTask(() -> queuedBytes.addAndGet(-byteCount), 0);
+      if (pausesReads) {
+        channel.config().setAutoRead(false);
+        inbox.addTask(() -> channel.config().setAutoRead(true), 0);
+      }
     }
-    List<Runnable> tasks = batch;
-    long byteCount = batchBytes;
-    batch = new ArrayList<>();
-    batchBytes = 0;
-    requestBudget.addBytes(byteCount);
-    if (queuedBytes.addAndGet(byteCount) > CONNECTION_LIMIT_BYTES || requestBudget.isExceeded()) {
-      channel.config().setAutoRead(false);
-      tasks.add(() -> channel.config().setAutoRead(true));
-    }
-    replicaThread.execute(
-        () -> {
-          queuedBytes.addAndGet(-byteCount);
-          requestBudget.addBytes(-byteCount);
-          tasks.forEach(Runnable::run);
-        });
+    inbox.scheduleSubmission();
   }
 }

@@ -44,6 +44,9 @@ class ClientListenerTest {
   /** Answered with as many bytes as its body asks for. */
   private static final FrameType GENERATE = FrameType.FETCH;
 
+  /** The same as {@link #GENERATE}, but the response takes the path of acknowledgements. */
+  private static final FrameType ACKNOWLEDGE = FrameType.DECIDE_TRANSACTIONS;
+
   /** Makes each poll push to the connection while it is writable. */
   private static final FrameType SUBSCRIBE = FrameType.OPEN_STREAM;
 
@@ -164,6 +167,39 @@ class ClientListenerTest {
     }
   }
 
+  /** 20 MB exceed the socket buffers, so one write of acknowledgements is partial. */
+  @Test
+  void keepsAcknowledgementsWholeAndInOrderWhileTheSocketIsFull() throws IOException {
+    int requestCount = 20_000;
+    try (FrameSocket socket = new FrameSocket(address)) {
+      for (int requestId = 1; requestId <= requestCount; requestId++) {
+        FrameType type = requestId % 997 == 0 ? GENERATE : ACKNOWLEDGE;
+        socket.writeBytes(encodeRequest(type, requestId, body -> body.writeInt(1001)));
+      }
+      await().atMost(Duration.ofMinutes(1)).until(() -> handledCount.get() == requestCount);
+
+      for (int requestId = 1; requestId <= requestCount; requestId++) {
+        ByteBuf frame = socket.readFrame();
+        assertThat(Frames.getRequestId(frame)).isEqualTo(requestId);
+        assertThat(Frames.getBody(frame).readableBytes()).isEqualTo(1001);
+      }
+    }
+  }
+
+  @Test
+  void disconnectsAClientThatReadsNoAcknowledgements() throws IOException {
+    try (FrameSocket socket = new FrameSocket(address)) {
+      ByteBuf requests = Unpooled.buffer();
+      for (int requestId = 1; requestId <= 1200; requestId++) {
+        requests.writeBytes(
+            encodeRequest(ACKNOWLEDGE, requestId, body -> body.writeInt(100 << 10)));
+      }
+      socket.writeBytes(ByteBufUtil.getBytes(requests));
+
+      await().atMost(Duration.ofMinutes(1)).until(() -> closedCount.get() == 1);
+    }
+  }
+
   @Test
   void suspendsPushesUntilTheClientReads() throws IOException {
     try (FrameSocket otherSocket = new FrameSocket(address);
@@ -221,7 +257,7 @@ class ClientListenerTest {
       handledCount.incrementAndGet();
       if (request.type() == MEASURE) {
         request.sendResponse(response -> response.writeInt(body.readableBytes()));
-      } else if (request.type() == GENERATE) {
+      } else if (request.type() == GENERATE || request.type() == ACKNOWLEDGE) {
         request.sendResponse(response -> response.writeZero(body.readInt()));
       } else if (request.type() == SUBSCRIBE) {
         subscriber = request.connection();

@@ -18,8 +18,10 @@ import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.frame.RequestHandler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -173,13 +175,10 @@ class RequestDecoderTest {
 
   private EmbeddedChannel openChannel() {
     EmbeddedChannel channel = new EmbeddedChannel();
+    ResponseOutbox outbox = new ResponseOutbox(Runnable::run);
+    Executor replicaThread = task -> Collections.addAll(replicaTasks, task, outbox::flush);
     ClientChannel connection =
-        new ClientChannel(
-            channel,
-            null,
-            new ByteBudget(BUDGET_BYTES),
-            replicaTasks::add,
-            unflushed -> replicaTasks.add(() -> unflushed.takeWriteTask().run()));
+        new ClientChannel(channel, null, new ByteBudget(BUDGET_BYTES), replicaTasks::add, outbox);
     RequestHandler handler =
         new RequestHandler() {
           @Override
@@ -194,7 +193,8 @@ class RequestDecoderTest {
         .pipeline()
         .addLast(
             new RequestDecoder(
-                new RequestQueue(channel, connection, requestBudget, replicaTasks::add, handler),
+                new RequestQueue(
+                    channel, connection, new RequestInbox(requestBudget, replicaThread, handler)),
                 partialFrameBudget));
     return channel;
   }
