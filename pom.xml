@@ -15,6 +15,7 @@
     <module>controller</module>
     <module>client</module>
     <module>rocketmq</module>
+    <module>grpc</module>
     <module>server</module>
     <module>sdk/client</module>
     <module>sdk/test-broker</module>
@@ -29,6 +30,7 @@
     <module>integration-tests</module>
     <module>rocketmq-tests</module>
     <module>rocketmq-4-tests</module>
+    <module>grpc-tests</module>
   </modules>
 
   <properties>
@@ -172,6 +174,29 @@
         <groupId>com.tngtech.archunit</groupId>
         <artifactId>archunit</artifactId>
         <version>1.5.1</version>
+      </dependency>
+      <dependency>
+        <groupId>io.pomelo</groupId>
+        <artifactId>pomelo-grpc</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <!-- RocketMQ's Remoting clients would give the nodes of tests older versions of these three. -->
+      <dependency>
+        <groupId>io.grpc</groupId>
+        <artifactId>grpc-bom</artifactId>
+        <version>1.85.1</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>com.google.protobuf</groupId>
+        <artifactId>protobuf-java</artifactId>
+        <version>3.25.9</version>
+      </dependency>
+      <dependency>
+        <groupId>com.google.guava</groupId>
+        <artifactId>guava</artifactId>
+        <version>33.6.0-jre</version>
       </dependency>
     </dependencies>
   </dependencyManagement>

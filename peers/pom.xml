@@ -10,6 +10,19 @@
   <description>RocketMQ and Kafka drivers and launchers for comparisons; not shipped</description>
 
   <dependencies>
+    <!-- Its copies of rocketmq-proto and LZ4 conflict with the server's, so only 'peers grpc' loads it. -->
+    <dependency>
+      <groupId>org.apache.rocketmq</groupId>
+      <artifactId>rocketmq-client-java</artifactId>
+      <version>5.2.2</version>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+      <scope>provided</scope>
+    </dependency>
     <dependency>
       <groupId>io.pomelo</groupId>
       <artifactId>pomelo-cli</artifactId>

@@ -27,6 +27,10 @@
       <artifactId>pomelo-rocketmq</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.pomelo</groupId>
+      <artifactId>pomelo-grpc</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-transport-classes-epoll</artifactId>
     </dependency>

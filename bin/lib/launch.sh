@@ -19,10 +19,12 @@ generator_jvm_options=("$generator_access_option" -Djdk.trackAllThreads=false
   -XX:+UseShenandoahGC -XX:ShenandoahGCMode=generational -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders
   -XX:+UnlockExperimentalVMOptions -XX:-ShenandoahUncommit -XX:ShenandoahMinFreeThreshold=25 -XX:MetaspaceSize=256m)
 
+leading_jars=()
+
 # The AOT cache requires the same order on every machine, which a class path wildcard lacks.
 export_class_path() {
   local LC_ALL=C IFS=:
-  local jars=("$build_directory"/lib/*.jar)
+  local jars=("${leading_jars[@]}" "$build_directory"/lib/*.jar)
   export CLASSPATH="${jars[*]}"
 }
 

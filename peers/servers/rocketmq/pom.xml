@@ -19,5 +19,10 @@
       <artifactId>rocketmq-namesrv</artifactId>
       <version>5.5.1</version>
     </dependency>
+    <dependency>
+      <groupId>org.apache.rocketmq</groupId>
+      <artifactId>rocketmq-proxy</artifactId>
+      <version>5.5.1</version>
+    </dependency>
   </dependencies>
 </project>

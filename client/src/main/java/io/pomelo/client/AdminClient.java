@@ -5,6 +5,7 @@ import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.node.NodeStatus;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -41,6 +42,14 @@ public interface AdminClient {
   void deleteTopic(String name);
 
   CompletableFuture<Void> deleteTopicAsync(String name);
+
+  /**
+   * Changes the named values that protocol adapters store with a topic. An empty value removes its
+   * name.
+   */
+  void changeTopicAttributes(String name, Map<String, String> changes);
+
+  CompletableFuture<Void> changeTopicAttributesAsync(String name, Map<String, String> changes);
 
   /** Returns the topic {@code name}, or fails with TOPIC_NOT_FOUND. */
   TopicMetadata describeTopic(String name);

@@ -122,6 +122,9 @@ public final class Controller implements StateMachine, RequestHandler {
             Objects.requireNonNull(driver).onChangeRefused();
           }
           catalog.checkNoUnpublishedMove();
+          if (change instanceof AlterTopicRequest alter && !alter.attributes().isEmpty()) {
+            checkAttributeSupport();
+          }
           submitChange(request, change);
         }
       }
@@ -199,6 +202,17 @@ public final class Controller implements StateMachine, RequestHandler {
               failure -> request.sendError(failure.getErrorCode(), failure.getMessage()));
     } else {
       proposal.run();
+    }
+  }
+
+  /** A replica of format version 1 would drop the attributes. Only newer groups report a budget. */
+  private void checkAttributeSupport() {
+    if (log.getFormatVersion() < FormatVersion.V2
+        || !getMetadata().getGroups().stream()
+            .allMatch(group -> catalog.getBudgets().hasBudget(group.groupId()))) {
+      throw new PomeloException(
+          ErrorCode.METADATA_STALE,
+          "topic attributes need format version 2 in every group; finish the upgrade first");
     }
   }
 

@@ -164,9 +164,7 @@ final class MetadataCatalog implements Encodable {
     metadata =
         switch (change) {
           case CreateTopicRequest create -> createTopic(create);
-          case AlterTopicRequest alter ->
-              metadata.alterTopic(
-                  alter.name(), alter.overrideSettings(metadata.getTopic(alter.name()).config()));
+          case AlterTopicRequest alter -> metadata.alterTopic(alter);
           case RaiseQueueCountRequest raise ->
               raiseQueueCount(metadata.getTopic(raise.name()), raise.queueCount());
           case DeleteTopicRequest delete -> deleteTopic(metadata.getTopic(delete.name()));

@@ -38,7 +38,8 @@ class ArchitectureTest {
     "controller, protocol storage raft.machine",
     "client, protocol",
     "rocketmq, protocol client",
-    "server, protocol storage raft broker controller client rocketmq",
+    "grpc, protocol client rocketmq",
+    "server, protocol storage raft broker controller client rocketmq grpc",
     "bench, protocol client server"
   })
   void moduleDependsOnlyOnLowerModules(String module, String allowedModules) {

@@ -59,6 +59,11 @@ final class PeerClusterCommand implements Callable<Integer> {
           "Send SIGKILL to all brokers and restart them, this long after the start of COMMAND or the leader's kill.")
   private Optional<Duration> restartDelay = Optional.empty();
 
+  @Option(
+      names = "--proxy",
+      description = "Start RocketMQ's gRPC proxy beside each broker, and set GRPC_ENDPOINTS.")
+  private boolean hasProxies;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (ShutdownGuard _ = new ShutdownGuard();
@@ -80,6 +85,9 @@ final class PeerClusterCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     ProcessBuilder builder = new ProcessBuilder(options.pinToRemainingCpus(command)).inheritIO();
     builder.environment().put("POMELO_SERVER", cluster.getClientAddress());
+    if (hasProxies && cluster instanceof RocketMqCluster rocketMq) {
+      builder.environment().put("GRPC_ENDPOINTS", rocketMq.startProxies());
+    }
     Process process = builder.start();
     try {
       if (killLeaderDelay.isPresent() && !process.waitFor(killLeaderDelay.get())) {

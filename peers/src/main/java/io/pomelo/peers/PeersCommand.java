@@ -2,6 +2,7 @@ package io.pomelo.peers;
 
 import io.pomelo.cli.PomeloCommand;
 import io.pomelo.peers.kafka.KafkaRunCommand;
+import io.pomelo.peers.rocketmq.GrpcRunCommand;
 import io.pomelo.peers.rocketmq.RocketMqRunCommand;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -13,7 +14,12 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "peers",
     description = "Measure RocketMQ and Kafka with Pomelo's load generator and checker.",
-    subcommands = {PeerClusterCommand.class, RocketMqRunCommand.class, KafkaRunCommand.class})
+    subcommands = {
+      PeerClusterCommand.class,
+      RocketMqRunCommand.class,
+      GrpcRunCommand.class,
+      KafkaRunCommand.class
+    })
 public final class PeersCommand {
   @Option(
       names = {"-h", "--help"},

@@ -27,6 +27,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One node's RocketMQ name server and broker. All of it runs on the event loop of its runtime. */
@@ -54,7 +55,23 @@ public final class RocketMqAdapter {
       int groupId,
       ServerAddress clientAddress,
       InetSocketAddress rocketMqAddress,
-      long bufferBytes) {}
+      long bufferBytes) {
+    public Gateway createGateway(ClientRuntime runtime, BooleanSupplier hasClients) {
+      return new Gateway(
+          new ClusterClient(runtime, List.of(clientAddress), REQUEST_TIMEOUT),
+          nodeId,
+          groupId,
+          HostAddress.of(rocketMqAddress),
+          hasClients);
+    }
+
+    public ProducerOptions createProducerOptions() {
+      return ProducerOptions.DEFAULT
+          .withSendTimeout(REQUEST_TIMEOUT)
+          .withBlockWhenFull(false)
+          .withBufferBytes(PRODUCER_BUFFER_FACTOR * bufferBytes);
+    }
+  }
 
   private final RequestDispatcher dispatcher = new RequestDispatcher();
   private final ConnectionBudgets budgets;
@@ -68,24 +85,14 @@ public final class RocketMqAdapter {
 
   public RocketMqAdapter(ClientRuntime runtime, Options options, PauseDetector pauses) {
     budgets = new ConnectionBudgets(options.bufferBytes());
-    gateway =
-        new Gateway(
-            new ClusterClient(runtime, List.of(options.clientAddress()), REQUEST_TIMEOUT),
-            options.nodeId(),
-            options.groupId(),
-            HostAddress.of(options.rocketMqAddress()),
-            () -> connectionCount > 0);
+    gateway = options.createGateway(runtime, () -> connectionCount > 0);
     BrokerDirectory brokers = new BrokerDirectory(gateway);
     MessageReader reader = new MessageReader(gateway);
     hosts = new HostMonitor(gateway);
     drainer = new Drainer(gateway, brokers);
     sessions = new SessionRegistry(gateway);
     consumers = new ConsumerServices(gateway, brokers, sessions, reader, options.bufferBytes());
-    ProducerOptions producerOptions =
-        ProducerOptions.DEFAULT
-            .withSendTimeout(REQUEST_TIMEOUT)
-            .withBlockWhenFull(false)
-            .withBufferBytes(PRODUCER_BUFFER_FACTOR * options.bufferBytes());
+    ProducerOptions producerOptions = options.createProducerOptions();
 
     sessions.registerHandlers(dispatcher);
     consumers.registerHandlers(dispatcher);

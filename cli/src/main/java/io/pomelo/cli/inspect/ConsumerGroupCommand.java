@@ -23,11 +23,11 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code pomelo consumer-group}: one method per subcommand, except for {@link ResetCommand}. */
+/** {@code pomelo consumer-group}: one method per subcommand, except for those with a class. */
 @Command(
     name = "consumer-group",
     description = "Show lag and blocked keys; reset and delete subscriptions.",
-    subcommands = ResetCommand.class)
+    subcommands = {ResetCommand.class, GroupSettingsCommand.class})
 public final class ConsumerGroupCommand {
   /** The rows of each long table of {@code describe}, without {@code --all}. */
   private static final int SUMMARY_ROW_COUNT = 20;

@@ -19,6 +19,8 @@ import io.pomelo.client.inspection.ClusterReachableGroups;
 import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.client.transaction.TransactionDecider;
 import io.pomelo.client.transaction.TransactionListing;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.AlterTopicRequest;
 import io.pomelo.protocol.metadata.ClusterMetadata;
@@ -30,6 +32,7 @@ import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.protocol.node.NodeStatusRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -96,6 +99,30 @@ public final class ClusterAdminClient implements AdminClient {
         .changeMetadata(
             FrameType.DELETE_TOPIC, operationId -> new DeleteTopicRequest(operationId, name))
         .thenAccept(metadata -> {});
+  }
+
+  @Override
+  public void changeTopicAttributes(String name, Map<String, String> changes) {
+    runBlocking(() -> changeTopicAttributesAsync(name, changes));
+  }
+
+  @Override
+  public CompletableFuture<Void> changeTopicAttributesAsync(
+      String name, Map<String, String> changes) {
+    return controller
+        .changeMetadata(
+            FrameType.ALTER_TOPIC,
+            operationId -> AlterTopicRequest.ofAttributes(operationId, name, changes))
+        .thenAccept(
+            metadata -> {
+              // A controller of release 0.1 ignores the end of the request.
+              if (metadata.getAttributes().version() == 0
+                  && !changes.values().stream().allMatch(String::isEmpty)) {
+                throw new PomeloException(
+                    ErrorCode.UNSUPPORTED_REQUEST,
+                    "the controller's release stores no topic attributes");
+              }
+            });
   }
 
   @Override

@@ -85,7 +85,12 @@ public final class ServerProcesses implements AutoCloseable {
 
   /** Starts a JVM on the broker's CPUs. {@code javaArguments} include the main class. */
   public void startBroker(int brokerIndex, List<String> javaArguments) throws IOException {
-    String name = getBrokerName(brokerIndex);
+    startBesideBroker(brokerIndex, getBrokerName(brokerIndex), javaArguments);
+  }
+
+  /** Starts a JVM with a broker's CPUs and heap options. */
+  public void startBesideBroker(int brokerIndex, String name, List<String> javaArguments)
+      throws IOException {
     startServer(
         name,
         options.pinToBrokerCpus(

@@ -16,9 +16,11 @@ import org.apache.rocketmq.common.MixAll;
 import org.apache.rocketmq.common.TopicConfig;
 import org.apache.rocketmq.common.message.MessageQueue;
 import org.apache.rocketmq.common.topic.TopicValidator;
+import org.apache.rocketmq.remoting.protocol.subscription.SubscriptionGroupConfig;
+import org.jspecify.annotations.Nullable;
 
 /** The administrative requests of the driver and the launcher. Thread-safe. */
-final class RocketMqAdmin implements AutoCloseable {
+public final class RocketMqAdmin implements AutoCloseable {
   private static final long TIMEOUT_MS = 30_000;
 
   private final DefaultMQProducer client = new DefaultMQProducer("peers-admin");
@@ -26,7 +28,7 @@ final class RocketMqAdmin implements AutoCloseable {
 
   @SuppressWarnings(
       "deprecation") // The alternative, rocketmq-tools, depends on the server modules.
-  RocketMqAdmin(String nameServers) {
+  public RocketMqAdmin(String nameServers) {
     RocketMqClients.configureClient(client, nameServers);
     runUnchecked("start a client of " + nameServers, client::start);
     api = client.getDefaultMQProducerImpl().getMqClientFactory().getMQClientAPIImpl();
@@ -45,12 +47,31 @@ final class RocketMqAdmin implements AutoCloseable {
             Collectors.toMap(group -> group.getBrokerName(), group -> group.selectBrokerAddr()));
   }
 
-  /** Divides {@code queueCount} queues among the masters, and returns them once they are routed. */
-  List<MessageQueue> createTopic(String name, int queueCount) {
+  /** Creates or changes a group of gRPC consumers. */
+  public void createGroup(String name, boolean isFifo, int maxRetryCount) {
+    SubscriptionGroupConfig config = new SubscriptionGroupConfig();
+    config.setGroupName(name);
+    config.setConsumeMessageOrderly(isFifo);
+    config.setRetryMaxTimes(maxRetryCount);
+    for (String master : findMasterAddresses().values()) {
+      runUnchecked(
+          "create group " + name, () -> api.createSubscriptionGroup(master, config, TIMEOUT_MS));
+    }
+  }
+
+  /**
+   * Divides {@code queueCount} queues among the masters, and returns them once they are routed.
+   *
+   * @param messageType the type that gRPC producers may send; null for the server's default
+   */
+  public List<MessageQueue> createTopic(String name, int queueCount, @Nullable String messageType) {
     Collection<String> masters = findMasterAddresses().values();
     for (String master : masters) {
       int queuesPerMaster = queueCount / masters.size();
       TopicConfig config = new TopicConfig(name, queuesPerMaster, queuesPerMaster);
+      if (messageType != null) {
+        config.setAttributes(Map.of("+message.type", messageType));
+      }
       runUnchecked(
           "create topic " + name,
           () ->

@@ -3,6 +3,9 @@ package io.pomelo.peers.rocketmq;
 import io.pomelo.peers.cluster.PeerCluster;
 import io.pomelo.peers.cluster.ServerProcesses;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,6 +22,15 @@ public final class RocketMqCluster implements PeerCluster {
 
   /** A broker also listens two ports below its client port, and replicates one port above it. */
   private static final int PORTS_PER_BROKER = 10;
+
+  @SuppressWarnings("InlineFormatString")
+  private static final String PROXY_CONFIG =
+      """
+      {"proxyMode": "cluster", "rocketMQClusterName": "peers", "namesrvAddr": "%s",
+       "localServeAddr": "127.0.0.1", "grpcServerPort": %d, "remotingListenPort": %d,
+       "useEndpointPortFromRequest": true, "enableTopicMessageTypeCheck": false,
+       "enableGrpcEpoll": true, "minInvisibleTimeMillsForRecv": 1000}
+      """;
 
   private final ServerProcesses processes;
 
@@ -56,6 +68,36 @@ public final class RocketMqCluster implements PeerCluster {
           .findFirst()
           .orElseThrow(() -> new IllegalStateException("no broker is registered as the master"));
     }
+  }
+
+  /** Starts a gRPC proxy on each broker's CPUs, and returns their addresses once they listen. */
+  public String startProxies() throws IOException {
+    List<String> addresses = new ArrayList<>();
+    for (int index = 0; index < BROKER_COUNT; index++) {
+      int port = getProxyPort(index);
+      Path config =
+          Files.writeString(
+              processes.getDirectory().resolve("proxy-" + index + ".json"),
+              PROXY_CONFIG.formatted(getClientAddress(), port, port + 1));
+      List<String> arguments = buildJavaArguments("org.apache.rocketmq.proxy.ProxyStartup", config);
+      arguments.set(arguments.indexOf("-c"), "-pc");
+      arguments.addFirst("-Drocketmq.serialize.type=ROCKETMQ");
+      processes.startBesideBroker(index, "proxy-" + index, arguments);
+      addresses.add(HOST + ":" + port);
+    }
+    processes.waitUntil(
+        "the proxies",
+        () -> {
+          for (int index = 0; index < BROKER_COUNT; index++) {
+            new Socket(InetAddress.getLoopbackAddress(), getProxyPort(index)).close();
+          }
+          return true;
+        });
+    return String.join(",", addresses);
+  }
+
+  private static int getProxyPort(int index) {
+    return getBrokerPort(index) + 3;
   }
 
   private void startNameServer() throws IOException {

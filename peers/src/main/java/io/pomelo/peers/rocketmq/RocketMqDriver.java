@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Drives any server of RocketMQ's Remoting protocol through the stock client. */
 public final class RocketMqDriver implements BrokerDriver {
+  static final Set<ViolationType> PERMITTED_VIOLATIONS =
+      Set.of(ViolationType.REORDERED, ViolationType.STORED_TWICE);
+
   private final String nameServers;
   private final RocketMqOptions options;
   private final RocketMqAdmin admin;
@@ -41,12 +44,12 @@ public final class RocketMqDriver implements BrokerDriver {
    */
   @Override
   public Set<ViolationType> getToleratedViolations() {
-    return options.strict ? Set.of() : Set.of(ViolationType.REORDERED, ViolationType.STORED_TWICE);
+    return options.strict ? Set.of() : PERMITTED_VIOLATIONS;
   }
 
   @Override
   public void createTopic(TopicSpec topic) {
-    queuesByTopic.put(topic.name(), admin.createTopic(topic.name(), topic.queueCount()));
+    queuesByTopic.put(topic.name(), admin.createTopic(topic.name(), topic.queueCount(), null));
   }
 
   @Override

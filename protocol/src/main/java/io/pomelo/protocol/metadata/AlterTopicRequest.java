@@ -2,13 +2,18 @@ package io.pomelo.protocol.metadata;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Wire;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** ALTER_TOPIC. A null setting keeps its value; {@link TopicConfig} defines the others. */
+/**
+ * ALTER_TOPIC. A null setting keeps its value; {@link TopicConfig} defines the others.
+ *
+ * @param attributes changes of the {@link TopicAttributes}
+ */
 public record AlterTopicRequest(
     UUID operationId,
     String name,
@@ -17,11 +22,39 @@ public record AlterTopicRequest(
     @Nullable Long retentionBytes,
     @Nullable Long backlogQuotaBytes,
     @Nullable BacklogPolicy backlogPolicy,
-    @Nullable Long transactionTimeoutMs)
+    @Nullable Long transactionTimeoutMs,
+    Map<String, String> attributes)
     implements MetadataChangeRequest {
   public AlterTopicRequest {
     TopicNames.checkName(name);
     TopicConfig.checkValues(retentionMs, retentionBytes, backlogQuotaBytes, transactionTimeoutMs);
+  }
+
+  public AlterTopicRequest(
+      UUID operationId,
+      String name,
+      @Nullable Long retentionMs,
+      @Nullable TransactionOrder transactionOrder,
+      @Nullable Long retentionBytes,
+      @Nullable Long backlogQuotaBytes,
+      @Nullable BacklogPolicy backlogPolicy,
+      @Nullable Long transactionTimeoutMs) {
+    this(
+        operationId,
+        name,
+        retentionMs,
+        transactionOrder,
+        retentionBytes,
+        backlogQuotaBytes,
+        backlogPolicy,
+        transactionTimeoutMs,
+        Map.of());
+  }
+
+  public static AlterTopicRequest ofAttributes(
+      UUID operationId, String name, Map<String, String> attributes) {
+    return new AlterTopicRequest(
+        operationId, name, null, null, null, null, null, null, Map.copyOf(attributes));
   }
 
   public static AlterTopicRequest decode(ByteBuf source) {
@@ -33,7 +66,8 @@ public record AlterTopicRequest(
         readOptional(source, Wire::readVarLong),
         readOptional(source, Wire::readVarLong),
         readOptional(source, BacklogPolicy::decode),
-        readOptional(source, Wire::readVarLong));
+        readOptional(source, Wire::readVarLong),
+        source.isReadable() ? TopicAttributes.readValues(source) : Map.of());
   }
 
   @Override
@@ -46,6 +80,9 @@ public record AlterTopicRequest(
     writeOptional(target, backlogQuotaBytes, Wire::writeVarLong);
     writeOptional(target, backlogPolicy, (buffer, policy) -> policy.encode(buffer));
     writeOptional(target, transactionTimeoutMs, Wire::writeVarLong);
+    if (!attributes.isEmpty()) {
+      TopicAttributes.writeValues(target, attributes);
+    }
   }
 
   /** Returns {@code config} with this request's settings replaced. */

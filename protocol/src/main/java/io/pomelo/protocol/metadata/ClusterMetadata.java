@@ -42,6 +42,7 @@ public final class ClusterMetadata implements Encodable {
   private final List<TopicTombstone> tombstones;
   private final TopicTable topics;
   private final @Nullable UnconfirmedSeal unconfirmedSeal;
+  private final TopicAttributes attributes;
 
   private ClusterMetadata(
       UUID clusterId,
@@ -51,7 +52,8 @@ public final class ClusterMetadata implements Encodable {
       CredentialTable credentials,
       List<TopicTombstone> tombstones,
       TopicTable topics,
-      @Nullable UnconfirmedSeal unconfirmedSeal) {
+      @Nullable UnconfirmedSeal unconfirmedSeal,
+      TopicAttributes attributes) {
     int excessCount = Math.max(0, tombstones.size() - MAX_TOMBSTONES);
     this.clusterId = clusterId;
     this.version = version;
@@ -62,6 +64,7 @@ public final class ClusterMetadata implements Encodable {
     this.tombstones = List.copyOf(tombstones.subList(excessCount, tombstones.size()));
     this.topics = topics;
     this.unconfirmedSeal = unconfirmedSeal;
+    this.attributes = attributes;
   }
 
   private static ClusterMetadata createEmpty(TopicTable topics) {
@@ -73,7 +76,8 @@ public final class ClusterMetadata implements Encodable {
         CredentialTable.EMPTY,
         List.of(),
         topics,
-        null);
+        null,
+        TopicAttributes.EMPTY);
   }
 
   /** Returns version 1: no topics, and the routing hashes divided equally among the groups. */
@@ -88,7 +92,8 @@ public final class ClusterMetadata implements Encodable {
         CredentialTable.EMPTY,
         List.of(),
         DecodedTopicTable.EMPTY,
-        null);
+        null,
+        TopicAttributes.EMPTY);
   }
 
   public static ClusterMetadata decode(ByteBuf source) {
@@ -120,6 +125,10 @@ public final class ClusterMetadata implements Encodable {
 
   public @Nullable UnconfirmedSeal getUnconfirmedSeal() {
     return unconfirmedSeal;
+  }
+
+  public TopicAttributes getAttributes() {
+    return attributes;
   }
 
   public List<NodeMetadata> getNodes() {
@@ -203,7 +212,11 @@ public final class ClusterMetadata implements Encodable {
         baseVersion,
         version,
         Math.max(baseVersion, historyStartVersion),
-        topology.version() > baseVersion || unconfirmedSeal != null ? topology : null,
+        topology.version() > baseVersion
+                || unconfirmedSeal != null
+                || attributes.version() > baseVersion
+            ? topology
+            : null,
         recipient.isNode() && credentials.version() > baseVersion ? credentials : null,
         tombstones.stream().filter(tombstone -> tombstone.version() > baseVersion).toList(),
         changedTopics.stream().filter(topic -> topic.version() > baseVersion).toList(),
@@ -211,7 +224,8 @@ public final class ClusterMetadata implements Encodable {
             .filter(topic -> topic.version() <= baseVersion)
             .map(topic -> topic.getLayoutChangeSince(baseVersion))
             .toList(),
-        unconfirmedSeal);
+        unconfirmedSeal,
+        attributes.version() > baseVersion ? attributes : null);
   }
 
   /**
@@ -251,7 +265,8 @@ public final class ClusterMetadata implements Encodable {
         Objects.requireNonNullElse(update.credentials(), credentials),
         newTombstones,
         baseTopics.applyChanges(changes),
-        update.unconfirmedSeal());
+        update.unconfirmedSeal(),
+        Objects.requireNonNullElse(update.attributes(), base.attributes));
   }
 
   /** Returns the next version, in which the topic {@code name} is created with these queues. */
@@ -276,6 +291,26 @@ public final class ClusterMetadata implements Encodable {
                 topic.layoutVersion(),
                 topic.queueRanges(),
                 topic.sealedRanges())));
+  }
+
+  /** Returns the next version, with the settings and attributes of {@code request}. */
+  public ClusterMetadata alterTopic(AlterTopicRequest request) {
+    String name = request.name();
+    return alterTopic(name, request.overrideSettings(getTopic(name).config()))
+        .withAttributes(attributes.changeValues(name, request.attributes(), version + 1));
+  }
+
+  private ClusterMetadata withAttributes(TopicAttributes newAttributes) {
+    return new ClusterMetadata(
+        clusterId,
+        version,
+        historyStartVersion,
+        topology,
+        credentials,
+        tombstones,
+        topics,
+        unconfirmedSeal,
+        newAttributes);
   }
 
   /** Returns the next version, for which {@code changes} were created. */
@@ -304,7 +339,8 @@ public final class ClusterMetadata implements Encodable {
 
   /** Returns the next version, in which the existing topic {@code name} is deleted. */
   public ClusterMetadata deleteTopic(String name) {
-    return applyChange(List.of(new TopicTombstone(getTopic(name).name(), version + 1)), List.of());
+    return applyChange(List.of(new TopicTombstone(getTopic(name).name(), version + 1)), List.of())
+        .withAttributes(attributes.replaceValues(name, Map.of(), version + 1));
   }
 
   /** Returns the next version, which has these nodes, groups and controller members. */
@@ -318,7 +354,8 @@ public final class ClusterMetadata implements Encodable {
         credentials,
         tombstones,
         topics,
-        unconfirmedSeal);
+        unconfirmedSeal,
+        attributes);
   }
 
   /** Returns the next version, which has exactly {@code newCredentials}. */
@@ -331,7 +368,8 @@ public final class ClusterMetadata implements Encodable {
         new CredentialTable(version + 1, newCredentials),
         tombstones,
         topics,
-        unconfirmedSeal);
+        unconfirmedSeal,
+        attributes);
   }
 
   /** Returns the next version, which has {@code seal} as its unconfirmed one. */
@@ -351,7 +389,8 @@ public final class ClusterMetadata implements Encodable {
         credentials,
         List.of(),
         topics,
-        unconfirmedSeal);
+        unconfirmedSeal,
+        attributes);
   }
 
   private ClusterMetadata applyChange(List<TopicTombstone> deleted, List<TopicMetadata> changed) {
@@ -374,6 +413,7 @@ public final class ClusterMetadata implements Encodable {
             deleted,
             changed,
             layoutChanges,
-            seal));
+            seal,
+            null));
   }
 }

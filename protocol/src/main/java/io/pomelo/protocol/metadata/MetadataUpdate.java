@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param tombstones in version order; they apply before {@code topics}
  * @param layoutChanges of the topics in which nothing else has changed
  * @param unconfirmedSeal that of {@code version}, changed or not; it requires {@code topology}
+ * @param attributes null if unchanged; they require {@code topology} too
  */
 public record MetadataUpdate(
     UUID clusterId,
@@ -30,16 +31,19 @@ public record MetadataUpdate(
     List<TopicTombstone> tombstones,
     List<TopicMetadata> topics,
     List<LayoutChange> layoutChanges,
-    @Nullable UnconfirmedSeal unconfirmedSeal)
+    @Nullable UnconfirmedSeal unconfirmedSeal,
+    @Nullable TopicAttributes attributes)
     implements Encodable {
   private static final int HAS_TOPOLOGY = 1;
 
   /** Release 0.1.0 reads the flags as a bool, so this one is only set together with the other. */
   private static final int HAS_UNCONFIRMED_SEAL = 2;
 
+  private static final int HAS_ATTRIBUTES = 4;
+
   public MetadataUpdate {
-    if (unconfirmedSeal != null && topology == null) {
-      throw new IllegalArgumentException("an update with " + unconfirmedSeal + " needs a topology");
+    if ((unconfirmedSeal != null || attributes != null) && topology == null) {
+      throw new IllegalArgumentException("an update with a seal or attributes needs a topology");
     }
   }
 
@@ -59,7 +63,8 @@ public record MetadataUpdate(
         Wire.readList(source, TopicTombstone::decode),
         Wire.readList(source, TopicMetadata::decode),
         Wire.readList(source, LayoutChange::decode),
-        (flags & HAS_UNCONFIRMED_SEAL) != 0 ? UnconfirmedSeal.decode(source) : null);
+        (flags & HAS_UNCONFIRMED_SEAL) != 0 ? UnconfirmedSeal.decode(source) : null,
+        (flags & HAS_ATTRIBUTES) != 0 ? TopicAttributes.decode(source) : null);
   }
 
   @Override
@@ -70,7 +75,8 @@ public record MetadataUpdate(
     Wire.writeVarLong(target, historyStartVersion);
     target.writeByte(
         (topology == null ? 0 : HAS_TOPOLOGY)
-            | (unconfirmedSeal == null ? 0 : HAS_UNCONFIRMED_SEAL));
+            | (unconfirmedSeal == null ? 0 : HAS_UNCONFIRMED_SEAL)
+            | (attributes == null ? 0 : HAS_ATTRIBUTES));
     if (topology != null) {
       topology.encode(target);
     }
@@ -83,6 +89,9 @@ public record MetadataUpdate(
     Wire.writeList(target, layoutChanges);
     if (unconfirmedSeal != null) {
       unconfirmedSeal.encode(target);
+    }
+    if (attributes != null) {
+      attributes.encode(target);
     }
   }
 

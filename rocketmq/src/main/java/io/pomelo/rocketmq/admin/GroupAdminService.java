@@ -22,6 +22,7 @@ import io.pomelo.rocketmq.remoting.RequestDispatcher;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import io.pomelo.rocketmq.session.ConsumerData;
 import io.pomelo.rocketmq.session.SessionRegistry;
+import io.pomelo.rocketmq.settings.GroupSettings;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -84,10 +85,12 @@ public final class GroupAdminService {
           ResponseCode.INVALID_PARAMETER, "consumeEnable=false is not supported");
     }
     String group = ConsumerData.checkGroupName(body.path("groupName").asString(""));
+    String retryTopic = TopicNames.getRetryTopic(group);
+    Map<String, String> attributes = GroupConfigs.parseSettings(body).toAttributes();
     return gateway
         .loadLatestMetadata()
-        .thenCompose(_ -> gateway.createMissingTopic(TopicNames.getRetryTopic(group), 1))
-        .thenApply(_ -> RemotingResponse.EMPTY);
+        .thenCompose(_ -> gateway.createMissingTopic(retryTopic, 1))
+        .thenCompose(_ -> TopicAdminService.storeAttributes(gateway, retryTopic, attributes));
   }
 
   private CompletableFuture<RemotingResponse> listGroups() {
@@ -111,7 +114,10 @@ public final class GroupAdminService {
                                       .collect(
                                           Collectors.toMap(
                                               Function.identity(),
-                                              group -> Map.of("groupName", group)))));
+                                              group ->
+                                                  GroupConfigs.describeGroup(
+                                                      group,
+                                                      GroupSettings.read(metadata, group))))));
                         }));
   }
 

@@ -12,6 +12,7 @@ import io.pomelo.rocketmq.remoting.RemotingResponse;
 import io.pomelo.rocketmq.remoting.RequestCode;
 import io.pomelo.rocketmq.remoting.RequestDispatcher;
 import io.pomelo.rocketmq.remoting.ResponseCode;
+import io.pomelo.rocketmq.settings.TopicMessageTypes;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -27,7 +28,11 @@ public final class TopicAdminService {
   private static final String ORDER_TOPIC_NAMESPACE = "ORDER_TOPIC_CONFIG";
 
   private record TopicDescription(
-      String topicName, int readQueueNums, int writeQueueNums, int perm) {}
+      String topicName,
+      int readQueueNums,
+      int writeQueueNums,
+      int perm,
+      Map<String, String> attributes) {}
 
   private record TopicOffset(long minOffset, long maxOffset, long lastUpdateTimestamp) {}
 
@@ -61,6 +66,19 @@ public final class TopicAdminService {
         RequestCode.DELETE_KV_CONFIG, TopicAdminService::acceptOrderConfiguration);
   }
 
+  /** Asks the controller only if {@code changes} differ from the cached attributes. */
+  static CompletableFuture<RemotingResponse> storeAttributes(
+      Gateway gateway, String topic, Map<String, String> changes) {
+    Map<String, String> values =
+        gateway.getCluster().getMetadataCache().getMetadata().getAttributes().getValues(topic);
+    return changes.entrySet().stream()
+            .allMatch(change -> values.getOrDefault(change.getKey(), "").equals(change.getValue()))
+        ? CompletableFuture.completedFuture(RemotingResponse.EMPTY)
+        : new ClusterAdminClient(gateway.getCluster())
+            .changeTopicAttributesAsync(topic, changes)
+            .thenApply(_ -> RemotingResponse.EMPTY);
+  }
+
   /** Succeeds if the topic does not exist. */
   static CompletableFuture<RemotingResponse> deleteTopic(Gateway gateway, String topic) {
     return gateway
@@ -86,10 +104,12 @@ public final class TopicAdminService {
           "writeQueueNums %d and readQueueNums %d must be equal and positive, and perm %d must be 6"
               .formatted(queueCount, readQueueCount, permission));
     }
+    Map<String, String> attributes =
+        TopicMessageTypes.parseChange(request.getString("attributes", ""));
     return gateway
         .loadLatestMetadata()
         .thenCompose(_ -> gateway.createMissingTopic(name, queueCount))
-        .thenApply(
+        .thenCompose(
             _ -> {
               int existingCount = gateway.getTopic(name).getOpenQueueCount();
               if (existingCount != queueCount) {
@@ -98,7 +118,7 @@ public final class TopicAdminService {
                     "topic '%s' exists with %d queues on this broker, not %d; a new count would move the keys of queue selectors, so only 'pomelo topic alter' changes it"
                         .formatted(name, existingCount, queueCount));
               }
-              return RemotingResponse.EMPTY;
+              return storeAttributes(gateway, name, attributes);
             });
   }
 
@@ -145,7 +165,15 @@ public final class TopicAdminService {
 
   private TopicDescription describeTopic(String name) {
     int queueCount = gateway.getTopic(name).getOpenQueueCount();
-    return new TopicDescription(name, queueCount, queueCount, RouteService.READ_WRITE_PERMISSION);
+    return new TopicDescription(
+        name,
+        queueCount,
+        queueCount,
+        RouteService.READ_WRITE_PERMISSION,
+        Map.of(
+            TopicMessageTypes.ATTRIBUTE,
+            TopicMessageTypes.getMessageType(
+                gateway.getCluster().getMetadataCache().getMetadata(), name)));
   }
 
   private CompletableFuture<RemotingResponse> readStatistics(RemotingRequest request) {

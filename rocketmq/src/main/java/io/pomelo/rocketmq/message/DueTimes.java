@@ -32,9 +32,14 @@ public final class DueTimes {
     if (properties.containsKey(DELAY_MS)) {
       return addDelay(parseNumber(properties, DELAY_MS), nowMs);
     }
-    // A time that seems to have passed is a timer too: only a majority of the group's clocks can
-    // tell.
-    long dueTimeMs = parseNumber(properties, DELIVER_AT_MS);
+    return convertDeliveryTime(parseNumber(properties, DELIVER_AT_MS));
+  }
+
+  /**
+   * Returns {@code dueTimeMs}, or NOT_DELAYED. A time that seems to have passed is a timer too:
+   * only a majority of the group's clocks can tell.
+   */
+  public static long convertDeliveryTime(long dueTimeMs) {
     return dueTimeMs >= MIN_DUE_TIME_MS ? dueTimeMs : MessageRecord.NOT_DELAYED;
   }
 

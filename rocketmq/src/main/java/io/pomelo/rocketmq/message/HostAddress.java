@@ -1,5 +1,6 @@
 package io.pomelo.rocketmq.message;
 
+import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
@@ -42,6 +43,11 @@ public final class HostAddress {
   /** Returns the id by which a client asks this host for the record at log {@code position}. */
   public String formatOffsetMessageId(long position) {
     return formatHex() + HEX.toHexDigits(position);
+  }
+
+  /** Returns the address without its port. */
+  public String formatHost() {
+    return NetUtil.bytesToIpAddress(bytes, 0, bytes.length - Integer.BYTES);
   }
 
   String formatHex() {

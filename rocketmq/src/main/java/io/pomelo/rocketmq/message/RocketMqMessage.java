@@ -17,6 +17,7 @@ import java.util.AbstractList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** A message as RocketMQ models it, in which the tag and the order key are properties. */
@@ -39,14 +40,28 @@ public final class RocketMqMessage {
 
   /** Converts the native record at {@code index}, which has the id {@code messageId}. */
   public static RocketMqMessage fromRecord(ByteBuf buffer, int index, MessageId messageId) {
-    Map<String, String> properties =
-        new LinkedHashMap<>(MessageRecord.getProperties(buffer, index));
+    return fromNative(
+        messageId::toString,
+        MessageRecord.getKey(buffer, index),
+        MessageRecord.getTag(buffer, index),
+        MessageRecord.getProperties(buffer, index),
+        MessageRecord.getCreatedAtMs(buffer, index),
+        MessageRecord.getBody(buffer, index));
+  }
+
+  /** Converts a native message that is already decoded. */
+  public static RocketMqMessage fromNative(
+      Supplier<String> messageId,
+      String key,
+      String tag,
+      Map<String, String> nativeProperties,
+      long createdAtMs,
+      byte[] body) {
+    Map<String, String> properties = new LinkedHashMap<>(nativeProperties);
     Envelope envelope = Envelope.tryParse(properties.remove(Envelope.PROPERTY));
-    String tag = MessageRecord.getTag(buffer, index);
     if (!tag.isEmpty()) {
       properties.put(MessageProperties.TAGS, tag);
     }
-    String key = MessageRecord.getKey(buffer, index);
     if (!key.isEmpty()) {
       properties.put(MessageProperties.SHARDING_KEY, key);
       if (envelope == null) {
@@ -58,12 +73,11 @@ public final class RocketMqMessage {
     if (originTopic != null) {
       properties.putIfAbsent(MessageProperties.RETRY_TOPIC, originTopic);
     }
-    properties.computeIfAbsent(MessageProperties.UNIQUE_KEY, _ -> messageId.toString());
+    properties.computeIfAbsent(MessageProperties.UNIQUE_KEY, _ -> messageId.get());
     if (envelope == null) {
-      envelope =
-          new Envelope(MessageRecord.getCreatedAtMs(buffer, index), HostAddress.UNKNOWN, 0, 0);
+      envelope = new Envelope(createdAtMs, HostAddress.UNKNOWN, 0, 0);
     }
-    return new RocketMqMessage(envelope, properties, MessageRecord.getBody(buffer, index));
+    return new RocketMqMessage(envelope, properties, body);
   }
 
   /**
@@ -134,16 +148,16 @@ public final class RocketMqMessage {
    * Returns the copy to store after a consumer has failed to handle this message of {@code topic}.
    */
   public RocketMqMessage createRetryCopy(String topic) {
+    return createRetryCopy(topic, envelope.reconsumeCount() + 1);
+  }
+
+  public RocketMqMessage createRetryCopy(String topic, int failureCount) {
     Map<String, String> copied = new LinkedHashMap<>(properties);
     copied.putIfAbsent(MessageProperties.RETRY_TOPIC, topic);
     copied.putIfAbsent(
         MessageProperties.ORIGIN_MESSAGE_ID, getProperty(MessageProperties.UNIQUE_KEY));
     return new RocketMqMessage(
-        new Envelope(
-            envelope.bornAtMs(),
-            envelope.bornHost(),
-            envelope.flag(),
-            envelope.reconsumeCount() + 1),
+        new Envelope(envelope.bornAtMs(), envelope.bornHost(), envelope.flag(), failureCount),
         copied,
         body);
   }

@@ -33,7 +33,7 @@ public final class PauseDetector {
     lastProgressNanos = nowNanos;
   }
 
-  synchronized boolean isRecovering() {
+  public synchronized boolean isRecovering() {
     recordProgress();
     return lastProgressNanos - recoveryEndNanos < 0;
   }

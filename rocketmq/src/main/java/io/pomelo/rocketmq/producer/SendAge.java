@@ -10,9 +10,9 @@ import io.pomelo.protocol.Clock;
  * <p>A send carries the client's time. The lowest difference to the node's monotonic clock stands
  * for an age of 0, so the two clocks need not agree.
  */
-final class SendAge {
+public final class SendAge {
   /** Half of the clients' default timeout. An older send is refused. */
-  static final long MAX_AGE_MS = 1500;
+  public static final long MAX_AGE_MS = 1500;
 
   /** The born time of a request that has none. */
   static final long NO_BORN_TIME = 0;
@@ -29,13 +29,13 @@ final class SendAge {
   /** The arrival of the first of the consecutive sends that were too old. */
   private long firstRefusalMs = UNKNOWN;
 
-  SendAge(Clock clock, PauseDetector pauses) {
+  public SendAge(Clock clock, PauseDetector pauses) {
     this.clock = clock;
     this.pauses = pauses;
   }
 
   /** Returns the age of a send that arrives now, and left its client at {@code bornAtMs}. */
-  long measureAgeMs(long bornAtMs) {
+  public long measureAgeMs(long bornAtMs) {
     if (bornAtMs <= NO_BORN_TIME) {
       return 0;
     }

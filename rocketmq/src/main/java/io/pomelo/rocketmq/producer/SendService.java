@@ -1,6 +1,5 @@
 package io.pomelo.rocketmq.producer;
 
-import io.pomelo.client.CancelResult;
 import io.pomelo.client.Message;
 import io.pomelo.client.ProducerOptions;
 import io.pomelo.client.SendRefusedException;
@@ -10,10 +9,8 @@ import io.pomelo.client.inspection.LeaderRequests;
 import io.pomelo.client.producer.BatchingProducer;
 import io.pomelo.client.producer.SendDeadline;
 import io.pomelo.client.producer.StoredMessage;
-import io.pomelo.client.producer.TimerCanceller;
 import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.protocol.metadata.TopicNames;
-import io.pomelo.protocol.security.NamePatterns;
 import io.pomelo.protocol.security.Privilege;
 import io.pomelo.rocketmq.cluster.BrokerDirectory;
 import io.pomelo.rocketmq.cluster.Gateway;
@@ -233,24 +230,8 @@ public final class SendService {
   }
 
   private CompletableFuture<RemotingResponse> handleRecall(RemotingRequest request) {
-    RecallHandle handle = RecallHandle.parse(request.getString("recallHandle"));
-    if (!handle.topic().equals(request.getTopic())) {
-      throw new RemotingException(
-          ResponseCode.ILLEGAL_OPERATION,
-          "the recall handle belongs to topic '%s', not '%s'"
-              .formatted(handle.topic(), request.getTopic()));
-    }
-    // A client can edit the topic in a handle, so the leader must check that of the timer.
-    NamePatterns topics = request.getPrincipal().getPatterns(Privilege.PRODUCE);
-    return (topics.matchesAllNames()
-            ? producer.cancelTimerAsync(handle.timerHandle())
-            : new TimerCanceller(gateway.getCluster(), topics).cancelTimer(handle.timerHandle()))
-        .thenApply(
-            result ->
-                result == CancelResult.CANCELLED
-                    ? RemotingResponse.ofFields(Map.of("msgId", handle.uniqueKey()))
-                    : RemotingResponse.ofError(
-                        ResponseCode.ILLEGAL_OPERATION,
-                        "message " + handle.uniqueKey() + " is already due"));
+    return RecallHandle.parse(request.getString("recallHandle"))
+        .cancelTimer(request.getTopic(), request.getPrincipal(), gateway.getCluster(), producer)
+        .thenApply(uniqueKey -> RemotingResponse.ofFields(Map.of("msgId", uniqueKey)));
   }
 }

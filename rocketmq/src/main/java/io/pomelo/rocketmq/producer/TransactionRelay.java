@@ -6,7 +6,6 @@ import io.pomelo.client.ProducerOptions;
 import io.pomelo.client.SendResult;
 import io.pomelo.client.Transaction;
 import io.pomelo.client.TransactionConflictException;
-import io.pomelo.client.TransactionState;
 import io.pomelo.client.cluster.MessageId;
 import io.pomelo.client.producer.BatchingTransactionProducer;
 import io.pomelo.client.producer.SendDeadline;
@@ -17,7 +16,6 @@ import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.cluster.LocatedMessage;
 import io.pomelo.rocketmq.cluster.MessageReader;
 import io.pomelo.rocketmq.message.MessageProperties;
-import io.pomelo.rocketmq.message.RocketMqMessage;
 import io.pomelo.rocketmq.message.StoreLocation;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
 import io.pomelo.rocketmq.remoting.RemotingException;
@@ -26,15 +24,12 @@ import io.pomelo.rocketmq.remoting.RemotingResponse;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import io.pomelo.rocketmq.session.ClientSession;
 import io.pomelo.rocketmq.session.SessionRegistry;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,12 +44,6 @@ final class TransactionRelay {
   private static final int COMMIT = 8;
   private static final int ROLLBACK = 12;
 
-  /** RocketMQ's minimum age of a checked transaction, on which applications may rely. */
-  private static final long DEFAULT_IMMUNITY_MS = 6000;
-
-  /** A check holds one of its group's limited slots until the client answers, or for this long. */
-  private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(15);
-
   private final Gateway gateway;
   private final SessionRegistry sessions;
   private final MessageReader reader;
@@ -62,7 +51,7 @@ final class TransactionRelay {
   private final TransactionDecider decider;
   private final Map<String, BatchingTransactionProducer> producersByGroup = new HashMap<>();
   private final Map<String, TransactionDecider> restrictedDecidersByGroup = new HashMap<>();
-  private final Map<String, CompletableFuture<Boolean>> answersByTransactionId = new HashMap<>();
+  private final CheckRelay checks;
 
   TransactionRelay(
       Gateway gateway, SessionRegistry sessions, MessageReader reader, ProducerOptions options) {
@@ -71,6 +60,7 @@ final class TransactionRelay {
     this.reader = reader;
     this.options = options;
     decider = new TransactionDecider(gateway.getCluster());
+    checks = new CheckRelay(gateway, this::findHalfMessage);
     sessions.setProducerListener(this::updateProducer);
   }
 
@@ -94,10 +84,7 @@ final class TransactionRelay {
   private CompletableFuture<RemotingResponse> relayDecision(
       RemotingRequest request, MessageId transactionId) {
     long decision = request.getLong("commitOrRollback");
-    CompletableFuture<Boolean> answer = answersByTransactionId.get(transactionId.toString());
-    if (answer != null) {
-      answer.complete(true);
-    }
+    checks.recordAnswer(transactionId);
     if (decision != COMMIT && decision != ROLLBACK) {
       return CompletableFuture.completedFuture(RemotingResponse.EMPTY);
     }
@@ -148,61 +135,25 @@ final class TransactionRelay {
                   gateway.getCluster(),
                   options,
                   group,
-                  this::checkTransaction,
+                  checks,
                   groupId -> groupId == gateway.getGroupId()));
     }
   }
 
-  /** Runs on a virtual thread. The client's answer is a request of its own, which decides. */
-  private TransactionState checkTransaction(OpenTransaction check)
-      throws InterruptedException, ExecutionException {
-    long remainingMs = callOnEventLoop(() -> checkUnlessImmune(check, false));
-    // A longer immunity is left to a later check.
-    if (remainingMs > 0 && remainingMs <= DEFAULT_IMMUNITY_MS) {
-      Thread.sleep(remainingMs);
-      callOnEventLoop(() -> checkUnlessImmune(check, true));
-    }
-    return TransactionState.UNKNOWN;
-  }
-
-  /**
-   * Returns the remaining immunity in milliseconds, or 0 once the check has ended. No wait retains
-   * the half message, since each group can have many checks of the largest body outstanding.
-   */
-  private CompletableFuture<Long> checkUnlessImmune(OpenTransaction check, boolean hasWaited) {
+  private CompletableFuture<Optional<CheckRelay.HalfMessage>> findHalfMessage(
+      OpenTransaction check) {
     return reader
         .findHalfMessage(
             Objects.requireNonNull(MessageId.tryParse(check.transactionId())).position())
-        .thenCompose(
-            half -> {
-              if (half.isEmpty()) {
-                return CompletableFuture.completedFuture(0L);
-              }
-              long remainingMs =
-                  getImmunityMs(half.get().message())
-                      - Math.max(0, gateway.getWallTimeMs() - check.preparedAtMs());
-              return remainingMs > 0 && !hasWaited
-                  ? CompletableFuture.completedFuture(remainingMs)
-                  : sendCheck(check, half.get()).thenApply(_ -> 0L);
-            });
+        .thenApply(
+            found ->
+                found.map(
+                    half ->
+                        new CheckRelay.HalfMessage(half.message(), () -> sendCheck(check, half))));
   }
 
-  private <T> T callOnEventLoop(Supplier<CompletableFuture<T>> operation)
-      throws InterruptedException, ExecutionException {
-    return CompletableFuture.completedFuture(operation)
-        .thenComposeAsync(Supplier::get, gateway.getRuntime())
-        .get();
-  }
-
-  private static long getImmunityMs(RocketMqMessage message) {
-    String seconds = message.getProperty(MessageProperties.CHECK_IMMUNITY_SECONDS);
-    return seconds.matches("\\d{1,9}")
-        ? TimeUnit.SECONDS.toMillis(Long.parseLong(seconds))
-        : DEFAULT_IMMUNITY_MS;
-  }
-
-  /** Returns a future of whether a member that may send to the topic has answered in time. */
-  private CompletableFuture<Boolean> sendCheck(OpenTransaction check, LocatedMessage half) {
+  /** Returns false if no member may send to the topic. */
+  private boolean sendCheck(OpenTransaction check, LocatedMessage half) {
     List<RemotingConnection> members =
         sessions.listProducers(check.producerGroup()).stream()
             .filter(
@@ -212,7 +163,7 @@ final class TransactionRelay {
             .filter(RemotingConnection::isWritable)
             .toList();
     if (members.isEmpty()) {
-      return CompletableFuture.completedFuture(false);
+      return false;
     }
     half.message().getProperties().put(MessageProperties.PRODUCER_GROUP, check.producerGroup());
     members
@@ -229,10 +180,6 @@ final class TransactionRelay {
                 "tranStateTableOffset",
                 Long.toString(StoreLocation.NO_OFFSET)),
             List.of(half.encodeMessage().getBytes()));
-    CompletableFuture<Boolean> answer = new CompletableFuture<>();
-    answersByTransactionId.put(check.transactionId(), answer);
-    gateway.getRuntime().schedule(ANSWER_TIMEOUT, () -> answer.complete(false));
-    return answer.whenComplete(
-        (_, _) -> answersByTransactionId.remove(check.transactionId(), answer));
+    return true;
   }
 }

@@ -89,9 +89,14 @@ public final class RequestDispatcher {
     };
   }
 
+  /** Returns whether the failed request may have taken effect. */
+  public static boolean isOutcomeUnknown(PomeloException failure) {
+    return failure instanceof SendOutcomeUnknownException
+        || (failure instanceof RequestException e && e.isOutcomeUnknown());
+  }
+
   private static int selectResponseCode(PomeloException failure) {
-    if (failure instanceof SendOutcomeUnknownException
-        || (failure instanceof RequestException e && e.isOutcomeUnknown())) {
+    if (isOutcomeUnknown(failure)) {
       return ResponseCode.OUTCOME_UNKNOWN;
     }
     return switch (failure.getErrorCode()) {

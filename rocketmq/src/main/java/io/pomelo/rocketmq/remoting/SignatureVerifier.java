@@ -6,28 +6,21 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.security.ConnectionLogin;
 import io.pomelo.protocol.security.Principal;
-import io.pomelo.protocol.security.Secret;
-import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.Map;
 import java.util.TreeMap;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Verifies the ACL signatures of one connection: an HMAC of the other header values, in key order,
  * and the body. It covers neither a nonce nor the request code, so only TLS prevents a replay.
  */
 final class SignatureVerifier {
-  private static final String ALGORITHM = "HmacSHA1";
   private static final String ACCESS_KEY_FIELD = "AccessKey";
   private static final String SIGNATURE_FIELD = "Signature";
 
   private final ConnectionLogin login;
-  private @Nullable Mac mac;
-  private @Nullable Secret macSecret;
+  private final RequestSigner signer = new RequestSigner();
 
   SignatureVerifier(ConnectionLogin login) {
     this.login = login;
@@ -52,20 +45,7 @@ final class SignatureVerifier {
         name,
         secret ->
             MessageDigest.isEqual(
-                computeSignature(secret, values, body), signature.getBytes(UTF_8)));
-  }
-
-  private byte[] computeSignature(Secret secret, byte[] values, byte[] body) {
-    if (mac == null || !secret.equals(macSecret)) {
-      try {
-        mac = Mac.getInstance(ALGORITHM);
-        mac.init(new SecretKeySpec(secret.value().getBytes(UTF_8), ALGORITHM));
-      } catch (GeneralSecurityException e) {
-        throw new IllegalStateException(e);
-      }
-      macSecret = secret;
-    }
-    mac.update(values);
-    return Base64.getEncoder().encode(mac.doFinal(body));
+                Base64.getEncoder().encode(signer.computeSignature(secret, values, body)),
+                signature.getBytes(UTF_8)));
   }
 }

@@ -12,7 +12,7 @@ public record FilterExpression(String type, String text) {
   }
 
   /** Returns the tags of a tag expression, or an empty set if it selects all messages. */
-  Set<String> parseTags() {
+  public Set<String> parseTags() {
     return text.equals("*")
         ? Set.of()
         : Arrays.stream(text.split("\\|\\|", -1))
@@ -22,7 +22,7 @@ public record FilterExpression(String type, String text) {
   }
 
   /** Returns whether this is known to select every message that {@code other} does. */
-  boolean includes(FilterExpression other) {
+  public boolean includes(FilterExpression other) {
     if (equals(other) || !isTagType()) {
       return equals(other);
     }

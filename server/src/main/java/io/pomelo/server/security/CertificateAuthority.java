@@ -83,6 +83,16 @@ final class CertificateAuthority {
     PrivateFiles.replaceFile(directory.resolve(KEY_FILE), formatKey(keys));
   }
 
+  /** Returns a certificate that no authority vouches for, followed by its key, in PEM format. */
+  static String issueSelfSignedCertificate() throws IOException, GeneralSecurityException {
+    KeyPair keys = generateKeys();
+    X500Principal subject = new X500Principal("CN=Pomelo node without security");
+    return signCertificate(
+            beginCertificate(subject, subject, keys.getPublic(), AUTHORITY_VALIDITY),
+            keys.getPrivate())
+        + formatKey(keys);
+  }
+
   static CertificateAuthority readFiles(Path directory) throws IOException {
     Path keyFile = directory.resolve(KEY_FILE);
     try (PEMParser parser = new PEMParser(new StringReader(TextFiles.readText(keyFile)))) {

@@ -73,10 +73,15 @@ public record SecurityFiles(String authorityPem, String nodePem, String adminSec
   }
 
   SslContextBuilder configureServer(ClientAuth clientAuth) {
-    return SslContextBuilder.forServer(openText(extractCertificates(nodePem)), openText(nodePem))
+    return beginServerContext(nodePem)
         .protocols(ConnectionSecurity.TLS_VERSION)
         .trustManager(ConnectionSecurity.parseCertificates(authorityPem))
         .clientAuth(clientAuth);
+  }
+
+  /** {@code pem} has the certificate chain and the key. */
+  static SslContextBuilder beginServerContext(String pem) {
+    return SslContextBuilder.forServer(openText(extractCertificates(pem)), openText(pem));
   }
 
   /** Omits the private key. */

@@ -1,5 +1,7 @@
 package io.pomelo.server.security;
 
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
@@ -24,6 +26,14 @@ import org.slf4j.LoggerFactory;
 final class TlsContexts implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TlsContexts.class);
   private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(2);
+
+  /** gRPC clients require ALPN, and Remoting clients do not use it. */
+  static final ApplicationProtocolConfig OPTIONAL_HTTP2 =
+      new ApplicationProtocolConfig(
+          ApplicationProtocolConfig.Protocol.ALPN,
+          ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+          ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+          ApplicationProtocolNames.HTTP_2);
 
   record Generation(
       SecurityFiles files,
@@ -72,7 +82,10 @@ final class TlsContexts implements AutoCloseable {
       Generation generation =
           new Generation(
               files,
-              files.configureServer(ClientAuth.OPTIONAL).build(),
+              files
+                  .configureServer(ClientAuth.OPTIONAL)
+                  .applicationProtocolConfig(OPTIONAL_HTTP2)
+                  .build(),
               files.configureServer(ClientAuth.REQUIRE).build(),
               files.configureServer(ClientAuth.NONE).build(),
               files.configureClient().build());

@@ -7,7 +7,9 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.pomelo.client.runtime.NettyRuntime;
 import io.pomelo.client.runtime.ServerAddress;
+import io.pomelo.grpc.GrpcAdapter;
 import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.security.ConnectionLogin;
 import io.pomelo.rocketmq.RocketMqAdapter;
 import io.pomelo.rocketmq.producer.PauseDetector;
 import io.pomelo.server.config.HostPort;
@@ -18,14 +20,13 @@ import io.pomelo.server.security.ConnectionLimits;
 import io.pomelo.server.security.NodeSecurity;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Accepts RocketMQ clients. The adapter and its thread start with the first connection, so a node
- * without such clients pays only for the listening socket.
+ * Accepts RocketMQ clients of both protocols. Each adapter starts with its first connection, so a
+ * node without such clients pays only for the listening socket.
  */
 public final class RocketMqListener implements AutoCloseable {
   private final NodeConfig config;
@@ -33,10 +34,9 @@ public final class RocketMqListener implements AutoCloseable {
   private final @Nullable NodeSecurity security;
   private final EventLoopGroup adapterThread;
 
-  /** Owned by the adapter's thread. */
-  private @Nullable RocketMqAdapter adapter;
-
-  private volatile boolean isStarted;
+  // Created on the adapters' thread.
+  private volatile @Nullable RocketMqAdapter adapter;
+  private volatile @Nullable GrpcAdapter grpcAdapter;
 
   public RocketMqListener(
       NodeConfig config, ConnectionLimits limits, @Nullable NodeSecurity security) {
@@ -73,26 +73,43 @@ public final class RocketMqListener implements AutoCloseable {
     if (!limits.admitChannel(channel)) {
       return;
     }
-    if (adapter == null) {
-      NettyRuntime runtime =
-          new NettyRuntime(channel.eventLoop(), this::createForwardingChannel, () -> {});
-      if (security != null) {
-        runtime.enableSecurity(security.getNodeIdentity());
-      }
-      adapter =
-          new RocketMqAdapter(
-              runtime,
-              new RocketMqAdapter.Options(
-                  config.nodeId(),
-                  config.groupId(),
-                  ServerAddress.parse(config.clientAddress().toString()),
-                  new InetSocketAddress(address.host(), address.port()),
-                  config.budgets().getNetworkBufferBytes()),
-              pauses);
-      isStarted = true;
-    }
     Sockets.setUnacknowledgedTimeout(channel, ClientListener.UNACKNOWLEDGED_TIMEOUT);
-    adapter.serveChannel(channel, security == null ? null : security.secureSigningChannel(channel));
+    ConnectionLogin login = security == null ? null : security.secureSigningChannel(channel);
+    channel
+        .pipeline()
+        .addLast(
+            new RocketMqProtocolDetector(
+                () -> {
+                  if (adapter == null) {
+                    adapter = new RocketMqAdapter(createRuntime(), createOptions(address), pauses);
+                  }
+                  adapter.serveChannel(channel, login);
+                },
+                () -> {
+                  if (grpcAdapter == null) {
+                    grpcAdapter = new GrpcAdapter(createRuntime(), createOptions(address), pauses);
+                  }
+                  grpcAdapter.serveChannel(channel, login);
+                },
+                security == null));
+  }
+
+  private NettyRuntime createRuntime() {
+    NettyRuntime runtime =
+        new NettyRuntime(adapterThread.next(), this::createForwardingChannel, () -> {});
+    if (security != null) {
+      runtime.enableSecurity(security.getNodeIdentity());
+    }
+    return runtime;
+  }
+
+  private RocketMqAdapter.Options createOptions(HostPort address) {
+    return new RocketMqAdapter.Options(
+        config.nodeId(),
+        config.groupId(),
+        ServerAddress.parse(config.clientAddress().toString()),
+        new InetSocketAddress(address.host(), address.port()),
+        config.budgets().getNetworkBufferBytes());
   }
 
   /**
@@ -107,18 +124,25 @@ public final class RocketMqListener implements AutoCloseable {
 
   /** Returns whether a client has ever connected. */
   public boolean isStarted() {
-    return isStarted;
+    return adapter != null || grpcAdapter != null;
   }
 
-  /** Calls {@link RocketMqAdapter#drainClients} of a started adapter. */
+  /** Lets the clients of the started adapters move to other nodes. */
   public CompletableFuture<Void> drainClients() {
     return CompletableFuture.completedFuture(config.rocketMqDrainTime())
         .thenComposeAsync(
-            drainTime -> Objects.requireNonNull(adapter).drainClients(drainTime), adapterThread);
+            drainTime ->
+                CompletableFuture.allOf(
+                    adapter == null ? CompletableFuture.allOf() : adapter.drainClients(drainTime),
+                    grpcAdapter == null ? CompletableFuture.allOf() : grpcAdapter.drainClients()),
+            adapterThread);
   }
 
   @Override
   public void close() {
+    if (grpcAdapter != null) {
+      grpcAdapter.close();
+    }
     Sockets.closeEventLoops(adapterThread);
   }
 }

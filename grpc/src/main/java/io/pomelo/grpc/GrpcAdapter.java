@@ -1,0 +1,79 @@
+package io.pomelo.grpc;
+
+import io.netty.channel.Channel;
+import io.pomelo.client.producer.BatchingProducer;
+import io.pomelo.client.runtime.ClientRuntime;
+import io.pomelo.grpc.consumer.ReceiptService;
+import io.pomelo.grpc.consumer.TopicConsumers;
+import io.pomelo.grpc.producer.GrpcSendService;
+import io.pomelo.grpc.producer.GrpcTransactionService;
+import io.pomelo.grpc.session.GrpcRouteService;
+import io.pomelo.grpc.session.TelemetryService;
+import io.pomelo.grpc.transport.CallDispatcher;
+import io.pomelo.grpc.transport.GrpcConnections;
+import io.pomelo.grpc.transport.GrpcServer;
+import io.pomelo.protocol.security.ConnectionLogin;
+import io.pomelo.rocketmq.RocketMqAdapter;
+import io.pomelo.rocketmq.cluster.Gateway;
+import io.pomelo.rocketmq.producer.PauseDetector;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One node's RocketMQ gRPC endpoint. It serves the topics of all broker groups. */
+public final class GrpcAdapter implements AutoCloseable {
+  private final Gateway gateway;
+  private final GrpcServer server;
+  private final TelemetryService telemetry;
+  private final TopicConsumers consumers;
+
+  /** All methods but {@link #close} must be called on the event loop of {@code runtime}. */
+  public GrpcAdapter(ClientRuntime runtime, RocketMqAdapter.Options options, PauseDetector pauses) {
+    GrpcConnections connections = new GrpcConnections(runtime, pauses, options.bufferBytes());
+    gateway = options.createGateway(runtime, () -> !connections.isEmpty());
+    BatchingProducer producer =
+        new BatchingProducer(gateway.getCluster(), options.createProducerOptions());
+    GrpcTransactionService transactions =
+        new GrpcTransactionService(gateway, options.createProducerOptions());
+    telemetry = new TelemetryService(gateway, transactions);
+    consumers = new TopicConsumers(gateway, producer, options.bufferBytes());
+
+    CallDispatcher dispatcher = new CallDispatcher(connections);
+    new GrpcRouteService(gateway).registerHandlers(dispatcher);
+    telemetry.registerHandlers(dispatcher);
+    new GrpcSendService(gateway, producer, transactions).registerHandlers(dispatcher);
+    transactions.registerHandlers(dispatcher);
+    new ReceiptService(gateway, consumers).registerHandlers(dispatcher);
+    server = new GrpcServer(connections, dispatcher.buildService());
+  }
+
+  /**
+   * Starts to serve a client's {@code channel}, which must belong to the adapter's event loop.
+   *
+   * @param login null on a node without security
+   */
+  public void serveChannel(Channel channel, @Nullable ConnectionLogin login) {
+    server.serveChannel(channel, login);
+    gateway.startMetadataRefresh();
+  }
+
+  /**
+   * Sends clients to their next address, but only after they have acknowledged their messages here.
+   */
+  public CompletableFuture<Void> drainClients() {
+    return consumers
+        .stopConsumers()
+        .thenCompose(
+            _ -> {
+              CompletableFuture<Void> termination =
+                  server.finishCalls(gateway.getRuntime().getBlockingExecutor());
+              telemetry.closeStreams();
+              consumers.endPolls();
+              return termination;
+            });
+  }
+
+  @Override
+  public void close() {
+    server.close();
+  }
+}

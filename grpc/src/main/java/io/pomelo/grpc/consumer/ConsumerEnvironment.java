@@ -1,0 +1,8 @@
+package io.pomelo.grpc.consumer;
+
+import io.pomelo.client.consumer.ConsumerFactory;
+import io.pomelo.rocketmq.cluster.Gateway;
+
+/** What all {@link TopicConsumer}s of a node share. */
+record ConsumerEnvironment(
+    Gateway gateway, ConsumerFactory factory, MemberBudget budget, FailureCopier copier) {}

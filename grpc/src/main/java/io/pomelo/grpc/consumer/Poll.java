@@ -1,0 +1,37 @@
+package io.pomelo.grpc.consumer;
+
+import apache.rocketmq.v2.Code;
+import apache.rocketmq.v2.ReceiveMessageResponse;
+import io.pomelo.grpc.transport.GrpcCall;
+import io.pomelo.grpc.transport.Statuses;
+import java.util.List;
+
+/**
+ * A ReceiveMessage call that waits for messages until the monotonic time {@code endNanos}.
+ *
+ * @param isAutoRenewed whether its messages stay invisible while the client is connected, as for a
+ *     push consumer
+ * @param attemptId repeated by a client that has not received the response; may be empty
+ */
+record Poll(
+    GrpcCall<ReceiveMessageResponse> call,
+    int batchSize,
+    long invisibleMs,
+    boolean isAutoRenewed,
+    String attemptId,
+    long endNanos) {
+  private static final ReceiveMessageResponse FOUND =
+      ReceiveMessageResponse.newBuilder().setStatus(Statuses.OK).build();
+  private static final ReceiveMessageResponse NOT_FOUND =
+      ReceiveMessageResponse.newBuilder()
+          .setStatus(Statuses.createStatus(Code.MESSAGE_NOT_FOUND, "no new message"))
+          .build();
+
+  void sendMessages(List<apache.rocketmq.v2.Message> messages) {
+    call.sendResponse(messages.isEmpty() ? NOT_FOUND : FOUND);
+    messages.forEach(
+        message ->
+            call.sendResponse(ReceiveMessageResponse.newBuilder().setMessage(message).build()));
+    call.finishCall();
+  }
+}

@@ -1,0 +1,207 @@
+package io.pomelo.grpc.consumer;
+
+import apache.rocketmq.v2.AckMessageEntry;
+import apache.rocketmq.v2.AckMessageRequest;
+import apache.rocketmq.v2.AckMessageResponse;
+import apache.rocketmq.v2.AckMessageResultEntry;
+import apache.rocketmq.v2.ChangeInvisibleDurationRequest;
+import apache.rocketmq.v2.ChangeInvisibleDurationResponse;
+import apache.rocketmq.v2.Code;
+import apache.rocketmq.v2.ForwardMessageToDeadLetterQueueRequest;
+import apache.rocketmq.v2.ForwardMessageToDeadLetterQueueResponse;
+import apache.rocketmq.v2.MessagingServiceGrpc;
+import apache.rocketmq.v2.ReceiveMessageRequest;
+import apache.rocketmq.v2.ReceiveMessageResponse;
+import apache.rocketmq.v2.Resource;
+import io.pomelo.grpc.message.ProtobufTimes;
+import io.pomelo.grpc.transport.CallDispatcher;
+import io.pomelo.grpc.transport.CallException;
+import io.pomelo.grpc.transport.GrpcCall;
+import io.pomelo.grpc.transport.Statuses;
+import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.metadata.TopicNames;
+import io.pomelo.protocol.security.Privilege;
+import io.pomelo.rocketmq.cluster.Gateway;
+import io.pomelo.rocketmq.session.FilterExpression;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Validates and authorizes the calls of simple and push consumers. */
+public final class ReceiptService {
+  private static final long MAX_INVISIBLE_MS = TimeUnit.HOURS.toMillis(12);
+  private static final long MAX_POLL_MS = TimeUnit.MINUTES.toMillis(2);
+  private static final int MAX_BATCH_SIZE = 1024;
+
+  /** A poll ends this long before its call's deadline, so that its messages arrive in time. */
+  private static final long DEADLINE_MARGIN_MS = 1500;
+
+  private final Gateway gateway;
+  private final TopicConsumers consumers;
+
+  public ReceiptService(Gateway gateway, TopicConsumers consumers) {
+    this.gateway = gateway;
+    this.consumers = consumers;
+  }
+
+  public void registerHandlers(CallDispatcher dispatcher) {
+    dispatcher.registerStreamHandler(
+        MessagingServiceGrpc.getReceiveMessageMethod(), this::receiveMessages);
+    dispatcher.registerHandler(
+        MessagingServiceGrpc.getAckMessageMethod(), this::acknowledgeMessages);
+    dispatcher.registerHandler(
+        MessagingServiceGrpc.getChangeInvisibleDurationMethod(), this::changeInvisibleDuration);
+    dispatcher.registerHandler(
+        MessagingServiceGrpc.getForwardMessageToDeadLetterQueueMethod(), this::deadLetterMessage);
+  }
+
+  private CompletableFuture<?> receiveMessages(
+      GrpcCall<ReceiveMessageResponse> call, ReceiveMessageRequest request) {
+    SubscriptionName name =
+        authorizeCall(call, request.getGroup(), request.getMessageQueue().getTopic());
+    if (request.getBatchSize() < 1) {
+      throw new CallException(
+          Code.BAD_REQUEST, "batch_size is " + request.getBatchSize() + ", but must be positive");
+    }
+    Limits.checkLimit(
+        "attempt_id length", request.getAttemptId().length(), Limits.MAX_NAME_LENGTH, "characters");
+    long invisibleMs =
+        request.getAutoRenew()
+            ? MAX_INVISIBLE_MS
+            : checkInvisibleMs(ProtobufTimes.toMillis(request.getInvisibleDuration()), 1);
+    Poll poll =
+        new Poll(
+            call,
+            Math.min(request.getBatchSize(), MAX_BATCH_SIZE),
+            invisibleMs,
+            request.getAutoRenew(),
+            request.getAttemptId(),
+            computePollEndNanos(call, request));
+    FilterExpression filter = SubscriptionFilter.convertExpression(request.getFilterExpression());
+    if (consumers.findConsumer(name) != null) {
+      consumers.addPoll(name, filter, poll);
+      return CompletableFuture.allOf();
+    }
+    Limits.checkName("consumer group", name.group());
+    TopicNames.checkName(name.topic());
+    if (name.topic().equals(TopicNames.getRetryTopic(name.group()))) {
+      throw new CallException(
+          Code.ILLEGAL_TOPIC,
+          "the group receives the messages of '"
+              + name.topic()
+              + "' through their original topics");
+    }
+    call.getConnection().chargeRequest();
+    return gateway
+        .loadLatestMetadata()
+        .thenAccept(
+            metadata -> {
+              var _ = metadata.getTopic(name.topic());
+              consumers.addPoll(name, filter, poll);
+            });
+  }
+
+  /** Clients of 5.0 state their polling time only through the deadline. */
+  private static long computePollEndNanos(GrpcCall<?> call, ReceiveMessageRequest request) {
+    long timeoutMs = TimeUnit.NANOSECONDS.toMillis(call.getTimeoutNanos());
+    long requestedMs =
+        request.hasLongPollingTimeout()
+            ? ProtobufTimes.toMillis(request.getLongPollingTimeout())
+            : MAX_POLL_MS;
+    long pollMs =
+        Math.min(
+            Math.clamp(requestedMs, 0, MAX_POLL_MS),
+            timeoutMs - Math.min(DEADLINE_MARGIN_MS, timeoutMs / 2));
+    return call.getStartNanos() + TimeUnit.MILLISECONDS.toNanos(pollMs);
+  }
+
+  private CompletableFuture<AckMessageResponse> acknowledgeMessages(
+      GrpcCall<?> call, AckMessageRequest request) {
+    SubscriptionName name = authorizeCall(call, request.getGroup(), request.getTopic());
+    Limits.checkLimit("entry count", request.getEntriesCount(), MAX_BATCH_SIZE, "entries");
+    List<AckMessageResultEntry> results = new ArrayList<>();
+    for (AckMessageEntry entry : request.getEntriesList()) {
+      Limits.checkLimit("entry size", entry.getSerializedSize(), Limits.MAX_KEY_BYTES, "bytes");
+      Receipt receipt = consumers.findReceipt(name, entry.getReceiptHandle());
+      if (receipt != null) {
+        receipt.acknowledgeMessage();
+      }
+      results.add(
+          AckMessageResultEntry.newBuilder()
+              .setMessageId(entry.getMessageId())
+              .setReceiptHandle(entry.getReceiptHandle())
+              .setStatus(
+                  receipt != null
+                      ? Statuses.OK
+                      : Statuses.convertFailure(newInvalidHandle(entry.getReceiptHandle())))
+              .build());
+    }
+    return CompletableFuture.completedFuture(
+        AckMessageResponse.newBuilder()
+            .addAllEntries(results)
+            .setStatus(
+                Statuses.findFirstFailure(results.stream().map(AckMessageResultEntry::getStatus)))
+            .build());
+  }
+
+  private CompletableFuture<ChangeInvisibleDurationResponse> changeInvisibleDuration(
+      GrpcCall<?> call, ChangeInvisibleDurationRequest request) {
+    Receipt receipt =
+        consumers.findReceipt(
+            authorizeCall(call, request.getGroup(), request.getTopic()),
+            request.getReceiptHandle());
+    if (receipt == null) {
+      throw newInvalidHandle(request.getReceiptHandle());
+    }
+    receipt.changeInvisibleDuration(
+        checkInvisibleMs(ProtobufTimes.toMillis(request.getInvisibleDuration()), 0),
+        gateway.getMonotonicNanos());
+    return CompletableFuture.completedFuture(
+        ChangeInvisibleDurationResponse.newBuilder()
+            .setStatus(Statuses.OK)
+            .setReceiptHandle(request.getReceiptHandle())
+            .build());
+  }
+
+  /**
+   * An invalid handle succeeds too: its message is delivered again, and a client would repeat the
+   * call forever, ahead of the rest of its batch.
+   */
+  private CompletableFuture<ForwardMessageToDeadLetterQueueResponse> deadLetterMessage(
+      GrpcCall<?> call, ForwardMessageToDeadLetterQueueRequest request) {
+    Receipt receipt =
+        consumers.findReceipt(
+            authorizeCall(call, request.getGroup(), request.getTopic()),
+            request.getReceiptHandle());
+    if (receipt != null) {
+      receipt.deadLetterMessage(request.getDeliveryAttempt());
+    }
+    return CompletableFuture.completedFuture(
+        ForwardMessageToDeadLetterQueueResponse.newBuilder().setStatus(Statuses.OK).build());
+  }
+
+  private static SubscriptionName authorizeCall(GrpcCall<?> call, Resource group, Resource topic) {
+    call.getPrincipal().checkPermission(Privilege.CONSUMER_GROUP, group.getName());
+    call.getPrincipal().checkPermission(Privilege.CONSUME, topic.getName());
+    return new SubscriptionName(group.getName(), topic.getName());
+  }
+
+  private static long checkInvisibleMs(long invisibleMs, long minMs) {
+    if (invisibleMs < minMs || invisibleMs > MAX_INVISIBLE_MS) {
+      throw new CallException(
+          Code.ILLEGAL_INVISIBLE_TIME,
+          "invisible_duration is %d ms, but must be from %d to %d ms"
+              .formatted(invisibleMs, minMs, MAX_INVISIBLE_MS));
+    }
+    return invisibleMs;
+  }
+
+  private static CallException newInvalidHandle(String handle) {
+    return new CallException(
+        Code.INVALID_RECEIPT_HANDLE,
+        "receipt handle '"
+            + handle
+            + "' has expired, was already used, or belongs to another node");
+  }
+}

@@ -1,0 +1,5 @@
+/** Conversion between protobuf and RocketMQ's message model. */
+@NullMarked
+package io.pomelo.grpc.message;
+
+import org.jspecify.annotations.NullMarked;

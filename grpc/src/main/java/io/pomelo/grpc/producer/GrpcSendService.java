@@ -1,0 +1,207 @@
+package io.pomelo.grpc.producer;
+
+import apache.rocketmq.v2.Code;
+import apache.rocketmq.v2.MessageType;
+import apache.rocketmq.v2.MessagingServiceGrpc;
+import apache.rocketmq.v2.RecallMessageRequest;
+import apache.rocketmq.v2.RecallMessageResponse;
+import apache.rocketmq.v2.SendMessageRequest;
+import apache.rocketmq.v2.SendMessageResponse;
+import apache.rocketmq.v2.SendResultEntry;
+import apache.rocketmq.v2.Status;
+import apache.rocketmq.v2.SystemProperties;
+import io.pomelo.client.Message;
+import io.pomelo.client.SendResult;
+import io.pomelo.client.producer.BatchingProducer;
+import io.pomelo.client.producer.SendDeadline;
+import io.pomelo.grpc.message.ProtobufMessages;
+import io.pomelo.grpc.message.ProtobufTimes;
+import io.pomelo.grpc.transport.CallDispatcher;
+import io.pomelo.grpc.transport.CallException;
+import io.pomelo.grpc.transport.GrpcCall;
+import io.pomelo.grpc.transport.Statuses;
+import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.security.Privilege;
+import io.pomelo.rocketmq.cluster.BrokerDirectory;
+import io.pomelo.rocketmq.cluster.Gateway;
+import io.pomelo.rocketmq.message.DueTimes;
+import io.pomelo.rocketmq.message.MessageProperties;
+import io.pomelo.rocketmq.message.RocketMqMessage;
+import io.pomelo.rocketmq.message.StoreLocation;
+import io.pomelo.rocketmq.producer.RecallHandle;
+import io.pomelo.rocketmq.producer.SendAge;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Serves sends and recalls with one native producer, which batches those of all connections. */
+public final class GrpcSendService {
+  /** The clients that set a new born time for each attempt. That of Node.js calls itself HTTP. */
+  private static final Set<String> ATTEMPT_TIME_LANGUAGES = Set.of("JAVA", "HTTP");
+
+  private static final int MAX_BATCH_MESSAGES = 1024;
+
+  /** The heap objects of one message, from its conversion to its entry in the response. */
+  private static final int MESSAGE_OVERHEAD_BYTES = 1024;
+
+  /**
+   * A send ends this fraction of its call's timeout early, which covers its transit from the
+   * client.
+   */
+  private static final int TIMEOUT_MARGIN_DIVISOR = 6;
+
+  private record ConvertedSend(Message message, String messageId, boolean isTransactional) {}
+
+  private final Gateway gateway;
+  private final BatchingProducer producer;
+  private final GrpcTransactionService transactions;
+
+  public GrpcSendService(
+      Gateway gateway, BatchingProducer producer, GrpcTransactionService transactions) {
+    this.gateway = gateway;
+    this.producer = producer;
+    this.transactions = transactions;
+  }
+
+  public void registerHandlers(CallDispatcher dispatcher) {
+    dispatcher.registerHandler(MessagingServiceGrpc.getSendMessageMethod(), this::sendMessages);
+    dispatcher.registerHandler(MessagingServiceGrpc.getRecallMessageMethod(), this::recallMessage);
+  }
+
+  private CompletableFuture<SendMessageResponse> sendMessages(
+      GrpcCall<?> call, SendMessageRequest request) {
+    if (request.getMessagesCount() == 0) {
+      throw new CallException(Code.BAD_REQUEST, "the request has no message");
+    }
+    Limits.checkLimit("batch size", request.getMessagesCount(), MAX_BATCH_MESSAGES, "messages");
+    SendDeadline deadline = computeDeadline(call, request.getMessages(0).getSystemProperties());
+    List<CompletableFuture<SendResultEntry>> entries = new ArrayList<>();
+    for (ConvertedSend send : convertMessages(call, request)) {
+      CompletableFuture<SendResult> result =
+          send.isTransactional()
+              ? transactions.prepareMessage(call, send.message(), deadline)
+              : producer.sendBefore(send.message(), deadline);
+      entries.add(
+          result.handle(
+              (stored, failure) ->
+                  failure == null
+                      ? createEntry(send, stored)
+                      : SendResultEntry.newBuilder()
+                          .setMessageId(send.messageId())
+                          .setStatus(Statuses.convertFailure(failure))
+                          .build()));
+    }
+    return CompletableFuture.allOf(entries.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> createResponse(entries.stream().map(CompletableFuture::join).toList()));
+  }
+
+  private static SendDeadline computeDeadline(GrpcCall<?> call, SystemProperties system) {
+    long ageMs =
+        call.getConnection()
+            .measureSendAgeMs(
+                ProtobufTimes.toMillis(system.getBornTimestamp()),
+                ATTEMPT_TIME_LANGUAGES.contains(call.getLanguage()));
+    if (ageMs > SendAge.MAX_AGE_MS) {
+      throw new CallException(
+          Code.HA_NOT_AVAILABLE,
+          "the send arrived %d ms after its born time, above the limit of %d ms"
+              .formatted(ageMs, SendAge.MAX_AGE_MS));
+    }
+    long timeoutNanos = call.getTimeoutNanos() - call.getTimeoutNanos() / TIMEOUT_MARGIN_DIVISOR;
+    return new SendDeadline(
+        call.getStartNanos() - TimeUnit.MILLISECONDS.toNanos(ageMs) + timeoutNanos, call::hasEnded);
+  }
+
+  /** Checks all messages, so that an invalid one refuses its batch before any is sent. */
+  private static List<ConvertedSend> convertMessages(GrpcCall<?> call, SendMessageRequest request) {
+    List<ConvertedSend> sends = new ArrayList<>();
+    int bodyBytes = 0;
+    for (apache.rocketmq.v2.Message sent : request.getMessagesList()) {
+      String topic = sent.getTopic().getName();
+      call.getPrincipal().checkPermission(Privilege.PRODUCE, topic);
+      SystemProperties system = sent.getSystemProperties();
+      boolean isTransactional = system.getMessageType() == MessageType.TRANSACTION;
+      if (isTransactional && request.getMessagesCount() > 1) {
+        throw new CallException(Code.BAD_REQUEST, "a batch cannot contain a transactional message");
+      }
+      RocketMqMessage message =
+          ProtobufMessages.fromProtobuf(
+              sent, call.getConnection().getRemoteHost(), Limits.MAX_BODY_BYTES - bodyBytes);
+      bodyBytes += message.getBody().length;
+      if (isTransactional && system.hasOrphanedTransactionRecoveryDuration()) {
+        message
+            .getProperties()
+            .put(
+                MessageProperties.CHECK_IMMUNITY_SECONDS,
+                Long.toString(system.getOrphanedTransactionRecoveryDuration().getSeconds()));
+      }
+      long dueTimeMs =
+          DueTimes.convertDeliveryTime(ProtobufTimes.toMillis(system.getDeliveryTimestamp()));
+      sends.add(
+          new ConvertedSend(
+              message.toBuilder(topic, dueTimeMs).build(), system.getMessageId(), isTransactional));
+    }
+    // A body exists in its message and in the producer's batch. The call has counted its wire form.
+    call.reserveBytes(
+        Math.max(bodyBytes, 2L * bodyBytes - request.getSerializedSize())
+            + (long) MESSAGE_OVERHEAD_BYTES * sends.size());
+    call.getConnection().chargeSend(sends.size(), bodyBytes);
+    return sends;
+  }
+
+  private SendResultEntry createEntry(ConvertedSend send, SendResult result) {
+    SendResultEntry.Builder entry =
+        SendResultEntry.newBuilder()
+            .setStatus(Statuses.OK)
+            .setMessageId(send.messageId())
+            .setOffset(StoreLocation.NO_OFFSET);
+    if (send.isTransactional()) {
+      entry.setTransactionId(result.getMessageId());
+    }
+    result
+        .getTimerHandle()
+        .ifPresent(
+            timerHandle ->
+                entry.setRecallHandle(
+                    new RecallHandle(
+                            send.message().getTopic(),
+                            BrokerDirectory.formatBrokerName(gateway.getGroupId()),
+                            timerHandle,
+                            send.messageId())
+                        .formatText()));
+    return entry.build();
+  }
+
+  /** A batch counts as refused only if all its messages were refused for the same reason. */
+  private static SendMessageResponse createResponse(List<SendResultEntry> entries) {
+    Status status = Statuses.findFirstFailure(entries.stream().map(SendResultEntry::getStatus));
+    boolean isUniform =
+        entries.stream().allMatch(entry -> entry.getStatus().getCode() == status.getCode());
+    return SendMessageResponse.newBuilder()
+        .addAllEntries(entries)
+        .setStatus(
+            isUniform
+                ? status
+                : Statuses.createStatus(
+                    Code.PROXY_TIMEOUT,
+                    "a part of the batch may be stored: " + status.getMessage()))
+        .build();
+  }
+
+  private CompletableFuture<RecallMessageResponse> recallMessage(
+      GrpcCall<?> call, RecallMessageRequest request) {
+    call.getPrincipal().checkPermission(Privilege.PRODUCE, request.getTopic().getName());
+    call.getConnection().chargeRequest();
+    return RecallHandle.parse(request.getRecallHandle())
+        .cancelTimer(
+            request.getTopic().getName(), call.getPrincipal(), gateway.getCluster(), producer)
+        .thenApply(
+            messageId ->
+                RecallMessageResponse.newBuilder()
+                    .setStatus(Statuses.OK)
+                    .setMessageId(messageId)
+                    .build());
+  }
+}

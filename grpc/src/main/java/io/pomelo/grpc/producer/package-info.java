@@ -1,0 +1,5 @@
+/** Sends, recalls and transactions. */
+@NullMarked
+package io.pomelo.grpc.producer;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,164 @@
+package io.pomelo.grpc.session;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import apache.rocketmq.v2.Address;
+import apache.rocketmq.v2.Broker;
+import apache.rocketmq.v2.Code;
+import apache.rocketmq.v2.Endpoints;
+import apache.rocketmq.v2.MessageQueue;
+import apache.rocketmq.v2.MessageType;
+import apache.rocketmq.v2.MessagingServiceGrpc;
+import apache.rocketmq.v2.Permission;
+import apache.rocketmq.v2.QueryAssignmentRequest;
+import apache.rocketmq.v2.QueryAssignmentResponse;
+import apache.rocketmq.v2.QueryRouteRequest;
+import apache.rocketmq.v2.QueryRouteResponse;
+import apache.rocketmq.v2.Resource;
+import io.pomelo.grpc.transport.CallDispatcher;
+import io.pomelo.grpc.transport.CallException;
+import io.pomelo.grpc.transport.GrpcCall;
+import io.pomelo.grpc.transport.Statuses;
+import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.metadata.TopicNames;
+import io.pomelo.rocketmq.cluster.Gateway;
+import io.pomelo.rocketmq.settings.TopicMessageTypes;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Answers route and assignment queries. Every node serves every queue, so a route's "queues" only
+ * select nodes. Each lists all addresses that the client was configured with, in its own rotation,
+ * and the client uses the first that accepts a connection. Routes thus never become outdated.
+ */
+public final class GrpcRouteService {
+  /** The nodes that one client uses at a time. The others serve it while one is paused. */
+  private static final int MAX_ROTATIONS = 3;
+
+  private static final int MAX_ENDPOINTS_BYTES = 8 << 10;
+
+  private static final List<MessageType> MESSAGE_TYPES =
+      List.of(MessageType.NORMAL, MessageType.FIFO, MessageType.DELAY, MessageType.TRANSACTION);
+
+  private final Gateway gateway;
+
+  public GrpcRouteService(Gateway gateway) {
+    this.gateway = gateway;
+  }
+
+  public void registerHandlers(CallDispatcher dispatcher) {
+    dispatcher.registerHandler(MessagingServiceGrpc.getQueryRouteMethod(), this::queryRoute);
+    dispatcher.registerHandler(
+        MessagingServiceGrpc.getQueryAssignmentMethod(), this::queryAssignment);
+  }
+
+  private CompletableFuture<QueryRouteResponse> queryRoute(
+      GrpcCall<?> call, QueryRouteRequest request) {
+    Endpoints endpoints = request.getEndpoints();
+    return loadMessageTypes(call, request.getTopic(), endpoints)
+        .thenApply(
+            types -> {
+              // A simple consumer waits at each readable queue in turn, so there is only one.
+              QueryRouteResponse.Builder response =
+                  QueryRouteResponse.newBuilder()
+                      .setStatus(Statuses.OK)
+                      .addMessageQueues(
+                          createQueue(request.getTopic(), endpoints, 0, Permission.READ, types));
+              selectRotations(endpoints, call.getClientId())
+                  .forEach(
+                      rotation ->
+                          response.addMessageQueues(
+                              createQueue(
+                                  request.getTopic(),
+                                  endpoints,
+                                  rotation,
+                                  Permission.WRITE,
+                                  types)));
+              return response.build();
+            });
+  }
+
+  /**
+   * All members of a group get the same nodes, which divide the topic's queues among themselves.
+   */
+  private CompletableFuture<QueryAssignmentResponse> queryAssignment(
+      GrpcCall<?> call, QueryAssignmentRequest request) {
+    Endpoints endpoints = request.getEndpoints();
+    return loadMessageTypes(call, request.getTopic(), endpoints)
+        .thenApply(
+            types -> {
+              QueryAssignmentResponse.Builder response =
+                  QueryAssignmentResponse.newBuilder().setStatus(Statuses.OK);
+              selectRotations(endpoints, request.getGroup().getName())
+                  .forEach(
+                      rotation ->
+                          response
+                              .addAssignmentsBuilder()
+                              .setMessageQueue(
+                                  createQueue(
+                                      request.getTopic(),
+                                      endpoints,
+                                      rotation,
+                                      Permission.READ,
+                                      types)));
+              return response.build();
+            });
+  }
+
+  private CompletableFuture<List<MessageType>> loadMessageTypes(
+      GrpcCall<?> call, Resource topic, Endpoints endpoints) {
+    call.getConnection().chargeRequest();
+    TopicNames.checkName(topic.getName());
+    if (endpoints.getAddressesCount() == 0) {
+      throw new CallException(Code.ILLEGAL_ACCESS_POINT, "endpoints has no address");
+    }
+    Limits.checkLimit(
+        "size of endpoints and topic",
+        (long) endpoints.getSerializedSize() + topic.getSerializedSize(),
+        MAX_ENDPOINTS_BYTES,
+        "bytes");
+    return gateway
+        .loadMetadataWithTopic(topic.getName())
+        .thenApply(
+            metadata -> {
+              String type =
+                  TopicMessageTypes.getMessageType(
+                      metadata, metadata.getTopic(topic.getName()).name());
+              return MESSAGE_TYPES.stream()
+                  .filter(candidate -> candidate.name().equals(type))
+                  .findAny()
+                  .map(List::of)
+                  .orElse(MESSAGE_TYPES);
+            });
+  }
+
+  private static IntStream selectRotations(Endpoints endpoints, String seed) {
+    int addressCount = endpoints.getAddressesCount();
+    int first = Math.floorMod(KeyHash.hashKey(seed.getBytes(UTF_8)), addressCount);
+    return IntStream.range(0, Math.min(addressCount, MAX_ROTATIONS))
+        .map(index -> (first + index) % addressCount);
+  }
+
+  private static MessageQueue createQueue(
+      Resource topic,
+      Endpoints endpoints,
+      int rotation,
+      Permission permission,
+      List<MessageType> types) {
+    List<Address> addresses = new ArrayList<>(endpoints.getAddressesList());
+    Collections.rotate(addresses, -rotation);
+    return MessageQueue.newBuilder()
+        .setTopic(topic)
+        .setPermission(permission)
+        .addAllAcceptMessageTypes(types)
+        .setBroker(
+            Broker.newBuilder()
+                .setName("endpoint-" + rotation)
+                .setEndpoints(endpoints.toBuilder().clearAddresses().addAllAddresses(addresses)))
+        .build();
+  }
+}

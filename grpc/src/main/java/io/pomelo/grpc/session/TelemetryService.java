@@ -1,0 +1,114 @@
+package io.pomelo.grpc.session;
+
+import apache.rocketmq.v2.Code;
+import apache.rocketmq.v2.HeartbeatResponse;
+import apache.rocketmq.v2.MessagingServiceGrpc;
+import apache.rocketmq.v2.NotifyClientTerminationResponse;
+import apache.rocketmq.v2.Resource;
+import apache.rocketmq.v2.Settings;
+import apache.rocketmq.v2.TelemetryCommand;
+import io.pomelo.grpc.transport.CallDispatcher;
+import io.pomelo.grpc.transport.CallException;
+import io.pomelo.grpc.transport.GrpcCall;
+import io.pomelo.grpc.transport.Statuses;
+import io.pomelo.protocol.Limits;
+import io.pomelo.rocketmq.cluster.Gateway;
+import io.pomelo.rocketmq.settings.GroupSettings;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Answers the settings on each client's telemetry stream, which also carries its transaction
+ * checks. A client's connections show whether it is alive, so heartbeats change nothing.
+ */
+public final class TelemetryService {
+  /** Follows the telemetry streams of producers. */
+  public interface ProducerListener {
+    /** Reports the topics that a producer has announced. It can repeat that on one stream. */
+    void addProducer(GrpcCall<TelemetryCommand> stream, List<String> topics);
+
+    void removeProducer(GrpcCall<TelemetryCommand> stream);
+  }
+
+  private static final int MAX_SETTINGS_BYTES = 256 << 10;
+
+  private final Gateway gateway;
+  private final ProducerListener producers;
+  private final Set<GrpcCall<TelemetryCommand>> streams = new HashSet<>();
+
+  public TelemetryService(Gateway gateway, ProducerListener producers) {
+    this.gateway = gateway;
+    this.producers = producers;
+  }
+
+  public void registerHandlers(CallDispatcher dispatcher) {
+    dispatcher.registerStreamHandler(
+        MessagingServiceGrpc.getTelemetryMethod(), this::handleCommand);
+    dispatcher.registerHandler(
+        MessagingServiceGrpc.getHeartbeatMethod(),
+        (_, _) ->
+            CompletableFuture.completedFuture(
+                HeartbeatResponse.newBuilder().setStatus(Statuses.OK).build()));
+    dispatcher.registerHandler(
+        MessagingServiceGrpc.getNotifyClientTerminationMethod(),
+        (_, _) ->
+            CompletableFuture.completedFuture(
+                NotifyClientTerminationResponse.newBuilder().setStatus(Statuses.OK).build()));
+  }
+
+  /** Makes clients open new streams. */
+  public void closeStreams() {
+    List.copyOf(streams).forEach(GrpcCall::finishCall);
+  }
+
+  private CompletableFuture<?> handleCommand(
+      GrpcCall<TelemetryCommand> stream, TelemetryCommand command) {
+    if (!command.hasSettings()) {
+      // The other commands answer requests that a node never sends.
+      return CompletableFuture.allOf();
+    }
+    stream.getConnection().chargeRequest();
+    Settings settings = command.getSettings();
+    Limits.checkLimit(
+        "size of the settings", settings.getSerializedSize(), MAX_SETTINGS_BYTES, "bytes");
+    if (!stream.getConnection().isWritable()) {
+      throw new CallException(
+          Code.TOO_MANY_REQUESTS, "the client has not read its earlier responses");
+    }
+    if (streams.add(stream)) {
+      stream.setEndListener(
+          () -> {
+            streams.remove(stream);
+            producers.removeProducer(stream);
+          });
+    }
+    return createSettings(stream, settings)
+        .thenAccept(
+            answer ->
+                stream.sendResponse(
+                    TelemetryCommand.newBuilder()
+                        .setStatus(Statuses.OK)
+                        .setSettings(answer)
+                        .build()));
+  }
+
+  private CompletableFuture<Settings> createSettings(
+      GrpcCall<TelemetryCommand> stream, Settings settings) {
+    if (settings.hasPublishing()) {
+      producers.addProducer(
+          stream,
+          settings.getPublishing().getTopicsList().stream().map(Resource::getName).toList());
+      return CompletableFuture.completedFuture(ClientSettings.createForProducer(settings));
+    }
+    String group = settings.getSubscription().getGroup().getName();
+    Limits.checkName("consumer group", group);
+    // A push consumer keeps the mode that it learns first, so a cached copy may be too old.
+    return gateway
+        .loadLatestMetadata()
+        .thenApply(
+            metadata ->
+                ClientSettings.createForConsumer(settings, GroupSettings.read(metadata, group)));
+  }
+}

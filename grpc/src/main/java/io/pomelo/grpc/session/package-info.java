@@ -1,0 +1,5 @@
+/** Routes, telemetry streams and the settings that clients receive. */
+@NullMarked
+package io.pomelo.grpc.session;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,232 @@
+package io.pomelo.grpc.transport;
+
+import apache.rocketmq.v2.Code;
+import apache.rocketmq.v2.Status;
+import com.google.protobuf.Message;
+import io.grpc.Context;
+import io.grpc.Deadline;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor.PrototypeMarshaller;
+import io.grpc.ServerCall;
+import io.pomelo.protocol.security.Principal;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One call, whose responses have the type {@code R}. Responses to an ended call are discarded. */
+public final class GrpcCall<R extends Message> {
+  private static final Metadata.Key<String> CLIENT_ID = createHeaderKey("x-mq-client-id");
+  private static final Metadata.Key<String> LANGUAGE = createHeaderKey("x-mq-language");
+
+  /** The heap objects of a call, and its usual headers. */
+  private static final int OVERHEAD_BYTES = 4096;
+
+  private static final long STALL_SECONDS = 10;
+
+  /** Stands for an absent deadline, and keeps sums of nanoseconds from overflowing. */
+  private static final long MAX_TIMEOUT_NANOS = TimeUnit.HOURS.toNanos(1);
+
+  private final ServerCall<byte[], R> call;
+  private final GrpcConnection connection;
+  private final Metadata headers;
+  private final long startNanos;
+  private final long timeoutNanos;
+  private @Nullable Principal principal;
+  private Runnable endListener = () -> {};
+  private long requestBytes;
+  private long unsentBytes;
+  private long requestStartNanos;
+  private long responseStartNanos;
+  private boolean isRequestPartial;
+  private boolean hasRequest;
+  private boolean hasSentHeaders;
+  private boolean hasEnded;
+
+  GrpcCall(ServerCall<byte[], R> call, GrpcConnection connection, Metadata headers) {
+    this.call = call;
+    this.connection = connection;
+    this.headers = headers;
+    startNanos = connection.getNowNanos();
+    Deadline deadline = Context.current().getDeadline();
+    timeoutNanos =
+        deadline == null
+            ? MAX_TIMEOUT_NANOS
+            : Math.min(deadline.timeRemaining(TimeUnit.NANOSECONDS), MAX_TIMEOUT_NANOS);
+  }
+
+  static Metadata.Key<String> createHeaderKey(String name) {
+    return Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER);
+  }
+
+  public GrpcConnection getConnection() {
+    return connection;
+  }
+
+  public Principal getPrincipal() {
+    return Objects.requireNonNull(principal);
+  }
+
+  public String getClientId() {
+    return Objects.requireNonNullElse(headers.get(CLIENT_ID), "");
+  }
+
+  public String getLanguage() {
+    return Objects.requireNonNullElse(headers.get(LANGUAGE), "");
+  }
+
+  /** Returns the monotonic time of the call's arrival. */
+  public long getStartNanos() {
+    return startNanos;
+  }
+
+  /** Returns how long the client waits, from {@link #getStartNanos}. */
+  public long getTimeoutNanos() {
+    return timeoutNanos;
+  }
+
+  /** Returns whether the call was answered, or was cancelled by its client or its deadline. */
+  public boolean hasEnded() {
+    return hasEnded;
+  }
+
+  public void setEndListener(Runnable listener) {
+    endListener = listener;
+  }
+
+  /** Counts memory against the request budget until the call ends, or throws TOO_MANY_REQUESTS. */
+  public void reserveBytes(long byteCount) {
+    if (hasEnded) {
+      throw new CallException(Code.REQUEST_TIMEOUT, "the call has ended");
+    }
+    requestBytes += byteCount;
+    connection.addRequestBytes(byteCount);
+    if (!connection.hasRequestCapacity()) {
+      throw new CallException(
+          Code.TOO_MANY_REQUESTS,
+          "the node has no buffer space for a request that needs "
+              + requestBytes
+              + " bytes or more");
+    }
+  }
+
+  public void sendResponse(R response) {
+    if (hasEnded) {
+      return;
+    }
+    if (!hasSentHeaders) {
+      hasSentHeaders = true;
+      call.sendHeaders(new Metadata());
+    }
+    if (unsentBytes == 0) {
+      responseStartNanos = connection.getNowNanos();
+    }
+    unsentBytes += response.getSerializedSize();
+    connection.addUnsentBytes(response.getSerializedSize());
+    call.sendMessage(response);
+    // The library reports no progress below its threshold, and this stream has no last response.
+    if (!call.getMethodDescriptor().getType().clientSendsOneMessage() && call.isReady()) {
+      releaseUnsentBytes();
+    }
+  }
+
+  public void finishCall() {
+    if (!hasEnded) {
+      call.close(io.grpc.Status.OK, new Metadata());
+      markEnded();
+    }
+  }
+
+  /** Ends the call with a response that has only a status, which is where clients expect errors. */
+  @SuppressWarnings("unchecked") // A builder of R builds an R.
+  public void failCall(Throwable failure) {
+    Status status = Statuses.convertFailure(failure);
+    Message prototype =
+        Objects.requireNonNull(
+            ((PrototypeMarshaller<R>) call.getMethodDescriptor().getResponseMarshaller())
+                .getMessagePrototype());
+    sendResponse(
+        (R)
+            prototype
+                .newBuilderForType()
+                .setField(prototype.getDescriptorForType().findFieldByName("status"), status)
+                .build());
+    finishCall();
+  }
+
+  /** Runs {@code step} unless the call has ended, and fails the call if it throws. */
+  void runStep(Runnable step) {
+    try {
+      if (!hasEnded) {
+        step.run();
+      }
+    } catch (RuntimeException e) {
+      failCall(e);
+    }
+  }
+
+  /**
+   * Throws unless the call is authenticated and fits the budget. {@link #releaseCall} must follow.
+   */
+  void admitCall() {
+    connection.addCall(this);
+    connection.addRequestBytes(OVERHEAD_BYTES);
+    principal = connection.authenticateCall(headers);
+    reserveBytes(0);
+  }
+
+  void addPartialRequestBytes(long byteCount) {
+    if (!isRequestPartial) {
+      isRequestPartial = true;
+      requestStartNanos = connection.getNowNanos();
+    }
+    reserveBytes(byteCount);
+  }
+
+  boolean hasRequest() {
+    return hasRequest;
+  }
+
+  void markRequestComplete() {
+    hasRequest = true;
+    isRequestPartial = false;
+  }
+
+  void releaseRequestBytes() {
+    connection.addRequestBytes(-requestBytes);
+    requestBytes = 0;
+  }
+
+  void releaseUnsentBytes() {
+    connection.addUnsentBytes(-unsentBytes);
+    unsentBytes = 0;
+  }
+
+  /** Call this once the library has released the call's buffers. */
+  void releaseCall() {
+    if (!hasEnded) {
+      markEnded();
+    }
+    releaseUnsentBytes();
+    connection.addRequestBytes(-OVERHEAD_BYTES);
+    connection.removeCall(this);
+  }
+
+  /** Keeps a client that neither writes nor reads from holding a shared budget. */
+  void endIfStalled(long nowNanos) {
+    long stallNanos = TimeUnit.SECONDS.toNanos(STALL_SECONDS);
+    if (unsentBytes > 0 && nowNanos - responseStartNanos > stallNanos) {
+      connection.close();
+    } else if (isRequestPartial && nowNanos - requestStartNanos > stallNanos) {
+      failCall(
+          new CallException(
+              Code.REQUEST_TIMEOUT, "the request is incomplete after " + STALL_SECONDS + " s"));
+    }
+  }
+
+  private void markEnded() {
+    hasEnded = true;
+    isRequestPartial = false;
+    releaseRequestBytes();
+    endListener.run();
+  }
+}

@@ -1,0 +1,134 @@
+package io.pomelo.grpc.transport;
+
+import io.grpc.Metadata;
+import io.netty.channel.Channel;
+import io.pomelo.protocol.ByteBudget;
+import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.security.ConnectionLogin;
+import io.pomelo.protocol.security.Principal;
+import io.pomelo.rocketmq.message.HostAddress;
+import io.pomelo.rocketmq.producer.PauseDetector;
+import io.pomelo.rocketmq.producer.SendAge;
+import java.net.InetSocketAddress;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One client's connection: its credential, its calls, and its share of the memory budgets. */
+public final class GrpcConnection {
+  /** A connection that holds less than this is served even while a shared budget is exceeded. */
+  private static final int RESERVED_BYTES = 64 << 10;
+
+  /** Above this many unsent bytes, a connection is given no messages. */
+  private static final int MAX_UNSENT_BYTES = 2 << 20;
+
+  private final Channel channel;
+  private final @Nullable ConnectionLogin login;
+  private final CallAuthenticator authenticator = new CallAuthenticator();
+  private final Clock clock;
+  private final PauseDetector pauses;
+  private final SendAge sendAge;
+  private final HostAddress remoteHost;
+  private final ByteBudget requestBudget;
+  private final ByteBudget responseBudget;
+  private final Set<GrpcCall<?>> calls = new HashSet<>();
+  private long requestBytes;
+  private long unsentBytes;
+
+  GrpcConnection(
+      Channel channel,
+      @Nullable ConnectionLogin login,
+      Clock clock,
+      PauseDetector pauses,
+      ByteBudget requestBudget,
+      ByteBudget responseBudget) {
+    this.channel = channel;
+    this.login = login;
+    this.clock = clock;
+    this.pauses = pauses;
+    this.requestBudget = requestBudget;
+    this.responseBudget = responseBudget;
+    sendAge = new SendAge(clock, pauses);
+    remoteHost = HostAddress.of((InetSocketAddress) channel.remoteAddress());
+  }
+
+  public boolean isOpen() {
+    return channel.isOpen();
+  }
+
+  public HostAddress getRemoteHost() {
+    return remoteHost;
+  }
+
+  /** Returns false while messages must wait for the client to read earlier responses. */
+  public boolean isWritable() {
+    return unsentBytes < RESERVED_BYTES
+        || (unsentBytes < MAX_UNSENT_BYTES && !responseBudget.isExceeded());
+  }
+
+  /**
+   * Returns how long a send has been in transit.
+   *
+   * @param isAttemptTime false if {@code bornAtMs} may precede the send call. It then counts only
+   *     after a pause of the node, when nothing else shows that the client has given up
+   */
+  public long measureSendAgeMs(long bornAtMs, boolean isAttemptTime) {
+    long ageMs = sendAge.measureAgeMs(bornAtMs);
+    return isAttemptTime || pauses.isRecovering() ? ageMs : 0;
+  }
+
+  /** Counts a send against the credential's quotas, or throws OVERLOADED. */
+  public void chargeSend(int messageCount, int byteCount) {
+    if (login != null) {
+      login.chargeSend(messageCount, byteCount);
+    }
+  }
+
+  /** Counts any other request against the credential's quotas, or throws OVERLOADED. */
+  public void chargeRequest() {
+    if (login != null) {
+      login.chargeRequest();
+    }
+  }
+
+  Principal authenticateCall(Metadata headers) {
+    return login == null ? Principal.UNSECURED : authenticator.verifyHeaders(login, headers);
+  }
+
+  long getNowNanos() {
+    return clock.getMonotonicNanos();
+  }
+
+  void addCall(GrpcCall<?> call) {
+    calls.add(call);
+  }
+
+  void removeCall(GrpcCall<?> call) {
+    calls.remove(call);
+  }
+
+  boolean hasRequestCapacity() {
+    return requestBytes < RESERVED_BYTES || !requestBudget.isExceeded();
+  }
+
+  void addRequestBytes(long byteCount) {
+    requestBytes += byteCount;
+    requestBudget.addBytes(byteCount);
+  }
+
+  void addUnsentBytes(long byteCount) {
+    unsentBytes += byteCount;
+    responseBudget.addBytes(byteCount);
+  }
+
+  void endStalledCalls() {
+    long nowNanos = getNowNanos();
+    List.copyOf(calls).forEach(call -> call.endIfStalled(nowNanos));
+  }
+
+  /** Bypasses the library's handler, which would wait for the calls to end. */
+  void close() {
+    var _ = channel.pipeline().firstContext().close();
+  }
+}

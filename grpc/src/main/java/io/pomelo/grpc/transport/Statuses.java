@@ -1,0 +1,72 @@
+package io.pomelo.grpc.transport;
+
+import apache.rocketmq.v2.Code;
+import apache.rocketmq.v2.Status;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.rocketmq.remoting.RemotingException;
+import io.pomelo.rocketmq.remoting.RequestDispatcher;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Creates the statuses of responses. */
+public final class Statuses {
+  public static final Status OK = createStatus(Code.OK, "OK");
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Statuses.class);
+
+  /** A message may quote a client's value, which can be as long as a request. */
+  private static final int MAX_MESSAGE_LENGTH = 1024;
+
+  private Statuses() {}
+
+  public static Status createStatus(Code code, @Nullable String message) {
+    String text = String.valueOf(message);
+    return Status.newBuilder()
+        .setCode(code)
+        .setMessage(text.substring(0, Math.min(text.length(), MAX_MESSAGE_LENGTH)))
+        .build();
+  }
+
+  /**
+   * Returns the status of a response with several entries. It is never MULTIPLE_RESULTS, which
+   * clients take for success.
+   */
+  public static Status findFirstFailure(Stream<Status> statuses) {
+    return statuses.filter(status -> status.getCode() != Code.OK).findFirst().orElse(OK);
+  }
+
+  public static Status convertFailure(Throwable failure) {
+    return switch (RequestDispatcher.unwrapFailure(failure)) {
+      case CallException e -> createStatus(e.getCode(), e.getMessage());
+      case PomeloException e -> createStatus(selectCode(e), e.getMessage());
+      case RemotingException e -> createStatus(Code.BAD_REQUEST, e.getMessage());
+      case Throwable e -> {
+        LOGGER.error("A gRPC call failed unexpectedly", e);
+        yield createStatus(Code.INTERNAL_SERVER_ERROR, e.toString());
+      }
+    };
+  }
+
+  private static Code selectCode(PomeloException failure) {
+    if (RequestDispatcher.isOutcomeUnknown(failure)) {
+      return Code.PROXY_TIMEOUT;
+    }
+    return switch (failure.getErrorCode()) {
+      case UNAUTHENTICATED -> Code.UNAUTHORIZED;
+      case PERMISSION_DENIED -> Code.FORBIDDEN;
+      case TOPIC_NOT_FOUND -> Code.TOPIC_NOT_FOUND;
+      case OVERLOADED -> Code.TOO_MANY_REQUESTS;
+      case TRANSACTION_NOT_FOUND -> Code.INVALID_TRANSACTION_ID;
+      case TIMER_NOT_FOUND -> Code.NOT_FOUND;
+      case INVALID_ARGUMENT,
+          LIMIT_EXCEEDED,
+          CLUSTER_MISMATCH,
+          SUBSCRIPTION_CONFLICT,
+          TRANSACTION_CONFLICT ->
+          Code.BAD_REQUEST;
+      default -> Code.HA_NOT_AVAILABLE;
+    };
+  }
+}
