@@ -371,7 +371,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     }
     updateRecoveryEnd();
     if (node.getRoleState() instanceof Leader leader) {
-      leader.negotiateVersion(getAppliedPosition());
+      leader.recordAppliedPosition(getAppliedPosition());
     }
     announceLeadership();
     repairer.poll(getAppliedPosition());

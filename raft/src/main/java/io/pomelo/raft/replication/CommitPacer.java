@@ -11,17 +11,6 @@ import java.util.concurrent.TimeUnit;
  * the other mode. See journal/pacing.md.
  */
 public final class CommitPacer {
-  private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
-
-  /** About the duration of a large commit. A shorter interval costs CPU time and gains little. */
-  private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-
-  /**
-   * This many messages make a commit's fixed cost a small share. Waiting for more would cost much
-   * latency, since a producer whose next batch just misses an entry waits for a whole interval.
-   */
-  private static final double MESSAGES_PER_ENTRY = 256;
-
   /** Below this rate, an interval gathers too few messages to be worth its latency. */
   private static final double MIN_MESSAGES_PER_SECOND = 4000;
 
@@ -29,6 +18,14 @@ public final class CommitPacer {
   private static final double EQUAL_RATE_SHARE = 0.9;
 
   private static final int PACED_PERIODS_PER_TRIAL = 10;
+
+  /**
+   * A trial without pacing adds about 25 commits, so they become rarer while the load is steady.
+   */
+  private static final int MAX_PACED_PERIODS_PER_TRIAL = 80;
+
+  /** A rate that differs by more than this share from that at the last trial is a new load. */
+  private static final double CHANGED_RATE_SHARE = 0.25;
 
   /** A failed trial costs a closed loop up to its duration, which is then 1.4% of the time. */
   private static final int MAX_UNPACED_PERIODS_PER_TRIAL = 20;
@@ -50,11 +47,12 @@ public final class CommitPacer {
 
   private Phase phase = Phase.STEADY;
   private boolean isPaced;
-  private long pacedIntervalNanos = MAX_INTERVAL_NANOS;
+  private long pacedIntervalNanos;
   private long entryNanos;
   private long phaseStartNanos;
   private long phaseMessageCount;
   private double steadyRate;
+  private double rateAtLastTrial;
   private double previousPeriodRate;
   private int periodCount;
   private int failedTrialCount;
@@ -84,7 +82,8 @@ public final class CommitPacer {
   /**
    * Phases end at entries only, so that a rate does not depend on where in an interval they end.
    */
-  void recordEntry(long nowNanos) {
+  void recordEntry(long nowNanos, long nextPacedIntervalNanos) {
+    pacedIntervalNanos = nextPacedIntervalNanos;
     entryNanos = nowNanos;
     long elapsedNanos = nowNanos - phaseStartNanos;
     if (elapsedNanos >= phase.durationNanos) {
@@ -108,9 +107,9 @@ public final class CommitPacer {
       setPaced(false);
       return Phase.STEADY;
     }
-    pacedIntervalNanos =
-        Math.clamp(
-            (long) (MESSAGES_PER_ENTRY * 1e9 / rate), MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+    if (isPaced && Math.abs(rate - rateAtLastTrial) > CHANGED_RATE_SHARE * rateAtLastTrial) {
+      periodsPerTrial = Math.min(periodsPerTrial, PACED_PERIODS_PER_TRIAL);
+    }
     return ++periodCount < periodsPerTrial ? Phase.STEADY : Phase.SETTLING;
   }
 
@@ -118,12 +117,14 @@ public final class CommitPacer {
     boolean showsLoss =
         isPaced ? steadyRate < EQUAL_RATE_SHARE * rate : rate < EQUAL_RATE_SHARE * steadyRate;
     periodCount = 0;
+    rateAtLastTrial = steadyRate;
     if (showsLoss != isPaced) {
       hasTrialFavoredChange = false;
       failedTrialCount++;
       periodsPerTrial =
           isPaced
-              ? PACED_PERIODS_PER_TRIAL
+              ? Math.clamp(
+                  2L * periodsPerTrial, PACED_PERIODS_PER_TRIAL, MAX_PACED_PERIODS_PER_TRIAL)
               : Math.min(1 << Math.min(failedTrialCount, 5), MAX_UNPACED_PERIODS_PER_TRIAL);
     } else if (hasTrialFavoredChange) {
       setPaced(!isPaced);

@@ -37,6 +37,7 @@ public final class Leader implements RoleState {
   private final ClockSkewMonitor clockSkewMonitor;
   private final DiskHandoverPolicy diskHandover;
   private final CommitPacer pacer;
+  private final PacingInterval pacingInterval = new PacingInterval();
   private final VersionNegotiation versionNegotiation;
 
   /** The end of this term's first entry. Earlier entries commit only together with it. */
@@ -82,8 +83,9 @@ public final class Leader implements RoleState {
     return firstEntryEndPosition;
   }
 
-  /** Negotiates the format version, once all earlier terms are applied. */
-  public void negotiateVersion(long appliedPosition) {
+  /** Also negotiates the format version, once all earlier terms are applied. */
+  public void recordAppliedPosition(long appliedPosition) {
+    pacingInterval.recordAppliedPosition(appliedPosition, readMonotonicNanos());
     if (appliedPosition >= firstEntryEndPosition) {
       versionNegotiation.poll();
     }
@@ -137,7 +139,9 @@ public final class Leader implements RoleState {
           timestampMs);
       log.append(openEntry, 0);
       openEntry.clear();
-      pacer.recordEntry(readMonotonicNanos());
+      long nowNanos = readMonotonicNanos();
+      pacingInterval.recordEntry(log.getEndPosition(), nowNanos);
+      pacer.recordEntry(nowNanos, pacingInterval.computeNanos());
     }
   }
 

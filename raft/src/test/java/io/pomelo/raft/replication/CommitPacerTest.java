@@ -10,20 +10,20 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Models a group that starts a commit when the previous one is done and the pacer allows it. */
 class CommitPacerTest {
   private static final long SECOND_NANOS = 1_000_000_000;
+  private static final long INTERVAL_NANOS = 4_000_000;
 
   private final CommitPacer pacer = new CommitPacer(0);
   private long nowNanos;
   private long commitNanos = 500_000;
   private long commitCount;
 
-  @ParameterizedTest
-  @CsvSource({"30000, 250", "100000, 390", "500000, 500"})
-  void busyOpenLoopCommitsOncePerInterval(long messagesPerSecond, long commitsPerSecond) {
-    runOpenLoop(1, messagesPerSecond);
+  @Test
+  void busyOpenLoopCommitsOncePerInterval() {
+    runOpenLoop(10, 30_000);
 
-    runOpenLoop(10, messagesPerSecond);
+    runOpenLoop(10, 30_000);
 
-    assertThat(commitCount).isBetween(10 * commitsPerSecond, 12 * commitsPerSecond);
+    assertThat(commitCount).isBetween(2500L, 2600L);
   }
 
   @Test
@@ -33,9 +33,17 @@ class CommitPacerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 200", "32, 500", "32, 1500", "1000, 3000"})
-  void closedLoopKeepsItsRateAlsoAfterAnOpenLoop(int senderCount, long commitMicros) {
-    runOpenLoop(2, 30_000);
+  @CsvSource({
+    "1, 200, 2",
+    "32, 500, 2",
+    "32, 1500, 2",
+    "1000, 3000, 2",
+    "32, 500, 17",
+    "1000, 3000, 17"
+  })
+  void closedLoopKeepsItsRateAlsoAfterAnOpenLoop(
+      int senderCount, long commitMicros, int openLoopSeconds) {
+    runOpenLoop(openLoopSeconds, 30_000);
     commitNanos = 1000 * commitMicros;
     runLoad(3, _ -> senderCount);
     runLoad(20, _ -> senderCount);
@@ -62,7 +70,7 @@ class CommitPacerTest {
       long elapsedNanos = Math.max(commitNanos, pacer.getRemainingNanos(nowNanos));
       nowNanos += elapsedNanos;
       pacer.recordMessages(countMessages.applyAsInt(elapsedNanos));
-      pacer.recordEntry(nowNanos);
+      pacer.recordEntry(nowNanos, INTERVAL_NANOS);
     }
   }
 }

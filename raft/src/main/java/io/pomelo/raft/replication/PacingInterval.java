@@ -1,0 +1,53 @@
+package io.pomelo.raft.replication;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Finds the longest commit interval that keeps acknowledgements within a latency budget. A send can
+ * wait for two intervals, one of them in its producer, and then for its entry's commit and apply.
+ * So the interval is what the measured latency of entries leaves. See journal/commit-path.md.
+ */
+final class PacingInterval {
+  private static final long LATENCY_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+  private static final long MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
+
+  /** About the duration of a large commit. A shorter interval costs CPU time and gains little. */
+  private static final long MIN_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** Requests and responses take about half as long again as the stages that are measured here. */
+  private static final double ROUND_TRIP_FACTOR = 1.5;
+
+  private static final double SAMPLE_WEIGHT = 1.0 / 64;
+
+  private boolean isSamplePending;
+  private long samplePosition;
+  private long sampleNanos;
+  private double meanNanos;
+  private double deviationNanos;
+
+  /** Measures one entry at a time, from its sealing until it is applied. */
+  void recordEntry(long endPosition, long nowNanos) {
+    if (!isSamplePending) {
+      isSamplePending = true;
+      samplePosition = endPosition;
+      sampleNanos = nowNanos;
+    }
+  }
+
+  void recordAppliedPosition(long position, long nowNanos) {
+    if (isSamplePending && position >= samplePosition) {
+      isSamplePending = false;
+      // A stall beyond the budget would otherwise dominate the averages for seconds.
+      double errorNanos =
+          (double) Math.min(nowNanos - sampleNanos, LATENCY_BUDGET_NANOS) - meanNanos;
+      meanNanos += SAMPLE_WEIGHT * errorNanos;
+      deviationNanos += SAMPLE_WEIGHT * (Math.abs(errorNanos) - deviationNanos);
+    }
+  }
+
+  long computeNanos() {
+    // TCP's retransmission timer estimates a slow round trip in the same way.
+    double slowNanos = ROUND_TRIP_FACTOR * (meanNanos + 4 * deviationNanos);
+    return Math.clamp((LATENCY_BUDGET_NANOS - (long) slowNanos) / 2, MIN_NANOS, MAX_NANOS);
+  }
+}

@@ -1,0 +1,42 @@
+package io.pomelo.raft.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PacingIntervalTest {
+  private final PacingInterval interval = new PacingInterval();
+  private long position;
+  private long nowNanos;
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, 6", "4, 4, 4.5", "1, 3, 3", "20, 20, 2"})
+  void slowOrUnevenCommitsShortenTheInterval(int firstMs, int secondMs, double expectedMs) {
+    for (int i = 0; i < 500; i++) {
+      commitEntry(firstMs);
+      commitEntry(secondMs);
+    }
+
+    assertThat(interval.computeNanos() / 1e6).isCloseTo(expectedMs, within(0.1));
+  }
+
+  @Test
+  void recoversFromALongStallWithinAHundredEntries() {
+    commitEntry(5000);
+    for (int i = 0; i < 100; i++) {
+      commitEntry(1);
+    }
+
+    assertThat(interval.computeNanos()).isGreaterThan(5_000_000);
+  }
+
+  private void commitEntry(int latencyMs) {
+    interval.recordEntry(++position, nowNanos);
+    interval.recordAppliedPosition(position - 1, nowNanos);
+    nowNanos += latencyMs * 1_000_000L;
+    interval.recordAppliedPosition(position, nowNanos);
+  }
+}
