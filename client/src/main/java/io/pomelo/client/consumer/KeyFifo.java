@@ -100,9 +100,10 @@ final class KeyFifo {
     head = first.getNext();
     deliveredBytes -= first.isRefetched() ? 0 : first.getSize();
     // The application may keep the message, which must not keep its successors reachable.
-    first.setNext(null);
     if (--messageCount == 0) {
       tail = null;
+    } else {
+      first.setNext(null);
     }
     return first;
   }

@@ -105,6 +105,9 @@ final class OwnedQueues {
   }
 
   List<OwnedQueue> takeRepositionedQueues() {
+    if (repositionedQueues.isEmpty()) {
+      return List.of();
+    }
     List<OwnedQueue> queues =
         repositionedQueues.stream().filter(queue -> !queue.isRemoved()).toList();
     repositionedQueues.clear();

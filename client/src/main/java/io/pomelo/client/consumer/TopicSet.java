@@ -22,6 +22,7 @@ final class TopicSet {
   private final OwnedQueues queues;
   private final Dispatcher dispatcher;
   private QueueIdSet sealedQueueIds = QueueIdSet.EMPTY;
+  private boolean hasApplicationTopics;
 
   TopicSet(ClusterClient cluster, OwnedQueues queues, Dispatcher dispatcher) {
 
@@ -39,7 +40,7 @@ final class TopicSet {
   }
 
   boolean hasApplicationTopics() {
-    return topicsById.values().stream().anyMatch(topic -> !topic.isRetryTopic());
+    return hasApplicationTopics;
   }
 
   boolean hasSealedQueues() {
@@ -59,6 +60,7 @@ final class TopicSet {
     List<QueueRange> ranges = topic.metadata().listRanges(groupId);
     SubscribedTopic previous =
         ranges.isEmpty() ? topicsById.remove(topicId) : topicsById.put(topicId, topic);
+    onTopicsChanged();
     List<QueueRange> previousRanges =
         previous == null ? List.of() : previous.metadata().listRanges(groupId);
 
@@ -85,6 +87,7 @@ final class TopicSet {
   void removeTopic(int topicId) {
     SubscribedTopic topic = topicsById.remove(topicId);
     if (topic != null) {
+      onTopicsChanged();
       LOGGER.warn(
           "Topic {} was deleted, and is no longer read from broker group {}",
           topic.metadata().name(),
@@ -110,5 +113,9 @@ final class TopicSet {
                   completion.run();
                 },
                 failure -> completion.run()));
+  }
+
+  private void onTopicsChanged() {
+    hasApplicationTopics = topicsById.values().stream().anyMatch(topic -> !topic.isRetryTopic());
   }
 }

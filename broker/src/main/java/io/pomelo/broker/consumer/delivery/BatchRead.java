@@ -173,7 +173,7 @@ final class BatchRead implements QueueCursor.EntryVisitor {
 
   /** As {@link #writeEntries}, but copies the records at once. */
   void encodeEntries(ByteBuf target) {
-    EntryList entries = new EntryList(sizes.size());
+    EntryList entries = new EntryList();
     writeEntries(entries);
     entries.writeEntries(target);
     entries.release();

@@ -5,9 +5,17 @@ import io.netty.buffer.ByteBufAllocator;
 import io.pomelo.protocol.frame.DeferredFrame;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Frames;
+import java.util.Queue;
 
-/** A DELIVER push, whose records the connection's network thread copies. */
-record DeliverFrame(int streamId, EntryList entries) implements DeferredFrame {
+/**
+ * A DELIVER push, whose records the connection's network thread copies.
+ *
+ * @param spareLists receives {@code entries} for reuse
+ */
+record DeliverFrame(int streamId, EntryList entries, Queue<EntryList> spareLists)
+    implements DeferredFrame {
+  private static final int MAX_SPARE_LISTS = 4;
+
   @Override
   public int getSize() {
     return Frames.HEADER_SIZE + Integer.BYTES + entries.getEncodedSize();
@@ -29,5 +37,8 @@ record DeliverFrame(int streamId, EntryList entries) implements DeferredFrame {
   @Override
   public void release() {
     entries.release();
+    if (spareLists.size() < MAX_SPARE_LISTS) {
+      spareLists.add(entries);
+    }
   }
 }

@@ -125,7 +125,7 @@ final class DeliveryStream {
     newRecordBytes -= size;
     table.recordNewRecord(size);
     if (newRecordBytes < NEW_RECORD_BYTES_PER_TURN / 2) {
-      table.endRoundInterval();
+      table.getPacer().onFrameFull();
     }
     enqueueTurn();
   }
@@ -140,8 +140,14 @@ final class DeliveryStream {
     }
   }
 
+  /** Submits the next reads at once, since a backlog gains nothing from paced rounds. */
+  void onReadCompleted() {
+    coldReader.submitReads();
+    requestTurn();
+  }
+
   /** Asks for a call of {@link #runTurn}, which a stream without credit does not need. */
-  void requestTurn() {
+  private void requestTurn() {
     if (output.getCreditBytes() > 0) {
       enqueueTurn();
     }

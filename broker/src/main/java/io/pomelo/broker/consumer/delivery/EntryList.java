@@ -20,17 +20,9 @@ final class EntryList {
   private static final long NEXT_SOURCE_FLAG = Long.MIN_VALUE;
 
   private final List<ByteBuf> sources = new ArrayList<>();
-  private long[] words;
+  private long[] words = new long[8 * WORDS_PER_ENTRY];
   private int wordCount;
   private int encodedSize;
-
-  EntryList(int expectedEntryCount) {
-    words = new long[Math.max(1, expectedEntryCount) * WORDS_PER_ENTRY];
-  }
-
-  int getEntryCount() {
-    return wordCount / WORDS_PER_ENTRY;
-  }
 
   int getEncodedSize() {
     return encodedSize;
@@ -69,8 +61,12 @@ final class EntryList {
     }
   }
 
+  /** Releases the buffers and removes all entries. */
   void release() {
     sources.forEach(ByteBuf::release);
+    sources.clear();
+    wordCount = 0;
+    encodedSize = 0;
   }
 
   @SuppressWarnings("ReferenceEquality") // ByteBuf.equals compares the contents.

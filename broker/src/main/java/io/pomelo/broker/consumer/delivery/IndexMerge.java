@@ -197,6 +197,6 @@ final class IndexMerge {
   private void finishIndexRead() {
     indexReadCount--;
     startIndexReads();
-    stream.requestTurn();
+    stream.onReadCompleted();
   }
 }

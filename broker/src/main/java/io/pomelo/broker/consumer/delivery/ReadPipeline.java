@@ -93,7 +93,7 @@ final class ReadPipeline {
       while (!pendingReads.isEmpty() && pendingReads.getFirst().isComplete) {
         pendingReads.removeFirst().sendResult();
       }
-      stream.requestTurn();
+      stream.onReadCompleted();
     }
 
     private void sendResult() {

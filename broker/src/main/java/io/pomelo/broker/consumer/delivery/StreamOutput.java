@@ -6,6 +6,9 @@ import io.pomelo.protocol.consumer.StreamClosed;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Frames;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /** A stream's frames and credit. */
@@ -13,17 +16,16 @@ final class StreamOutput {
   /** A frame ends with the entry that reaches this size. */
   private static final int MAX_FRAME_BYTES = 128 << 10;
 
-  private static final int MIN_ENTRY_CAPACITY = 8;
-
   private final ClientConnection connection;
   private final int streamId;
+  private final Queue<EntryList> spareLists = new ConcurrentLinkedQueue<>();
   private long creditBytes;
 
   private boolean hasLackedCredit;
   private long idleMs;
   private long blockedAgeMs = Integer.MAX_VALUE;
   private @Nullable EntryList openFrame;
-  private int nextEntryCapacity = MIN_ENTRY_CAPACITY;
+
   private boolean hasSentSinceKeepAliveCheck;
 
   StreamOutput(ClientConnection connection, int streamId, int creditBytes) {
@@ -82,7 +84,7 @@ final class StreamOutput {
     EntryList frame = openFrame;
     if (frame == null || frame.getEncodedSize() >= MAX_FRAME_BYTES) {
       flushFrame();
-      frame = new EntryList(nextEntryCapacity);
+      frame = Objects.requireNonNullElseGet(spareLists.poll(), EntryList::new);
       openFrame = frame;
     }
     return frame;
@@ -92,12 +94,9 @@ final class StreamOutput {
   void flushFrame() {
     EntryList frame = openFrame;
     openFrame = null;
-    if (frame != null && frame.getEntryCount() > 0) {
-      // The last frame of a turn is a remainder, so the estimate falls slowly.
-      nextEntryCapacity =
-          Math.max(MIN_ENTRY_CAPACITY + frame.getEntryCount() * 5 / 4, nextEntryCapacity * 7 / 8);
+    if (frame != null && frame.getEncodedSize() > 0) {
       hasSentSinceKeepAliveCheck = true;
-      connection.sendDeferred(new DeliverFrame(streamId, frame));
+      connection.sendDeferred(new DeliverFrame(streamId, frame, spareLists));
     }
   }
 

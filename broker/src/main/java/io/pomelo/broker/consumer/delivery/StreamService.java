@@ -67,7 +67,10 @@ public final class StreamService implements AssignmentListener {
     this.readScheduler = readScheduler;
     this.health = health;
     indexStore = queueTable.getIndexStore();
-    streams = new StreamTable(new CursorIndex(indexStore::getEndOffset));
+    streams =
+        new StreamTable(
+            new CursorIndex(indexStore::getEndOffset),
+            new RoundPacer(context.clock().getMonotonicNanos()));
     monitor = new DeliveryMonitor(context.clock(), streams, groups, backlog);
     locator = new RecordLocator(context.recordReader(), context.allocator());
     cachedReader = new CachedReader(queueTable, locator, context.recordIds());

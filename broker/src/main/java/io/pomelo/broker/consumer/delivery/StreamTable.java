@@ -8,24 +8,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The open streams of a replica, and the round-robin order of those that have work. */
 final class StreamTable {
   /** Bounds the delay that delivery adds to replication, at a fraction of a millisecond. */
   private static final int POLL_BYTES = 1 << 20;
-
-  /**
-   * A frame costs both ends several microseconds whatever it holds, so a round over many streams
-   * delays the next one by this much for each. See journal/pacing.md.
-   */
-  private static final long NANOS_PER_TURN = TimeUnit.MICROSECONDS.toNanos(150);
-
-  /** A shorter interval would last until the next poll, which an idle replica delays far longer. */
-  private static final long MIN_ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
-
-  private static final long MAX_ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(18);
 
   /**
    * Bounds the frames that apply fills between two rounds, which no connection accounts for yet.
@@ -38,12 +26,12 @@ final class StreamTable {
   private final Map<ClientConnection, Map<Integer, DeliveryStream>> streamsByConnection =
       new HashMap<>();
   private final ArrayDeque<DeliveryStream> runnableStreams = new ArrayDeque<>();
-  private long roundStartNanos;
-  private long roundIntervalNanos;
+  private final RoundPacer pacer;
   private boolean isRoundUnfinished;
   private int newRecordBytes;
 
-  StreamTable(CursorIndex cursorIndex) {
+  StreamTable(CursorIndex cursorIndex, RoundPacer pacer) {
+    this.pacer = pacer;
     this.cursorIndex = cursorIndex;
   }
 
@@ -102,14 +90,14 @@ final class StreamTable {
 
   void recordNewRecord(int size) {
     newRecordBytes -= size;
+    pacer.onRecordAdded();
     if (newRecordBytes < NEW_RECORD_BYTES_PER_ROUND / 2) {
-      endRoundInterval();
+      pacer.onFrameFull();
     }
   }
 
-  /** Makes the next round due, because waiting would not let frames grow any further. */
-  void endRoundInterval() {
-    roundIntervalNanos = 0;
+  RoundPacer getPacer() {
+    return pacer;
   }
 
   void enqueueStream(DeliveryStream stream) {
@@ -118,14 +106,8 @@ final class StreamTable {
 
   /** Runs turns up to the limit for one poll, and returns whether it stopped at that limit. */
   boolean runTurns(CachedReader cachedReader, long applyLagBytes, long nowNanos) {
-    if (!isRoundUnfinished) {
-      if (roundIntervalNanos >= MIN_ROUND_INTERVAL_NANOS
-          && nowNanos - roundStartNanos < roundIntervalNanos) {
-        return false;
-      }
-      roundStartNanos = nowNanos;
-      roundIntervalNanos =
-          Math.min(runnableStreams.size() * NANOS_PER_TURN, MAX_ROUND_INTERVAL_NANOS);
+    if (!isRoundUnfinished && !pacer.tryStartRound(runnableStreams.size(), nowNanos)) {
+      return false;
     }
     isRoundUnfinished = continueRound(cachedReader, applyLagBytes);
     if (!isRoundUnfinished) {

@@ -1,0 +1,70 @@
+package io.pomelo.broker.consumer.delivery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RoundPacerTest {
+  private final RoundPacer pacer = new RoundPacer(0);
+
+  @ParameterizedTest
+  @CsvSource({"4, 8, 500", "100, 8, 125", "100, 100, 67"})
+  void roundsOfAnOpenLoopDependOnItsRateAndStreams(
+      int recordsPerEntry, int streamCount, int expectedRoundsPerSecond) {
+    int roundCount = 0;
+    boolean hasUnsentRecords = false;
+    for (int timeMs = 0; timeMs < 3000; timeMs++) {
+      if (timeMs % 2 == 0) {
+        addRecords(recordsPerEntry);
+        hasUnsentRecords = true;
+      }
+      if (tryStartRound(hasUnsentRecords ? streamCount : 0, timeMs) && hasUnsentRecords) {
+        hasUnsentRecords = false;
+        roundCount += timeMs >= 2000 ? 1 : 0;
+      }
+    }
+
+    assertThat(roundCount).isBetween(expectedRoundsPerSecond - 1, expectedRoundsPerSecond);
+  }
+
+  @Test
+  void sendersThatWaitForDeliveriesLoseUnderTwoPercent() {
+    int roundTripMs = 2;
+    int roundTripCount = 0;
+    int publishTimeMs = 0;
+    for (int timeMs = 0; timeMs < 10_000; timeMs++) {
+      if (timeMs == publishTimeMs) {
+        addRecords(100);
+      }
+      if (tryStartRound(1, timeMs) && timeMs >= publishTimeMs) {
+        publishTimeMs = timeMs + roundTripMs;
+        roundTripCount++;
+      }
+    }
+
+    assertThat(roundTripCount).isBetween(4900, 5000);
+  }
+
+  @Test
+  void fullFrameEndsTheInterval() {
+    assertThat(tryStartRound(100, 0)).isTrue();
+    assertThat(tryStartRound(100, 1)).isFalse();
+
+    pacer.onFrameFull();
+
+    assertThat(tryStartRound(100, 1)).isTrue();
+  }
+
+  private void addRecords(int count) {
+    for (int i = 0; i < count; i++) {
+      pacer.onRecordAdded();
+    }
+  }
+
+  private boolean tryStartRound(int streamCount, int timeMs) {
+    return pacer.tryStartRound(streamCount, TimeUnit.MILLISECONDS.toNanos(timeMs));
+  }
+}
