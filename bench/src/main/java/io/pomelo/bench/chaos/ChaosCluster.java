@@ -22,6 +22,9 @@ final class ChaosCluster implements AutoCloseable {
   final RelayNetwork network;
   final ClusterProbe probe;
 
+  /** The limit of a disk without a fault. */
+  final DiskThrottle.Limit baseDiskLimit;
+
   private final boolean relayed;
   private final boolean throttled;
   private @Nullable ProcessPause pause;
@@ -29,7 +32,13 @@ final class ChaosCluster implements AutoCloseable {
   /** Writes the configuration that the faults of {@code schedule} need, and starts nothing. */
   ChaosCluster(LocalClusterBuilder builder, FaultSchedule schedule) throws IOException {
     relayed = schedule.steps().stream().anyMatch(step -> step.kind().isNetworkFault());
-    throttled = schedule.steps().stream().anyMatch(step -> step.kind().isDiskLimit());
+    baseDiskLimit =
+        schedule.diskIops() > 0
+            ? new DiskThrottle.Limit(schedule.diskIops(), Long.MAX_VALUE)
+            : DiskThrottle.Limit.NONE;
+    throttled =
+        schedule.diskIops() > 0
+            || schedule.steps().stream().anyMatch(step -> step.kind().isDiskLimit());
     nodes = (relayed ? builder.listenHost(LISTEN_HOST) : builder).build();
     probe = new ClusterProbe(nodes);
     network = new RelayNetwork(createRelays(nodes.listNodeIds()));
@@ -37,7 +46,7 @@ final class ChaosCluster implements AutoCloseable {
 
   /** Returns when the cluster accepts sends. */
   void startCluster() throws IOException, InterruptedException {
-    limitDisks(probe.listNodeIds(), DiskThrottle.Limit.NONE);
+    limitDisks(probe.listNodeIds(), baseDiskLimit);
     network.startListening(probe.listNodeIds());
     nodes.startNodes();
   }
@@ -45,7 +54,7 @@ final class ChaosCluster implements AutoCloseable {
   /** Starts and creates a group without keys, and returns its id. */
   int addGroup() throws IOException, InterruptedException {
     List<Integer> nodeIds = nodes.configureGroups(1);
-    limitDisks(nodeIds, DiskThrottle.Limit.NONE);
+    limitDisks(nodeIds, baseDiskLimit);
     network.addRelays(createRelays(nodeIds));
     network.startListening(nodeIds);
     nodes.createGroups(nodeIds);

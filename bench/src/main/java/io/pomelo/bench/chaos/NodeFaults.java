@@ -124,7 +124,7 @@ final class NodeFaults {
   private Starter createDiskLimit(List<Integer> nodeIds, Limit limit) {
     return () -> {
       cluster.limitDisks(nodeIds, limit);
-      return () -> cluster.limitDisks(nodeIds, Limit.NONE);
+      return () -> cluster.limitDisks(nodeIds, cluster.baseDiskLimit);
     };
   }
 

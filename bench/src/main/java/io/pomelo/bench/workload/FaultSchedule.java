@@ -9,8 +9,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param gap the time between the recovery from one fault and the next fault
  * @param roundCount the number of rounds after which the run ends, even before its duration
+ * @param diskIops the limit of every disk throughout the run, or 0
  */
-public record FaultSchedule(Duration gap, Order order, int roundCount, List<FaultStep> steps) {
+public record FaultSchedule(
+    Duration gap, Order order, int roundCount, int diskIops, List<FaultStep> steps) {
   /** The order of the steps within a round. */
   public enum Order {
     SHUFFLED,

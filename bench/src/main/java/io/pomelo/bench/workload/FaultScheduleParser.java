@@ -9,7 +9,7 @@ import java.util.List;
 /** The schema of a workload file's {@code faults}. */
 final class FaultScheduleParser {
   private static final String DEFAULT_RESOURCE = "default-faults";
-  private static final String[] KEYS = {"gap", "order", "rounds", "steps"};
+  private static final String[] KEYS = {"gap", "order", "rounds", "disk-iops", "steps"};
   private static final List<FaultKind> CLIENT_KINDS =
       Arrays.stream(FaultKind.values()).filter(FaultKind::isClientFault).toList();
 
@@ -21,6 +21,7 @@ final class FaultScheduleParser {
         faults.getDuration("gap", Duration.ofSeconds(2)),
         faults.getEnum("order", List.of(FaultSchedule.Order.values())),
         faults.getInt("rounds", Integer.MAX_VALUE, 1, Integer.MAX_VALUE),
+        faults.getInt("disk-iops", 0, 0, Integer.MAX_VALUE),
         faults
             .getMappings("steps", 1, "kind", "target", "with", "growth", "duration", "max-duration")
             .stream()
