@@ -2,8 +2,8 @@ package io.pomelo.broker.admission;
 
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
-import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.consumer.ApplyTimeline;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metrics.Metric;
 import io.pomelo.protocol.metrics.MetricSample;
@@ -11,6 +11,7 @@ import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.raft.machine.StateMachine;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 
 /**
  * Measures how long accepted work waits for this replica's own CPU, disk or network: from its
@@ -57,7 +58,7 @@ public final class ReplicaBacklog implements BrokerComponent {
             (request, delayMs) -> {
               pullDelayMs = delayMs;
               pullReportMs = context.clock().getMonotonicMs();
-              request.sendResponse(Encodable.EMPTY);
+              request.sendResponse(createTimeline());
             });
   }
 
@@ -137,5 +138,13 @@ public final class ReplicaBacklog implements BrokerComponent {
         && delayMs > OUTPACED_DELAY_MS
         && 2 * commitPositions.computeMeanIncrease(delayMs, RECENT_PERIOD_MS)
             > commitPositions.computeMeanIncrease(delayMs, delayMs);
+  }
+
+  private ApplyTimeline createTimeline() {
+    return new ApplyTimeline(
+        LongStream.range(0, CounterHistory.SPAN_MS / ApplyTimeline.INTERVAL_MS)
+            .map(index -> appliedPositions.getValue(index * ApplyTimeline.INTERVAL_MS))
+            .mapToObj(context.recordIds()::toId)
+            .toList());
   }
 }

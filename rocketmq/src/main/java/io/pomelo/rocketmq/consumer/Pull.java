@@ -46,6 +46,7 @@ final class Pull extends CompletableFuture<RemotingResponse> {
   private final long deadlineNanos;
   private long offset;
   private long newestStoredAtMs;
+  private long newestRecordId;
   private boolean hasAdvanced;
   private boolean isAtReservedMessage;
 
@@ -152,6 +153,10 @@ final class Pull extends CompletableFuture<RemotingResponse> {
     return newestStoredAtMs;
   }
 
+  long getNewestRecordId() {
+    return newestRecordId;
+  }
+
   int getMaxCount() {
     return maxCount;
   }
@@ -198,6 +203,7 @@ final class Pull extends CompletableFuture<RemotingResponse> {
         return messages;
       }
       newestStoredAtMs = Math.max(newestStoredAtMs, message.getStoredAtMs());
+      newestRecordId = Math.max(newestRecordId, message.getRecordId());
       if (filter.delivered().matches(message)) {
         messages.add(message.getBytes());
         byteCount += size;

@@ -3,11 +3,13 @@ package io.pomelo.rocketmq.consumer;
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.runtime.PeriodicTask;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.consumer.ApplyTimeline;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.session.ClientSession;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
@@ -19,7 +21,7 @@ final class PullBacklog {
   private static final Duration REPORT_INTERVAL = Duration.ofMillis(20);
 
   /** A client that has not returned for its backlog within this time is the cause of its lag. */
-  private static final long MAX_IDLE_MS = 1000;
+  private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private record CursorId(ClientSession session, GroupQueue queue) {}
 
@@ -29,17 +31,16 @@ final class PullBacklog {
   /** Only the cursors whose last response ended before the end of the queue. */
   private final Map<CursorId, PullCursor> cursors = new HashMap<>();
 
+  private int delayMs;
   private boolean isReporting;
-  private long reportDueMs;
+  private long reportDueNanos;
 
   /** The time for which a request waits in its socket until the event loop reads it. */
-  private long eventLoopLagMs;
-
-  private long reportedDelayMs;
+  private long eventLoopLagNanos;
 
   PullBacklog(Gateway gateway) {
     this.gateway = gateway;
-    reportTask = new PeriodicTask(gateway.getRuntime(), REPORT_INTERVAL, this::reportDelay);
+    reportTask = new PeriodicTask(gateway.getRuntime(), REPORT_INTERVAL, this::sendReport);
   }
 
   /**
@@ -48,46 +49,61 @@ final class PullBacklog {
    */
   long recordResponse(Pull pull, long endOffset) {
     CursorId id = new CursorId(pull.getSession(), new GroupQueue(pull.getGroup(), pull.getQueue()));
-    if (pull.getOffset() >= endOffset || pull.getNewestStoredAtMs() == 0) {
+    long nowNanos = gateway.getMonotonicNanos();
+    if (pull.getOffset() >= endOffset) {
       cursors.remove(id);
       return 0;
     }
-    long nowMs = readMonotonicMs();
-    long lagMs = Math.max(0, gateway.getWallTimeMs() - pull.getNewestStoredAtMs());
-    long serviceTimeMs =
-        nowMs - TimeUnit.NANOSECONDS.toMillis(pull.getArrivalNanos()) + eventLoopLagMs;
-    cursors
-        .computeIfAbsent(id, _ -> new PullCursor(nowMs))
-        .recordResponse(nowMs, serviceTimeMs, lagMs);
+    PullCursor cursor = cursors.computeIfAbsent(id, _ -> new PullCursor(nowNanos));
+    cursor.recordMessage(pull.getNewestRecordId(), pull.getNewestStoredAtMs());
+    cursor.recordResponse(
+        nowNanos, nowNanos - pull.getArrivalNanos() + eventLoopLagNanos, pull.getMaxCount());
     if (!isReporting) {
-      isReporting = true;
-      reportDueMs = nowMs + REPORT_INTERVAL.toMillis();
-      reportTask.ensureScheduled();
+      scheduleReport();
     }
-    return lagMs;
+    return cursor.getLagMs();
   }
 
-  private boolean reportDelay() {
-    long nowMs = readMonotonicMs();
+  private void scheduleReport() {
+    isReporting = true;
+    reportDueNanos = gateway.getMonotonicNanos() + REPORT_INTERVAL.toNanos();
+    reportTask.ensureScheduled();
+  }
+
+  /** Returns false, because the response schedules the next report. */
+  private boolean sendReport() {
     // A timer waits for half a pass of the loop on average. A request and its response each wait
     // for about as long.
-    eventLoopLagMs = (3 * eventLoopLagMs + 2 * Math.max(0, nowMs - reportDueMs)) / 4;
-    reportDueMs = nowMs + REPORT_INTERVAL.toMillis();
-    cursors.values().removeIf(cursor -> nowMs - cursor.getResponseMs() > MAX_IDLE_MS);
-    long delayMs = cursors.values().stream().mapToLong(PullCursor::getDelayMs).max().orElse(0);
-    if (delayMs > 0 || reportedDelayMs > 0) {
-      reportedDelayMs = delayMs;
-      var _ =
-          gateway.callLocalReplica(
-              Call.withEmptyResponse(
-                  FrameType.REPORT_PULL_DELAY,
-                  body -> Wire.writeVarInt(body, Math.clamp(delayMs, 0, Integer.MAX_VALUE))));
-    }
-    isReporting = !cursors.isEmpty();
-    return isReporting;
+    eventLoopLagNanos =
+        (3 * eventLoopLagNanos + 2 * Math.max(0, gateway.getMonotonicNanos() - reportDueNanos)) / 4;
+    int reportedDelayMs = delayMs;
+    var _ =
+        gateway
+            .callLocalReplica(
+                new Call<>(
+                    FrameType.REPORT_PULL_DELAY,
+                    body -> Wire.writeVarInt(body, reportedDelayMs),
+                    ApplyTimeline::decode))
+            .exceptionally(_ -> new ApplyTimeline(List.of()))
+            .thenAccept(
+                timeline -> {
+                  measureDelay(timeline);
+                  isReporting = false;
+                  if (!cursors.isEmpty() || reportedDelayMs > 0) {
+                    scheduleReport();
+                  }
+                });
+    return false;
   }
 
-  private long readMonotonicMs() {
-    return gateway.getRuntime().getClock().getMonotonicMs();
+  private void measureDelay(ApplyTimeline timeline) {
+    long nowNanos = gateway.getMonotonicNanos();
+    long wallTimeMs = gateway.getWallTimeMs();
+    cursors.values().removeIf(cursor -> nowNanos - cursor.getResponseNanos() > MAX_IDLE_NANOS);
+    delayMs = 0;
+    for (PullCursor cursor : cursors.values()) {
+      cursor.measureLag(nowNanos, wallTimeMs, timeline);
+      delayMs = Math.max(delayMs, (int) cursor.getDelayMs());
+    }
   }
 }

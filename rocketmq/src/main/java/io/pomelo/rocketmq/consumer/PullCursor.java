@@ -1,38 +1,73 @@
 package io.pomelo.rocketmq.consumer;
 
+import io.pomelo.protocol.consumer.ApplyTimeline;
 import io.pomelo.protocol.consumer.StreamDelay;
+import java.util.concurrent.TimeUnit;
 
 /**
  * One client's backlog in one queue. A client has one pull of a queue in flight, so its rate falls
- * as the node takes longer to answer. The growth of its lag is the node's delay if the node is
- * congested, and takes most of the time from one response to the next.
+ * as the node takes longer to answer. The growth of its lag is the node's delay if the node takes
+ * most of the time from one response to the next.
  */
 final class PullCursor {
-  /** A node that answers sooner is not congested, and fewer sends would hardly help the client. */
-  private static final long MIN_SERVICE_TIME_MS = 5;
+  // A client that asks for fewer messages than the default limits its own rate, unless the node
+  // takes this long for a pull.
+  private static final int DEFAULT_PULL_SIZE = 32;
+  private static final long CONGESTED_SERVICE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** A client's flow control alternates between fast pulls and pauses of 50 ms. */
+  private static final double SHARE_PERIOD_NANOS = (double) TimeUnit.MILLISECONDS.toNanos(200);
 
   private final StreamDelay delay = new StreamDelay();
-  private long responseMs;
+  private long responseNanos;
+  private long sampleNanos;
+  private long newestRecordId;
+  private long newestStoredAtMs;
+  private long lagMs;
 
-  PullCursor(long nowMs) {
-    responseMs = nowMs;
+  /** The node's recent part of the time. */
+  private double nodeShare = 0.5;
+
+  PullCursor(long nowNanos) {
+    responseNanos = nowNanos;
+    sampleNanos = nowNanos;
   }
 
   long getDelayMs() {
     return delay.getDelayMs();
   }
 
-  /** Returns the monotonic time of the latest response. */
-  long getResponseMs() {
-    return responseMs;
+  long getLagMs() {
+    return lagMs;
   }
 
-  /** {@code lagMs} is the age of the response's newest message. */
-  void recordResponse(long nowMs, long serviceTimeMs, long lagMs) {
-    long elapsedMs = nowMs - responseMs;
-    responseMs = nowMs;
-    boolean isLimitedByConsumer =
-        serviceTimeMs < MIN_SERVICE_TIME_MS || 2 * serviceTimeMs < elapsedMs;
-    delay.recordInterval(elapsedMs, lagMs, false, isLimitedByConsumer);
+  /** Returns the monotonic time of the latest response. */
+  long getResponseNanos() {
+    return responseNanos;
+  }
+
+  void recordResponse(long nowNanos, long serviceNanos, int pullSize) {
+    double elapsedNanos = (double) Math.max(1, nowNanos - responseNanos);
+    responseNanos = nowNanos;
+    boolean isCounted = pullSize >= DEFAULT_PULL_SIZE || serviceNanos >= CONGESTED_SERVICE_NANOS;
+    double share = isCounted ? Math.min(1, (double) serviceNanos / elapsedNanos) : 0;
+    nodeShare += Math.min(1, elapsedNanos / SHARE_PERIOD_NANOS) * (share - nodeShare);
+  }
+
+  void recordMessage(long recordId, long storedAtMs) {
+    newestRecordId = Math.max(newestRecordId, recordId);
+    newestStoredAtMs = Math.max(newestStoredAtMs, storedAtMs);
+  }
+
+  /** Updates the lag and the delay, if there has been a response since the previous update. */
+  void measureLag(long nowNanos, long wallTimeMs, ApplyTimeline timeline) {
+    if (responseNanos - sampleNanos > 0) {
+      // A message enters its queue after both its apply and its store time, which is a timer's due
+      // time.
+      lagMs = Math.clamp(wallTimeMs - newestStoredAtMs, 0, timeline.computeAgeMs(newestRecordId));
+      delay.recordInterval(
+          TimeUnit.NANOSECONDS.toMillis(nowNanos - sampleNanos), lagMs, false, nodeShare <= 0.5);
+      sampleNanos = nowNanos;
+    }
   }
 }

@@ -26,6 +26,7 @@ public final class EncodedMessage {
   private static final int STORE_HOST_IPV6_FLAG = 32;
 
   private final long offset;
+  private final long recordId;
   private final long storedAtMs;
   private final String tag;
   private final byte[] bytes;
@@ -37,6 +38,7 @@ public final class EncodedMessage {
     byte[] topic = location.topic().getBytes(UTF_8);
     byte[] properties = MessageProperties.encodeProperties(message.getProperties());
     offset = location.offset();
+    recordId = location.position();
     storedAtMs = location.storedAtMs();
     tag = message.getProperty(MessageProperties.TAGS);
     propertiesLength = properties.length;
@@ -74,6 +76,10 @@ public final class EncodedMessage {
 
   public long getStoredAtMs() {
     return storedAtMs;
+  }
+
+  public long getRecordId() {
+    return recordId;
   }
 
   /** Returns the tag, or an empty string. */
