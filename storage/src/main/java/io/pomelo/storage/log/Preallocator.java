@@ -31,6 +31,12 @@ final class Preallocator {
   /** Deleting a file delays the syncs of the whole file system, so a surplus goes at this rate. */
   private static final long DELETED_BYTES_PER_SECOND = 128 << 20;
 
+  // A step that takes this long for each whole chunk shows a saturated disk. The next one then
+  // writes a short chunk, which delays a commit less and leaves most of the throughput to the log,
+  // even if that overtakes the prepared space. See journal/admission.md.
+  private static final long SLOW_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+  private static final int SHORT_CHUNK_DIVISOR = 4;
+
   private enum StepOutcome {
     PROGRESS,
     IDLE,
@@ -58,6 +64,8 @@ final class Preallocator {
   private long refreshedAtNanos;
   private long nextDeletionNanos;
   private boolean hasSurplus;
+  private long stepStartNanos;
+  private int chunkDivisor = 1;
   private volatile long usableBytes;
   private volatile boolean hasReserve = true;
   private volatile boolean hasReserveForLog;
@@ -169,12 +177,18 @@ final class Preallocator {
       startRelease(retainedSegment, endPosition);
     } else if (hasWork && executors.diskSpaceWaiters().isEmpty()) {
       boolean wasDiskFull = isDiskFull;
+      int chunkBytes = SegmentPool.MAX_CHUNK_SIZE / chunkDivisor;
       int maxFreeSegments = takeFreeSegmentAllowance(retainedSegment, isDeletionDue);
       startStep(
           endPosition,
           () ->
               pool.runStep(
-                      endPosition, targetPosition, retainedSegment, maxFreeSegments, wasDiskFull)
+                      endPosition,
+                      targetPosition,
+                      retainedSegment,
+                      maxFreeSegments,
+                      wasDiskFull,
+                      chunkBytes)
                   ? StepOutcome.PROGRESS
                   : StepOutcome.IDLE);
     }
@@ -219,6 +233,7 @@ final class Preallocator {
 
   private void startStep(long endPosition, Step step) {
     isStepRunning = true;
+    stepStartNanos = clock.getMonotonicNanos();
     boolean wasDiskFull = isDiskFull;
     executors.executeIo(
         executors.preallocation(),
@@ -244,6 +259,8 @@ final class Preallocator {
 
   private void completeStep(StepOutcome outcome, long newPreparedPosition) {
     isStepRunning = false;
+    boolean isSlow = (clock.getMonotonicNanos() - stepStartNanos) * chunkDivisor > SLOW_STEP_NANOS;
+    chunkDivisor = isSlow ? SHORT_CHUNK_DIVISOR : 1;
     lastOutcome = outcome;
     preparedPosition = newPreparedPosition;
     if (outcome == StepOutcome.DISK_FULL && !isDiskFull) {

@@ -24,7 +24,7 @@ final class SegmentPool implements Closeable {
   private static final String SPARE_FILE_NAME = "spare";
 
   /** Bounds the preallocation I/O that a log sync can queue behind. */
-  private static final int MAX_CHUNK_SIZE = 1 << 20;
+  static final int MAX_CHUNK_SIZE = 1 << 20;
 
   private final SegmentFiles files;
   private final FileSystem fileSystem;
@@ -104,7 +104,8 @@ final class SegmentPool implements Closeable {
       long targetPosition,
       long firstRetainedSegment,
       int maxFreeSegments,
-      boolean isDiskFull)
+      boolean isDiskFull,
+      int chunkBytes)
       throws IOException {
     if (isClosed) {
       return false;
@@ -118,7 +119,7 @@ final class SegmentPool implements Closeable {
         // Space that checkpoints and indexes have returned stays theirs.
         reserve.extendFile(zeros);
       } else {
-        extendSpare(findMissingSegment(position));
+        extendSpare(findMissingSegment(position), chunkBytes);
       }
       return true;
     }
@@ -141,9 +142,9 @@ final class SegmentPool implements Closeable {
     return segment;
   }
 
-  private void extendSpare(long nextSegment) throws IOException {
+  private void extendSpare(long nextSegment, int chunkBytes) throws IOException {
     if (spareBytes < files.segmentSize()) {
-      int length = files.getLengthInSegment(spareBytes, zeros.capacity());
+      int length = files.getLengthInSegment(spareBytes, chunkBytes);
       FileHandle handle = openSpare();
       handle.writeFully(zeros.clear().limit(length), spareBytes);
       handle.sync();
