@@ -10,6 +10,8 @@ import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.producer.ProduceBatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Admits sends, for one term of leadership, as fast as the group commits and delivers them. A batch
@@ -47,28 +49,37 @@ public final class AdmissionScheduler<F extends Flow> {
 
   private final BrokerContext context;
   private final ReplicaBacklog backlog;
+  private final Supplier<@Nullable String> spaceCheck;
   private final BatchProposer<F> proposer;
   private final ObjIntConsumer<ErrorCode> refusalListener;
   private final CommitWindow commitWindow;
   private final BacklogWindow backlogWindow;
   private final FairQueue queue;
+  private @Nullable String spaceShortage;
   private long reserveCost;
   private long updateMs;
   private long nextExpiryMs;
 
-  /** {@code refusalListener} receives the reason and the record count of each refused batch. */
+  /**
+   * Creates the scheduler of a term.
+   *
+   * @param spaceCheck returns why sends must wait for disk space that is being freed, or null
+   * @param refusalListener receives the reason and the record count of each refused batch
+   */
   public AdmissionScheduler(
       BrokerContext context,
       ReplicaBacklog backlog,
+      Supplier<@Nullable String> spaceCheck,
       BatchProposer<F> proposer,
       ObjIntConsumer<ErrorCode> refusalListener) {
     this.context = context;
     this.backlog = backlog;
+    this.spaceCheck = spaceCheck;
     this.proposer = proposer;
     this.refusalListener = refusalListener;
     updateMs = readMonotonicMs();
     nextExpiryMs = updateMs;
-    commitWindow = new CommitWindow(updateMs, MIN_WINDOW_COST);
+    commitWindow = new CommitWindow(updateMs, MIN_WINDOW_COST / 2);
     backlogWindow = new BacklogWindow(updateMs, MIN_WINDOW_COST);
     queue = new FairQueue(context.options().getWaitingSendBytes(), MIN_WINDOW_COST / 2);
   }
@@ -82,11 +93,10 @@ public final class AdmissionScheduler<F extends Flow> {
    * {@code timeoutNanos} have passed since {@code nowNanos}.
    */
   public void submitBatch(F flow, Request request, ByteBuf body, long nowNanos, long timeoutNanos) {
-    if (queue.isEmpty() && hasLogMemory() && hasWindowCapacity()) {
-      admitBatch(
-          flow,
-          new WaitingBatch(request, body, computeCost(body), nowNanos, timeoutNanos),
-          nowNanos);
+    if (queue.isEmpty() && hasLogMemory() && hasWindowCapacity(computeCost(body))) {
+      WaitingBatch batch =
+          new WaitingBatch(request, body, computeCost(body), nowNanos, timeoutNanos);
+      queue.chargeFlow(flow, admitBatch(flow, batch, nowNanos));
     } else if (queue.hasSpace(flow, body.readableBytes())) {
       // A slice would keep the connection's whole read buffer in memory.
       ByteBuf copy = context.allocator().buffer(body.readableBytes()).writeBytes(body);
@@ -142,6 +152,7 @@ public final class AdmissionScheduler<F extends Flow> {
   }
 
   private void updateLimits(long nowMs) {
+    spaceShortage = spaceCheck.get();
     commitWindow.updateLimit(nowMs, !queue.isEmpty());
     backlogWindow.updateLimit(nowMs, commitWindow.getAdmittedCost(), backlog.computeGroupDelayMs());
     long costPerSecond =
@@ -158,14 +169,17 @@ public final class AdmissionScheduler<F extends Flow> {
     while (!queue.isEmpty() && hasLogMemory()) {
       @SuppressWarnings("unchecked") // Only submitBatch adds flows.
       F flow = (F) queue.getNextFlow();
-      boolean usesReserve = !hasWindowCapacity();
-      if (usesReserve && (reserveCost <= 0 || !queue.isBelowShare(flow))) {
+      boolean usesReserve = !hasWindowCapacity(queue.getNextCost());
+      if (usesReserve && (reserveCost < queue.getNextCost() || !queue.isBelowShare(flow))) {
         return;
       }
       WaitingBatch batch = queue.takeBatch();
       long cost = admitBatch(flow, batch, context.clock().getMonotonicNanos());
       batch.body().release();
       reserveCost -= usesReserve ? cost : 0;
+      // Shares grow only while the windows admit. If the reserve used up a light flow's share, a
+      // stall of the heavy ones would soon stop it too.
+      queue.chargeFlow(flow, usesReserve && !flow.hasBatches() ? 0 : cost);
     }
   }
 
@@ -183,7 +197,6 @@ public final class AdmissionScheduler<F extends Flow> {
       refuseBatch(batch.request(), batch.body(), refusal.getErrorCode(), refusal.getMessage());
       cost = 0;
     }
-    queue.chargeFlow(flow, cost);
     return cost;
   }
 
@@ -191,11 +204,17 @@ public final class AdmissionScheduler<F extends Flow> {
     return context.log().getUnappliedBytes() <= context.options().getMaxUnappliedBytes();
   }
 
-  private boolean hasWindowCapacity() {
-    return commitWindow.hasCapacity() && backlogWindow.hasCapacity(commitWindow.getAdmittedCost());
+  private boolean hasWindowCapacity(long cost) {
+    return spaceShortage == null
+        && commitWindow.hasCapacity(cost)
+        && backlogWindow.hasCapacity(commitWindow.getAdmittedCost());
   }
 
   private void refuseForOverload(Request request, ByteBuf body, String reason) {
+    if (spaceShortage != null) {
+      refuseBatch(request, body, ErrorCode.DISK_FULL, spaceShortage);
+      return;
+    }
     refuseBatch(
         request,
         body,

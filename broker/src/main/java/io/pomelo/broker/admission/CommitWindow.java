@@ -10,9 +10,13 @@ package io.pomelo.broker.admission;
  * <i>probe</i> drains the window to measure one.
  */
 final class CommitWindow {
-  private static final long QUEUEING_MS = 25;
+  private static final long MIN_TARGET_MS = 30;
   private static final long MAX_BASE_LATENCY_MS = 1000;
-  private static final long MIN_RATE_PERIOD_MS = 500;
+  // The throughput is the higher of two means. The long one lets the group catch up after a stall,
+  // and the short one lets the window grow quickly. That one is reduced, because it is noisy.
+  private static final long LONG_RATE_PERIOD_MS = 1000;
+  private static final long SHORT_RATE_PERIOD_MS = 150;
+
   private static final int PROBE_LIMIT_DIVISOR = 4;
 
   // A probe costs up to one base latency of throughput. The interval counts congested time only.
@@ -50,11 +54,12 @@ final class CommitWindow {
 
   /** Returns the cost that the group has recently applied in one second. */
   long computeCostPerSecond() {
-    return appliedCosts.computeMeanIncrease(1000, MIN_RATE_PERIOD_MS);
+    return appliedCosts.computeMeanIncrease(1000, LONG_RATE_PERIOD_MS);
   }
 
-  boolean hasCapacity() {
-    return admittedCost - appliedCost < limitCost;
+  /** Half of a batch must fit, so that large batches do not raise the mean above the limit. */
+  boolean hasCapacity(long cost) {
+    return admittedCost - appliedCost + Math.min(cost, limitCost) / 2 < limitCost;
   }
 
   /** {@code isCongested} says whether batches have waited since the previous call. */
@@ -71,16 +76,19 @@ final class CommitWindow {
       isTiming = false;
     }
     appliedCosts.recordValue(nowMs, appliedCost);
-    long targetMs = baseLatencyMs * 5 / 4 + QUEUEING_MS;
-    long periodMs = Math.max(MIN_RATE_PERIOD_MS, targetMs);
-    limitCost = Math.max(minCost, appliedCosts.computeMeanIncrease(targetMs, periodMs));
+    long targetMs = Math.max(MIN_TARGET_MS, baseLatencyMs * 3 / 2);
+    long longMeanCost =
+        appliedCosts.computeMeanIncrease(targetMs, Math.max(LONG_RATE_PERIOD_MS, targetMs));
+    long shortMeanCost =
+        appliedCosts.computeMeanIncrease(targetMs, Math.max(SHORT_RATE_PERIOD_MS, targetMs));
+    limitCost = Math.max(minCost, Math.max(longMeanCost, shortMeanCost * 7 / 8));
     if (isProbing && !isTiming) {
       limitCost /= PROBE_LIMIT_DIVISOR;
     }
   }
 
   void recordAdmission(long nowMs, long cost) {
-    if (!isTiming && hasCapacity()) {
+    if (!isTiming && hasCapacity(cost)) {
       isTiming = true;
       timedEndCost = admittedCost + cost;
       timedStartMs = nowMs;

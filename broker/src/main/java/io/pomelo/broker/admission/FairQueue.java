@@ -102,6 +102,10 @@ public final class FairQueue {
     return turns.element().flow();
   }
 
+  long getNextCost() {
+    return getNextFlow().batches.element().cost();
+  }
+
   /** Returns whether {@code flow} keeps half of its saved share after its first batch. */
   boolean isBelowShare(Flow flow) {
     return flow.turn != null && flow.turn.finishTime() <= virtualTime - burstCost / 2;

@@ -129,7 +129,12 @@ public final class ProducerService implements BrokerComponent {
   public void onLeadershipGained() {
     clockId = context.clock().getMonotonicNanos();
     scheduler =
-        new AdmissionScheduler<>(context, backlog, this::proposeBatch, metrics::recordRefusal);
+        new AdmissionScheduler<>(
+            context,
+            backlog,
+            diskUsage::findTransientShortage,
+            this::proposeBatch,
+            metrics::recordRefusal);
   }
 
   @Override

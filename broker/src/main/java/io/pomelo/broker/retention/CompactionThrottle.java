@@ -83,6 +83,7 @@ final class CompactionThrottle implements CompactionPolicy {
 
   @Override
   public boolean tryStartBatch() {
+    diskUsage.recordProgress();
     long nowNanos = context.clock().getMonotonicNanos();
     if (!isPausing) {
       isPausing = true;

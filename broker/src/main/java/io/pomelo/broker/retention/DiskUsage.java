@@ -3,6 +3,7 @@ package io.pomelo.broker.retention;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.timer.TimerService;
+import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.metrics.Metric;
@@ -12,6 +13,7 @@ import io.pomelo.storage.compaction.CompactedStore;
 import io.pomelo.storage.index.QueueIndexStore;
 import io.pomelo.storage.log.LogRetention;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares this replica's files with its <i>capacity</i>: the disk budget, or less if the device
@@ -26,6 +28,11 @@ public final class DiskUsage {
   /** The rest is for decisions, firing, offset commits, compaction and recycled segments. */
   private static final double SEND_SHARE = 0.90;
 
+  // While space is being freed, bulk sends wait from the first share on, and the others are refused
+  // only from the second. A compaction pass adds its copies before it frees anything.
+  private static final double THROTTLE_SHARE = 0.89;
+  private static final double TRANSIENT_SEND_SHARE = 0.93;
+
   private static final double REPLICATION_SHARE = 0.92;
   private static final double COMPACTION_SHARE = 0.94;
 
@@ -36,6 +43,10 @@ public final class DiskUsage {
    */
   private static final double NORMAL_EXCESS_SHARE = 0.01;
 
+  /** Covers the checkpoints between the copies of one compaction pass and those of the next. */
+  private static final long MAX_PROGRESS_GAP_MS = 2000;
+
+  private final Clock clock;
   private final ReplicatedLog replica;
   private final LogRetention log;
   private final QueueIndexStore indexes;
@@ -44,14 +55,19 @@ public final class DiskUsage {
   private final LiveRecords liveRecords;
   private final long budgetBytes;
 
+  private long lastStartPosition;
+  private long progressDeadlineMs = Long.MIN_VALUE;
+
   public DiskUsage(
       BrokerContext context,
       QueueTable queues,
       TimerService timers,
       CompactedStore compacted,
       LiveRecords liveRecords) {
+    clock = context.clock();
     replica = context.log();
     log = context.logRetention();
+    lastStartPosition = log.getStartPosition();
     indexes = queues.getIndexStore();
     this.timers = timers;
     this.compacted = compacted;
@@ -61,17 +77,9 @@ public final class DiskUsage {
 
   /** Throws {@link ErrorCode#DISK_FULL} if only the reserved space is left. */
   public void checkSendSpace() {
-    if (getBytesBelowShare(SEND_SHARE) < 0) {
-      long capacityBytes = getCapacityBytes();
-      throw new PomeloException(
-          ErrorCode.DISK_FULL,
-          "the leader uses "
-              + (getUsedBytes() >> 20)
-              + " of the "
-              + (capacityBytes >> 20)
-              + " MiB that its "
-              + (capacityBytes < budgetBytes ? "disk" : "disk-budget")
-              + " allows; sends resume when messages are consumed or expire, or space is added");
+    if (getBytesBelowShare(SEND_SHARE) < 0
+        && (!isFreeingSpace() || getBytesBelowShare(TRANSIENT_SEND_SHARE) < 0)) {
+      throw new PomeloException(ErrorCode.DISK_FULL, describeShortage());
     }
     if (replica.isMajorityDiskFull()) {
       throw new PomeloException(
@@ -86,6 +94,11 @@ public final class DiskUsage {
    */
   public long getHeadroomBytes() {
     return getBytesBelowShare(SHORTAGE_SHARE);
+  }
+
+  /** Describes the disk use if sends arrive faster than checkpoints and compaction free space. */
+  public @Nullable String findTransientShortage() {
+    return isFreeingSpace() && getBytesBelowShare(THROTTLE_SHARE) < 0 ? describeShortage() : null;
   }
 
   /** Returns whether a follower should pause replication. A full device pauses it anyway. */
@@ -141,6 +154,19 @@ public final class DiskUsage {
     return computeCapacityBytes(getUsedBytes());
   }
 
+  /** Reports that compaction is copying records, or that segments have been released. */
+  void recordProgress() {
+    progressDeadlineMs = clock.getMonotonicMs() + MAX_PROGRESS_GAP_MS;
+  }
+
+  private boolean isFreeingSpace() {
+    if (log.getStartPosition() > lastStartPosition) {
+      lastStartPosition = log.getStartPosition();
+      recordProgress();
+    }
+    return clock.getMonotonicMs() < progressDeadlineMs;
+  }
+
   private long getBytesBelowShare(double share) {
     long usedBytes = getUsedBytes();
     return (long) (computeCapacityBytes(usedBytes) * share) - usedBytes;
@@ -170,5 +196,16 @@ public final class DiskUsage {
         + indexes.getDiskBytes()
         + timers.getDiskBytes()
         + compacted.getDiskBytes();
+  }
+
+  private String describeShortage() {
+    long capacityBytes = getCapacityBytes();
+    return "the leader uses "
+        + (getUsedBytes() >> 20)
+        + " of the "
+        + (capacityBytes >> 20)
+        + " MiB that its "
+        + (capacityBytes < budgetBytes ? "disk" : "disk-budget")
+        + " allows; sends resume when messages are consumed or expire, or space is added";
   }
 }

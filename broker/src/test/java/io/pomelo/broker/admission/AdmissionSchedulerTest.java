@@ -74,7 +74,7 @@ class AdmissionSchedulerTest {
     fixture.advanceMs(100);
 
     assertThat(heavy.takeResults()).hasSize(12).containsOnly(ErrorCode.NONE);
-    assertThat(fixture.readBodies("orders").indexOf("l")).isEqualTo(3);
+    assertThat(fixture.readBodies("orders").indexOf("l")).isEqualTo(1);
   }
 
   @Test
@@ -112,16 +112,17 @@ class AdmissionSchedulerTest {
 
   @Test
   void clientsShareAdmissionByCostAndNotByBatchCount() {
-    heavy.startSends(8, "h", LARGE_BYTES);
+    heavy.startSends(6, "h", LARGE_BYTES);
     light.startSends(32, "l", LARGE_BYTES / 8);
 
     fixture.advanceMs(100);
 
-    // Three large batches were admitted on arrival. The small ones catch up, then alternate 8 to 1.
+    // One large batch was admitted on arrival. The small ones catch up, then alternate 8 to 1.
     List<String> bodies = fixture.readBodies("orders");
-    assertThat(bodies).hasSize(40);
-    assertThat(bodies.subList(37, 40)).allMatch(body -> body.startsWith("h"));
-    assertThat(bodies.subList(3, 35)).anyMatch(body -> body.startsWith("h"));
+    assertThat(bodies).hasSize(38);
+    assertThat(bodies.subList(36, 38)).allMatch(body -> body.startsWith("h"));
+    assertThat(bodies.get(35)).startsWith("l");
+    assertThat(bodies.subList(1, 33)).anyMatch(body -> body.startsWith("h"));
   }
 
   @Test
@@ -136,6 +137,18 @@ class AdmissionSchedulerTest {
     fixture.log.setFollowerBacklogDelayMs(0);
     fixture.advanceMs(50);
     assertThat(heavy.takeResults()).hasSize(5).containsOnly(ErrorCode.NONE);
+  }
+
+  @Test
+  void lightClientKeepsPassingWhileTheHeavyOnesAreStalled() {
+    blockHeavyClient();
+
+    for (int i = 0; i < 40; i++) {
+      light.startSends(1, "l", 8000);
+      fixture.advanceMs(20);
+      assertThat(light.takeResults()).as("send %d", i).containsExactly(ErrorCode.NONE);
+    }
+    assertThat(heavy.takeResults()).isEmpty();
   }
 
   @Test

@@ -59,7 +59,7 @@ class CommitWindowTest {
         window.recordApply(nowMs, BATCH_COST);
       }
       window.updateLimit(nowMs, /* isCongested= */ true);
-      while (window.hasCapacity()) {
+      while (window.hasCapacity(BATCH_COST)) {
         window.recordAdmission(nowMs, BATCH_COST);
         nextSlot = Math.max(nextSlot, nowMs * BATCHES_PER_MS) + 1;
         pipe.add(new Batch(nowMs, nextSlot / BATCHES_PER_MS + baseLatencyMs));

@@ -29,6 +29,11 @@ final class BatchPacer {
 
   private static final double MAX_WAIT_INTERVALS = 1.5;
 
+  // A response that takes longer than this no longer holds back a partial batch, up to this many in
+  // flight. Otherwise an overloaded leader's latency would count one and a half times.
+  private static final long MAX_WINDOW_WAIT_NANOS = Duration.ofMillis(8).toNanos();
+  private static final int MAX_PARTIAL_BATCH_COUNT = 16;
+
   private final ClientRuntime runtime;
   private final Runnable waitEndListener;
   private int partialBatchWindow = PARTIAL_BATCH_WINDOW;
@@ -56,15 +61,16 @@ final class BatchPacer {
 
   /** Returns the kind of batch that may follow {@code inFlightCount} unanswered ones now. */
   Demand selectDemand(int inFlightCount, long nowNanos) {
-    if (inFlightCount >= partialBatchWindow) {
+    if (inFlightCount >= MAX_PARTIAL_BATCH_COUNT) {
       return Demand.FULL_BATCH;
     }
-    long remainingNanos = transmittedAtNanos + maxWaitNanos - nowNanos;
+    long waitNanos = inFlightCount < partialBatchWindow ? maxWaitNanos : MAX_WINDOW_WAIT_NANOS;
+    long remainingNanos = transmittedAtNanos + waitNanos - nowNanos;
     if (inFlightCount == 0 || remainingNanos <= 0) {
       return Demand.ANY_BATCH;
     }
     // A timer costs a wake-up, and after a short round trip the response is likely to precede it.
-    if (roundTripNanos > maxWaitNanos && !isTimerScheduled) {
+    if (roundTripNanos > waitNanos && !isTimerScheduled) {
       isTimerScheduled = true;
       runtime.schedule(
           Duration.ofNanos(remainingNanos),

@@ -28,8 +28,7 @@ class OverloadScenarioTest {
   /** Messages per second that a follower can apply, and deliver to its two consumer groups. */
   private static final int SATURATION_RATE = 2000;
 
-  /** These processors are slow: a commit crosses several polls, each of up to 40 ms. */
-  private static final long MAX_LIGHT_LATENCY_MS = 300;
+  private static final long MAX_LIGHT_LATENCY_MS = 100;
 
   private static final long CPU_BYTES_PER_SECOND = 3L * SATURATION_RATE * BODY_BYTES;
 
