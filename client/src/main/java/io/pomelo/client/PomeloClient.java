@@ -29,6 +29,7 @@ public final class PomeloClient implements AutoCloseable {
 
   private PomeloClient(ClusterClient cluster) {
     this.cluster = cluster;
+    cluster.getMetadataCache().setNeedsAllTopics(false);
     consumerFactory = new ConsumerFactory(cluster);
   }
 
@@ -92,6 +93,7 @@ public final class PomeloClient implements AutoCloseable {
   }
 
   public AdminClient newAdminClient() {
+    cluster.getMetadataCache().setNeedsAllTopics(true);
     return new ClusterAdminClient(cluster);
   }
 

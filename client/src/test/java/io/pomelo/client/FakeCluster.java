@@ -18,15 +18,18 @@ import io.pomelo.protocol.frame.RequestHandler;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GetMetadataRequest;
 import io.pomelo.protocol.metadata.HashRange;
+import io.pomelo.protocol.metadata.MetadataUpdateCache;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicConfig;
+import io.pomelo.protocol.metadata.TopicSelection;
 import io.pomelo.protocol.metadata.WatchMetadataRequest;
 import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.protocol.node.NodeRole;
 import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.protocol.node.NodeVersion;
 import io.pomelo.protocol.node.ReplicaSummary;
+import io.pomelo.protocol.security.Principal;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -35,6 +38,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Two scripted broker groups, of nodes 0 to 2 and 3 to 5, and a client of them on virtual time. The
@@ -61,6 +65,8 @@ final class FakeCluster {
   UUID reportedClusterId = CLUSTER_ID;
   ClusterMetadata controllerMetadata;
   ClusterMetadata brokerMetadata;
+  boolean ignoresSelections;
+  long sentMetadataBytes;
 
   private final List<Request> requests = new ArrayList<>();
 
@@ -192,8 +198,8 @@ final class FakeCluster {
       } else if (request.type() == FrameType.EXCHANGE_COMMIT) {
         request.sendError(ErrorCode.UNSUPPORTED_REQUEST, "the node is of release 0.1.0");
       } else if (request.type() == FrameType.GET_METADATA) {
-        request.sendResponse(
-            brokerMetadata.getUpdateSince(GetMetadataRequest.decode(body).knownVersion()));
+        GetMetadataRequest query = GetMetadataRequest.decode(body);
+        request.sendResponse(createUpdate(brokerMetadata, query.knownVersion(), query.selection()));
       } else if (request.type() == FrameType.RELAY) {
         request.sendError(ErrorCode.UNSUPPORTED_REQUEST, "no relays");
       } else if (group.leaderId != nodeId) {
@@ -209,9 +215,22 @@ final class FakeCluster {
     public void onConnectionClosed(ClientConnection connection) {}
 
     private Encodable applyRequest(FrameType type, ByteBuf body) {
-      return type == FrameType.WATCH_METADATA
-          ? controllerMetadata.getUpdateSince(WatchMetadataRequest.decode(body).knownVersion())
-          : group.applyRequest(type, body);
+      if (type != FrameType.WATCH_METADATA) {
+        return group.applyRequest(type, body);
+      }
+      WatchMetadataRequest watch = WatchMetadataRequest.decode(body);
+      return createUpdate(controllerMetadata, watch.knownVersion(), watch.selection());
+    }
+
+    private Encodable createUpdate(
+        ClusterMetadata metadata, long knownVersion, @Nullable TopicSelection selection) {
+      return target -> {
+        new MetadataUpdateCache()
+            .getUpdateFor(
+                Principal.NODE, metadata, knownVersion, ignoresSelections ? null : selection)
+            .encode(target);
+        sentMetadataBytes += target.readableBytes();
+      };
     }
 
     private NodeStatus createStatus() {

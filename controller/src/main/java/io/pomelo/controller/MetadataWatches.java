@@ -18,7 +18,8 @@ final class MetadataWatches {
   /** The precision of timeouts. Between scans, a poll without a metadata change costs O(1). */
   private static final long SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private record Watch(Request request, int groupId, long knownVersion, long deadlineNanos) {}
+  private record Watch(
+      Request request, int groupId, WatchMetadataRequest body, long deadlineNanos) {}
 
   private final Clock clock;
   private final IntFunction<ClusterMetadata> metadataByGroup;
@@ -42,8 +43,8 @@ final class MetadataWatches {
     }
     long deadlineNanos =
         clock.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(body.timeoutMs());
-    Watch watch = new Watch(request, groupId, body.knownVersion(), deadlineNanos);
-    if (watch.knownVersion() < metadata.getVersion()) {
+    Watch watch = new Watch(request, groupId, body, deadlineNanos);
+    if (body.knownVersion() < metadata.getVersion()) {
       sendUpdate(watch, metadata);
     } else {
       watches.put(request.connection(), watch);
@@ -69,7 +70,8 @@ final class MetadataWatches {
     lastScanNanos = nowNanos;
     for (Watch watch : List.copyOf(watches.values())) {
       ClusterMetadata metadata = metadataByGroup.apply(watch.groupId());
-      if (watch.knownVersion() < metadata.getVersion() || nowNanos - watch.deadlineNanos() >= 0) {
+      if (watch.body().knownVersion() < metadata.getVersion()
+          || nowNanos - watch.deadlineNanos() >= 0) {
         removeWatch(watch.request().connection());
         sendUpdate(watch, metadata);
       }
@@ -81,7 +83,10 @@ final class MetadataWatches {
         .request()
         .sendResponse(
             updates.getUpdateFor(
-                watch.request().connection().getPrincipal(), metadata, watch.knownVersion()));
+                watch.request().connection().getPrincipal(),
+                metadata,
+                watch.body().knownVersion(),
+                watch.body().selection()));
   }
 
   void failAllWatches() {

@@ -129,7 +129,10 @@ public final class QueueTable implements BrokerComponent {
     }
     request.sendResponse(
         metadataUpdates.getUpdateFor(
-            request.connection().getPrincipal(), metadata, query.knownVersion()));
+            request.connection().getPrincipal(),
+            metadata,
+            query.knownVersion(),
+            query.selection()));
   }
 
   public void addListener(QueueListener listener) {

@@ -1,14 +1,12 @@
 package io.pomelo.client.cluster;
 
+import io.pomelo.client.cluster.MetadataCopy.CoveringUpdate;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.client.runtime.PeriodicTask;
 import io.pomelo.client.runtime.ServerAddress;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.ClusterMetadata;
-import io.pomelo.protocol.metadata.GetMetadataRequest;
 import io.pomelo.protocol.metadata.MetadataUpdate;
-import io.pomelo.protocol.metadata.WatchMetadataRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -45,6 +43,7 @@ public final class MetadataCache {
   private static final int SOURCES_PER_ROUND = 3;
 
   private record Lookup(
+      int coverage,
       Predicate<ClusterMetadata> condition,
       Predicate<ClusterMetadata> fallbackCondition,
       long deadlineNanos,
@@ -58,7 +57,7 @@ public final class MetadataCache {
   private final PeriodicTask refreshTask;
   private final Backoff roundBackoff;
   private List<Lookup> lookups = new ArrayList<>();
-  private volatile ClusterMetadata metadata = ClusterMetadata.EMPTY_FOR_CLIENT;
+  private final MetadataCopy copy = new MetadataCopy();
   private long round;
   private long lastAnsweredRound;
   private boolean roundRunning;
@@ -82,7 +81,15 @@ public final class MetadataCache {
 
   /** Returns the cached copy, which is empty before the first lookup. Any thread may call this. */
   public ClusterMetadata getMetadata() {
-    return metadata;
+    return copy.getMetadata();
+  }
+
+  /**
+   * Sets whether the copy has all topics, which is the default. Otherwise, in a large cluster, it
+   * has only those that a lookup has named. Any thread may call this.
+   */
+  public void setNeedsAllTopics(boolean needsAllTopics) {
+    copy.setNeedsAllTopics(needsAllTopics);
   }
 
   /** Reports metadata of any version, from the cache if possible. */
@@ -98,13 +105,13 @@ public final class MetadataCache {
   /** As the other overload, but a broker's copy is reported only if it contains {@code topics}. */
   public void loadLatest(
       Collection<String> topics, Duration timeout, Callback<ClusterMetadata> callback) {
-    loadMetadata(candidate -> false, containsTopics(topics), timeout, callback);
+    loadMetadata(topics, candidate -> false, containsTopics(topics), timeout, callback);
   }
 
   /** Reports metadata that contains those of {@code topics} that exist. */
   public void loadTopics(
       Collection<String> topics, Duration timeout, Callback<ClusterMetadata> callback) {
-    loadMetadata(containsTopics(topics), timeout, callback);
+    loadMetadata(topics, containsTopics(topics), containsTopics(topics), timeout, callback);
   }
 
   /** Returns the condition that the metadata contains all of {@code topics}. */
@@ -115,26 +122,29 @@ public final class MetadataCache {
   /** Reports the first metadata that satisfies {@code condition}, or else the controller's. */
   public void loadMetadata(
       Predicate<ClusterMetadata> condition, Duration timeout, Callback<ClusterMetadata> callback) {
-    loadMetadata(condition, condition, timeout, callback);
+    loadMetadata(List.of(), condition, condition, timeout, callback);
   }
 
   /**
-   * As the other overload. If the controller is unreachable, this reports a broker's copy that
-   * satisfies {@code fallbackCondition}.
+   * As the other overload, for conditions that depend on {@code topics}. If the controller is
+   * unreachable, this reports a broker's copy that satisfies {@code fallbackCondition}.
    */
   public void loadMetadata(
+      Collection<String> topics,
       Predicate<ClusterMetadata> condition,
       Predicate<ClusterMetadata> fallbackCondition,
       Duration timeout,
       Callback<ClusterMetadata> callback) {
-    ClusterMetadata cached = metadata;
-    if (cached.getVersion() > 0 && condition.test(cached)) {
+    ClusterMetadata cached = getMetadata();
+    int coverage = copy.useTopics(topics);
+    if (copy.hasCoverage(coverage) && cached.getVersion() > 0 && condition.test(cached)) {
       runtime.execute(() -> callback.onResponse(cached));
       return;
     }
     // A round that is already running may have been answered before the caller's topic existed.
     lookups.add(
         new Lookup(
+            coverage,
             condition,
             fallbackCondition,
             runtime.getClock().getMonotonicNanos() + timeout.toNanos(),
@@ -158,24 +168,17 @@ public final class MetadataCache {
         .getConnections()
         .sendRequest(
             nodeId,
-            createCall(),
+            copy.createBrokerCall(),
             REFRESH_TIMEOUT,
             Callback.of(
                 update -> {
-                  metadata = metadata.applyUpdate(update);
+                  copy.applyUpdate(update);
                   completion.run();
                 },
                 failure -> {
                   requestRefresh();
                   completion.run();
                 }));
-  }
-
-  private Call<MetadataUpdate> createCall() {
-    return new Call<>(
-        FrameType.GET_METADATA,
-        new GetMetadataRequest(metadata.getVersion()),
-        MetadataUpdate::decode);
   }
 
   private void startRound() {
@@ -191,11 +194,11 @@ public final class MetadataCache {
   }
 
   /** Prefers connected brokers. The configured servers serve the first round, and as a fallback. */
-  private List<Consumer<Callback<MetadataUpdate>>> listSources() {
+  private List<Consumer<Callback<CoveringUpdate>>> listSources() {
     ConnectionPool connections = cluster.getConnections();
-    Call<MetadataUpdate> call = createCall();
-    List<Consumer<Callback<MetadataUpdate>>> sources = new ArrayList<>();
-    shuffleCopy(metadata.getNodes()).stream()
+    Call<CoveringUpdate> call = copy.createBrokerCall();
+    List<Consumer<Callback<CoveringUpdate>>> sources = new ArrayList<>();
+    shuffleCopy(getMetadata().getNodes()).stream()
         .filter(node -> node.groupId() >= 0)
         .sorted(Comparator.comparing(node -> !connections.isConnected(node.nodeId())))
         .limit(SOURCES_PER_ROUND)
@@ -214,13 +217,15 @@ public final class MetadataCache {
   }
 
   private <T> List<T> shuffleCopy(List<T> elements) {
-    List<T> copy = new ArrayList<>(elements);
-    Collections.shuffle(copy, new Random(runtime.getRandom().nextLong()));
-    return copy;
+    List<T> shuffled = new ArrayList<>(elements);
+    Collections.shuffle(shuffled, new Random(runtime.getRandom().nextLong()));
+    return shuffled;
   }
 
-  private void handleBrokerUpdate(MetadataUpdate update) {
-    metadata = metadata.applyUpdate(update);
+  private void handleBrokerUpdate(CoveringUpdate response) {
+    copy.applyUpdate(response);
+    MetadataUpdate update = response.update();
+    ClusterMetadata metadata = getMetadata();
     if (update.version() == 0) {
       failRound("the node has no metadata yet");
       return;
@@ -241,18 +246,20 @@ public final class MetadataCache {
     cluster
         .getControllerLeader()
         .sendWithRetries(
-            new Call<>(
-                FrameType.WATCH_METADATA,
-                new WatchMetadataRequest(metadata.getClusterId(), metadata.getVersion(), 0),
-                MetadataUpdate::decode),
+            copy.createControllerCall(),
             CONTROLLER_TIMEOUT,
             Callback.of(
                 latest -> {
-                  metadata = metadata.applyUpdate(latest);
+                  copy.applyUpdate(latest);
+                  if (getMetadata().getVersion() >= latest.update().version()) {
+                    completeLookups(lookup -> lookup.firstRound() <= round);
+                  }
                   finishRound();
                 },
                 failure -> {
-                  takeLookups(lookup -> lookup.firstRound() <= round)
+                  takeLookups(
+                          lookup ->
+                              lookup.firstRound() <= round && copy.hasCoverage(lookup.coverage()))
                       .forEach(this::completeWithoutController);
                   finishRound();
                 }));
@@ -266,9 +273,10 @@ public final class MetadataCache {
   }
 
   private void finishRound() {
-    completeLookups(lookup -> lookup.firstRound() <= round || lookup.condition().test(metadata));
+    completeLookups(lookup -> lookup.condition().test(getMetadata()));
     roundRunning = false;
-    if (!lookups.isEmpty()) {
+    // An earlier lookup waits for a node that is not behind this copy, and is retried periodically.
+    if (lookups.stream().anyMatch(lookup -> lookup.firstRound() > round)) {
       startRound();
     }
   }
@@ -302,7 +310,8 @@ public final class MetadataCache {
   }
 
   private void completeWithoutController(Lookup lookup) {
-    if (lookup.fallbackCondition().test(metadata)) {
+    ClusterMetadata metadata = getMetadata();
+    if (copy.hasCoverage(lookup.coverage()) && lookup.fallbackCondition().test(metadata)) {
       lookup.callback().onResponse(metadata);
     } else {
       lookup
@@ -318,7 +327,8 @@ public final class MetadataCache {
   }
 
   private void completeLookups(Predicate<Lookup> filter) {
-    takeLookups(filter).forEach(lookup -> lookup.callback().onResponse(metadata));
+    takeLookups(lookup -> copy.hasCoverage(lookup.coverage()) && filter.test(lookup))
+        .forEach(lookup -> lookup.callback().onResponse(getMetadata()));
   }
 
   private List<Lookup> takeLookups(Predicate<Lookup> filter) {

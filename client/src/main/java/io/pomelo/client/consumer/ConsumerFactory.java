@@ -7,6 +7,7 @@ import io.pomelo.client.cluster.MetadataCache;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.TopicNames;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +55,7 @@ public final class ConsumerFactory {
     // A copy cached before this call may describe a topic that has been deleted and created again.
     long cachedVersion = cluster.getMetadataCache().getMetadata().getVersion();
     Map<String, MessageSelector> selectorsByTopic = options.selectorsByTopic();
-    return loadTopics(selectorsByTopic.keySet(), cachedVersion + 1)
+    return loadTopics(options, selectorsByTopic.keySet(), cachedVersion + 1)
         .thenApply(
             metadata ->
                 selectorsByTopic.entrySet().stream()
@@ -72,17 +73,23 @@ public final class ConsumerFactory {
     }
     String name = TopicNames.getRetryTopic(options.consumerGroup());
     return FailureTopics.createMissingTopic(cluster, name)
-        .thenCompose(created -> loadTopics(List.of(name), 0));
+        .thenCompose(created -> loadTopics(options, List.of(name), 0));
   }
 
   private CompletableFuture<ClusterMetadata> loadTopics(
-      Collection<String> names, long preferredVersion) {
+      ConsumerOptions options, Collection<String> names, long preferredVersion) {
+    List<String> usedNames = new ArrayList<>(names);
+    if (!options.isReader()) {
+      // Another member may create this topic later.
+      usedNames.add(TopicNames.getRetryTopic(options.consumerGroup()));
+    }
     Predicate<ClusterMetadata> hasTopics = MetadataCache.containsTopics(names);
     return cluster.submitOperation(
         callback ->
             cluster
                 .getMetadataCache()
                 .loadMetadata(
+                    usedNames,
                     hasTopics.and(metadata -> metadata.getVersion() >= preferredVersion),
                     hasTopics,
                     cluster.getRequestTimeout(),

@@ -234,7 +234,7 @@ final class SendBuffer {
   /** Switches to the cached metadata if that is newer, and returns the metadata in use. */
   private ClusterMetadata updateLayout() {
     ClusterMetadata latest = metadataCache.getMetadata();
-    if (latest.getVersion() != layout.getMetadata().getVersion()) {
+    if (!latest.equals(layout.getMetadata())) {
       for (int groupId : layout.switchTo(latest, queues.keySet())) {
         runtime.execute(() -> sessionNotifier.accept(groupId));
       }

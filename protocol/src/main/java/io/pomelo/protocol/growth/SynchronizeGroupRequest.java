@@ -12,7 +12,7 @@ public record SynchronizeGroupRequest(WatchMetadataRequest watch, GroupReport re
     implements Encodable {
   public static SynchronizeGroupRequest decode(ByteBuf source) {
     return new SynchronizeGroupRequest(
-        WatchMetadataRequest.decode(source), GroupReport.decode(source));
+        WatchMetadataRequest.decodePrefix(source), GroupReport.decode(source));
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.security.Principal;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes an update once for all who ask for it: after a change every group leader needs the same
@@ -25,6 +26,21 @@ public final class MetadataUpdateCache {
 
   /** The source of all {@link #updates}. */
   private ClusterMetadata cachedMetadata = ClusterMetadata.EMPTY;
+
+  /** Like the other overload, for a request that may have a {@code selection}. */
+  public Encodable getUpdateFor(
+      Principal recipient,
+      ClusterMetadata metadata,
+      long knownVersion,
+      @Nullable TopicSelection selection) {
+    if (selection != null && selection.knownVersion() >= metadata.getVersion()) {
+      return getUpdateFor(recipient, metadata, metadata.getVersion());
+    }
+    return selection == null
+            || metadata.getTopicCount() <= TopicSelection.MAX_UNSELECTED_TOPIC_COUNT
+        ? getUpdateFor(recipient, metadata, knownVersion)
+        : selection.createImage(metadata);
+  }
 
   /**
    * Returns the equivalent of {@link ClusterMetadata#getUpdateFor}, for the versions of one
