@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The replicated state that makes one producer's retries idempotent and keeps them in order. */
 final class ProducerSession implements Encodable {
@@ -24,8 +25,16 @@ final class ProducerSession implements Encodable {
 
   private int epoch;
   private int rejectedRecordCount;
+
+  /** The size of {@link #rejectedKeys}, which saves each batch a cache miss. */
+  private int rejectedKeyCount;
+
   private long lastAppliedSequence;
   private long lastActiveMs;
+
+  // The links of the SessionIndex.
+  @Nullable ProducerSession older;
+  @Nullable ProducerSession newer;
 
   ProducerSession(long id, String producerGroup, String credentialName, int epoch) {
     this.id = id;
@@ -44,6 +53,7 @@ final class ProducerSession implements Encodable {
     for (int remaining = Wire.readCount(source); remaining > 0; remaining--) {
       session.rejectedKeys.put(source.readLong(), source.readLong());
     }
+    session.rejectedKeyCount = session.rejectedKeys.size();
     return session;
   }
 
@@ -104,10 +114,14 @@ final class ProducerSession implements Encodable {
         Math.clamp(
             lastAppliedSequence - acknowledgedSequence, 0, ProduceBatch.MAX_UNANSWERED_BATCHES - 1);
     while (responses.size() > keptCount) {
-      rejectedRecordCount -= responses.remove().rejections().size();
+      ProduceResponse forgotten = responses.remove();
+      if (rejectedRecordCount > 0) {
+        rejectedRecordCount -= forgotten.rejections().size();
+      }
     }
-    if (!rejectedKeys.isEmpty()) {
+    if (rejectedKeyCount > 0) {
       rejectedKeys.values().removeIf(sequence -> sequence <= acknowledgedSequence);
+      rejectedKeyCount = rejectedKeys.size();
     }
     lastAppliedSequence++;
   }
@@ -119,15 +133,16 @@ final class ProducerSession implements Encodable {
 
   /** Returns the number of rejected records and keys that the session keeps in memory. */
   int getRejectionCount() {
-    return rejectedRecordCount + rejectedKeys.size();
+    return rejectedRecordCount + rejectedKeyCount;
   }
 
   boolean isKeyRejected(long orderKey) {
-    return !rejectedKeys.isEmpty() && rejectedKeys.containsKey(orderKey);
+    return rejectedKeyCount > 0 && rejectedKeys.containsKey(orderKey);
   }
 
   /** Keeps a key's first rejection, so a producer that never pauses still gets past it. */
   void rejectKey(long orderKey) {
     rejectedKeys.putIfAbsent(orderKey, lastAppliedSequence);
+    rejectedKeyCount = rejectedKeys.size();
   }
 }

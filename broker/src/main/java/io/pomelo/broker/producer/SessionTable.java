@@ -21,9 +21,6 @@ import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -51,8 +48,7 @@ public final class SessionTable implements BrokerComponent {
   private final BrokerContext context;
   private final TransactionService transactions;
 
-  /** In order of last activity. */
-  private final SequencedMap<Long, ProducerSession> sessions = new LinkedHashMap<>();
+  private final SessionIndex sessions = new SessionIndex();
 
   private long rejectionCount;
 
@@ -62,15 +58,15 @@ public final class SessionTable implements BrokerComponent {
     this.transactions = transactions;
     ByteBuf section = checkpoint.getSection(SECTION);
     if (section != null) {
-      Wire.readList(section, ProducerSession::decode)
-          .forEach(session -> sessions.put(session.getId(), session));
+      Wire.readList(section, ProducerSession::decode).forEach(sessions::addSession);
       rejectionCount =
-          sessions.values().stream().mapToLong(ProducerSession::getRejectionCount).sum();
+          sessions.listSessions().stream().mapToLong(ProducerSession::getRejectionCount).sum();
     }
     // A producer that has outlived a restore may be ahead of its session's sequence.
     context
         .recordIds()
-        .addRestoreListener(_ -> List.copyOf(sessions.keySet()).forEach(this::removeSession));
+        .addRestoreListener(
+            _ -> sessions.listSessions().forEach(session -> removeSession(session.getId())));
     context.memory().addBytes(MemoryUse.SESSIONS, computeBytes());
     context.memory().registerRecount(MemoryUse.SESSIONS, this::computeBytes);
     Dispatcher dispatcher = context.dispatcher();
@@ -87,7 +83,7 @@ public final class SessionTable implements BrokerComponent {
 
   @Override
   public void captureCheckpoint(CheckpointBuilder builder) {
-    context.addSection(builder, SECTION, target -> Wire.writeList(target, sessions.values()));
+    context.addSection(builder, SECTION, target -> Wire.writeList(target, sessions.listSessions()));
   }
 
   /**
@@ -95,7 +91,7 @@ public final class SessionTable implements BrokerComponent {
    * session may yet be opened, by a command that this replica has not applied.
    */
   public boolean checkSessionAccess(Principal principal, long sessionId) {
-    ProducerSession session = sessions.get(sessionId);
+    ProducerSession session = sessions.findSession(sessionId);
     if (session != null && !session.getCredentialName().equals(principal.getName())) {
       throw principal.newDenial("did not open producer session " + sessionId);
     }
@@ -105,23 +101,23 @@ public final class SessionTable implements BrokerComponent {
 
   /** Returns the empty string for a session that has no producer group or does not exist. */
   public String getProducerGroup(long sessionId) {
-    ProducerSession session = sessions.get(sessionId);
+    ProducerSession session = sessions.findSession(sessionId);
     return session == null ? "" : session.getProducerGroup();
   }
 
   @Nullable ProducerSession findSession(long sessionId) {
-    return sessions.get(sessionId);
+    return sessions.findSession(sessionId);
   }
 
   /** Returns the session that a command names and marks it active, or refuses the command. */
   @Nullable ProducerSession renewSession(Command command, long sessionId) {
-    ProducerSession session = sessions.get(sessionId);
+    ProducerSession session = sessions.findSession(sessionId);
     if (session == null) {
       command.sendError(
           ErrorCode.SESSION_EXPIRED, "producer session " + sessionId + " has expired");
     } else {
       session.setLastActiveMs(command.timestampMs());
-      sessions.putLast(sessionId, session);
+      sessions.markActive(session);
     }
     return session;
   }
@@ -132,7 +128,8 @@ public final class SessionTable implements BrokerComponent {
     if (rejectionCount > MAX_REJECTIONS) {
       removeSession(
           Collections.max(
-                  sessions.values(), Comparator.comparingInt(ProducerSession::getRejectionCount))
+                  sessions.listSessions(),
+                  Comparator.comparingInt(ProducerSession::getRejectionCount))
               .getId());
     }
   }
@@ -169,8 +166,7 @@ public final class SessionTable implements BrokerComponent {
       sessionId = context.recordIds().toId(command.position());
       context.memory().addBytes(MemoryUse.SESSIONS, SESSION_BYTES);
       String credentialName = Wire.readString(command.body());
-      sessions.put(
-          sessionId,
+      sessions.addSession(
           new ProducerSession(sessionId, request.producerGroup(), credentialName, request.epoch()));
     }
     ProducerSession session = renewSession(command, sessionId);
@@ -200,16 +196,16 @@ public final class SessionTable implements BrokerComponent {
    * Only opening a session grows the table, so expiring then bounds it with no command of its own.
    */
   private void expireSessions(long nowMs) {
-    while (!sessions.isEmpty()
-        && (nowMs - sessions.firstEntry().getValue().getLastActiveMs() > IDLE_TIMEOUT_MS
-            || sessions.size() >= MAX_SESSIONS
+    while (sessions.getSize() > 0
+        && (nowMs - sessions.getOldest().getLastActiveMs() > IDLE_TIMEOUT_MS
+            || sessions.getSize() >= MAX_SESSIONS
             || context.memory().getFreeBytes(MemoryUse.SESSIONS) < SESSION_BYTES)) {
-      removeSession(sessions.firstEntry().getKey());
+      removeSession(sessions.getOldest().getId());
     }
   }
 
   private long computeBytes() {
-    return (long) sessions.size() * SESSION_BYTES;
+    return (long) sessions.getSize() * SESSION_BYTES;
   }
 
   private @Nullable ProducerSession removeSession(long sessionId) {
