@@ -10,6 +10,7 @@ import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.MetadataChangeRequest;
 import io.pomelo.protocol.metadata.MetadataChangeResponse;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -56,6 +57,7 @@ final class ControllerRequests {
     cluster
         .getMetadataCache()
         .loadMetadata(
+            List.of(),
             metadata -> metadata.getVersion() >= version,
             metadata -> true,
             timeout,
