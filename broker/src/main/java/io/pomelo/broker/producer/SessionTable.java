@@ -209,7 +209,7 @@ public final class SessionTable implements BrokerComponent {
   }
 
   private @Nullable ProducerSession removeSession(long sessionId) {
-    ProducerSession session = sessions.remove(sessionId);
+    ProducerSession session = sessions.removeSession(sessionId);
     if (session != null) {
       rejectionCount -= session.getRejectionCount();
       context.memory().addBytes(MemoryUse.SESSIONS, -SESSION_BYTES);

@@ -45,7 +45,8 @@ public record TopicSelection(long knownVersion, List<String> names) implements E
         List.of(),
         topics,
         List.of(),
-        metadata.getUnconfirmedSeal());
+        metadata.getUnconfirmedSeal(),
+        null);
   }
 
   /** Returns null if {@code source} has no more bytes. */
