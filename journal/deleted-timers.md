@@ -44,4 +44,4 @@ them, was stopped by an outer timeout about 95 s into the test's wait of 180 s, 
 
 Reusing an id, and not only its row, was not built. A cancelled or dead timer names its queue for up to a year, and the replicas and clients
 compare ids to tell an old queue from a new one, so a reused id could deliver a deleted topic's timer to another topic.
-[memory.md](../docs/memory.md#queue-ids) states the limit.
+[memory.md](../docs/formats/wire-metadata.md#queue-ids) states the limit.
