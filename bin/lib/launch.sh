@@ -13,11 +13,13 @@ jvm_options=(
 generator_access_option=--add-opens=java.base/java.lang=ALL-UNNAMED
 # Page faults of a growing heap would slow the load generator and count as broker latency.
 # Unlike ZGC, Shenandoah can use transparent huge pages and compressed references. Its default free
-# threshold of 10% lasts for less than one cycle at full rate. See journal/generator-cost.md.
+# threshold of 10% lasts for less than one cycle at full rate, and its pacing suspends threads that
+# allocate during a cycle. See journal/generator-cost.md.
 generator_jvm_options=("$generator_access_option" -Djdk.trackAllThreads=false
   -XX:InitialRAMPercentage=25 -XX:ErgoHeapSizeLimit=12g -XX:+AlwaysPreTouch
   -XX:+UseShenandoahGC -XX:ShenandoahGCMode=generational -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders
-  -XX:+UnlockExperimentalVMOptions -XX:-ShenandoahUncommit -XX:ShenandoahMinFreeThreshold=25 -XX:MetaspaceSize=256m)
+  -XX:MetaspaceSize=256m -XX:+UnlockExperimentalVMOptions -XX:-ShenandoahUncommit -XX:-ShenandoahPacing
+  -XX:ShenandoahMinFreeThreshold=25)
 
 leading_jars=()
 
