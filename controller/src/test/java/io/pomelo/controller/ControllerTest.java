@@ -31,6 +31,7 @@ import io.pomelo.raft.machine.LocalReplicatedLog;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.MemoryCheckpointBuilder;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -90,6 +91,37 @@ class ControllerTest {
 
     assertThatThrownBy(() -> createTopic("orders", 3))
         .hasMessageContaining("group 0 is 400001 queues");
+  }
+
+  @Test
+  void attributesNeedUpgradedGroupsSurviveARestartAndEndWithTheirTopic() {
+    createTopic("orders", 3);
+    ClusterMetadata copy = controller.getMetadata();
+    AlterTopicRequest change =
+        AlterTopicRequest.ofAttributes(newOperationId(), "orders", Map.of("fifo", "true"));
+    assertThatThrownBy(() -> changeTopic(FrameType.ALTER_TOPIC, change))
+        .hasMessageContaining("format version 2");
+    for (int groupId = 0; groupId < 3; groupId++) {
+      controller.apply(
+          GroupBudgets.COMMAND_TYPE, Unpooled.buffer().writeInt(groupId).writeLong(1L << 30), 0, 0);
+    }
+
+    changeTopic(FrameType.ALTER_TOPIC, change);
+    createTopic("payments", 3);
+    restartFromCheckpoint();
+
+    copy = copy.applyUpdate(controller.getMetadata().getUpdateSince(copy.getVersion()));
+    assertThat(copy.getAttributes().getValues("orders")).isEqualTo(change.attributes());
+    assertThatThrownBy(
+            () ->
+                changeTopic(
+                    FrameType.ALTER_TOPIC,
+                    AlterTopicRequest.ofAttributes(
+                        newOperationId(), "orders", Map.of("name", "x".repeat(1024)))))
+        .hasMessageContaining("limit of 1024 bytes");
+    changeTopic(FrameType.DELETE_TOPIC, new DeleteTopicRequest(newOperationId(), "orders"));
+    copy = copy.applyUpdate(controller.getMetadata().getUpdateSince(copy.getVersion()));
+    assertThat(copy.getAttributes().valuesByTopic()).isEmpty();
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.cluster.MetadataCache;
 import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.consumer.JoinGroupRequest;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.TopicNames;
 import java.util.ArrayList;
@@ -17,12 +18,19 @@ import java.util.function.Predicate;
 /** Starts the consumers and readers of one client. Thread-safe. */
 public final class ConsumerFactory {
   private final ClusterClient cluster;
+  private final boolean isInNode;
 
   /** Owned by the event loop. Consumers share connections, so they share the stream id space. */
   private int lastStreamId;
 
   public ConsumerFactory(ClusterClient cluster) {
+    this(cluster, false);
+  }
+
+  /** {@code isInNode} gives the members the shorter lease of those that a node runs. */
+  public ConsumerFactory(ClusterClient cluster, boolean isInNode) {
     this.cluster = cluster;
+    this.isInNode = isInNode;
   }
 
   public ConsumerBuilder newConsumer(String consumerGroup) {
@@ -47,7 +55,13 @@ public final class ConsumerFactory {
                 cluster.<Consumer>submitOperation(
                     callback ->
                         new DefaultConsumer(
-                                cluster, options, topics, handler, () -> ++lastStreamId, callback)
+                                cluster,
+                                options,
+                                topics,
+                                handler,
+                                createMemberId(),
+                                () -> ++lastStreamId,
+                                callback)
                             .startPolling()));
   }
 
@@ -94,5 +108,12 @@ public final class ConsumerFactory {
                     hasTopics,
                     cluster.getRequestTimeout(),
                     callback));
+  }
+
+  private long createMemberId() {
+    long randomBits = cluster.getRuntime().getRandom().nextLong();
+    return isInNode
+        ? JoinGroupRequest.NODE_MEMBER_PREFIX | (randomBits >>> Integer.SIZE)
+        : randomBits;
   }
 }

@@ -76,6 +76,7 @@ final class DefaultConsumer implements Consumer {
       ConsumerOptions options,
       List<SubscribedTopic> topics,
       ApplicationHandler handler,
+      long memberId,
       IntSupplier streamIds,
       Callback<Consumer> startCallback) {
     this.cluster = cluster;
@@ -97,13 +98,7 @@ final class DefaultConsumer implements Consumer {
     this.failureHandler = new FailureHandler(cluster, options);
     ConsumerContext context =
         new ConsumerContext(
-            cluster,
-            options,
-            runtime.getRandom().nextLong(),
-            streamIds,
-            handlerPool,
-            failureHandler,
-            this::requestStop);
+            cluster, options, memberId, streamIds, handlerPool, failureHandler, this::requestStop);
     this.sourceSet = new SourceSet(context, topics);
     sourceSet.openSources();
   }

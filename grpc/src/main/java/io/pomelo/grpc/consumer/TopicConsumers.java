@@ -38,7 +38,7 @@ public final class TopicConsumers {
     environment =
         new ConsumerEnvironment(
             gateway,
-            new ConsumerFactory(gateway.getCluster()),
+            new ConsumerFactory(gateway.getCluster(), /* isInNode= */ true),
             new MemberBudget(bufferBytes),
             new FailureCopier(gateway, producer));
     timeoutCheck =

@@ -32,6 +32,11 @@ public record JoinGroupRequest(
     implements Encodable {
   public static final int MAX_TOPIC_COUNT = 10_000;
 
+  /**
+   * The upper half of the id of a member that a node runs for its clients. It has a shorter lease.
+   */
+  public static final long NODE_MEMBER_PREFIX = 0x4e4f4445L << Integer.SIZE;
+
   public JoinGroupRequest {
     Limits.checkName("consumer group", consumerGroup);
     Limits.checkLimit("subscription size", topics.size(), MAX_TOPIC_COUNT, "topics");

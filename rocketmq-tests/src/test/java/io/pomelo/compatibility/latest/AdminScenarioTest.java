@@ -29,10 +29,14 @@ class AdminScenarioTest extends Scenario {
     assertThat(runMqadmin("clusterList")).contains(TestCluster.getClusterName(), "group-0");
     assertThat(runMqadmin("updateTopic -r 2 -w 2 -o true -t " + topic + clusterOption))
         .contains("success");
-    assertThat(runMqadmin("updateSubGroup -g " + group + clusterOption)).contains("success");
+    assertThat(runMqadmin("updateSubGroup -o true -r 3 -g " + group + clusterOption))
+        .contains("success");
     awaitAssertion(() -> assertThat(runMqadmin("topicList")).contains(topic));
     assertThat(runMqadmin("topicRoute -t " + topic)).contains("\"writeQueueNums\":2");
-    assertThat(runMqadmin("getConsumerConfig -g " + group)).contains(group);
+    assertThat(runMqadmin("getConsumerConfig -g " + group))
+        .contains(group)
+        .containsPattern("consumeMessageOrderly *= *true")
+        .containsPattern("retryMaxTimes *= *3");
 
     DefaultMQProducer producer = startProducer(new DefaultMQProducer(createName("producers")));
     MessageQueue queue = new MessageQueue(topic, "group-0", 1);

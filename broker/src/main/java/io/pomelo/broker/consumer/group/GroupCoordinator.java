@@ -75,7 +75,7 @@ public final class GroupCoordinator {
     this.state = state;
     log = context.log();
     proposer = context.proposer();
-    leases = new LeaseTable(context.clock());
+    leases = new LeaseTable(context.clock(), log::getFormatVersion);
     state.addListener(leases);
     recordIds = context.recordIds();
     recordIds.addRestoreListener(this::resetConsumers);
@@ -247,7 +247,7 @@ public final class GroupCoordinator {
           ErrorCode.OVERLOADED,
           "membership " + membershipId + " was suspended after this request arrived");
     } else {
-      leases.startLease(membershipId, request.connection());
+      leases.startLease(member, request.connection());
       request.sendResponse(member.getAssignmentSince(knownVersion, state.getMetadataVersion()));
     }
   }

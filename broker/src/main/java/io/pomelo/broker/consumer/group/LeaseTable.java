@@ -1,6 +1,7 @@
 package io.pomelo.broker.consumer.group;
 
 import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.consumer.AssignmentChanged;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.FrameType;
@@ -10,8 +11,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,33 +30,52 @@ final class LeaseTable implements AssignmentListener {
   /** Covers a heartbeat interval and a 2 s failover, with time left for a second election. */
   static final int LEASE_MS = 4000;
 
+  /**
+   * A member that runs in a node can fail together with the leader. An election and this lease
+   * together must stay within the 5 s that a timer may be late.
+   */
+  static final int NODE_LEASE_MS = 2500;
+
   /** The leader waits this much longer than the client, for clocks that run at different rates. */
   static final int EXPIRY_MARGIN_MS = 200;
 
   static final long EXPIRY_NANOS = TimeUnit.MILLISECONDS.toNanos(LEASE_MS + EXPIRY_MARGIN_MS);
+  private static final long NODE_EXPIRY_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(NODE_LEASE_MS + EXPIRY_MARGIN_MS);
   private static final long PAUSE_THRESHOLD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private record Lease(long deadlineNanos, @Nullable ClientConnection connection) {}
 
+  private record Suspension(Member member, long deadlineNanos) {}
+
   private final Clock clock;
 
-  /** In order of deadline, because all leases have the same length. */
-  private final LinkedHashMap<Long, Lease> leasesByMembershipId = new LinkedHashMap<>();
+  private final IntSupplier formatVersion;
+
+  /**
+   * By membership id. Each map is in order of deadline, because its leases have the same length.
+   */
+  private final LinkedHashMap<Long, Lease> clientLeases = new LinkedHashMap<>();
+
+  private final LinkedHashMap<Long, Lease> nodeLeases = new LinkedHashMap<>();
 
   /** The lease deadlines of the members whose suspension this replica has applied, in order. */
-  private final Map<Long, Long> suspendedDeadlinesNanos = new LinkedHashMap<>();
+  private final Map<Long, Suspension> suspensions = new LinkedHashMap<>();
 
   private long lastCheckNanos;
 
-  LeaseTable(Clock clock) {
+  LeaseTable(Clock clock, IntSupplier formatVersion) {
+    this.formatVersion = formatVersion;
     this.clock = clock;
     lastCheckNanos = clock.getMonotonicNanos();
   }
 
   /** Starts or restarts a lease; assignment changes are then announced on {@code connection}. */
-  void startLease(long membershipId, @Nullable ClientConnection connection) {
-    leasesByMembershipId.putLast(
-        membershipId, new Lease(clock.getMonotonicNanos() + EXPIRY_NANOS, connection));
+  void startLease(Member member, @Nullable ClientConnection connection) {
+    // The format version may have risen since the last renewal.
+    clientLeases.remove(member.getMembershipId());
+    selectLeases(member)
+        .putLast(member.getMembershipId(), new Lease(computeDeadlineNanos(member), connection));
   }
 
   /** Returns the address from which the member last renewed its lease, or an empty string. */
@@ -64,12 +87,13 @@ final class LeaseTable implements AssignmentListener {
   /** Starts the leases of a new leader. */
   void inheritLeases(Collection<Member> members) {
     lastCheckNanos = clock.getMonotonicNanos();
-    suspendedDeadlinesNanos.forEach(
-        (membershipId, deadlineNanos) ->
-            leasesByMembershipId.put(membershipId, new Lease(deadlineNanos, null)));
+    suspensions.forEach(
+        (membershipId, suspension) ->
+            selectLeases(suspension.member())
+                .put(membershipId, new Lease(suspension.deadlineNanos(), null)));
     for (Member member : members) {
-      if (!suspendedDeadlinesNanos.containsKey(member.getMembershipId())) {
-        startLease(member.getMembershipId(), null);
+      if (!suspensions.containsKey(member.getMembershipId())) {
+        startLease(member, null);
       }
     }
   }
@@ -78,10 +102,10 @@ final class LeaseTable implements AssignmentListener {
   void setSuspended(Member member, boolean isSuspended) {
     member.setSuspended(isSuspended);
     if (isSuspended) {
-      suspendedDeadlinesNanos.putIfAbsent(
-          member.getMembershipId(), clock.getMonotonicNanos() + EXPIRY_NANOS);
+      suspensions.putIfAbsent(
+          member.getMembershipId(), new Suspension(member, computeDeadlineNanos(member)));
     } else {
-      suspendedDeadlinesNanos.remove(member.getMembershipId());
+      suspensions.remove(member.getMembershipId());
     }
   }
 
@@ -90,14 +114,15 @@ final class LeaseTable implements AssignmentListener {
    * renewed.
    */
   List<Long> listMembershipIds(@Nullable ClientConnection connection) {
-    return leasesByMembershipId.entrySet().stream()
+    return Stream.concat(clientLeases.entrySet().stream(), nodeLeases.entrySet().stream())
         .filter(entry -> Objects.equals(entry.getValue().connection(), connection))
         .map(Map.Entry::getKey)
         .toList();
   }
 
   void clearLeases() {
-    leasesByMembershipId.clear();
+    clientLeases.clear();
+    nodeLeases.clear();
   }
 
   /** Removes the leases that have expired, and passes their membership ids to {@code onExpired}. */
@@ -105,10 +130,20 @@ final class LeaseTable implements AssignmentListener {
     long nowNanos = clock.getMonotonicNanos();
     long elapsedNanos = nowNanos - lastCheckNanos;
     lastCheckNanos = nowNanos;
+    expireLeases(clientLeases, EXPIRY_NANOS, elapsedNanos, onExpired);
+    expireLeases(nodeLeases, NODE_EXPIRY_NANOS, elapsedNanos, onExpired);
+  }
+
+  private void expireLeases(
+      SequencedMap<Long, Lease> leasesByMembershipId,
+      long expiryNanos,
+      long elapsedNanos,
+      LongConsumer onExpired) {
+    long nowNanos = lastCheckNanos;
     if (elapsedNanos > PAUSE_THRESHOLD_NANOS) {
       // This process was paused, so the members' heartbeats are unread rather than missing.
       leasesByMembershipId.replaceAll(
-          (_, lease) -> new Lease(nowNanos + EXPIRY_NANOS, lease.connection()));
+          (_, lease) -> new Lease(nowNanos + expiryNanos, lease.connection()));
     }
     while (!leasesByMembershipId.isEmpty()
         && nowNanos - leasesByMembershipId.firstEntry().getValue().deadlineNanos() >= 0) {
@@ -131,12 +166,26 @@ final class LeaseTable implements AssignmentListener {
 
   @Override
   public void onMembershipEnded(long membershipId) {
-    leasesByMembershipId.remove(membershipId);
-    suspendedDeadlinesNanos.remove(membershipId);
+    clientLeases.remove(membershipId);
+    nodeLeases.remove(membershipId);
+    suspensions.remove(membershipId);
   }
 
   private @Nullable ClientConnection findConnection(long membershipId) {
-    Lease lease = leasesByMembershipId.get(membershipId);
+    Lease lease = clientLeases.getOrDefault(membershipId, nodeLeases.get(membershipId));
     return lease == null ? null : lease.connection();
+  }
+
+  /** A leader of format version 1 may have confirmed a full lease to any member. */
+  private boolean hasNodeLease(Member member) {
+    return member.isRunByNode() && formatVersion.getAsInt() >= FormatVersion.V2;
+  }
+
+  private SequencedMap<Long, Lease> selectLeases(Member member) {
+    return hasNodeLease(member) ? nodeLeases : clientLeases;
+  }
+
+  private long computeDeadlineNanos(Member member) {
+    return clock.getMonotonicNanos() + (hasNodeLease(member) ? NODE_EXPIRY_NANOS : EXPIRY_NANOS);
   }
 }

@@ -1,6 +1,7 @@
 package io.pomelo.broker.consumer.group;
 
 import io.pomelo.protocol.consumer.AssignmentUpdate;
+import io.pomelo.protocol.consumer.JoinGroupRequest;
 import io.pomelo.protocol.consumer.QueueGrant;
 import io.pomelo.protocol.consumer.QueueProgress;
 import java.util.ArrayList;
@@ -87,7 +88,7 @@ final class Member {
     return new AssignmentUpdate(
         membershipId,
         version,
-        LeaseTable.LEASE_MS,
+        isRunByNode() ? LeaseTable.NODE_LEASE_MS : LeaseTable.LEASE_MS,
         grants,
         revokedQueueIds,
         List.copyOf(deletedTopicIds),
@@ -120,5 +121,9 @@ final class Member {
         revokedQueueIds.add(queues.getQueueId(slot));
       }
     }
+  }
+
+  boolean isRunByNode() {
+    return getMemberId() >>> Integer.SIZE == JoinGroupRequest.NODE_MEMBER_PREFIX >>> Integer.SIZE;
   }
 }

@@ -14,6 +14,7 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.consumer.HeartbeatRequest;
+import io.pomelo.protocol.consumer.JoinGroupRequest;
 import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
@@ -38,6 +39,19 @@ class LeaseTest {
     assertThat(standby.getQueueIds()).isEmpty();
     advanceWithHeartbeats(fixture, LeaseTable.EXPIRY_MARGIN_MS, standby);
     assertThat(standby.getQueueIds()).containsExactly(0);
+  }
+
+  @Test
+  void memberInANodeHasAShorterLeaseThatExpiresAheadOfEarlierOnes() {
+    TestMember.joinGroup(fixture, "shipping", JoinGroupRequest.NODE_MEMBER_PREFIX, orders);
+    TestMember successor = TestMember.joinGroup(fixture, "shipping", Long.MAX_VALUE, orders);
+    changeLeader();
+
+    advanceWithHeartbeats(fixture, LeaseTable.NODE_LEASE_MS, successor);
+    assertThat(successor.getQueueIds()).isEmpty();
+
+    advanceWithHeartbeats(fixture, LeaseTable.EXPIRY_MARGIN_MS, successor);
+    assertThat(successor.getQueueIds()).containsExactly(0);
   }
 
   @Test
