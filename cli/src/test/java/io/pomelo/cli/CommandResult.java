@@ -35,6 +35,11 @@ public record CommandResult(int exitCode, String output, String errorOutput) {
     return runCommand(arguments.toArray());
   }
 
+  /** Runs {@code arguments}, which spaces separate, against {@code servers} with JSON output. */
+  public static CommandResult runOnServers(String servers, String arguments) {
+    return runCommand((Object[]) (arguments + " --output json --server " + servers).split(" ", -1));
+  }
+
   /** Asserts that the command succeeded, and parses its output. */
   public JsonNode parseJson() {
     assertThat(exitCode).as(errorOutput).isZero();

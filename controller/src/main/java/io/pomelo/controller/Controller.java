@@ -25,6 +25,7 @@ import io.pomelo.protocol.metadata.MetadataChangeResponse;
 import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
 import io.pomelo.protocol.metadata.RebalanceRequest;
 import io.pomelo.protocol.metadata.SetGroupStatusRequest;
+import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.metadata.UpdateNodeRequest;
 import io.pomelo.protocol.metadata.WatchMetadataRequest;
 import io.pomelo.protocol.security.CredentialDescription;
@@ -83,7 +84,9 @@ public final class Controller implements StateMachine, RequestHandler {
    * effect.
    */
   public void proposeControllerNodes(List<Integer> nodeIds) {
-    if (driver != null && catalog.getUnpublishedMove() == null) {
+    if (driver != null
+        && !driver.getRecovery().isPending()
+        && catalog.getUnpublishedMove() == null) {
       driver.proposeStep(GrowthStep.Action.SET_CONTROLLER_NODES, nodeIds);
     }
   }
@@ -92,6 +95,13 @@ public final class Controller implements StateMachine, RequestHandler {
   public void requestReservations(NodeRequestSender sender) {
     if (driver != null) {
       driver.getGate().poll(sender);
+    }
+  }
+
+  /** On the leader, continues after a restore or a promotion. Call it a few times a second. */
+  public void recoverMetadata(NodeRequestSender sender, Topology newestTopology) {
+    if (driver != null) {
+      driver.getRecovery().poll(sender, newestTopology);
     }
   }
 
@@ -125,6 +135,7 @@ public final class Controller implements StateMachine, RequestHandler {
           if (change instanceof AlterTopicRequest alter && !alter.attributes().isEmpty()) {
             checkAttributeSupport();
           }
+          checkRecovered();
           submitChange(request, change);
         }
       }
@@ -138,13 +149,15 @@ public final class Controller implements StateMachine, RequestHandler {
 
   @Override
   public boolean apply(int commandType, ByteBuf body, long position, long timestampMs) {
-    if (commandType == GrowthStep.COMMAND_TYPE) {
-      applyStep(GrowthStep.decode(body));
-    } else if (commandType == GroupBudgets.COMMAND_TYPE) {
-      catalog.getBudgets().readBudget(body);
-    } else {
-      applyChange(
-          decodeChange(FrameType.fromCode(commandType), body), proposer.takeRequest(position));
+    switch (commandType) {
+      case GrowthStep.COMMAND_TYPE -> applyStep(GrowthStep.decode(body));
+      case MetadataRecovery.ADOPTION_COMMAND_TYPE ->
+          catalog.adoptMetadata(ClusterMetadata.decode(body));
+      case Relocation.COMMAND_TYPE -> catalog.applyRelocation(Relocation.decode(body));
+      case GroupBudgets.COMMAND_TYPE -> catalog.getBudgets().readBudget(body);
+      default ->
+          applyChange(
+              decodeChange(FrameType.fromCode(commandType), body), proposer.takeRequest(position));
     }
     watches.requestScan();
     return true;
@@ -189,6 +202,15 @@ public final class Controller implements StateMachine, RequestHandler {
   @Override
   public void close() {
     // All state is on the heap.
+  }
+
+  private void checkRecovered() {
+    if (driver != null && driver.getRecovery().isPending()) {
+      throw new PomeloException(
+          ErrorCode.METADATA_STALE,
+          "the controller was restored, and waits for the metadata of groups "
+              + driver.getRecovery().listAwaitedGroupIds());
+    }
   }
 
   private void submitChange(Request request, MetadataChangeRequest change) {

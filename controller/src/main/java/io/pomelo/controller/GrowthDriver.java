@@ -4,8 +4,6 @@ import io.pomelo.controller.GrowthStep.Action;
 import io.pomelo.controller.MetadataCatalog.UnpublishedMove;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.FormatVersion;
-import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.growth.GroupReport;
 import io.pomelo.protocol.growth.GrowthStatus;
 import io.pomelo.protocol.growth.GrowthWait;
@@ -78,13 +76,13 @@ final class GrowthDriver {
   private final Clock clock;
   private final GroupReports reports;
   private final LayoutGate gate;
+  private final MetadataRecovery recovery;
   private Survey survey = new Survey(0, Map.of(), Map.of(), new HashMap<>());
   private boolean isStepInFlight;
 
   /** When the unpublished move first made the controller refuse a change. */
   private OptionalLong changeRefusalNanos = OptionalLong.empty();
 
-  private boolean isAnyGroupAhead;
   private long nextCheckNanos;
   private long nextRemovalNanos;
   private long refusalEndNanos;
@@ -95,6 +93,7 @@ final class GrowthDriver {
     this.proposer = proposer;
     this.clock = clock;
     reports = new GroupReports(clock);
+    recovery = new MetadataRecovery(catalog, log, proposer);
     gate = new LayoutGate(catalog, clock);
     nextCheckNanos = clock.getMonotonicNanos();
     nextRemovalNanos = nextCheckNanos;
@@ -104,21 +103,17 @@ final class GrowthDriver {
     if (catalog.getMetadata().getTopology().findGroup(report.groupId()) != null) {
       reports.addReport(report, appliedVersion);
     }
-    long version = catalog.getMetadataForGroup(report.groupId()).getVersion();
-    if (appliedVersion > version && !isAnyGroupAhead && log.getRestoreGeneration() > 0) {
-      isAnyGroupAhead = true;
-      LOGGER.error(
-          "Group {} has metadata version {}, but the restored controller has version {}; restore all nodes from one backup",
-          report.groupId(),
-          appliedVersion,
-          version);
-    }
+    recovery.recordVersion(report.groupId(), appliedVersion);
   }
 
   void onChangeRefused() {
     if (changeRefusalNanos.isEmpty()) {
       changeRefusalNanos = OptionalLong.of(clock.getMonotonicNanos());
     }
+  }
+
+  MetadataRecovery getRecovery() {
+    return recovery;
   }
 
   LayoutGate getGate() {
@@ -146,7 +141,10 @@ final class GrowthDriver {
       return;
     }
     changeRefusalNanos = OptionalLong.empty();
-    proposeGeneration();
+    if (recovery.isPending()) {
+      proposeGeneration();
+      return;
+    }
     UnconfirmedSeal seal = catalog.getMetadata().getUnconfirmedSeal();
     if (seal != null && reports.hasApplied(seal.groupId(), seal.version())) {
       proposeStep(Action.CONFIRM_SEAL, List.of());
@@ -238,13 +236,8 @@ final class GrowthDriver {
    * would also delete the newer topics of a group that was not restored, so all must report first.
    */
   private void proposeGeneration() {
-    ClusterMetadata metadata = catalog.getMetadata();
     long generation = log.getRestoreGeneration();
-    if (generation > RestoreGeneration.getGeneration(metadata.getVersion())
-        && log.getFormatVersion() >= FormatVersion.V2
-        && !isAnyGroupAhead
-        && metadata.getGroups().stream()
-            .allMatch(group -> reports.hasApplied(group.groupId(), 0))) {
+    if (recovery.listAwaitedGroupIds().isEmpty()) {
       proposeStep(
           Action.BEGIN_GENERATION,
           List.of((int) (generation >>> Short.SIZE), (int) (generation & 0xffff)));

@@ -240,6 +240,28 @@ final class MetadataCatalog implements Encodable {
     }
   }
 
+  void applyRelocation(Relocation relocation) {
+    if (unpublishedMove == null) {
+      metadata = relocation.applyTo(metadata);
+    }
+  }
+
+  /** Continues from a version that this controller has published and then lost. */
+  void adoptMetadata(ClusterMetadata newer) {
+    long lostVersionCount = newer.getVersion() - metadata.getVersion();
+    if (lostVersionCount <= 0) {
+      return;
+    }
+    // Each lost version may have created a topic that has been deleted since.
+    nextTopicId =
+        Math.max(nextTopicId, newer.streamTopics().mapToInt(TopicMetadata::topicId).max().orElse(0))
+            + (int) Math.min(lostVersionCount, MAX_TOPICS);
+    placer.adoptMetadata(metadata, newer);
+    topologyEditor.adoptTopology(metadata.getTopology(), newer.getTopology());
+    unpublishedMove = null;
+    metadata = newer;
+  }
+
   private List<LayoutChange> planChanges(Function<QueuePlacer, List<LayoutChange>> change) {
     try {
       return change.apply(placer.createCopy());

@@ -11,6 +11,7 @@ import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +75,29 @@ final class QueueIdAllocator implements Encodable {
 
   GroupBudgets getBudgets() {
     return budgets;
+  }
+
+  /**
+   * Skips the ids that were used after {@code knownVersion}, and two generations for the queues
+   * that were created and deleted unseen. A group without a budget has no generations.
+   */
+  void skipLostIds(long knownVersion, ClusterMetadata metadata) {
+    metadata
+        .streamTopics()
+        .flatMap(topic -> topic.listAllRanges().stream())
+        .filter(range -> range.openedVersion() > knownVersion)
+        .sorted(
+            Comparator.comparingLong(QueueRange::openedVersion)
+                .thenComparingInt(QueueRange::firstQueueId))
+        .forEach(range -> nextQueueIdsByGroup.put(range.groupId(), range.getEndQueueId()));
+    for (GroupMetadata group : metadata.getGroups()) {
+      int generation =
+          QueueIds.getGeneration(nextQueueIdsByGroup.getOrDefault(group.groupId(), 0)) + 2;
+      if (budgets.hasBudget(group.groupId())) {
+        nextQueueIdsByGroup.put(
+            group.groupId(), QueueIds.of(generation % QueueIds.GENERATION_COUNT, 0));
+      }
+    }
   }
 
   /** Starts the allocations of the change that makes the version after {@code metadata}. */

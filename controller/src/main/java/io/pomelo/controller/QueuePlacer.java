@@ -117,6 +117,30 @@ final class QueuePlacer implements Encodable {
     return ranges;
   }
 
+  /** Infers the effect of the lost changes between two versions. */
+  void adoptMetadata(ClusterMetadata older, ClusterMetadata newer) {
+    List<HashShare> targets = HashShare.listTargets(newer.getGroups());
+    owners =
+        newer.listTopics().stream()
+            .filter(topic -> colocatedTopicIds.contains(topic.topicId()))
+            .findFirst()
+            .map(topic -> HashShare.coverRanges(topic.queueRanges()))
+            .orElse(targets);
+    List<Integer> topicIds =
+        newer
+            .streamTopics()
+            .filter(
+                topic ->
+                    colocatedTopicIds.contains(topic.topicId())
+                        || (topic.layoutVersion() > older.getVersion()
+                            && topic.getQueueCount() >= targets.size()))
+            .map(TopicMetadata::topicId)
+            .toList();
+    colocatedTopicIds.clear();
+    colocatedTopicIds.addAll(topicIds);
+    allocator.skipLostIds(older.getVersion(), newer);
+  }
+
   void removeTopic(int topicId) {
     colocatedTopicIds.remove(topicId);
   }

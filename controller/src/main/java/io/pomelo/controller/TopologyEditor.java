@@ -12,6 +12,7 @@ import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.BootstrapPlan;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -55,6 +56,19 @@ final class TopologyEditor implements Encodable {
   /** Returns the metadata version that last changed the groups' hash ranges. */
   long getRebalanceVersion() {
     return rebalanceVersion;
+  }
+
+  /** Infers the effect of the lost changes between two topologies. */
+  void adoptTopology(Topology older, Topology newer) {
+    for (NodeMetadata node : older.nodes()) {
+      if (newer.findNode(node.nodeId()) == null) {
+        removedNodeIds.add(node.nodeId());
+        removedGroupIds.add(node.groupId());
+      }
+    }
+    if (!older.groups().equals(newer.groups())) {
+      rebalanceVersion = newer.version();
+    }
   }
 
   ClusterMetadata updateNode(ClusterMetadata metadata, NodeMetadata node) {

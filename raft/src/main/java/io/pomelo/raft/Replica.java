@@ -17,6 +17,8 @@ import io.pomelo.raft.config.ReplicaIdentity;
 import io.pomelo.raft.config.ReplicaOptions;
 import io.pomelo.raft.config.Timeouts;
 import io.pomelo.raft.election.LeadershipTransfer;
+import io.pomelo.raft.export.LogDescription;
+import io.pomelo.raft.export.ReplicaExport;
 import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.raft.machine.StateMachineFactory;
@@ -69,7 +71,8 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
       M machine,
       Applier applier,
       Checkpointer checkpointer,
-      SnapshotSender snapshotSender) {
+      SnapshotSender snapshotSender,
+      ReplicaExport export) {
     void close() {
       applier.close();
       checkpointer.close();
@@ -227,7 +230,8 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
         loaded.machine(),
         applier,
         checkpointer,
-        new SnapshotSender(context, messenger, checkpointer, directory));
+        new SnapshotSender(context, messenger, checkpointer, directory),
+        new ReplicaExport(context, log, checkpointer, directory));
   }
 
   private void watchStores(StateLoader.LoadedMachine<M> loaded, Checkpointer checkpointer) {
@@ -348,6 +352,44 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   public static void createEmptyVoter(Path directory, FileSystem fileSystem) throws IOException {
     fileSystem.createDirectories(directory);
     PersistentState.replaceLostVote(directory, fileSystem);
+  }
+
+  public LogDescription describeLog() {
+    LogPoint last = log.getLast();
+    return new LogDescription(
+        log.getStart(),
+        log.findPoint(last.index() - 1),
+        last,
+        positions.getDurableCommitPosition(),
+        !persistentState.isRebuilding()
+            && log.getLostPoint() == null
+            && !health.isBlockedByDamage(),
+        node.getWitnessedCommits().isMissingFrom(last)
+            ? node.getWitnessedCommits().describeMissingCommit()
+            : "");
+  }
+
+  /** The result must not be kept, since installing a snapshot replaces it. */
+  public ReplicaExport getExport() {
+    return generation.export();
+  }
+
+  /**
+   * Gives up the entries that this replica lacks, and campaigns among the voters of {@code
+   * membership} in a new restore generation. Commits still need a majority of those. Returns false,
+   * and changes nothing, if the replica knows a leader or is not one of them.
+   */
+  public boolean forceMembership(Membership membership) {
+    if (isLeaderKnown()
+        || !membership.voters().contains(context.identity().toVoter())
+        || !describeLog().isIntact()) {
+      return false;
+    }
+    LOGGER.warn(
+        "{} is promoted by an operator, and changes the group to {}", context.name(), membership);
+    group.setMembership(membership);
+    node.startElection(persistentState.computeRestoreTerm(context.environment().clock()));
+    return true;
   }
 
   /** Reports that an established connection to {@code nodeId} has closed. */

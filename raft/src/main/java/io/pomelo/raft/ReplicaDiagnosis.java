@@ -62,7 +62,8 @@ final class ReplicaDiagnosis {
         && witnessedCommits.isMissingFrom(log.getLast())) {
       addIssue(
           HealthCause.REPLICA_RECOVERING,
-          witnessedCommits.describeMissingCommit() + "; start the group's other nodes");
+          witnessedCommits.describeMissingCommit()
+              + "; start the group's other nodes, or accept the loss with 'pomelo cluster promote-survivor'");
     }
     divergenceDetector
         .describeDivergences()

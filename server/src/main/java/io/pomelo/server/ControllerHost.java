@@ -2,6 +2,7 @@ package io.pomelo.server;
 
 import io.pomelo.controller.Controller;
 import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.raft.Replica;
 import io.pomelo.storage.file.DiskFullException;
@@ -30,6 +31,7 @@ final class ControllerHost {
   private final int nodeId;
   private final Supplier<Topology> topology;
   private final Clock clock;
+  private final NodeRequestSender requestSender;
   private final ReplicaOpener opener;
   private @Nullable Replica<Controller> replica;
   private long nextCheckNanos;
@@ -38,11 +40,13 @@ final class ControllerHost {
       int nodeId,
       Supplier<Topology> topology,
       Clock clock,
+      NodeRequestSender requestSender,
       @Nullable Replica<Controller> existingReplica,
       ReplicaOpener opener) {
     this.nodeId = nodeId;
     this.topology = topology;
     this.clock = clock;
+    this.requestSender = requestSender;
     this.opener = opener;
     replica = existingReplica;
     nextCheckNanos = clock.getMonotonicNanos();
@@ -71,6 +75,7 @@ final class ControllerHost {
       return isListed() && tryOpenReplica();
     }
     if (replica.isLeader()) {
+      replica.getStateMachine().recoverMetadata(requestSender, topology.get());
       ControllerMembership.reconcileMembers(replica);
     }
     return false;

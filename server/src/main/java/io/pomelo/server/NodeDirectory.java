@@ -7,6 +7,7 @@ import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.raft.Replica;
+import io.pomelo.raft.config.Voter;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.storage.CorruptionException;
@@ -124,6 +125,24 @@ public final class NodeDirectory implements AutoCloseable {
    * Raft.
    */
   void recordController() throws IOException {
+    writeControllerMarker(path, fileSystem);
+  }
+
+  /**
+   * Makes {@code path}, which holds complete replicas, the data directory of a node of {@code
+   * plan}.
+   */
+  public static void completeRestore(
+      Path path, FileSystem fileSystem, BootstrapPlan plan, Voter node) throws IOException {
+    new ChecksummedFile(fileSystem, NodeConfig.resolvePlanFile(path), PLAN_FORMAT).write(plan);
+    if (plan.topology().controllerNodeIds().contains(node.nodeId())) {
+      writeControllerMarker(path, fileSystem);
+    }
+    DataDirectory.writeIdentity(
+        path, fileSystem, node.directoryId(), new NodeAssignment(plan.clusterId(), node.nodeId()));
+  }
+
+  private static void writeControllerMarker(Path path, FileSystem fileSystem) throws IOException {
     try (FileHandle marker = fileSystem.open(path.resolve(CONTROLLER_MARKER), OpenMode.WRITE)) {
       marker.sync();
     }

@@ -8,11 +8,14 @@ import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Release;
 import io.pomelo.protocol.frame.ClientConnection;
+import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.frame.RequestHandler;
+import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.ClientHosts;
+import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.protocol.node.NodeHealth;
 import io.pomelo.protocol.node.NodeHealthRequest;
 import io.pomelo.protocol.node.NodeStatus;
@@ -118,6 +121,9 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
     if (!request.connection().getPrincipal().isTrusted()) {
       RequestAuthorizer.authorizeRequest(request, body, () -> requireReplicas().getBroker());
     }
+    if (request.type() == FrameType.GET_METADATA) {
+      checkAddressPublished();
+    }
     switch (request.type().getTarget()) {
       case BROKER -> requireReplicas().getBroker().handleRequest(request, body);
       case CONTROLLER ->
@@ -129,6 +135,19 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
                           ErrorCode.NOT_LEADER, describeNode() + " hosts no controller replica"))
               .handleRequest(request, body);
       case NODE, CLIENT -> handleNodeRequest(request, body);
+    }
+  }
+
+  /**
+   * After a restore to other hosts, the old addresses could lead a client to the original cluster.
+   */
+  private void checkAddressPublished() {
+    NodeDescriptor node = directory.getDescriptor();
+    NodeMetadata published = requireReplicas().getBroker().getMetadata().findNode(node.nodeId());
+    if (published != null && !published.equals(node.toMetadata())) {
+      throw new PomeloException(
+          ErrorCode.REPLICA_UNAVAILABLE,
+          "the controller has not yet published the new address of " + describeNode());
     }
   }
 
@@ -155,6 +174,8 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
         clientHosts = request.decodeBody(body, ClientHosts::decode);
         request.sendResponse(Encodable.EMPTY);
       }
+      case DESCRIBE_LOG, READ_LOG, DESCRIBE_CHECKPOINT, READ_CHECKPOINT, FORCE_MEMBERSHIP ->
+          RecoveryRequests.handleRequest(request, body, requireReplicas());
       case BOOTSTRAP -> {
         acceptPlan(request.decodeBody(body, BootstrapPlan::decode));
         request.sendResponse(_ -> {});

@@ -58,6 +58,7 @@ public final class ReplicaFactory {
             localNode.nodeId(),
             topology,
             environment.clock(),
+            environment.requestSender(),
             existingController,
             () -> addController(plan, initialMetadata));
     directory.recordAssignment(plan);

@@ -27,7 +27,7 @@ public record ReplicaLimits(
   /** The controller's log, with its spare segments and reserve, and its checkpoints. */
   private static final long CONTROLLER_DISK_BYTES = 20 * MEBIBYTE;
 
-  static ReplicaLimits deriveFrom(Budgets budgets, ScrubOptions scrub, IoOptions io) {
+  public static ReplicaLimits deriveFrom(Budgets budgets, ScrubOptions scrub, IoOptions io) {
     return new ReplicaLimits(
         new BrokerOptions(
             budgets.memoryBytes(),

@@ -1,6 +1,5 @@
 package io.pomelo.cli.cluster;
 
-import static io.pomelo.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.cli.ClusterTestBase;
@@ -98,7 +97,6 @@ class NodeOperationCommandsTest extends ClusterTestBase {
   }
 
   private static CommandResult runOnCluster(String arguments) {
-    return runCommand(
-        (Object[]) (arguments + " --output json --server " + cluster.getServers()).split(" ", -1));
+    return CommandResult.runOnServers(cluster.getServers(), arguments);
   }
 }

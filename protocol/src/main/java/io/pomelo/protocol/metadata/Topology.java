@@ -3,7 +3,9 @@ package io.pomelo.protocol.metadata;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +70,13 @@ public record Topology(
   /** Returns a new list of the nodes that replicate group {@code groupId}. */
   public List<NodeMetadata> listGroupNodes(int groupId) {
     return nodes.stream().filter(node -> node.groupId() == groupId).toList();
+  }
+
+  /** Returns the nodes, each replaced by the one of {@code replacements} with its id, if any. */
+  public List<NodeMetadata> replaceNodes(List<NodeMetadata> replacements) {
+    Map<Integer, NodeMetadata> replacementsById = new HashMap<>();
+    replacements.forEach(node -> replacementsById.put(node.nodeId(), node));
+    return nodes.stream().map(node -> replacementsById.getOrDefault(node.nodeId(), node)).toList();
   }
 
   public static Topology decode(ByteBuf source) {

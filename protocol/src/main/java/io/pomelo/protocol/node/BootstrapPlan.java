@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.NodeMetadata;
@@ -87,6 +88,19 @@ public record BootstrapPlan(
     return candidate.version() > topology.version()
         ? new BootstrapPlan(clusterId, nodes, controllerNodeIds, candidate)
         : this;
+  }
+
+  /**
+   * Returns this plan with the addresses of {@code movedNodes}. Its topology begins a restore
+   * generation, so it overrides what the nodes have stored, and the controller publishes it.
+   */
+  public BootstrapPlan relocateNodes(List<NodeMetadata> movedNodes, long wallTimeMs) {
+    return mergeTopology(
+        new Topology(
+            RestoreGeneration.computeNextValue(topology.version(), wallTimeMs),
+            topology.replaceNodes(movedNodes),
+            topology.groups(),
+            topology.controllerNodeIds()));
   }
 
   /** Returns version 1, from which the state machines of all nodes start. */

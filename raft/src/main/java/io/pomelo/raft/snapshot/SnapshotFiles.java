@@ -14,7 +14,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /** Accesses the files of a checkpoint as one byte stream. Immutable; the I/O methods block. */
-final class SnapshotFiles {
+public final class SnapshotFiles {
   @FunctionalInterface
   private interface RangeOperation {
     void run(Path file, ByteBuffer content, long fileOffset) throws IOException;
@@ -29,7 +29,7 @@ final class SnapshotFiles {
 
   private final long size;
 
-  SnapshotFiles(FileSystem fileSystem, Path directory, List<CheckpointFile> files) {
+  public SnapshotFiles(FileSystem fileSystem, Path directory, List<CheckpointFile> files) {
     this.fileSystem = fileSystem;
     this.directory = directory;
     this.files = files;
@@ -47,7 +47,7 @@ final class SnapshotFiles {
     return directory;
   }
 
-  long getSize() {
+  public long getSize() {
     return size;
   }
 
@@ -55,7 +55,7 @@ final class SnapshotFiles {
     return files.size();
   }
 
-  byte[] readChunk(long offset, int maxBytes) throws IOException {
+  public byte[] readChunk(long offset, int maxBytes) throws IOException {
     byte[] chunk = new byte[(int) Math.min(maxBytes, size - offset)];
     forEachRange(
         offset,

@@ -56,7 +56,7 @@ public record ClusterDirectory(Path path) {
     return Files.exists(getRemovalMarker(nodeId));
   }
 
-  void markRemoved(int nodeId) throws IOException {
+  public void markRemoved(int nodeId) throws IOException {
     Files.writeString(
         getRemovalMarker(nodeId),
         "This node's group was removed. Its data directory can be deleted.\n");

@@ -34,7 +34,10 @@ public record ClusterHealth(boolean healthy, int nodeCount, int groupCount, List
                 HealthCause.NO_LEADER,
                 groupId,
                 null,
-                "Group " + groupId + " has no leader, and refuses sends"));
+                "Group "
+                    + groupId
+                    + " has no leader, and refuses sends"
+                    + getAdvice(view, groupId)));
       }
     }
     if (view.findLeader(ClusterView.CONTROLLER).isEmpty()) {
@@ -45,7 +48,8 @@ public record ClusterHealth(boolean healthy, int nodeCount, int groupCount, List
               null,
               "The controller on nodes "
                   + view.plan().topology().controllerNodeIds()
-                  + " has no leader, so topics and groups cannot change"));
+                  + " has no leader, so topics and groups cannot change"
+                  + getAdvice(view, ClusterView.CONTROLLER)));
     }
     for (NodeMetadata node : nodes) {
       for (HealthIssue issue : listIssues(node, view.reports().get(node.nodeId()))) {
@@ -53,6 +57,10 @@ public record ClusterHealth(boolean healthy, int nodeCount, int groupCount, List
       }
     }
     return new ClusterHealth(causes.isEmpty(), nodes.size(), groupIds.size(), causes);
+  }
+
+  private static String getAdvice(ClusterView view, int groupId) {
+    return view.lacksMajority(groupId) ? "; " + SurvivorPromotion.getAdvice(groupId) : "";
   }
 
   private static List<HealthIssue> listIssues(NodeMetadata node, @Nullable NodeHealth report) {

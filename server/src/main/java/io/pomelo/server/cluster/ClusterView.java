@@ -2,6 +2,7 @@ package io.pomelo.server.cluster;
 
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.NodeHealth;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * What all nodes of a running cluster reported at about one time.
@@ -50,17 +52,41 @@ public record ClusterView(
     return new ClusterView(connector, plan, reports);
   }
 
-  NodeClient createClient(NodeMetadata node) {
+  public NodeClient createClient(NodeMetadata node) {
     return connector.createClient(HostPort.parse(node.clientAddress()));
   }
 
-  static String describeGroup(int groupId) {
+  public static String describeGroup(int groupId) {
     return groupId == CONTROLLER ? "the controller" : "group " + groupId;
   }
 
   /** Returns a new view that has reports of one group's nodes only. */
-  ClusterView fetchGroup(int groupId) {
+  public ClusterView fetchGroup(int groupId) {
     return fetchReports(connector, plan, listMembers(groupId));
+  }
+
+  /** Returns the ids of the broker groups, followed by {@link #CONTROLLER}. */
+  public List<Integer> listRaftGroupIds() {
+    return Stream.concat(
+            plan.topology().groups().stream().map(GroupMetadata::groupId), Stream.of(CONTROLLER))
+        .toList();
+  }
+
+  /** Returns whether too few running members vote for an election, and none follows a leader. */
+  boolean lacksMajority(int groupId) {
+    List<NodeMetadata> members = listMembers(groupId);
+    List<ReplicaSummary> replicas =
+        members.stream().flatMap(member -> findReplica(groupId, member).stream()).toList();
+    return !isLeaderKnown(groupId)
+        && 2 * replicas.stream().filter(replica -> replica.role() != NodeRole.LEARNER).count()
+            <= members.size();
+  }
+
+  /** Unlike {@link #findLeader}, this includes a leader that does not serve yet. */
+  boolean isLeaderKnown(int groupId) {
+    return listMembers(groupId).stream()
+        .flatMap(member -> findReplica(groupId, member).stream())
+        .anyMatch(replica -> replica.leaderId() >= 0);
   }
 
   public NodeMetadata getNode(int nodeId) {
@@ -71,18 +97,18 @@ public record ClusterView(
     return node;
   }
 
-  List<NodeMetadata> listMembers(int groupId) {
+  public List<NodeMetadata> listMembers(int groupId) {
     return groupId == CONTROLLER
         ? plan.topology().controllerNodeIds().stream().map(this::getNode).toList()
         : plan.topology().nodes().stream().filter(node -> node.groupId() == groupId).toList();
   }
 
   /** Returns the role of a member of the group; a node without a replica counts as down. */
-  NodeRole getRole(int groupId, NodeMetadata member) {
+  public NodeRole getRole(int groupId, NodeMetadata member) {
     return findReplica(groupId, member).map(ReplicaSummary::role).orElse(NodeRole.DOWN);
   }
 
-  NodeMetadata getLeader(int groupId) throws IOException {
+  public NodeMetadata getLeader(int groupId) throws IOException {
     return findLeader(groupId)
         .orElseThrow(() -> new IOException(describeGroup(groupId) + " has no leader"));
   }
@@ -93,7 +119,7 @@ public record ClusterView(
         .max(Comparator.comparingLong(member -> findReplica(groupId, member).orElseThrow().term()));
   }
 
-  private Optional<ReplicaSummary> findReplica(int groupId, NodeMetadata member) {
+  public Optional<ReplicaSummary> findReplica(int groupId, NodeMetadata member) {
     return Optional.ofNullable(reports.get(member.nodeId()))
         .map(
             report ->

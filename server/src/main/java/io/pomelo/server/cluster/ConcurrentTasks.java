@@ -8,9 +8,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /** Runs a blocking task for many nodes at once, so that their timeouts overlap. */
-final class ConcurrentTasks {
+public final class ConcurrentTasks {
+  /** The work for one item. */
   @FunctionalInterface
-  interface Task<T> {
+  public interface Task<T> {
     void run(T item) throws IOException;
   }
 
@@ -35,7 +36,7 @@ final class ConcurrentTasks {
   }
 
   /** Waits for all tasks, and throws the first failure. */
-  static <T> void runForEach(Collection<T> items, Task<T> task) throws IOException {
+  public static <T> void runForEach(Collection<T> items, Task<T> task) throws IOException {
     List<Exception> failures = tryForEach(items, task);
     if (!failures.isEmpty()) {
       String suffix = failures.size() > 1 ? " (" + failures.size() + " nodes failed)" : "";

@@ -8,12 +8,14 @@ import io.pomelo.protocol.metadata.UpdateNodeRequest;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.protocol.node.NodeHealth;
+import io.pomelo.protocol.node.NodeRole;
 import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.server.config.HostPort;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * Replaces a node by an empty one with the same id, usually on another machine. Only the address
@@ -49,8 +51,10 @@ public final class NodeReplacement {
     }
     NodeReplacement replacement = new NodeReplacement(view, newNode);
     if (replacement.changesAddress()) {
-      replacement.checkAddressChange(status);
+      checkAddressChange(view, status);
+      replacement.checkLeaders();
     }
+    replacement.checkMajorities();
     return replacement;
   }
 
@@ -74,7 +78,9 @@ public final class NodeReplacement {
     return NodeState.fromStatus(client.fetchStatus(false));
   }
 
-  private void checkAddressChange(NodeStatus newStatus) {
+  static void checkAddressChange(ClusterView view, NodeStatus newStatus) {
+    NodeMetadata newNode = newStatus.node().toMetadata();
+    NodeMetadata oldNode = view.getNode(newNode.nodeId());
     if (newStatus.clusterId() != null) {
       throw newRefusal(
           newNode.clientAddress()
@@ -91,16 +97,42 @@ public final class NodeReplacement {
               + oldNode.clientAddress()
               + "; stop it first");
     }
-    // Without a majority, the old directory may hold the only other copy of acknowledged messages.
+  }
+
+  /** Fails if a group of the node cannot elect the leader that the copy needs. */
+  private void checkMajorities() {
+    for (int groupId : List.of(oldNode.groupId(), ClusterView.CONTROLLER)) {
+      if (view.listMembers(groupId).contains(oldNode)
+          && view.fetchGroup(groupId).lacksMajority(groupId)) {
+        throw newRefusal(
+            ClusterView.describeGroup(groupId)
+                + " has no majority; "
+                + SurvivorPromotion.getAdvice(groupId));
+      }
+    }
+  }
+
+  /**
+   * Without a majority, the old directory may hold the only other copy of acknowledged messages.
+   */
+  private void checkLeaders() {
     for (int groupId : List.of(oldNode.groupId(), ClusterView.CONTROLLER)) {
       if (view.findLeader(groupId).isEmpty()) {
         throw newRefusal(
-            ClusterView.describeGroup(groupId) + " has no leader; start its other nodes first");
+            ClusterView.describeGroup(groupId)
+                + " has no leader; "
+                + SurvivorPromotion.getAdvice(groupId));
       }
     }
   }
 
   private void checkVoting(NodeHealth report) throws IOException {
+    if (Stream.of(report.status().broker(), report.status().controller())
+        .anyMatch(
+            replica ->
+                replica != null && replica.role() == NodeRole.LEARNER && replica.leaderId() < 0)) {
+      checkMajorities();
+    }
     if (!view.plan().clusterId().equals(report.status().clusterId())) {
       throw new IOException(
           "no peer has reached node " + newNode.nodeId() + " at " + newNode.peerAddress());
@@ -112,7 +144,7 @@ public final class NodeReplacement {
     }
   }
 
-  private static PomeloException newRefusal(String reason) {
+  static PomeloException newRefusal(String reason) {
     return new PomeloException(ErrorCode.INVALID_ARGUMENT, reason);
   }
 }

@@ -6,18 +6,19 @@ import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 
 /** Repeats a step of an operation that an election or a restart can interrupt. */
-final class Retries {
+public final class Retries {
   private static final Duration INTERVAL = Duration.ofMillis(100);
 
+  /** One attempt, which throws to be repeated. */
   @FunctionalInterface
-  interface Step {
+  public interface Step {
     void run() throws IOException;
   }
 
   private Retries() {}
 
   /** Returns once {@code step} has succeeded, or throws its last failure after {@code timeout}. */
-  static void runWithRetries(Duration timeout, Step step) throws IOException {
+  public static void runWithRetries(Duration timeout, Step step) throws IOException {
     long startNanos = System.nanoTime();
     while (true) {
       try {

@@ -117,6 +117,8 @@ public final class RequestAuthorizer {
           SET_GROUP_STATUS,
           LIST_CREDENTIALS ->
           () -> principal.checkPermission(ADMIN);
+      case DESCRIBE_LOG, READ_LOG, DESCRIBE_CHECKPOINT, READ_CHECKPOINT, FORCE_MEMBERSHIP ->
+          () -> principal.checkPermission(ADMIN);
       case CHANGE_CREDENTIAL ->
           checkBody(ChangeCredentialRequest::decode, this::checkCredentialChange);
       case GET_NODE_HEALTH, DESCRIBE_GROWTH, LIST_TRANSACTIONS, COUNT_TIMERS ->

@@ -99,6 +99,13 @@ public final class DataDirectory implements Closeable {
     return assignment;
   }
 
+  /** Completes a directory that a tool has filled. Until then, no node starts on it. */
+  public static void writeIdentity(
+      Path path, FileSystem fileSystem, UUID directoryId, NodeAssignment assignment)
+      throws IOException {
+    newIdentityFile(path, fileSystem).write(new DirectoryIdentity(directoryId, assignment));
+  }
+
   public UUID getDirectoryId() {
     return identity.directoryId();
   }

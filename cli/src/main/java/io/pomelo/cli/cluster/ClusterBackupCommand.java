@@ -1,0 +1,81 @@
+package io.pomelo.cli.cluster;
+
+import io.pomelo.cli.OutputOption;
+import io.pomelo.cli.SizeConverter;
+import io.pomelo.server.backup.BackupSummary;
+import io.pomelo.server.backup.ClusterBackup;
+import io.pomelo.server.cluster.ClusterView;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "backup",
+    description = {
+      "Add a consistent backup of a running cluster to a directory.",
+      "It reads from followers, and copies only what the directory's newest backup lacks."
+    })
+final class ClusterBackupCommand implements Callable<Integer> {
+  record BackupRow(int backup, String takenAt, int groupCount, long totalBytes, long copiedBytes) {}
+
+  @Mixin private final ClusterSelector cluster = new ClusterSelector();
+  @Mixin private final OutputOption output = new OutputOption();
+
+  @Option(
+      names = "--to",
+      required = true,
+      paramLabel = "DIRECTORY",
+      description = "The directory of this cluster's backups.")
+  private Path target = Path.of("");
+
+  @Option(
+      names = "--keep",
+      paramLabel = "COUNT",
+      description = "Afterward, delete all but the newest COUNT backups (default: keep all).")
+  private int keptCount = Integer.MAX_VALUE;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "SIZE",
+      converter = SizeConverter.class,
+      description =
+          "The bytes per second to read from each group, beyond the growth of its log (default: 64MiB).")
+  private long bytesPerSecond = 64 << 20;
+
+  @Override
+  public Integer call() throws IOException {
+    if (keptCount < 1 || bytesPerSecond < 1 << 20) {
+      throw cluster.newUsageError("--keep must be at least 1, and --rate at least 1MiB");
+    }
+    ClusterBackup backup =
+        new ClusterBackup(
+            ClusterView.fetchView(cluster.createConnector(), cluster.listAddresses()),
+            target,
+            bytesPerSecond);
+    BackupSummary summary;
+    try (ScheduledExecutorService progress = Executors.newSingleThreadScheduledExecutor()) {
+      var _ =
+          progress.scheduleAtFixedRate(
+              () -> output.getErr().println("Copied " + (backup.getCopiedBytes() >> 20) + " MiB"),
+              5,
+              5,
+              TimeUnit.SECONDS);
+      summary = backup.takeBackup(keptCount);
+    }
+    output.printObject(
+        new BackupRow(
+            summary.backup(),
+            summary.takenAt(),
+            summary.groupCount(),
+            summary.totalBytes(),
+            backup.getCopiedBytes()));
+    return ExitCode.OK;
+  }
+}

@@ -1,0 +1,89 @@
+package io.pomelo.cli.cluster;
+
+import io.pomelo.cli.ForceOption;
+import io.pomelo.cli.OutputOption;
+import io.pomelo.server.cluster.ClusterView;
+import io.pomelo.server.cluster.SurvivorPromotion;
+import io.pomelo.server.config.HostPort;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "promote-survivor",
+    description = {
+      "Continue a group, or the controller, whose majority is lost for good, from its newest remaining log.",
+      "It states what may be lost, and asks for confirmation. Two nodes of the group must run; one may be empty."
+    })
+final class ClusterPromoteSurvivorCommand implements Callable<Integer> {
+  /** {@code groupId} is null for the controller. */
+  record PromotionRow(@Nullable Integer groupId, int nodeId, String lastEntryAt) {}
+
+  @Mixin private final ClusterSelector cluster = new ClusterSelector();
+  @Mixin private final OutputOption output = new OutputOption();
+  @Mixin private final ForceOption force = new ForceOption();
+
+  @Option(
+      names = "--group",
+      paramLabel = "ID",
+      split = ",",
+      description =
+          "The broker groups (default: all without a leader, and the controller if it has none).")
+  private List<Integer> groupIds = new ArrayList<>();
+
+  @Option(names = "--controller", description = "Promote the controller's survivor.")
+  private boolean includesController;
+
+  @Option(
+      names = "--with",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      description = "The client addresses of empty nodes that replace lost ones on other hosts.")
+  private List<String> newAddresses = new ArrayList<>();
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      description = "How long to wait for the second copy of the data (default: 12h).")
+  private Duration timeout = Duration.ofHours(12);
+
+  @Override
+  public Integer call() throws IOException {
+    List<HostPort> addresses =
+        newAddresses.stream().map(text -> cluster.parseAddress("--with", text)).toList();
+    Set<Integer> selectedIds = new LinkedHashSet<>(groupIds);
+    if (includesController) {
+      selectedIds.add(ClusterView.CONTROLLER);
+    }
+    SurvivorPromotion promotion =
+        SurvivorPromotion.preparePromotion(
+            ClusterView.fetchView(cluster.createConnector(), cluster.listAddresses()),
+            List.copyOf(selectedIds),
+            addresses);
+    promotion.getSurvivors().forEach(survivor -> output.getErr().println(survivor.describeLoss()));
+    force.requireConfirmation(
+        "The lost nodes must never run on their old data again. Accept this loss?");
+    output.getErr().println("Waiting for a second copy of the data...");
+    promotion.promoteSurvivors(timeout);
+    output.printRows(
+        "promotions",
+        promotion.getSurvivors().stream()
+            .map(
+                survivor ->
+                    new PromotionRow(
+                        survivor.groupId() == ClusterView.CONTROLLER ? null : survivor.groupId(),
+                        survivor.nodeId(),
+                        survivor.lastEntryTime().toString()))
+            .toList());
+    return ExitCode.OK;
+  }
+}

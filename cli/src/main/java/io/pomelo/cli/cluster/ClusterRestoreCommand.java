@@ -1,0 +1,92 @@
+package io.pomelo.cli.cluster;
+
+import io.pomelo.cli.CommandFailedException;
+import io.pomelo.cli.OutputOption;
+import io.pomelo.server.backup.BackupSummary;
+import io.pomelo.server.backup.ClusterRestore;
+import io.pomelo.server.cluster.ClusterDirectory;
+import io.pomelo.server.cluster.LocalCluster;
+import io.pomelo.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "restore",
+    description = {
+      "Verify a backup, and write the empty data directories of a cluster's stopped nodes from it.",
+      "The nodes may have other hosts and ports than those of the backup."
+    })
+final class ClusterRestoreCommand implements Callable<Integer> {
+  record NodeRow(int nodeId, int groupId, String address, String dataDirectory) {}
+
+  @Mixin private final BackupSelector backup = new BackupSelector();
+  @Mixin private final OutputOption output = new OutputOption();
+  @Mixin private final BudgetOptions budgets = new BudgetOptions();
+
+  @Option(
+      names = "--directory",
+      required = true,
+      paramLabel = "DIRECTORY",
+      description =
+          "A directory written by 'cluster start' or 'cluster init'. A new one gets a local cluster.")
+  private Path directory = Path.of("");
+
+  @Option(
+      names = "--node",
+      paramLabel = "ID",
+      split = ",",
+      description = "Restore only these nodes, on their host (default: all).")
+  private List<Integer> nodeIds = new ArrayList<>();
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description = "The first client port of a new local cluster (default: 7400).")
+  private @Nullable Integer basePort;
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterRestore restore = backup.verifyBackup();
+    ClusterDirectory cluster = new ClusterDirectory(directory);
+    if (!cluster.hasCluster()) {
+      LocalCluster.builder(directory)
+          .groupCount(restore.getConfiguredGroupCount())
+          .basePort(Objects.requireNonNullElse(basePort, NodeConfig.DEFAULT_CLIENT_PORT))
+          .budgets(budgets.getSettings())
+          .build();
+    } else if (basePort != null || !budgets.getSettings().isEmpty()) {
+      throw new CommandFailedException(
+          "directory "
+              + directory
+              + " already holds a cluster; set its ports and budgets in its node.yaml files");
+    }
+    BackupSummary summary = restore.getSummary();
+    output
+        .getErr()
+        .println("Restoring backup " + summary.backup() + " of " + summary.takenAt() + "...");
+    List<NodeConfig> nodes =
+        restore.restoreNodes(cluster, node -> nodeIds.isEmpty() || nodeIds.contains(node.nodeId()));
+    output.printRows(
+        "nodes",
+        nodes.stream()
+            .map(
+                node ->
+                    new NodeRow(
+                        node.nodeId(),
+                        node.groupId(),
+                        node.clientAddress().toString(),
+                        node.dataDirectory().toString()))
+            .toList());
+    output.getErr().println("Start all nodes once they are restored. They need no bootstrap.");
+    return ExitCode.OK;
+  }
+}

@@ -1,0 +1,22 @@
+package io.pomelo.cli.cluster;
+
+import io.pomelo.cli.OutputOption;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "verify-backup",
+    description = "Check the hash of every file of a backup, and restore nothing.")
+final class ClusterVerifyBackupCommand implements Callable<Integer> {
+  @Mixin private final BackupSelector backup = new BackupSelector();
+  @Mixin private final OutputOption output = new OutputOption();
+
+  @Override
+  public Integer call() throws IOException {
+    output.printObject(backup.verifyBackup().getSummary());
+    return ExitCode.OK;
+  }
+}

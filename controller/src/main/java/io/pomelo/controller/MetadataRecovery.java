@@ -1,0 +1,127 @@
+package io.pomelo.controller;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.RestoreGeneration;
+import io.pomelo.protocol.frame.ErrorResponse;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.NodeRequestSender;
+import io.pomelo.protocol.metadata.GetMetadataRequest;
+import io.pomelo.protocol.metadata.GroupMetadata;
+import io.pomelo.protocol.metadata.MetadataUpdate;
+import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.metadata.Topology;
+import io.pomelo.raft.machine.Proposer;
+import io.pomelo.raft.machine.ReplicatedLog;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings the controller up to date after a restore or a promotion, for one term of leadership. It
+ * copies the metadata that it has lost from a broker group, begins the restore generation, and
+ * publishes the addresses that an operator has given to the nodes directly.
+ */
+final class MetadataRecovery {
+  /** The command whose body is a full image, which replaces older metadata. */
+  static final int ADOPTION_COMMAND_TYPE = 230;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(MetadataRecovery.class);
+
+  private final MetadataCatalog catalog;
+  private final ReplicatedLog log;
+  private final Proposer proposer;
+  private final Map<Integer, Long> versionsByGroupId = new TreeMap<>();
+  private long proposalPosition = -1;
+  private int requestCount;
+
+  MetadataRecovery(MetadataCatalog catalog, ReplicatedLog log, Proposer proposer) {
+    this.catalog = catalog;
+    this.log = log;
+    this.proposer = proposer;
+  }
+
+  void recordVersion(int groupId, long appliedVersion) {
+    versionsByGroupId.put(groupId, appliedVersion);
+  }
+
+  /** Returns whether a change could reuse a version that some group has with other content. */
+  boolean isPending() {
+    return log.getRestoreGeneration()
+            > RestoreGeneration.getGeneration(catalog.getMetadata().getVersion())
+        && log.getFormatVersion() >= FormatVersion.V2;
+  }
+
+  /**
+   * Returns the groups that have not reported, or that have a version which the controller lacks.
+   */
+  List<Integer> listAwaitedGroupIds() {
+    return catalog.getMetadata().getGroups().stream()
+        .map(GroupMetadata::groupId)
+        .filter(groupId -> !versionsByGroupId.containsKey(groupId) || isAhead(groupId))
+        .toList();
+  }
+
+  /** {@code topology} is the newest that the node has from any source. */
+  void poll(NodeRequestSender sender, Topology topology) {
+    if (log.getFormatVersion() < FormatVersion.V2 || isProposalPending()) {
+      return;
+    }
+    if (!isPending()) {
+      // A group can apply an ordinary version before this replica does, but not a new generation.
+      if (RestoreGeneration.isFirstValue(topology.version())
+          && topology.version() > catalog.getMetadata().getTopology().version()
+          && catalog.getUnpublishedMove() == null) {
+        proposalPosition =
+            proposer.proposeCommand(
+                Relocation.COMMAND_TYPE, new Relocation(topology.version(), topology.nodes()));
+      }
+      return;
+    }
+    List<NodeMetadata> sources =
+        topology.nodes().stream().filter(node -> isAhead(node.groupId())).toList();
+    if (!sources.isEmpty()) {
+      requestImage(sender, sources.get(Math.floorMod(requestCount++, sources.size())).nodeId());
+    }
+  }
+
+  private void requestImage(NodeRequestSender sender, int nodeId) {
+    sender.sendRequest(
+        nodeId,
+        FrameType.GET_METADATA,
+        new GetMetadataRequest(0),
+        new NodeRequestSender.Callback() {
+          @Override
+          public void onResponse(ByteBuf body) {
+            MetadataUpdate image = MetadataUpdate.decode(body);
+            if (log.isLeader()
+                && !isProposalPending()
+                && image.version() > catalog.getMetadata().getVersion()) {
+              LOGGER.warn(
+                  "The controller has lost the metadata after version {}, and copies version {} from node {}",
+                  catalog.getMetadata().getVersion(),
+                  image.version(),
+                  nodeId);
+              proposalPosition = proposer.proposeCommand(ADOPTION_COMMAND_TYPE, image);
+            }
+          }
+
+          @Override
+          public void onFailure(ErrorCode errorCode, ErrorResponse error) {
+            // The next poll asks another node.
+          }
+        });
+  }
+
+  private boolean isProposalPending() {
+    return log.getAppliedPosition() <= proposalPosition;
+  }
+
+  private boolean isAhead(int groupId) {
+    return versionsByGroupId.getOrDefault(groupId, 0L)
+        > catalog.getMetadataForGroup(groupId).getVersion();
+  }
+}

@@ -1,0 +1,88 @@
+package io.pomelo.raft.export;
+
+import io.netty.buffer.Unpooled;
+import io.pomelo.raft.apply.Checkpointer;
+import io.pomelo.raft.config.ReplicaEnvironment;
+import io.pomelo.raft.snapshot.SnapshotFiles;
+import io.pomelo.raft.state.ReplicaContext;
+import io.pomelo.storage.StorageExecutors;
+import io.pomelo.storage.checkpoint.CheckpointFile;
+import io.pomelo.storage.log.CommitLog;
+import io.pomelo.storage.log.LogPoint;
+import io.pomelo.storage.log.ReadCallback;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Serves a replica's log and checkpoint to a tool, which sets the pace. Used on the replica thread.
+ */
+public final class ReplicaExport {
+  private static final int MAX_LOG_READ_BYTES = 1 << 20;
+
+  private final ReplicaEnvironment environment;
+  private final CommitLog log;
+  private final Checkpointer checkpointer;
+  private final Path directory;
+  private long stateId;
+
+  public ReplicaExport(
+      ReplicaContext context, CommitLog log, Checkpointer checkpointer, Path directory) {
+    environment = context.environment();
+    this.log = log;
+    this.checkpointer = checkpointer;
+    this.directory = directory;
+  }
+
+  public void readLog(ReadLogRequest request, ReadCallback callback) {
+    LogPoint previous = request.previous();
+    if (log.getTerm(previous.index()) == previous.term()
+        && previous.endPosition() >= log.getStartPosition()
+        && previous.endPosition() < log.getEndPosition()) {
+      log.readEntries(previous.endPosition(), MAX_LOG_READ_BYTES, callback);
+    } else {
+      callback.onRead(Unpooled.EMPTY_BUFFER);
+    }
+  }
+
+  public CheckpointDescription describeCheckpoint() {
+    if (stateId == 0) {
+      stateId = environment.random().nextLong(1, Long.MAX_VALUE);
+    }
+    List<CheckpointFile> files = new ArrayList<>(checkpointer.getNewestFiles());
+    Collections.rotate(files, 1);
+    checkpointer.pinCheckpoint(checkpointer.getNewestNumber());
+    return new CheckpointDescription(
+        stateId,
+        checkpointer.getNewestNumber(),
+        checkpointer.getNewestPositions().retainedPosition(),
+        files);
+  }
+
+  public void readCheckpoint(ReadCheckpointRequest request, ReadCallback callback) {
+    SnapshotFiles files = new SnapshotFiles(environment.fileSystem(), directory, request.files());
+    if (request.stateId() != stateId
+        || request.offset() < 0
+        || request.offset() >= files.getSize()) {
+      callback.onFailure(
+          new IOException(
+              "the replica has no offset " + request.offset() + " in state " + request.stateId()));
+      return;
+    }
+    checkpointer.pinCheckpoint(request.checkpointNumber());
+    StorageExecutors executors = environment.executors();
+    executors.executeIo(
+        executors.coldRead(),
+        () -> {
+          try {
+            byte[] content = files.readChunk(request.offset(), ReadCheckpointRequest.MAX_BYTES);
+            executors.replica().execute(() -> callback.onRead(Unpooled.wrappedBuffer(content)));
+          } catch (IOException | RuntimeException e) {
+            // The lengths are the sender's, and must not stop the node.
+            executors.replica().execute(() -> callback.onFailure(new IOException(e.toString(), e)));
+          }
+        });
+  }
+}

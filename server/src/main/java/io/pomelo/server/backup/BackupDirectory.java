@@ -1,0 +1,156 @@
+package io.pomelo.server.backup;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.pomelo.server.security.PrivateFiles;
+import io.pomelo.storage.file.ChecksummedFile;
+import io.pomelo.storage.file.FileFormat;
+import io.pomelo.storage.file.FileHandle;
+import io.pomelo.storage.file.FileSystem;
+import io.pomelo.storage.file.LocalFileSystem;
+import io.pomelo.storage.file.OpenMode;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The files of one cluster's backups: immutable chunks that are named by their hash, and a manifest
+ * for each backup, which is written last. Thread-safe.
+ */
+record BackupDirectory(Path path) {
+  /** A chunk ends with the entry or the read that takes it to this size. */
+  static final int CHUNK_BYTES = 16 << 20;
+
+  private static final FileFormat MANIFEST_FORMAT = new FileFormat("PBAK", 1);
+  private static final Pattern MANIFEST_NAME = Pattern.compile("backup-([1-9]\\d{0,8})\\.manifest");
+  private static final FileSystem FILE_SYSTEM = new LocalFileSystem();
+
+  /** Creates the directory, and keeps other writers out until the result is closed. */
+  Closeable lockForWriting() throws IOException {
+    if (Files.notExists(path)) {
+      PrivateFiles.restrictDirectory(path);
+    }
+    // The chunks contain the messages and the credentials.
+    if (Files.notExists(getChunkDirectory())) {
+      PrivateFiles.restrictDirectory(getChunkDirectory());
+    }
+    Closeable lock = FILE_SYSTEM.tryLock(path.resolve("lock"));
+    if (lock == null) {
+      throw new IOException("another backup is being written to " + path);
+    }
+    return lock;
+  }
+
+  /** Returns the numbers of the complete backups, in ascending order. */
+  List<Integer> listNumbers() throws IOException {
+    return FILE_SYSTEM.listNames(path).stream()
+        .map(MANIFEST_NAME::matcher)
+        .filter(Matcher::matches)
+        .map(matcher -> Integer.parseInt(matcher.group(1)))
+        .sorted()
+        .toList();
+  }
+
+  BackupManifest readManifest(int number) throws IOException {
+    ChecksummedFile file = getManifestFile(number);
+    ByteBuf payload = file.read();
+    if (payload == null) {
+      throw new IOException("the backup is incomplete: " + file.path() + " is missing");
+    }
+    return JsonMapper.shared().readValue(ByteBufUtil.getBytes(payload), BackupManifest.class);
+  }
+
+  void writeManifest(int number, BackupManifest manifest) throws IOException {
+    FILE_SYSTEM.syncDirectory(getChunkDirectory());
+    getManifestFile(number)
+        .write(target -> target.writeBytes(JsonMapper.shared().writeValueAsBytes(manifest)));
+  }
+
+  /** Stores {@code content} durably, and returns the chunk's name. */
+  String writeChunk(ByteBuf content) throws IOException {
+    String name = computeName(content.nioBuffer());
+    Path temporaryFile = Files.createTempFile(getChunkDirectory(), name, ".tmp");
+    try (FileHandle handle = FILE_SYSTEM.open(temporaryFile, OpenMode.WRITE)) {
+      handle.writeFully(content.nioBuffer(), 0);
+      handle.sync();
+    }
+    FILE_SYSTEM.rename(temporaryFile, getChunkDirectory().resolve(name));
+    return name;
+  }
+
+  /** Returns the verified content, or throws with the file's name. */
+  ByteBuf readChunk(String name) throws IOException {
+    Path file = getChunkDirectory().resolve(name);
+    if (Files.notExists(file)) {
+      throw new IOException("the backup is incomplete: " + file + " is missing");
+    }
+    byte[] content = hasChunk(name) ? Files.readAllBytes(file) : new byte[0];
+    if (!computeName(ByteBuffer.wrap(content)).equals(name)) {
+      throw new IOException(
+          "the backup is damaged: " + file + " lacks the SHA-256 or the size in its name");
+    }
+    return Unpooled.wrappedBuffer(content);
+  }
+
+  /** Returns whether the chunk exists with its full size. */
+  boolean hasChunk(String name) {
+    return getChunkDirectory().resolve(name).toFile().length() == getChunkSize(name);
+  }
+
+  static long getChunkSize(String name) {
+    return Long.parseLong(name.substring(name.indexOf('-') + 1));
+  }
+
+  /**
+   * Deletes all but the newest {@code keptCount} backups, and the chunks that none of those uses.
+   */
+  void pruneBackups(int keptCount) throws IOException {
+    List<Integer> numbers = listNumbers().reversed();
+    Set<String> usedChunks = new HashSet<>();
+    for (int index = 0; index < numbers.size(); index++) {
+      if (index < keptCount) {
+        usedChunks.addAll(readManifest(numbers.get(index)).listChunks());
+      } else {
+        Files.delete(getManifestFile(numbers.get(index)).path());
+      }
+    }
+    FILE_SYSTEM.syncDirectory(path);
+    for (String name : FILE_SYSTEM.listNames(getChunkDirectory())) {
+      if (!usedChunks.contains(name) && name.matches("\\p{XDigit}{64}-.*")) {
+        Files.delete(getChunkDirectory().resolve(name));
+      }
+    }
+  }
+
+  private Path getChunkDirectory() {
+    return path.resolve("chunks");
+  }
+
+  private ChecksummedFile getManifestFile(int number) {
+    return new ChecksummedFile(
+        FILE_SYSTEM, path.resolve("backup-" + number + ".manifest"), MANIFEST_FORMAT);
+  }
+
+  private static String computeName(ByteBuffer content) {
+    int size = content.remaining();
+    try {
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      digest.update(content);
+      return HexFormat.of().formatHex(digest.digest()) + "-" + size;
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("the JDK lacks SHA-256", e);
+    }
+  }
+}

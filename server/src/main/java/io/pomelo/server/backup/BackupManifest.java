@@ -1,0 +1,62 @@
+package io.pomelo.server.backup;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.storage.checkpoint.CheckpointFile;
+import io.pomelo.storage.log.LogPoint;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The content of one backup.
+ *
+ * @param timeMs everything that was acknowledged before this time is included
+ * @param plan the encoded {@link BootstrapPlan}, in Base64
+ */
+record BackupManifest(long timeMs, String plan, List<GroupCopy> groups) {
+  /** Whole entries, from the one after {@code previous} up to {@code last}. */
+  record LogChunk(String chunk, LogPoint previous, LogPoint last) {}
+
+  /** A range of a chunk. */
+  record Extent(String chunk, int offset, int length) {}
+
+  record StateFile(String path, List<Extent> extents) {
+    CheckpointFile toCheckpointFile() {
+      return new CheckpointFile(path, extents.stream().mapToLong(Extent::length).sum());
+    }
+  }
+
+  /**
+   * A checkpoint of one broker group or of the controller, read from {@code nodeId}, and its log.
+   */
+  record GroupCopy(
+      int groupId, int nodeId, long stateId, List<StateFile> files, List<LogChunk> log) {}
+
+  static String encodePlan(BootstrapPlan plan) {
+    ByteBuf buffer = Unpooled.buffer();
+    plan.encode(buffer);
+    return Base64.getEncoder().encodeToString(ByteBufUtil.getBytes(buffer));
+  }
+
+  BootstrapPlan decodePlan() {
+    return BootstrapPlan.decode(Unpooled.wrappedBuffer(Base64.getDecoder().decode(plan)));
+  }
+
+  Optional<GroupCopy> findGroup(int groupId) {
+    return groups.stream().filter(group -> group.groupId() == groupId).findFirst();
+  }
+
+  Set<String> listChunks() {
+    Set<String> chunks = new TreeSet<>();
+    for (GroupCopy group : groups) {
+      group.log().forEach(entries -> chunks.add(entries.chunk()));
+      group.files().forEach(file -> file.extents().forEach(extent -> chunks.add(extent.chunk())));
+    }
+    return chunks;
+  }
+}

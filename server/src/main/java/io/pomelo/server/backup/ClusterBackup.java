@@ -1,0 +1,159 @@
+package io.pomelo.server.backup;
+
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.protocol.node.ReplicaSummary;
+import io.pomelo.server.backup.BackupManifest.GroupCopy;
+import io.pomelo.server.cluster.ClusterView;
+import io.pomelo.server.cluster.ConcurrentTasks;
+import io.pomelo.server.cluster.Retries;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Takes one backup of a running cluster. Once every group's bulk is copied, it reads all commit
+ * positions between two equal readings of the controller's, and ends each log there. The groups are
+ * thus as consistent with each other as after a power loss.
+ */
+public final class ClusterBackup {
+  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
+
+  private final ClusterView cluster;
+  private final BackupDirectory directory;
+  private final long bytesPerSecond;
+  private final LongAdder copiedBytes = new LongAdder();
+  private final Map<Integer, Long> endPositionsByGroupId = new ConcurrentHashMap<>();
+  private BootstrapPlan plan;
+  private long timeMs;
+
+  /** {@code bytesPerSecond} is how much faster than its log grows each group is read. */
+  public ClusterBackup(ClusterView cluster, Path directory, long bytesPerSecond) {
+    this.cluster = cluster;
+    this.directory = new BackupDirectory(directory.toAbsolutePath());
+    this.bytesPerSecond = bytesPerSecond;
+    plan = cluster.plan();
+  }
+
+  /** Any thread may call this. */
+  public long getCopiedBytes() {
+    return copiedBytes.sum();
+  }
+
+  /** Adds a backup to the directory, and then deletes all but the newest {@code keptCount}. */
+  public BackupSummary takeBackup(int keptCount) throws IOException {
+    for (int groupId : cluster.listRaftGroupIds()) {
+      cluster.getLeader(groupId);
+    }
+    try (Closeable _ = directory.lockForWriting()) {
+      List<Integer> numbers = directory.listNumbers();
+      List<GroupBackup> groups =
+          prepareGroups(
+              numbers.isEmpty()
+                  ? Optional.empty()
+                  : Optional.of(directory.readManifest(numbers.getLast())));
+      copyStates(groups);
+      Retries.runWithRetries(LEADER_TIMEOUT, this::readEndPositions);
+      Map<Integer, GroupCopy> copies = new ConcurrentSkipListMap<>();
+      ConcurrentTasks.runForEach(
+          groups,
+          group ->
+              copies.put(
+                  group.getGroupId(),
+                  group.finishCopy(
+                      Objects.requireNonNull(endPositionsByGroupId.get(group.getGroupId())))));
+      BackupManifest manifest =
+          new BackupManifest(timeMs, BackupManifest.encodePlan(plan), List.copyOf(copies.values()));
+      int number = numbers.isEmpty() ? 1 : numbers.getLast() + 1;
+      directory.writeManifest(number, manifest);
+      directory.pruneBackups(keptCount);
+      return BackupSummary.summarizeManifest(number, manifest);
+    }
+  }
+
+  private List<GroupBackup> prepareGroups(Optional<BackupManifest> earlier) throws IOException {
+    UUID clusterId = earlier.map(BackupManifest::decodePlan).orElse(plan).clusterId();
+    if (!clusterId.equals(plan.clusterId())) {
+      throw new IOException(
+          directory.path()
+              + " holds backups of cluster "
+              + clusterId
+              + ", not of "
+              + plan.clusterId());
+    }
+    return cluster.listRaftGroupIds().stream()
+        .map(
+            groupId ->
+                earlier
+                    .flatMap(manifest -> manifest.findGroup(groupId))
+                    .orElse(new GroupCopy(groupId, -1, 0, List.of(), List.of())))
+        .map(
+            copy ->
+                new GroupBackup(
+                    cluster, directory, new CopyPacer(bytesPerSecond, copiedBytes), copy))
+        .toList();
+  }
+
+  private static void copyStates(List<GroupBackup> groups) throws IOException {
+    AtomicInteger copyingCount = new AtomicInteger(groups.size());
+    ConcurrentTasks.runForEach(
+        groups,
+        group -> {
+          try {
+            group.copyState();
+          } finally {
+            copyingCount.decrementAndGet();
+          }
+          group.followLog(() -> copyingCount.get() > 0);
+        });
+  }
+
+  private void readEndPositions() throws IOException {
+    timeMs = System.currentTimeMillis();
+    long controllerPosition = readCommitPosition(ClusterView.CONTROLLER);
+    ConcurrentTasks.runForEach(
+        cluster.listRaftGroupIds(),
+        groupId -> endPositionsByGroupId.put(groupId, readCommitPosition(groupId)));
+    NodeMetadata leader =
+        cluster.fetchGroup(ClusterView.CONTROLLER).getLeader(ClusterView.CONTROLLER);
+    plan = Objects.requireNonNull(cluster.createClient(leader).fetchStatus(true).plan());
+    if (readCommitPosition(ClusterView.CONTROLLER) != controllerPosition) {
+      throw new IOException("topics, groups or credentials change without a pause");
+    }
+    if (!new ClusterView(cluster.connector(), plan, Map.of())
+        .listRaftGroupIds()
+        .equals(cluster.listRaftGroupIds())) {
+      throw new PomeloException(
+          ErrorCode.METADATA_STALE,
+          "a group was added or removed during the backup; repeat the command");
+    }
+  }
+
+  /** A leader that a majority still follows has committed everything that was acknowledged. */
+  private long readCommitPosition(int groupId) throws IOException {
+    ClusterView view = cluster.fetchGroup(groupId);
+    ReplicaSummary leader = view.findReplica(groupId, view.getLeader(groupId)).orElseThrow();
+    List<NodeMetadata> members = view.listMembers(groupId);
+    long agreeingCount =
+        members.stream()
+            .flatMap(member -> view.findReplica(groupId, member).stream())
+            .filter(replica -> replica.term() == leader.term())
+            .count();
+    if (2 * agreeingCount <= members.size()) {
+      throw new IOException("no majority of " + ClusterView.describeGroup(groupId) + " answers");
+    }
+    return leader.commitPosition();
+  }
+}

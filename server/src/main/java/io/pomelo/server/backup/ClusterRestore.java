@@ -1,0 +1,187 @@
+package io.pomelo.server.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.raft.config.Membership;
+import io.pomelo.raft.config.ReplicaOptions;
+import io.pomelo.raft.config.Voter;
+import io.pomelo.server.NodeDirectory;
+import io.pomelo.server.ReplicaFactory;
+import io.pomelo.server.ReplicaLimits;
+import io.pomelo.server.cluster.ClusterDirectory;
+import io.pomelo.server.cluster.ClusterView;
+import io.pomelo.server.config.ConfigurationException;
+import io.pomelo.server.config.NodeConfig;
+import io.pomelo.server.security.PrivateFiles;
+import io.pomelo.storage.file.FileSystem;
+import io.pomelo.storage.file.LocalFileSystem;
+import io.pomelo.storage.log.LogOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the data directories of a cluster from a verified backup. What the nodes must agree on
+ * follows from the backup and their addresses, so each host can restore its own nodes.
+ */
+public final class ClusterRestore {
+  private static final long TAIL_CACHE_BYTES = 8 << 20;
+
+  private final FileSystem fileSystem = new LocalFileSystem();
+  private final BackupDirectory backup;
+  private final int number;
+  private final BackupManifest manifest;
+
+  private ClusterRestore(BackupDirectory backup, int number) throws IOException {
+    this.backup = backup;
+    this.number = number;
+    manifest = backup.readManifest(number);
+  }
+
+  /** Reads all files of backup {@code number}, or of the newest, and names the first bad one. */
+  public static ClusterRestore verifyBackup(Path directory, @Nullable Integer number)
+      throws IOException {
+    BackupDirectory backup = new BackupDirectory(directory);
+    List<Integer> numbers = Files.isDirectory(directory) ? backup.listNumbers() : List.of();
+    ClusterRestore restore =
+        new ClusterRestore(
+            backup, Objects.requireNonNullElse(number, numbers.isEmpty() ? 1 : numbers.getLast()));
+    for (String chunk : restore.manifest.listChunks()) {
+      backup.readChunk(chunk);
+    }
+    return restore;
+  }
+
+  public BackupSummary getSummary() {
+    return BackupSummary.summarizeManifest(number, manifest);
+  }
+
+  /** Returns the groups that a cluster directory needs, including removed ones below the last. */
+  public int getConfiguredGroupCount() {
+    return manifest.decodePlan().topology().groups().getLast().groupId() + 1;
+  }
+
+  /** Restores the nodes of {@code cluster} that match {@code filter}, and returns them. */
+  public List<NodeConfig> restoreNodes(ClusterDirectory cluster, Predicate<NodeConfig> filter)
+      throws IOException {
+    long nowMs = System.currentTimeMillis();
+    if (nowMs < manifest.timeMs()) {
+      throw new IOException(
+          "the clock shows "
+              + Instant.ofEpochMilli(nowMs)
+              + ", but the backup is from "
+              + getSummary().takenAt()
+              + "; correct the clocks, or ids could repeat");
+    }
+    BootstrapPlan oldPlan = manifest.decodePlan();
+    List<NodeConfig> configs = cluster.readConfigs();
+    List<NodeMetadata> nodes =
+        oldPlan.topology().nodes().stream().map(node -> findNewAddresses(node, configs)).toList();
+    BootstrapPlan plan = oldPlan.relocateNodes(nodes, nowMs);
+    List<NodeConfig> selected =
+        configs.stream()
+            .filter(config -> plan.topology().findNode(config.nodeId()) != null)
+            .filter(filter)
+            .toList();
+    if (selected.isEmpty()) {
+      throw new ConfigurationException("no node of the backup is selected in " + cluster.path());
+    }
+    for (NodeConfig config : selected) {
+      checkEmpty(config.dataDirectory());
+    }
+    for (NodeConfig config : configs) {
+      if (plan.topology().findNode(config.nodeId()) == null) {
+        cluster.markRemoved(config.nodeId());
+      }
+    }
+    for (NodeConfig config : selected) {
+      restoreNode(config, plan);
+    }
+    return selected;
+  }
+
+  private NodeMetadata findNewAddresses(NodeMetadata node, List<NodeConfig> configs) {
+    return configs.stream()
+        .filter(config -> config.nodeId() == node.nodeId() && config.groupId() == node.groupId())
+        .map(
+            config ->
+                new NodeMetadata(
+                    node.nodeId(),
+                    node.groupId(),
+                    config.clientAddress().toString(),
+                    config.peerAddress().toString()))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new ConfigurationException(
+                    "the cluster directory lacks node %d of group %d; create it with --groups %d"
+                        .formatted(node.nodeId(), node.groupId(), getConfiguredGroupCount())));
+  }
+
+  private void checkEmpty(Path directory) throws IOException {
+    if (fileSystem.exists(directory)
+        && !Set.of("lost+found").containsAll(fileSystem.listNames(directory))) {
+      throw new IOException(
+          "data directory "
+              + directory
+              + " is not empty; stop its node, and move or delete its content");
+    }
+  }
+
+  private void restoreNode(NodeConfig config, BootstrapPlan plan) throws IOException {
+    Path path = config.dataDirectory();
+    PrivateFiles.restrictDataDirectory(path);
+    ReplicaLimits limits = ReplicaLimits.deriveFrom(config.budgets(), config.scrub(), config.io());
+    List<Integer> controllerNodeIds = plan.topology().controllerNodeIds();
+    restoreReplica(
+        config.groupId(),
+        path.resolve(ReplicaFactory.BROKER_NAME),
+        limits.brokerReplica(),
+        createMembership(
+            plan,
+            plan.topology().listGroupNodes(config.groupId()).stream()
+                .map(NodeMetadata::nodeId)
+                .toList()));
+    // A founding member keeps its replica after it has left the controller.
+    if (controllerNodeIds.contains(config.nodeId())
+        || plan.controllerNodeIds().contains(config.nodeId())) {
+      restoreReplica(
+          ClusterView.CONTROLLER,
+          path.resolve(ReplicaFactory.CONTROLLER_NAME),
+          limits.controllerReplica(),
+          createMembership(plan, controllerNodeIds));
+    }
+    NodeDirectory.completeRestore(path, fileSystem, plan, createVoter(plan, config.nodeId()));
+  }
+
+  private void restoreReplica(
+      int groupId, Path directory, ReplicaOptions options, Membership membership)
+      throws IOException {
+    new ReplicaRestore(backup, manifest.findGroup(groupId).orElseThrow(), fileSystem)
+        .writeReplica(
+            directory,
+            new LogOptions(
+                options.log().segmentSize(), TAIL_CACHE_BYTES, 0, options.log().directIo()),
+            membership);
+  }
+
+  private Membership createMembership(BootstrapPlan plan, List<Integer> nodeIds) {
+    return new Membership(nodeIds.stream().map(nodeId -> createVoter(plan, nodeId)).toList());
+  }
+
+  /** The id is new, so that a copy on the original's host does not share its witness file. */
+  private Voter createVoter(BootstrapPlan plan, int nodeId) {
+    NodeMetadata node = Objects.requireNonNull(plan.topology().findNode(nodeId));
+    String name = plan.clusterId() + " " + manifest.timeMs() + " " + node.peerAddress();
+    return new Voter(nodeId, UUID.nameUUIDFromBytes(name.getBytes(UTF_8)));
+  }
+}

@@ -1,0 +1,36 @@
+package io.pomelo.server.backup;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+
+/** Limits the rate at which one group is read, and counts the bytes. */
+final class CopyPacer {
+  /** Unused time counts only up to this, so that a pause is not followed by a burst. */
+  private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final double nanosPerByte;
+  private final LongAdder copiedBytes;
+  private long nextReadNanos = System.nanoTime();
+
+  CopyPacer(long bytesPerSecond, LongAdder copiedBytes) {
+    nanosPerByte = 1e9 / bytesPerSecond;
+    this.copiedBytes = copiedBytes;
+  }
+
+  /** Allows for bytes that the log has gained. Without that, a copy might never reach its end. */
+  void addGrowth(long byteCount) {
+    nextReadNanos -= (long) (byteCount * nanosPerByte);
+  }
+
+  /** Records a read, and waits until the next one is allowed. */
+  void paceRead(int byteCount) {
+    copiedBytes.add(byteCount);
+    long nowNanos = System.nanoTime();
+    nextReadNanos =
+        nowNanos
+            + Math.max(nextReadNanos - nowNanos, -MAX_CREDIT_NANOS)
+            + (long) (byteCount * nanosPerByte);
+    LockSupport.parkNanos(nextReadNanos - nowNanos);
+  }
+}

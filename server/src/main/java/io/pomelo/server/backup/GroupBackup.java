@@ -1,0 +1,177 @@
+package io.pomelo.server.backup;
+
+import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.node.NodeRole;
+import io.pomelo.raft.export.CheckpointDescription;
+import io.pomelo.raft.export.LogDescription;
+import io.pomelo.server.backup.BackupManifest.GroupCopy;
+import io.pomelo.server.backup.BackupManifest.StateFile;
+import io.pomelo.server.cluster.ClusterView;
+import io.pomelo.server.cluster.RemoteReplica;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Copies one broker group or the controller. The retained log goes first, because it is far larger
+ * than the checkpoint, whose files the source keeps only briefly.
+ */
+final class GroupBackup {
+  private static final long CAUGHT_UP_BYTES = 4 << 20;
+  private static final int MAX_ATTEMPTS = 10;
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration IDLE_DELAY = Duration.ofMillis(20);
+  private static final Duration LAG_TIMEOUT = Duration.ofSeconds(30);
+
+  @FunctionalInterface
+  private interface Transfer {
+    void run(RemoteReplica source) throws IOException;
+  }
+
+  private final ClusterView cluster;
+  private final int groupId;
+  private final LogCopy log;
+  private final CheckpointCopy checkpointCopy;
+  private int sourceNodeId;
+  private int checkpointNodeId;
+  private CheckpointDescription checkpoint = new CheckpointDescription(0, 0, 0, List.of());
+  private List<StateFile> files = List.of();
+
+  GroupBackup(ClusterView cluster, BackupDirectory directory, CopyPacer pacer, GroupCopy earlier) {
+    this.cluster = cluster;
+    groupId = earlier.groupId();
+    sourceNodeId = earlier.nodeId();
+    log = new LogCopy(directory, pacer, earlier.log());
+    checkpointCopy = new CheckpointCopy(directory, pacer, earlier.stateId(), earlier.files());
+  }
+
+  int getGroupId() {
+    return groupId;
+  }
+
+  /** Copies the log up to about its end, and a checkpoint. */
+  void copyState() throws IOException {
+    runTransfer(
+        source -> {
+          LogDescription description = source.describeLog();
+          // The group may have been restored since the earlier backup.
+          if (!log.mayBePrefixOf(description.last())) {
+            log.restartAt(description.start());
+          }
+          copyRecentEntries(source);
+          checkpoint = source.describeCheckpoint();
+          if (checkpoint.retainedPosition() < log.getStartPosition()) {
+            log.restartAt(source.describeLog().start());
+            copyRecentEntries(source);
+            checkpoint = source.describeCheckpoint();
+          }
+          files = checkpointCopy.copyFiles(source, checkpoint, () -> copyRecentEntries(source));
+          checkpointNodeId = sourceNodeId;
+          checkLogStart();
+        });
+  }
+
+  /**
+   * Copies new entries, so that the source deletes none of them first, while {@code condition}
+   * holds.
+   */
+  void followLog(BooleanSupplier condition) throws IOException {
+    runTransfer(
+        source -> {
+          while (condition.getAsBoolean()) {
+            copyRecentEntries(source);
+            LockSupport.parkNanos(IDLE_DELAY.toNanos());
+          }
+        });
+  }
+
+  /** Copies the log up to the committed {@code endPosition}. */
+  GroupCopy finishCopy(long endPosition) throws IOException {
+    runTransfer(
+        source -> {
+          long progressNanos = System.nanoTime();
+          while (log.getEndPosition() < endPosition) {
+            if (log.copyBatch(source, endPosition) > 0) {
+              progressNanos = System.nanoTime();
+            } else if (System.nanoTime() - progressNanos > LAG_TIMEOUT.toNanos()) {
+              throw new IOException(
+                  "node " + sourceNodeId + " does not reach position " + endPosition);
+            } else {
+              LockSupport.parkNanos(IDLE_DELAY.toNanos());
+            }
+          }
+        });
+    checkLogStart();
+    return new GroupCopy(
+        groupId,
+        checkpointNodeId,
+        checkpoint.stateId(),
+        files,
+        log.finishCopy(checkpoint.retainedPosition()));
+  }
+
+  private void copyRecentEntries(RemoteReplica source) throws IOException {
+    int restartCount = 0;
+    long remainingBytes;
+    do {
+      long startPosition = log.getStartPosition();
+      remainingBytes = log.copyBatch(source, Long.MAX_VALUE);
+      if (log.getStartPosition() != startPosition && ++restartCount > MAX_ATTEMPTS) {
+        throw newSlowCopyException();
+      }
+    } while (remainingBytes > CAUGHT_UP_BYTES);
+  }
+
+  private void checkLogStart() throws IOException {
+    if (checkpoint.retainedPosition() < log.getStartPosition()) {
+      throw newSlowCopyException();
+    }
+  }
+
+  private IOException newSlowCopyException() {
+    return new IOException(
+        "node "
+            + sourceNodeId
+            + " deletes its log faster than it is copied; raise --rate, or use a faster disk or network");
+  }
+
+  /** A repetition keeps what has been copied. It changes the source after two failures. */
+  private void runTransfer(Transfer transfer) throws IOException {
+    int avoidedNodeId = -1;
+    for (int attempt = 1; ; attempt++) {
+      try (RemoteReplica source = openSource(avoidedNodeId)) {
+        transfer.run(source);
+        return;
+      } catch (IOException e) {
+        if (attempt == MAX_ATTEMPTS) {
+          throw new IOException(
+              "cannot copy " + ClusterView.describeGroup(groupId) + ": " + e.getMessage(), e);
+        }
+        avoidedNodeId = attempt % 2 == 0 ? sourceNodeId : avoidedNodeId;
+        LockSupport.parkNanos(RETRY_DELAY.toNanos());
+      }
+    }
+  }
+
+  /** Prefers a follower, and among those the last source, whose files need no second copy. */
+  private RemoteReplica openSource(int avoidedNodeId) throws IOException {
+    ClusterView view = cluster.fetchGroup(groupId);
+    NodeMetadata source =
+        view.listMembers(groupId).stream()
+            .filter(
+                node ->
+                    EnumSet.of(NodeRole.FOLLOWER, NodeRole.LEADER)
+                        .contains(view.getRole(groupId, node)))
+            .min(
+                Comparator.comparing((NodeMetadata node) -> node.nodeId() == avoidedNodeId)
+                    .thenComparing(node -> view.getRole(groupId, node) == NodeRole.LEADER)
+                    .thenComparing(node -> node.nodeId() != sourceNodeId))
+            .orElseThrow(() -> new IOException("no node of it is a follower or the leader"));
+    sourceNodeId = source.nodeId();
+    return new RemoteReplica(view, groupId, source);
+  }
+}
