@@ -142,6 +142,27 @@ class ClientCommandsTest extends ClusterTestBase {
     runCommand("", "consumer-group", "describe", group).assertError(1, "does not exist");
   }
 
+  @Test
+  void produceAcceptsTheOutputOfConsume() {
+    produceLines(formatLine("timer", ",\"delay_ms\":1"));
+    readMessages(1);
+    produceLines(
+        formatLine(
+                "ignored",
+                ",\"body_base64\":\"AP/+gA==\",\"tag\":\"t\",\"properties\":{\"a\":\"1\"}")
+            + formatLine("café", ""));
+    List<JsonNode> originals = readMessages(3);
+
+    produceLines(originals.stream().map(line -> line + "\n").collect(Collectors.joining()));
+
+    List<JsonNode> copies = readMessages(6).subList(3, 6);
+    assertThat(listField(copies, "body_base64")).containsExactly("", "AP/+gA==", "");
+    for (String field : List.of("key", "body", "tag", "properties")) {
+      assertThat(copies.stream().map(line -> line.get(field)))
+          .isEqualTo(originals.stream().map(line -> line.get(field)).toList());
+    }
+  }
+
   private long getLag(String group) {
     return runJson("consumer-group", "describe", group).at("/subscriptions/0/lag").asLong();
   }

@@ -2,8 +2,8 @@ package io.pomelo.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.handler.ssl.SslContext;
 import io.pomelo.client.runtime.ConnectionSecurity;
+import io.pomelo.client.runtime.TrustedAuthorities;
 import io.pomelo.protocol.security.AuthenticateRequest;
 import io.pomelo.protocol.security.Secret;
 import java.io.IOException;
@@ -30,7 +30,10 @@ public final class Credentials {
   private final AuthenticateRequest request;
   private final String authorityPem;
   private final List<X509Certificate> authorities;
-  private @Nullable SslContext tlsContext;
+  private @Nullable TrustedAuthorities tlsContext;
+
+  /** The file that these credentials were read from. */
+  private volatile @Nullable Path file;
 
   /**
    * Creates credentials from their parts, such as the values of a secret store.
@@ -52,6 +55,7 @@ public final class Credentials {
 
   /**
    * Reads a file that {@code pomelo credential create} or {@code pomelo cluster init} has written.
+   * A client reads the authorities in it again for later connections.
    *
    * @throws IOException if the file is unreadable or malformed; the message never quotes it
    */
@@ -60,7 +64,9 @@ public final class Credentials {
       throw new IOException("credentials file " + file + " is a directory");
     }
     try (InputStream input = Files.newInputStream(file)) {
-      return parse(new String(input.readNBytes(MAX_FILE_BYTES), UTF_8));
+      Credentials credentials = parse(new String(input.readNBytes(MAX_FILE_BYTES), UTF_8));
+      credentials.file = file;
+      return credentials;
     } catch (IllegalArgumentException e) {
       throw new IOException("credentials file " + file + ": " + e.getMessage(), e);
     }
@@ -103,13 +109,15 @@ public final class Credentials {
   synchronized ConnectionSecurity createConnectionSecurity() {
     if (tlsContext == null) {
       try {
-        tlsContext = ConnectionSecurity.configureClient(authorities).build();
+        Path source = file;
+        tlsContext =
+            new TrustedAuthorities(
+                authorities, () -> source == null ? authorities : readFile(source).authorities);
       } catch (SSLException e) {
         throw new UncheckedIOException(e);
       }
     }
-    SslContext context = tlsContext;
-    return new ConnectionSecurity(() -> context, request);
+    return new ConnectionSecurity(tlsContext, request);
   }
 
   @Override

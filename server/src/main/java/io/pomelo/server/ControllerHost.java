@@ -31,6 +31,7 @@ final class ControllerHost {
   private final int nodeId;
   private final Supplier<Topology> topology;
   private final Clock clock;
+  private final NodeZones zones;
   private final NodeRequestSender requestSender;
   private final ReplicaOpener opener;
   private @Nullable Replica<Controller> replica;
@@ -38,6 +39,7 @@ final class ControllerHost {
 
   ControllerHost(
       int nodeId,
+      String zone,
       Supplier<Topology> topology,
       Clock clock,
       NodeRequestSender requestSender,
@@ -46,6 +48,7 @@ final class ControllerHost {
     this.nodeId = nodeId;
     this.topology = topology;
     this.clock = clock;
+    zones = new NodeZones(requestSender, zone);
     this.requestSender = requestSender;
     this.opener = opener;
     replica = existingReplica;
@@ -76,7 +79,7 @@ final class ControllerHost {
     }
     if (replica.isLeader()) {
       replica.getStateMachine().recoverMetadata(requestSender, topology.get());
-      ControllerMembership.reconcileMembers(replica);
+      ControllerMembership.reconcileMembers(replica, zones);
     }
     return false;
   }

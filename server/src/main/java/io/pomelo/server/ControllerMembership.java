@@ -8,6 +8,8 @@ import io.pomelo.raft.Replica;
 import io.pomelo.raft.config.Membership;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,7 +23,7 @@ final class ControllerMembership {
   private ControllerMembership() {}
 
   /** Takes the next step, if there is one. Call it regularly on the leader. */
-  static void reconcileMembers(Replica<Controller> leader) {
+  static void reconcileMembers(Replica<Controller> leader, NodeZones zones) {
     Controller controller = leader.getStateMachine();
     Topology topology = controller.getMetadata().getTopology();
     Set<Integer> activeGroupIds =
@@ -38,7 +40,15 @@ final class ControllerMembership {
             .filter(node -> listedIds.contains(node.nodeId()))
             .limit(ControllerPlacement.MEMBER_COUNT)
             .toList();
-    List<Integer> targetIds = ControllerPlacement.selectNodeIds(keptNodes, candidates);
+    Optional<Map<Integer, String>> zonesByNodeId =
+        keptNodes.size() < ControllerPlacement.MEMBER_COUNT
+            ? zones.findZones(candidates)
+            : Optional.of(Map.of());
+    if (zonesByNodeId.isEmpty()) {
+      return;
+    }
+    List<Integer> targetIds =
+        ControllerPlacement.selectNodeIds(keptNodes, candidates, zonesByNodeId.get());
     Membership membership = leader.getStatus().membership();
     List<Integer> memberIds = membership.getNodeIds();
     if (!listedIds.containsAll(targetIds)) {

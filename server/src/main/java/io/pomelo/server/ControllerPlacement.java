@@ -5,6 +5,7 @@ import io.pomelo.server.config.HostPort;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 
 /** Selects the nodes that host the controller. */
@@ -13,12 +14,17 @@ public final class ControllerPlacement {
 
   private ControllerPlacement() {}
 
-  /** Completes {@code members} with {@code candidates}, spread over groups and then over hosts. */
+  /**
+   * Completes {@code members} with {@code candidates}, spread over zones, groups and then hosts.
+   */
   public static List<Integer> selectNodeIds(
-      List<NodeMetadata> members, List<NodeMetadata> candidates) {
+      List<NodeMetadata> members,
+      List<NodeMetadata> candidates,
+      Map<Integer, String> zonesByNodeId) {
     List<NodeMetadata> selected = new ArrayList<>(members);
     Comparator<NodeMetadata> preference =
-        compareByOverlap(selected, NodeMetadata::groupId)
+        compareByOverlap(selected, node -> zonesByNodeId.getOrDefault(node.nodeId(), ""))
+            .thenComparing(compareByOverlap(selected, NodeMetadata::groupId))
             .thenComparing(
                 compareByOverlap(selected, node -> HostPort.parse(node.peerAddress()).host()))
             .thenComparingInt(NodeMetadata::nodeId);

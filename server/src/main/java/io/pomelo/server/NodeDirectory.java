@@ -49,10 +49,12 @@ public final class NodeDirectory implements AutoCloseable {
   private final NodeDescriptor descriptor;
   private volatile String rocketMqAddress;
   private final String httpAddress;
+  private final String zone;
 
   private NodeDirectory(NodeConfig config, FileSystem fileSystem, DataDirectory dataDirectory) {
     this.path = config.dataDirectory();
     this.witnessDirectory = config.witnessDirectory();
+    this.zone = config.zone();
     this.fileSystem = fileSystem;
     this.dataDirectory = dataDirectory;
     this.planFile = new ChecksummedFile(fileSystem, config.getPlanFile(), PLAN_FORMAT);
@@ -147,6 +149,10 @@ public final class NodeDirectory implements AutoCloseable {
       marker.sync();
     }
     fileSystem.syncDirectory(path);
+  }
+
+  String getZone() {
+    return zone;
   }
 
   Path getPath() {

@@ -220,8 +220,12 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
 
   NodeHealth getHealth() {
     return replicas == null
-        ? new NodeHealth(getStatus(false), List.of(), List.of())
-        : new NodeHealth(getStatus(false), replicas.listHealthIssues(), replicas.listMetrics());
+        ? new NodeHealth(getStatus(false), List.of(), List.of(), directory.getZone())
+        : new NodeHealth(
+            getStatus(false),
+            replicas.listHealthIssues(),
+            replicas.listMetrics(),
+            directory.getZone());
   }
 
   private NodeStatus getStatus(boolean includePlan) {

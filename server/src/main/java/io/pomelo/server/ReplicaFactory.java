@@ -56,6 +56,7 @@ public final class ReplicaFactory {
     ControllerHost controller =
         new ControllerHost(
             localNode.nodeId(),
+            directory.getZone(),
             topology,
             environment.clock(),
             environment.requestSender(),

@@ -6,6 +6,7 @@ import io.pomelo.client.PomeloClient;
 import io.pomelo.server.cluster.ClusterBootstrap;
 import io.pomelo.server.cluster.ClusterDirectory;
 import io.pomelo.server.cluster.ClusterExtension;
+import io.pomelo.server.cluster.ClusterHost;
 import io.pomelo.server.cluster.HostsFile;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.cluster.NodeState;
@@ -97,7 +98,7 @@ final class ClusterAddGroupCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  private void writeConfiguration(List<String> hosts, int count) throws IOException {
+  private void writeConfiguration(List<ClusterHost> hosts, int count) throws IOException {
     ClusterDirectory directory = new ClusterDirectory(requireDirectory());
     List<NodeConfig> nodes = ClusterExtension.writeGroups(directory, hosts, count);
     output.printRows(

@@ -3,6 +3,7 @@ package io.pomelo.cli.cluster;
 import io.pomelo.cli.CommandFailedException;
 import io.pomelo.cli.OutputOption;
 import io.pomelo.server.cluster.ClusterDirectory;
+import io.pomelo.server.cluster.ClusterHost;
 import io.pomelo.server.cluster.ClusterLayout;
 import io.pomelo.server.cluster.ClusterSecurity;
 import io.pomelo.server.cluster.HostsFile;
@@ -41,7 +42,8 @@ final class ClusterInitCommand implements Callable<Integer> {
       names = "--hosts",
       required = true,
       paramLabel = "FILE",
-      description = "One host name or address on each line; '#' starts a comment.")
+      description =
+          "One host name or address on each line, and optionally its zone; '#' starts a comment.")
   private Path hostsFile = Path.of("");
 
   @Option(
@@ -81,7 +83,7 @@ final class ClusterInitCommand implements Callable<Integer> {
     if (cluster.hasCluster()) {
       throw new CommandFailedException("directory " + directory + " already holds a cluster");
     }
-    List<String> hosts = HostsFile.readHosts(hostsFile);
+    List<ClusterHost> hosts = HostsFile.readHosts(hostsFile);
     Settings commonSettings = budgets.getSettings().set(Setting.INSECURE, insecure);
     if (!insecure) {
       commonSettings.set(Setting.SECURITY_DIRECTORY, ClusterSecurity.NODE_SUBDIRECTORY);

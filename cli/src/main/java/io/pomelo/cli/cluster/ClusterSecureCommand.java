@@ -4,10 +4,14 @@ import io.pomelo.cli.ForceOption;
 import io.pomelo.cli.OutputOption;
 import io.pomelo.server.cluster.ClusterDirectory;
 import io.pomelo.server.cluster.ClusterSecurity;
+import io.pomelo.server.security.ClusterKeys;
+import io.pomelo.server.security.RotationStep;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -37,6 +41,20 @@ final class ClusterSecureCommand implements Callable<Integer> {
       description = "Also replace the secret of the admin credential.")
   private boolean rotateAdminSecret;
 
+  @Option(
+      names = "--rotate-authority",
+      paramLabel = "add|switch|retire",
+      description =
+          "Take one of the three steps that replace the authority; distribute the files after each.")
+  private @Nullable RotationStep rotationStep;
+
+  @Option(
+      names = "--update-credentials",
+      paramLabel = "FILE",
+      arity = "1..*",
+      description = "Also write the trusted authorities into these credentials files.")
+  private List<Path> credentialsFiles = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException {
     ClusterSecurity security = new ClusterSecurity(new ClusterDirectory(directory));
@@ -46,7 +64,18 @@ final class ClusterSecureCommand implements Callable<Integer> {
               + security.getAdminFile()
               + "? It works once the nodes have their new files.");
     }
+    ClusterKeys keys = new ClusterKeys(directory);
+    if (rotationStep != null) {
+      if (rotationStep != RotationStep.ADD) {
+        force.requireConfirmation(
+            "Do all nodes and applications have the files of the previous step? Others will fail to connect.");
+      }
+      keys.rotateAuthority(rotationStep);
+    }
     List<Integer> nodeIds = security.secureNodes(rotateAdminSecret);
+    for (Path file : credentialsFiles) {
+      keys.updateCredentialsFile(file);
+    }
     output.printRows(
         "changed_nodes",
         nodeIds.stream()

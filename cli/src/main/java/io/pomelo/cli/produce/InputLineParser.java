@@ -11,6 +11,7 @@ import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Base64;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -23,8 +24,11 @@ import tools.jackson.core.json.JsonFactory;
  * Converts one line of JSON to a message. An unknown field is an error: it may be a misspelling.
  */
 final class InputLineParser {
-  /** Fits the largest message even if each of its bytes is written as a six-character escape. */
-  static final int MAX_LINE_BYTES = 25 << 20;
+  /**
+   * Fits the largest message even if each of its bytes is written as a six-character escape, and
+   * again in Base64.
+   */
+  static final int MAX_LINE_BYTES = 31 << 20;
 
   private static final JsonFactory JSON =
       JsonFactory.builder()
@@ -69,6 +73,8 @@ final class InputLineParser {
     Message.Builder message = Message.builder(topic);
     TransactionAction transaction = null;
     String body = null;
+    byte[] binaryBody = null;
+    boolean wasDelivered = false;
     Long delayMs = null;
     Long deliverAtMs = null;
     for (String field = parser.nextName(); field != null; field = parser.nextName()) {
@@ -77,6 +83,13 @@ final class InputLineParser {
       }
       switch (field) {
         case "body" -> body = readString(parser);
+        case "body_base64" -> binaryBody = readBase64(parser);
+        case "received_at_ms" -> {
+          readMillis(parser);
+          wasDelivered = true;
+        }
+        // 'consume --output json' prints these, and the broker assigns them anew.
+        case "message_id", "queue", "offset" -> parser.skipChildren();
         case "key" -> message.key(readString(parser));
         case "tag" -> message.tag(readString(parser));
         case "properties" -> readProperties(parser, message);
@@ -87,21 +100,27 @@ final class InputLineParser {
             throw newInputException(
                 "unknown field '"
                     + field
-                    + "'; expected body, key, tag, properties, delay_ms,"
+                    + "'; expected body, body_base64, key, tag, properties, delay_ms,"
                     + " deliver_at_ms or transaction");
       }
     }
-    if (body == null) {
+    if (binaryBody != null) {
+      message.body(binaryBody);
+    } else if (body != null) {
+      message.body(body);
+    } else {
       throw newInputException("the required field 'body' is missing");
     }
     if (delayMs != null && deliverAtMs != null) {
       throw newInputException("fields 'delay_ms' and 'deliver_at_ms' are mutually exclusive");
     } else if (delayMs != null) {
       message.delay(Duration.ofMillis(delayMs));
-    } else if (deliverAtMs != null) {
+    } else if (deliverAtMs != null && !wasDelivered) {
+      // A consumed timer is sent as a plain message, or later messages of its key would overtake
+      // it.
       message.deliverAt(Instant.ofEpochMilli(deliverAtMs));
     }
-    return new InputLine(message.body(body).build(), transaction);
+    return new InputLine(message.build(), transaction);
   }
 
   private static void readProperties(JsonParser parser, Message.Builder message) {
@@ -117,6 +136,14 @@ final class InputLineParser {
   private static String readString(JsonParser parser) {
     checkType(parser, JsonToken.VALUE_STRING, "a string");
     return parser.getString();
+  }
+
+  private static byte[] readBase64(JsonParser parser) {
+    try {
+      return Base64.getDecoder().decode(readString(parser));
+    } catch (IllegalArgumentException e) {
+      throw newInputException("field 'body_base64' is not Base64: " + e.getMessage());
+    }
   }
 
   /** Scripts often compute times as floating-point numbers. Rounding up makes no message early. */

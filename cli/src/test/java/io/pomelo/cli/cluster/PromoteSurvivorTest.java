@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.cli.CommandResult;
 import io.pomelo.server.Node;
+import io.pomelo.server.cluster.ClusterHost;
 import io.pomelo.server.cluster.ClusterLayout;
 import io.pomelo.server.cluster.FreePorts;
 import io.pomelo.server.cluster.LocalCluster;
@@ -68,7 +69,7 @@ class PromoteSurvivorTest {
             Settings.readFile(directory.resolve("cluster/node-2/node.yaml"))
                 .setAll(
                     new ClusterLayout(
-                            List.of(NodeConfig.DEFAULT_HOST),
+                            List.of(ClusterHost.LOOPBACK),
                             1,
                             FreePorts.findBasePort(3 * ClusterLayout.PORTS_PER_NODE))
                         .createNodeSettings(new Settings(), directory.resolve("moved"))

@@ -48,7 +48,8 @@ class InputLineParserTest {
       {"body":"x"                                 | invalid JSON
       ["x"]                                       | must be a JSON object
       {"body":"x"}{"body":"y"}                    | only one JSON object
-      {"key":"k"}                                 | field 'body' is missing
+                {"body_base64":"#"}                         | field 'body_base64' is not Base64
+          {"key":"k"}                                  | field 'body' is missing
       {"body":"x","body":"y"}                     | Duplicate
       {"body":{"id":1}}                           | field 'body' must be a string, but is an object
       {"body":"x","key":17}                       | field 'key' must be a string, but is 17

@@ -18,12 +18,14 @@ public enum HealthCause {
   TRANSACTION_UNRESOLVED,
   LOG_DIVERGED,
   SUBSCRIPTIONS_NOT_COPIED,
-  DATA_LOST;
+  DATA_LOST,
+  ZONE_NOT_REDUNDANT;
 
   /** Returns false for a cause that only a view of several nodes shows. */
   public boolean isReportedByNode() {
     return switch (this) {
-      case NODE_DOWN, NOT_BOOTSTRAPPED, NO_LEADER, NO_CONTROLLER_LEADER -> false;
+      case NODE_DOWN, NOT_BOOTSTRAPPED, NO_LEADER, NO_CONTROLLER_LEADER, ZONE_NOT_REDUNDANT ->
+          false;
       default -> true;
     };
   }

@@ -9,8 +9,13 @@ import io.pomelo.protocol.metrics.MetricSample;
 import java.util.List;
 import java.util.Optional;
 
-/** The response to a {@link NodeHealthRequest}. A healthy node has no issues. */
-public record NodeHealth(NodeStatus status, List<HealthIssue> issues, List<MetricSample> metrics)
+/**
+ * The response to a {@link NodeHealthRequest}. A healthy node has no issues.
+ *
+ * @param zone empty if the node has none
+ */
+public record NodeHealth(
+    NodeStatus status, List<HealthIssue> issues, List<MetricSample> metrics, String zone)
     implements Encodable {
   private static final HealthCause LAST_V1_CAUSE = HealthCause.TRANSACTION_UNRESOLVED;
   private static final Metric LAST_V1_METRIC = Metric.DISK_CAPACITY_BYTES;
@@ -19,7 +24,11 @@ public record NodeHealth(NodeStatus status, List<HealthIssue> issues, List<Metri
     NodeStatus status = NodeStatus.decodeWithoutVersion(source);
     List<HealthIssue> issues = Wire.readList(source, HealthIssue::decode);
     List<MetricSample> metrics = Wire.readList(source, MetricSample::decode);
-    return new NodeHealth(status.withVersion(NodeVersion.decodeOptional(source)), issues, metrics);
+    return new NodeHealth(
+        status.withVersion(NodeVersion.decodeOptional(source)),
+        issues,
+        metrics,
+        source.isReadable() ? Wire.readString(source) : "");
   }
 
   /**
@@ -39,7 +48,8 @@ public record NodeHealth(NodeStatus status, List<HealthIssue> issues, List<Metri
                         ? issue
                         : new HealthIssue(HealthCause.DATA_DAMAGED, issue.message()))
             .toList(),
-        metrics.stream().filter(sample -> sample.metric().compareTo(LAST_V1_METRIC) <= 0).toList());
+        metrics.stream().filter(sample -> sample.metric().compareTo(LAST_V1_METRIC) <= 0).toList(),
+        zone);
   }
 
   /** Returns why the node cannot serve clients now, if it cannot. */
@@ -66,5 +76,6 @@ public record NodeHealth(NodeStatus status, List<HealthIssue> issues, List<Metri
     Wire.writeList(target, issues);
     Wire.writeList(target, metrics);
     status.version().encode(target);
+    Wire.writeString(target, zone);
   }
 }

@@ -51,7 +51,8 @@ class NodeMessagesTest {
             List.of(
                 new HealthIssue(HealthCause.LOG_DIVERGED, "term 3"),
                 new HealthIssue(HealthCause.CLOCK_SKEW, "2 s")),
-            Stream.of(Metric.values()).map(metric -> MetricSample.ofCount(metric, 1)).toList());
+            Stream.of(Metric.values()).map(metric -> MetricSample.ofCount(metric, 1)).toList(),
+            "zone-a");
 
     NodeHealth restricted =
         health.restrictToVersion(

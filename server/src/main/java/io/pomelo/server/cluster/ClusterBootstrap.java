@@ -2,6 +2,7 @@ package io.pomelo.server.cluster;
 
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.NodeDescriptor;
+import io.pomelo.protocol.node.NodeHealth;
 import io.pomelo.protocol.node.NodeRole;
 import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.server.ControllerPlacement;
@@ -55,8 +56,16 @@ public final class ClusterBootstrap {
     BootstrapPlan plan;
     boolean created = false;
     if (members.isEmpty()) {
+      Map<Integer, String> zonesByNodeId = new ConcurrentHashMap<>();
+      ConcurrentTasks.runForEach(
+          addresses,
+          address -> {
+            NodeHealth report =
+                connector.createClient(address).fetchHealth(NodeClient.BOOTSTRAP_TIMEOUT);
+            zonesByNodeId.put(report.status().node().nodeId(), report.zone());
+          });
       BootstrapPlan proposedPlan =
-          createPlan(statuses.values().stream().map(NodeStatus::node).toList());
+          createPlan(statuses.values().stream().map(NodeStatus::node).toList(), zonesByNodeId);
       plan = proposePlan(connector, proposedPlan);
       created = plan.equals(proposedPlan);
     } else {
@@ -135,7 +144,8 @@ public final class ClusterBootstrap {
     }
   }
 
-  static BootstrapPlan createPlan(List<NodeDescriptor> descriptors) {
+  static BootstrapPlan createPlan(
+      List<NodeDescriptor> descriptors, Map<Integer, String> zonesByNodeId) {
     List<NodeDescriptor> nodes =
         descriptors.stream().sorted(Comparator.comparingInt(NodeDescriptor::nodeId)).toList();
     groupNodes(nodes).forEach(ClusterBootstrap::checkGroup);
@@ -143,7 +153,7 @@ public final class ClusterBootstrap {
         UUID.randomUUID(),
         nodes,
         ControllerPlacement.selectNodeIds(
-            List.of(), nodes.stream().map(NodeDescriptor::toMetadata).toList()));
+            List.of(), nodes.stream().map(NodeDescriptor::toMetadata).toList(), zonesByNodeId));
   }
 
   /** Returns the nodes of each group, by group id and then by node id. */

@@ -6,8 +6,6 @@ import io.pomelo.server.config.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +24,7 @@ public final class ClusterExtension {
    * @param hosts at least three, or the one host of a local cluster
    */
   public static List<NodeConfig> writeGroups(
-      ClusterDirectory directory, List<String> hosts, int groupCount) throws IOException {
+      ClusterDirectory directory, List<ClusterHost> hosts, int groupCount) throws IOException {
     List<NodeConfig> existing = directory.readConfigs();
     // An interrupted call may have left an incomplete group, which is written again.
     int firstNodeId = existing.size() / GROUP_SIZE * GROUP_SIZE;
@@ -35,16 +33,20 @@ public final class ClusterExtension {
     NodeConfig template = configs.getLast();
     List<Settings> added = new ArrayList<>();
     for (int nodeId = firstNodeId; nodeId < endNodeId; nodeId++) {
-      String host = selectHost(hosts, configs, nodeId / GROUP_SIZE);
+      ClusterHost host =
+          ClusterHost.selectHost(hosts, configs.stream().map(ClusterHost::ofNode).toList());
       Settings settings =
           Settings.readFile(directory.getConfigFile(template.nodeId()))
               .setAll(
                   ClusterLayout.createSettings(
                       nodeId,
                       host,
-                      selectClientPort(host, configs),
+                      selectClientPort(host.name(), configs),
                       findDataRoot(directory, template)));
-      if (host.equals(template.clientAddress().host())) {
+      if (host.zone().isEmpty() && !template.zone().isEmpty()) {
+        settings.set(Setting.ZONE, "none");
+      }
+      if (host.name().equals(template.clientAddress().host())) {
         settings.set(Setting.LISTEN_HOST, template.listenHost());
       }
       configs.add(NodeConfig.parse(settings));
@@ -56,15 +58,6 @@ public final class ClusterExtension {
     List<NodeConfig> addedConfigs = directory.readConfigs().subList(firstNodeId, endNodeId);
     new ClusterSecurity(directory).secureAddedNodes(addedConfigs);
     return addedConfigs;
-  }
-
-  private static String selectHost(List<String> hosts, List<NodeConfig> configs, int groupId) {
-    return Collections.min(
-        hosts,
-        Comparator.comparing(
-                (String host) ->
-                    listNodesOn(host, configs).stream().anyMatch(node -> node.groupId() == groupId))
-            .thenComparingInt(host -> listNodesOn(host, configs).size()));
   }
 
   private static int selectClientPort(String host, List<NodeConfig> configs) {

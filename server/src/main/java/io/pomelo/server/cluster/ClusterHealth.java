@@ -4,8 +4,11 @@ import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.protocol.node.NodeHealth;
+import io.pomelo.server.config.NodeConfig;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +59,43 @@ public record ClusterHealth(boolean healthy, int nodeCount, int groupCount, List
         causes.add(new Cause(issue.cause(), node.groupId(), node.nodeId(), issue.message()));
       }
     }
+    addZoneCauses(view, causes);
     return new ClusterHealth(causes.isEmpty(), nodes.size(), groupIds.size(), causes);
+  }
+
+  /** With fewer than three zones, one of them has a majority in every placement. */
+  private static void addZoneCauses(ClusterView view, List<Cause> causes) {
+    if (view.reports().values().stream()
+            .map(NodeHealth::zone)
+            .filter(zone -> !zone.isEmpty())
+            .distinct()
+            .count()
+        < NodeConfig.NODES_PER_GROUP) {
+      return;
+    }
+    for (int groupId : view.listRaftGroupIds()) {
+      List<NodeMetadata> members = view.listMembers(groupId);
+      members.stream()
+          .map(NodeMetadata::nodeId)
+          .collect(
+              Collectors.groupingBy(
+                  nodeId ->
+                      Optional.ofNullable(view.reports().get(nodeId))
+                          .map(NodeHealth::zone)
+                          .orElse("")))
+          .forEach(
+              (zone, nodeIds) -> {
+                if (!zone.isEmpty() && 2 * nodeIds.size() > members.size()) {
+                  causes.add(
+                      new Cause(
+                          HealthCause.ZONE_NOT_REDUNDANT,
+                          groupId == ClusterView.CONTROLLER ? null : groupId,
+                          null,
+                          "Zone %s has nodes %s, a majority of %s; replace one by a node in another zone"
+                              .formatted(zone, nodeIds, ClusterView.describeGroup(groupId))));
+                }
+              });
+    }
   }
 
   private static String getAdvice(ClusterView view, int groupId) {

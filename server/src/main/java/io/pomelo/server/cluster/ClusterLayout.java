@@ -8,16 +8,16 @@ import io.pomelo.server.config.Setting;
 import io.pomelo.server.config.Settings;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Assigns a new cluster's nodes to groups, hosts and ports. Consecutive nodes form a group and go
- * to consecutive hosts, so with three or more hosts no group has two replicas on one.
+ * Assigns a new cluster's nodes to groups, hosts and ports. Consecutive nodes form a group.
  *
  * @param basePort the client port of the first node on each host
  */
-public record ClusterLayout(List<String> hosts, int groupCount, int basePort) {
+public record ClusterLayout(List<ClusterHost> hosts, int groupCount, int basePort) {
   /** Client, peer, and two that are reserved for RocketMQ and HTTP listeners. */
   public static final int PORTS_PER_NODE = 4;
 
@@ -50,25 +50,30 @@ public record ClusterLayout(List<String> hosts, int groupCount, int basePort) {
    */
   public List<Settings> createNodeSettings(Settings commonSettings, @Nullable Path dataRoot) {
     List<Settings> nodes = new ArrayList<>();
+    List<ClusterHost> assigned = new ArrayList<>();
     for (int nodeId = 0; nodeId < countNodes(groupCount); nodeId++) {
-      String host = hosts.get(nodeId % hosts.size());
-      int clientPort = basePort + nodeId / hosts.size() * PORTS_PER_NODE;
+      ClusterHost host = ClusterHost.selectHost(hosts, assigned);
+      int clientPort = basePort + Collections.frequency(assigned, host) * PORTS_PER_NODE;
+      assigned.add(host);
       nodes.add(createSettings(nodeId, host, clientPort, dataRoot).setAll(commonSettings));
     }
     return nodes;
   }
 
   /** Returns the settings that differ between nodes. */
-  static Settings createSettings(int nodeId, String host, int clientPort, @Nullable Path dataRoot) {
-    return new Settings()
-        .set(Setting.NODE_ID, nodeId)
-        .set(Setting.GROUP_ID, nodeId / NodeConfig.NODES_PER_GROUP)
-        .set(
-            Setting.DATA_DIRECTORY,
-            dataRoot == null ? "data" : new ClusterDirectory(dataRoot).getNodeDirectory(nodeId))
-        .set(Setting.LISTEN_HOST, HostPort.isLoopback(host) ? host : "0.0.0.0")
-        .set(Setting.ADVERTISED_HOST, host)
-        .set(Setting.CLIENT_PORT, clientPort)
-        .set(Setting.PEER_PORT, clientPort + 1);
+  static Settings createSettings(
+      int nodeId, ClusterHost host, int clientPort, @Nullable Path dataRoot) {
+    Settings settings =
+        new Settings()
+            .set(Setting.NODE_ID, nodeId)
+            .set(Setting.GROUP_ID, nodeId / NodeConfig.NODES_PER_GROUP)
+            .set(
+                Setting.DATA_DIRECTORY,
+                dataRoot == null ? "data" : new ClusterDirectory(dataRoot).getNodeDirectory(nodeId))
+            .set(Setting.LISTEN_HOST, HostPort.isLoopback(host.name()) ? host.name() : "0.0.0.0")
+            .set(Setting.ADVERTISED_HOST, host.name())
+            .set(Setting.CLIENT_PORT, clientPort)
+            .set(Setting.PEER_PORT, clientPort + 1);
+    return host.zone().isEmpty() ? settings : settings.set(Setting.ZONE, host.zone());
   }
 }

@@ -194,9 +194,8 @@ public final class LocalCluster implements AutoCloseable {
 
   /** The first half of {@link #addGroups}: writes the configuration, and returns the node ids. */
   public List<Integer> configureGroups(int groupCount) throws IOException {
-    List<String> hosts =
-        configs.stream().map(config -> config.clientAddress().host()).distinct().toList();
-    if (!hosts.stream().allMatch(HostPort::isLoopback)) {
+    List<ClusterHost> hosts = configs.stream().map(ClusterHost::ofNode).distinct().toList();
+    if (!hosts.stream().map(ClusterHost::name).allMatch(HostPort::isLoopback)) {
       throw new ConfigurationException(
           "the cluster in "
               + directory.path()

@@ -152,7 +152,7 @@ public final class LocalClusterBuilder {
                 pinnedCpuCount != null && pinnedCpuCount > 0
                     ? pinnedCpuCount
                     : DefaultBudgets.computeThreadCount(nodeCount));
-    return new ClusterLayout(List.of(NodeConfig.DEFAULT_HOST), newGroupCount, newBasePort)
+    return new ClusterLayout(List.of(ClusterHost.LOOPBACK), newGroupCount, newBasePort)
         .createNodeSettings(defaults, null);
   }
 

@@ -31,11 +31,13 @@ public record NodeClient(NodeConnector connector, HostPort address) {
   }
 
   NodeHealth fetchHealth() throws IOException {
+    return fetchHealth(STATUS_TIMEOUT);
+  }
+
+  NodeHealth fetchHealth(Duration timeout) throws IOException {
     return NodeHealth.decode(
         sendRequest(
-            FrameType.GET_NODE_HEALTH,
-            new NodeHealthRequest(FormatVersion.CURRENT),
-            STATUS_TIMEOUT));
+            FrameType.GET_NODE_HEALTH, new NodeHealthRequest(FormatVersion.CURRENT), timeout));
   }
 
   void sendPlan(BootstrapPlan plan) throws IOException {

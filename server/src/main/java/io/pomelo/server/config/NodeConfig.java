@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record NodeConfig(
     int nodeId,
     int groupId,
+    String zone,
     Path dataDirectory,
     @Nullable Path witnessDirectory,
     String listenHost,
@@ -91,6 +92,7 @@ public record NodeConfig(
     return new NodeConfig(
         nodeId,
         groupId,
+        settings.parseValue(Setting.ZONE, NodeConfig::parseZone).orElse(""),
         dataDirectory,
         parseWitnessDirectory(settings, dataDirectory),
         listenHost,
@@ -107,6 +109,15 @@ public record NodeConfig(
         security);
   }
 
+  /** Returns a zone's name in lower case, or an empty string for {@code none}. */
+  public static String parseZone(String text) {
+    if (!text.matches("[\\w.-]{1,63}")) {
+      throw new IllegalArgumentException(
+          "zone '" + text + "' must have 1 to 63 letters, digits, '.', '_' or '-'");
+    }
+    return text.equalsIgnoreCase("none") ? "" : text.toLowerCase(Locale.ROOT);
+  }
+
   /** Returns the file that holds the bootstrap plan once the node has joined a cluster. */
   public Path getPlanFile() {
     return resolvePlanFile(dataDirectory);
@@ -121,6 +132,7 @@ public record NodeConfig(
     Map<String, Object> values = new LinkedHashMap<>();
     values.put("node_id", nodeId);
     values.put("group_id", groupId);
+    values.put("zone", zone.isEmpty() ? "none" : zone);
     values.put("data_directory", dataDirectory.toString());
     values.put("witness_directory", Objects.toString(witnessDirectory, "none"));
     values.put("listen_host", listenHost);

@@ -9,6 +9,7 @@ import java.util.Set;
 public enum Setting {
   NODE_ID("ID", "The node's id, unique in the cluster (required)."),
   GROUP_ID("ID", "The broker group that the node replicates (default: node-id / 3)."),
+  ZONE("ZONE", "The rack or zone whose nodes can fail together (default: none)."),
   DATA_DIRECTORY("DIRECTORY", "Where the node stores its data (required)."),
   WITNESS_DIRECTORY(
       "DIRECTORY|none",
@@ -74,7 +75,7 @@ public enum Setting {
 
   /** Returns whether the value identifies or locates one node, so that nodes cannot share it. */
   public boolean isNodeSpecific() {
-    return Set.of("ID", "DIRECTORY", "HOST", "PORT").contains(valueLabel);
+    return Set.of("ID", "ZONE", "DIRECTORY", "HOST", "PORT").contains(valueLabel);
   }
 
   public String getValueLabel() {

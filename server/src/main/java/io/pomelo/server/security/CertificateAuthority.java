@@ -5,19 +5,23 @@ import io.pomelo.client.runtime.ConnectionSecurity;
 import io.pomelo.server.config.ConfigurationException;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.config.TextFiles;
+import io.pomelo.storage.file.LocalFileSystem;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.Signature;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECPublicKey;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -47,6 +51,7 @@ import org.bouncycastle.util.io.pem.PemWriter;
 /** A cluster's own authority, which signs ECDSA P-256 certificates for its nodes. */
 final class CertificateAuthority {
   private static final String KEY_FILE = "ca.key";
+  private static final String SIGNATURE_ALGORITHM = "SHA256withECDSA";
   private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(20 * 365);
 
   /** Below the 825 days above which some browsers reject a server certificate. */
@@ -59,9 +64,9 @@ final class CertificateAuthority {
   private final X509Certificate certificate;
   private final PrivateKey key;
 
-  private CertificateAuthority(String trustedPem, PrivateKey key) {
+  private CertificateAuthority(String trustedPem, PrivateKey key) throws GeneralSecurityException {
     this.trustedPem = trustedPem;
-    this.certificate = ConnectionSecurity.parseCertificates(trustedPem).getFirst();
+    this.certificate = findCertificate(trustedPem, key);
     this.key = key;
   }
 
@@ -102,10 +107,73 @@ final class CertificateAuthority {
       return new CertificateAuthority(
           TextFiles.readText(directory.resolve(SecurityFiles.AUTHORITY_FILE)),
           new JcaPEMKeyConverter().getPrivateKey(keyInfo));
+    } catch (GeneralSecurityException e) {
+      throw new ConfigurationException("cannot use " + keyFile + ": " + e.getMessage(), e);
     }
   }
 
-  /** Returns this authority's certificate, and any others that follow it in its file. */
+  /** Takes one step of a rotation. Each ends with one rename, and may be repeated. */
+  static void rotateFiles(Path directory, RotationStep step)
+      throws IOException, GeneralSecurityException {
+    Path nextDirectory = directory.resolve("next");
+    Path trustedFile = directory.resolve(SecurityFiles.AUTHORITY_FILE);
+    CertificateAuthority current = readFiles(directory);
+    switch (step) {
+      case ADD -> {
+        if (!existsIn(nextDirectory)) {
+          createFiles(nextDirectory);
+        }
+        if (!current.isTrusted(readFiles(nextDirectory))) {
+          PrivateFiles.replaceFile(
+              trustedFile, current.trustedPem + readFiles(nextDirectory).trustedPem);
+        }
+      }
+      case SWITCH -> {
+        if (existsIn(nextDirectory) && current.isTrusted(readFiles(nextDirectory))) {
+          Files.move(
+              nextDirectory.resolve(KEY_FILE),
+              directory.resolve(KEY_FILE),
+              StandardCopyOption.ATOMIC_MOVE);
+        } else if (existsIn(nextDirectory) || Files.notExists(nextDirectory)) {
+          throw new ConfigurationException(
+              "there is no next authority; run --rotate-authority add first");
+        }
+      }
+      case RETIRE -> {
+        if (existsIn(nextDirectory)) {
+          throw new ConfigurationException(
+              "the old authority is still in use; run --rotate-authority switch first");
+        }
+        PrivateFiles.replaceFile(
+            trustedFile, formatPem("CERTIFICATE", current.certificate.getEncoded()));
+        new LocalFileSystem().deleteRecursively(nextDirectory);
+      }
+    }
+  }
+
+  private boolean isTrusted(CertificateAuthority other) {
+    return ConnectionSecurity.parseCertificates(trustedPem).contains(other.certificate);
+  }
+
+  /** Returns the certificate that verifies a signature of {@code key}. */
+  private static X509Certificate findCertificate(String trustedPem, PrivateKey key)
+      throws GeneralSecurityException {
+    Signature signer = Signature.getInstance(SIGNATURE_ALGORITHM);
+    signer.initSign(key);
+    byte[] signature = signer.sign();
+    for (X509Certificate candidate : ConnectionSecurity.parseCertificates(trustedPem)) {
+      if (candidate.getPublicKey() instanceof ECPublicKey publicKey) {
+        signer.initVerify(publicKey);
+        if (signer.verify(signature)) {
+          return candidate;
+        }
+      }
+    }
+    throw new GeneralSecurityException(
+        "no certificate in " + SecurityFiles.AUTHORITY_FILE + " matches it");
+  }
+
+  /** Returns this authority's certificate, and any others in its file. */
   String getTrustedPem() {
     return trustedPem;
   }
@@ -187,7 +255,7 @@ final class CertificateAuthority {
       return formatPem(
           "CERTIFICATE",
           builder
-              .build(new JcaContentSignerBuilder("SHA256withECDSA").build(signingKey))
+              .build(new JcaContentSignerBuilder(SIGNATURE_ALGORITHM).build(signingKey))
               .getEncoded());
     } catch (OperatorCreationException e) {
       throw new GeneralSecurityException(e.getMessage(), e);

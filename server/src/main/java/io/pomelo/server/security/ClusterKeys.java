@@ -3,6 +3,7 @@ package io.pomelo.server.security;
 import io.pomelo.client.Credentials;
 import io.pomelo.protocol.security.Secret;
 import io.pomelo.protocol.security.StoredCredential;
+import io.pomelo.server.config.ConfigurationException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,6 +43,29 @@ public record ClusterKeys(Path clusterDirectory) {
     PrivateFiles.replaceFile(
         getAdminFile(),
         new Credentials(StoredCredential.ADMIN_NAME, secret.value(), trustedPem).formatText());
+  }
+
+  /** Changes only the authority's files; the other files are then derived from them as usual. */
+  public void rotateAuthority(RotationStep step) throws IOException {
+    if (!hasAuthority()) {
+      throw new ConfigurationException(
+          getAuthorityDirectory() + " has no key; run this where the cluster was secured");
+    }
+    try {
+      CertificateAuthority.rotateFiles(getAuthorityDirectory(), step);
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot rotate the authority: " + e.getMessage(), e);
+    }
+  }
+
+  /** Makes an application's credentials file trust exactly the cluster's current authorities. */
+  public void updateCredentialsFile(Path file) throws IOException {
+    Credentials credentials = Credentials.readFile(file);
+    PrivateFiles.replaceFile(
+        file,
+        Credentials.readFile(getAdminFile())
+            .withIdentity(credentials.getName(), credentials.getSecret())
+            .formatText());
   }
 
   /**

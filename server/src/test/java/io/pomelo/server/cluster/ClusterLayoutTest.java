@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -26,8 +27,10 @@ class ClusterLayoutTest {
   @ParameterizedTest
   @CsvSource({"3, 1", "3, 2", "3, 5", "4, 7", "5, 24", "72, 24"})
   void separatesReplicasAndControllers(int hostCount, int groupCount) throws IOException {
-    List<String> hosts =
-        IntStream.range(0, hostCount).mapToObj(index -> "host" + index + ".invalid").toList();
+    List<ClusterHost> hosts =
+        IntStream.range(0, hostCount)
+            .mapToObj(index -> new ClusterHost("host" + index + ".invalid", ""))
+            .toList();
     ClusterDirectory cluster = new ClusterDirectory(directory);
     cluster.writeSettings(
         new ClusterLayout(hosts, groupCount, 7400)
@@ -44,7 +47,8 @@ class ClusterLayoutTest {
                             UUID.randomUUID(),
                             node.clientAddress().toString(),
                             node.peerAddress().toString()))
-                .toList());
+                .toList(),
+            Map.of());
 
     assertThat(plan.nodes()).hasSize(3 * groupCount);
     assertThat(plan.nodes())
@@ -123,7 +127,9 @@ class ClusterLayoutTest {
   }
 
   private List<String> readHosts(String text) throws IOException {
-    return HostsFile.readHosts(Files.writeString(directory.resolve("hosts"), text));
+    return HostsFile.readHosts(Files.writeString(directory.resolve("hosts"), text)).stream()
+        .map(ClusterHost::name)
+        .toList();
   }
 
   private static String getHost(NodeDescriptor node) {

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -66,12 +67,12 @@ class NodeLifecycleTest {
     for (InProcessNode node : nodes) {
       descriptors.add(node.fetchStatus().node());
     }
-    BootstrapPlan plan = ClusterBootstrap.createPlan(descriptors);
+    BootstrapPlan plan = ClusterBootstrap.createPlan(descriptors, Map.of());
     // Group 3 hosts no controller replica, so none of its peers passes the plan to it.
     assertThat(ClusterBootstrap.proposePlan(NodeConnector.UNSECURED, plan)).isEqualTo(plan);
     assertThat(
             ClusterBootstrap.proposePlan(
-                NodeConnector.UNSECURED, ClusterBootstrap.createPlan(descriptors)))
+                NodeConnector.UNSECURED, ClusterBootstrap.createPlan(descriptors, Map.of())))
         .as("the plan of a concurrent bootstrap")
         .isEqualTo(plan);
 

@@ -49,6 +49,7 @@ public final class Machine implements SimulatedProcess.Observer {
         new NodeConfig(
             nodeId,
             nodeId / NodeConfig.NODES_PER_GROUP,
+            /* zone= */ "",
             Disk.DATA_DIRECTORY,
             Disk.WITNESS_DIRECTORY,
             name,
