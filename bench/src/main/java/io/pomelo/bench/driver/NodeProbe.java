@@ -2,7 +2,6 @@ package io.pomelo.bench.driver;
 
 import io.pomelo.client.AdminClient;
 import io.pomelo.protocol.metadata.NodeMetadata;
-import io.pomelo.server.config.HostPort;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -125,7 +124,10 @@ final class NodeProbe {
   }
 
   private static InetSocketAddress resolveAddress(NodeMetadata node) {
-    HostPort address = HostPort.parse(node.clientAddress());
-    return new InetSocketAddress(address.host(), address.port());
+    String address = node.clientAddress();
+    int separatorIndex = address.lastIndexOf(':');
+    return new InetSocketAddress(
+        address.substring(0, separatorIndex),
+        Integer.parseInt(address.substring(separatorIndex + 1)));
   }
 }
