@@ -20,6 +20,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
@@ -42,10 +44,19 @@ final class ValueGenerator {
   }
 
   Object generateValue(Type type) {
-    if (type instanceof ParameterizedType list) {
-      return Stream.generate(() -> generateValue(list.getActualTypeArguments()[0]))
-          .limit(random.nextInt(4))
-          .toList();
+    if (type instanceof ParameterizedType collection) {
+      List<Object> elements =
+          Stream.generate(() -> generateValue(collection.getActualTypeArguments()[0]))
+              .limit(random.nextInt(4))
+              .toList();
+      if (collection.getRawType() == Map.class) {
+        return elements.stream()
+            .distinct()
+            .collect(
+                Collectors.toMap(
+                    key -> key, _ -> generateValue(collection.getActualTypeArguments()[1])));
+      }
+      return collection.getRawType() == Set.class ? Set.copyOf(elements) : elements;
     }
     Class<?> valueClass = (Class<?>) type;
     return switch (valueClass.getSimpleName()) {

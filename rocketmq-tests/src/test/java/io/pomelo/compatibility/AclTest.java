@@ -157,6 +157,24 @@ class AclTest {
   }
 
   @Test
+  void acceptsTheUnsignedFlagOfAKeyQueryOnlyFromVersion493() throws Exception {
+    AclClientRPCHook hook = createCredential(new Permission(Privilege.CONSUME, topic));
+    for (int version : List.of(RemotingHeader.VERSION_4_9_3, RemotingHeader.VERSION_5_5_1)) {
+      RemotingCommand request =
+          RemotingCommand.createRequestCommand(RequestCode.QUERY_MESSAGE.getCode(), null);
+      request.setVersion(version);
+      Map.of("topic", topic, "key", "k", "maxNum", "1", "beginTimestamp", "0", "endTimestamp", "1")
+          .forEach(request::addExtField);
+      hook.doBeforeRequest(address, request);
+      request.addExtField("_UNIQUE_KEY_QUERY", "false");
+
+      int code = openConnection(null, true).invokeSync(address, request, 20_000).getCode();
+
+      assertThat(code == NO_PERMISSION).isEqualTo(version > RemotingHeader.VERSION_4_9_3);
+    }
+  }
+
+  @Test
   void refusesEveryRequestOnResourcesOfOthers() throws Exception {
     NettyRemotingClient connection =
         openConnection(createCredential(new Permission(Privilege.PRODUCE, "own")), true);

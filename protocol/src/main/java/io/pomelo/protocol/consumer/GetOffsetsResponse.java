@@ -10,13 +10,16 @@ import io.pomelo.protocol.Wire;
  * @param isReset whether an operator or a restore has set the watermark, and no consumer has
  *     confirmed that yet
  * @param restoreGeneration see {@link DescribeQueuesResponse}
+ * @param subscribedAtMs when the subscription was created in any broker group, or 0
  */
-public record GetOffsetsResponse(QueueDescription offsets, boolean isReset, long restoreGeneration)
+public record GetOffsetsResponse(
+    QueueDescription offsets, boolean isReset, long restoreGeneration, long subscribedAtMs)
     implements Encodable {
   public static GetOffsetsResponse decode(ByteBuf source) {
     return new GetOffsetsResponse(
         QueueDescription.decode(source),
         source.readBoolean(),
+        source.isReadable() ? Wire.readVarLong(source) : 0,
         source.isReadable() ? Wire.readVarLong(source) : 0);
   }
 
@@ -25,5 +28,6 @@ public record GetOffsetsResponse(QueueDescription offsets, boolean isReset, long
     offsets.encode(target);
     target.writeBoolean(isReset);
     Wire.writeVarLong(target, restoreGeneration);
+    Wire.writeVarLong(target, subscribedAtMs);
   }
 }

@@ -164,7 +164,7 @@ class FieldParityTest extends Scenario {
       case SocketAddress _ -> "ADDRESS";
       default ->
           path.matches(
-                  ".*(brokerName|storeSize|commitLogOffset|TransactionOffset|recallHandle|HostString|HostNameString)")
+                  ".*(CLUSTER|brokerName|storeSize|commitLogOffset|TransactionOffset|recallHandle|HostString|HostNameString)")
               ? "ANY"
               : value
                   .toString()

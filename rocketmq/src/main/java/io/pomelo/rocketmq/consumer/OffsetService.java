@@ -5,6 +5,7 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest.OffsetCommit;
+import io.pomelo.protocol.consumer.GetOffsetsResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.inspection.SubscriptionId;
@@ -34,13 +35,6 @@ import java.util.function.IntConsumer;
 
 /** Reads, commits and resets the offsets of consumer groups, and reads those of queues. */
 final class OffsetService {
-  /**
-   * RocketMQ starts a new group at offset 0, whatever the consumer's setting, while the queue's
-   * first message is still in memory. Here that holds for a complete queue of up to this many
-   * messages.
-   */
-  private static final long MAX_NEW_QUEUE_LENGTH = 100_000;
-
   /** The holder id of a consumer that commits before its connection's first heartbeat. */
   private static final long UNIDENTIFIED_CONSUMER = -1;
 
@@ -48,6 +42,7 @@ final class OffsetService {
   private final SessionRegistry sessions;
   private final MessageReader reader;
   private final OffsetCommitter committer;
+  private final FirstOffsets firstOffsets;
   private final BroadcastStarts broadcastStarts;
   private final ClientOffsets clientOffsets = new ClientOffsets();
   private final RestoredOffsets restoredOffsets;
@@ -62,6 +57,7 @@ final class OffsetService {
     this.gateway = gateway;
     this.sessions = sessions;
     this.reader = reader;
+    firstOffsets = new FirstOffsets(gateway, reader);
     committer = new OffsetCommitter(gateway, this::handleResetCommit);
     restoredOffsets = new RestoredOffsets(reader, clientOffsets);
   }
@@ -220,26 +216,32 @@ final class OffsetService {
                   ? committer
                       .confirmReset(group, queue, session.getHolderId(), watermark)
                       .thenApply(_ -> createResponse(watermark))
-                  : CompletableFuture.completedFuture(
-                      selectStartOffset(request, session, queue, response.offsets()));
+                  : selectStartOffset(request, session, queue, response);
             });
   }
 
-  private RemotingResponse selectStartOffset(
-      RemotingRequest request, ClientSession session, LocalQueue queue, QueueDescription offsets) {
-    if (offsets.watermark() != QueueDescription.NO_SUBSCRIPTION) {
-      return createResponse(offsets.watermark());
+  private CompletableFuture<RemotingResponse> selectStartOffset(
+      RemotingRequest request, ClientSession session, LocalQueue queue, GetOffsetsResponse state) {
+    if (state.offsets().watermark() != QueueDescription.NO_SUBSCRIPTION) {
+      return CompletableFuture.completedFuture(createResponse(state.offsets().watermark()));
     }
     String group = request.getGroup();
     if (request.getBoolean("setZeroIfNotFound", true)) {
-      if (offsets.startOffset() == 0 && offsets.endOffset() <= MAX_NEW_QUEUE_LENGTH) {
-        committer.addCommit(group, queue, session.getHolderId(), 0, false);
-        return createResponse(0);
+      CompletableFuture<Long> start =
+          firstOffsets.findOffset(session.findConsumer(group), queue, state);
+      if (start != null) {
+        return start.thenApply(
+            offset -> {
+              committer.addCommit(group, queue, session.getHolderId(), offset, false);
+              return createResponse(offset);
+            });
       }
       clientOffsets.setState(session, group, queue.getQueueId(), new Unstarted());
     }
-    return RemotingResponse.ofError(
-        ResponseCode.QUERY_NOT_FOUND, "consumer group '" + group + "' has no offset in this queue");
+    return CompletableFuture.completedFuture(
+        RemotingResponse.ofError(
+            ResponseCode.QUERY_NOT_FOUND,
+            "consumer group '" + group + "' has no offset in this queue"));
   }
 
   private CompletableFuture<RemotingResponse> handleUpdate(RemotingRequest request) {

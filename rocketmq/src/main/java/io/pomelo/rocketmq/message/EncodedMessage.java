@@ -36,7 +36,9 @@ public final class EncodedMessage {
     Envelope envelope = message.getEnvelope();
     byte[] body = message.getBody();
     byte[] topic = location.topic().getBytes(UTF_8);
-    byte[] properties = MessageProperties.encodeProperties(message.getProperties());
+    byte[] properties =
+        MessageProperties.addBrokerProperties(
+            MessageProperties.encodeProperties(message.getProperties()));
     offset = location.offset();
     recordId = location.position();
     storedAtMs = location.storedAtMs();
@@ -53,7 +55,7 @@ public final class EncodedMessage {
     CRC32 checksum = new CRC32();
     checksum.update(body);
     int systemFlags =
-        (message.isTransactional() ? COMMITTED_FLAG : 0)
+        (message.isTransactional() && offset != StoreLocation.NO_OFFSET ? COMMITTED_FLAG : 0)
             | (envelope.bornHost().isIpv6() ? BORN_HOST_IPV6_FLAG : 0)
             | (location.storeHost().isIpv6() ? STORE_HOST_IPV6_FLAG : 0);
 

@@ -3,6 +3,7 @@ package io.pomelo.rocketmq.message;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBufUtil;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -20,7 +21,9 @@ public final class MessageProperties {
   public static final String CHECK_IMMUNITY_SECONDS = "CHECK_IMMUNITY_TIME_IN_SECONDS";
   public static final String RETRY_TOPIC = "RETRY_TOPIC";
   public static final String ORIGIN_MESSAGE_ID = "ORIGIN_MESSAGE_ID";
-  static final String DELAY_LEVEL = "DELAY";
+  public static final String CHECK_COUNT = "TRANSACTION_CHECK_TIMES";
+  public static final String REPLY_TO_CLIENT = "REPLY_TO_CLIENT";
+  public static final String DELAY_LEVEL = "DELAY";
   static final String WAIT_FOR_STORE = "WAIT";
 
   /** The length field of the text form is a signed 16-bit integer. */
@@ -35,7 +38,21 @@ public final class MessageProperties {
   private static final char NAME_END = 1;
   private static final char VALUE_END = 2;
 
+  /** A client discards the trace record of a delivered message that has no region. */
+  private static final byte[] BROKER_PROPERTIES =
+      "CLUSTER\1DefaultCluster\2MSG_REGION\1DefaultRegion\2TRACE_ON\1true\2".getBytes(UTF_8);
+
   private MessageProperties() {}
+
+  /**
+   * Prepends what a RocketMQ broker adds to each message, if it fits. Later entries override it.
+   */
+  static byte[] addBrokerProperties(byte[] encoded) {
+    int length = BROKER_PROPERTIES.length + encoded.length;
+    return length > MAX_ENCODED_BYTES
+        ? encoded
+        : ByteBuffer.allocate(length).put(BROKER_PROPERTIES).put(encoded).array();
+  }
 
   /** Returns a mutable map. Like RocketMQ, it skips an entry with an empty name or value. */
   public static Map<String, String> parseProperties(String text) {

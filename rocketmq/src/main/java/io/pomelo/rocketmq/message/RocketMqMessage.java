@@ -172,8 +172,7 @@ public final class RocketMqMessage {
           } else if (name.equals(MessageProperties.TAGS)
               && ByteBufUtil.utf8Bytes(value) <= Limits.MAX_TAG_BYTES) {
             builder.tag(value);
-          } else if (!name.equals(MessageProperties.WAIT_FOR_STORE)
-              && !name.equals(MessageProperties.DELAY_LEVEL)) {
+          } else if (!name.equals(MessageProperties.WAIT_FOR_STORE)) {
             builder.property(name, value);
           }
         });

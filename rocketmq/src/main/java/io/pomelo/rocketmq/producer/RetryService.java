@@ -8,6 +8,7 @@ import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.cluster.MessageReader;
 import io.pomelo.rocketmq.message.DueTimes;
+import io.pomelo.rocketmq.message.MessageProperties;
 import io.pomelo.rocketmq.message.RocketMqMessage;
 import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
@@ -79,16 +80,17 @@ final class RetryService {
       String group, RocketMqMessage copy, int delayLevel, int maxReconsumeCount) {
     ConsumerData.checkGroupName(group);
     long reconsumeCount = copy.getEnvelope().reconsumeCount();
+    boolean isDeadLetter = delayLevel < 0 || reconsumeCount > maxReconsumeCount;
+    long level =
+        delayLevel == AUTOMATIC_DELAY_LEVEL ? reconsumeCount + DELAY_LEVEL_OFFSET : delayLevel;
+    copy.getProperties()
+        .put(MessageProperties.DELAY_LEVEL, Long.toString(isDeadLetter ? 0 : level));
     Message message =
-        (delayLevel < 0 || reconsumeCount > maxReconsumeCount
+        (isDeadLetter
                 ? copy.toBuilder(TopicNames.getDeadLetterTopic(group), MessageRecord.NOT_DELAYED)
                 : copy.toBuilder(
                     TopicNames.getRetryTopic(group),
-                    DueTimes.addLevelDelay(
-                        delayLevel == AUTOMATIC_DELAY_LEVEL
-                            ? reconsumeCount + DELAY_LEVEL_OFFSET
-                            : delayLevel,
-                        gateway.getWallTimeMs())))
+                    DueTimes.addLevelDelay(level, gateway.getWallTimeMs())))
             .build();
     return gateway
         .createMissingTopic(message.getTopic(), 1)

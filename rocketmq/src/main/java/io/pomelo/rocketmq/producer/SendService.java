@@ -95,6 +95,11 @@ public final class SendService {
       results = retries.storeResentMessage(send).thenApply(List::of);
     } else {
       RocketMqMessage first = send.messages().getFirst();
+      if (first.getProperties().containsKey(MessageProperties.REPLY_TO_CLIENT)) {
+        throw new RemotingException(
+            ResponseCode.REQUEST_CODE_NOT_SUPPORTED,
+            "request-reply is not supported; send the reply to a topic that the requester consumes");
+      }
       if (first.isTransactional()) {
         checkTransaction(send, first);
         request.getPrincipal().checkPermission(Privilege.PRODUCER_GROUP, send.producerGroup());
@@ -185,6 +190,10 @@ public final class SendService {
               fields.put("msgId", ids);
               fields.put("queueId", Integer.toString(send.queueNumber()));
               fields.put("queueOffset", Long.toString(StoreLocation.NO_OFFSET));
+              String uniqueKey = message.getProperty(MessageProperties.UNIQUE_KEY);
+              if (!uniqueKey.isEmpty()) {
+                fields.put("transactionId", uniqueKey);
+              }
               if (message.isTransactional()) {
                 TransactionIds.addToSendResponse(
                     fields, message, ((StoredMessage) result).id(), gateway.getGroupId());
@@ -199,7 +208,7 @@ public final class SendService {
                                       send.topic(),
                                       BrokerDirectory.formatBrokerName(gateway.getGroupId()),
                                       timerHandle,
-                                      message.getProperty(MessageProperties.UNIQUE_KEY))
+                                      uniqueKey)
                                   .formatText()));
               return RemotingResponse.ofFields(fields);
             });

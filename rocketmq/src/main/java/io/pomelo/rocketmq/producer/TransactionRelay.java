@@ -25,10 +25,12 @@ import io.pomelo.rocketmq.remoting.ResponseCode;
 import io.pomelo.rocketmq.session.ClientSession;
 import io.pomelo.rocketmq.session.SessionRegistry;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +46,9 @@ final class TransactionRelay {
   private static final int COMMIT = 8;
   private static final int ROLLBACK = 12;
 
+  private static final int MAX_COUNTED_TRANSACTIONS = 16_384;
+
+  private final SequencedMap<String, Integer> checkCounts = new LinkedHashMap<>();
   private final Gateway gateway;
   private final SessionRegistry sessions;
   private final MessageReader reader;
@@ -166,6 +171,9 @@ final class TransactionRelay {
       return false;
     }
     half.message().getProperties().put(MessageProperties.PRODUCER_GROUP, check.producerGroup());
+    half.message()
+        .getProperties()
+        .put(MessageProperties.CHECK_COUNT, Integer.toString(countCheck(check.transactionId())));
     members
         .get(gateway.getRuntime().getRandom().nextInt(members.size()))
         .sendOneWay(
@@ -181,5 +189,18 @@ final class TransactionRelay {
                 Long.toString(StoreLocation.NO_OFFSET)),
             List.of(half.encodeMessage().getBytes()));
     return true;
+  }
+
+  /**
+   * Applications roll back after some number of checks, so this must never count too many. The
+   * leader's count includes checks that reached no client.
+   */
+  private int countCheck(String transactionId) {
+    int count = checkCounts.getOrDefault(transactionId, 0) + 1;
+    checkCounts.putLast(transactionId, count);
+    if (checkCounts.size() > MAX_COUNTED_TRANSACTIONS) {
+      checkCounts.pollFirstEntry();
+    }
+    return count;
   }
 }

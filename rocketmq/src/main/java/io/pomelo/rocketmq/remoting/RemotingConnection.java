@@ -171,7 +171,7 @@ public final class RemotingConnection {
       return new RemotingRequest(this, Principal.UNSECURED, header, body);
     }
     RemotingRequest request =
-        new RemotingRequest(this, verifier.verifyRequest(header.fields(), body), header, body);
+        new RemotingRequest(this, verifier.verifyRequest(header, body), header, body);
     if (request.getCode().countsTowardRequestQuota()) {
       verifier.getLogin().chargeRequest();
     }

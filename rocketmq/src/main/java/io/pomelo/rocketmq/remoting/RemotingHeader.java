@@ -13,6 +13,7 @@ public record RemotingHeader(
   public static final int RESPONSE_FLAG = 1;
   public static final int ONE_WAY_FLAG = 2;
 
+  public static final int VERSION_4_9_3 = 399;
   public static final int VERSION_5_0_0 = 413;
 
   /** The version that the adapter reports. */

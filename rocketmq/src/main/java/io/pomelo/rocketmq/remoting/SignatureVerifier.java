@@ -31,9 +31,13 @@ final class SignatureVerifier {
   }
 
   /** Returns the signer of a request, or throws {@link PomeloException}. */
-  Principal verifyRequest(Map<String, String> fields, byte[] body) {
-    String name = fields.get(ACCESS_KEY_FIELD);
-    Map<String, String> signedFields = new TreeMap<>(fields);
+  Principal verifyRequest(RemotingHeader header, byte[] body) {
+    String name = header.fields().get(ACCESS_KEY_FIELD);
+    Map<String, String> signedFields = new TreeMap<>(header.fields());
+    if (header.version() <= RemotingHeader.VERSION_4_9_3) {
+      // These clients do not sign the flag of a key query.
+      signedFields.remove("_UNIQUE_KEY_QUERY");
+    }
     String signature = signedFields.remove(SIGNATURE_FIELD);
     if (name == null || signature == null) {
       throw new PomeloException(

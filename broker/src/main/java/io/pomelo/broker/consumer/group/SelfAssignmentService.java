@@ -197,7 +197,13 @@ public final class SelfAssignmentService {
         new QueueDescription(
             queueId, index.getStartOffset(queueId), index.getEndOffset(queueId), watermark),
         subscription != null && subscription.getSelfAssignment().isReset(queueId),
-        context.recordIds().getRestoreGeneration());
+        context.recordIds().getRestoreGeneration(),
+        subscription == null
+            ? 0
+            : synchronizer
+                .getHorizon()
+                .getCreationTimeMs(
+                    Objects.requireNonNull(queueTable.findTopic(queueId)), subscription));
   }
 
   private void proposeRequest(

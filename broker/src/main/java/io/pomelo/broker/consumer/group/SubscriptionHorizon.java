@@ -56,11 +56,8 @@ public final class SubscriptionHorizon {
    */
   boolean mayHaveStarted(TopicMetadata topic, @Nullable Subscription subscription) {
     if (subscription != null && topic.listGroupIds().size() > 1) {
-      SubscriptionHistory history =
-          registry
-              .getEntry(new SubscriptionId(subscription.getGroup().getName(), topic.topicId()))
-              .history();
-      if (history.hasCurrentStart() && history.createdMs() < leadershipStartMs) {
+      long createdMs = getCreationTimeMs(topic, subscription);
+      if (createdMs > 0 && createdMs < leadershipStartMs) {
         return true;
       }
     }
@@ -69,6 +66,15 @@ public final class SubscriptionHorizon {
             source ->
                 mayHideStart(source.getCoverage())
                     && topic.listGroupIds().contains(source.getGroupId()));
+  }
+
+  /** Returns 0 if the subscription's start is unknown. */
+  long getCreationTimeMs(TopicMetadata topic, Subscription subscription) {
+    SubscriptionHistory history =
+        registry
+            .getEntry(new SubscriptionId(subscription.getGroup().getName(), topic.topicId()))
+            .history();
+    return history.hasCurrentStart() ? history.createdMs() : 0;
   }
 
   /** Returns for how long another group has kept {@code topic} from expiring under this leader. */
