@@ -12,6 +12,10 @@ final class CLibrary {
 
   private CLibrary() {}
 
+  static boolean hasFunction(String name) {
+    return Linker.nativeLinker().defaultLookup().find(name).isPresent();
+  }
+
   static MethodHandle linkFunction(String name, MemoryLayout result, MemoryLayout... parameters) {
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(

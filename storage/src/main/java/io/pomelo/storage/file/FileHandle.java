@@ -13,6 +13,14 @@ public interface FileHandle extends Closeable {
    */
   void readFully(ByteBuffer target, long offset) throws IOException;
 
+  /**
+   * Like {@link #readFully}, but returns false instead of waiting for the device or failing. A
+   * handle that cannot tell always returns false.
+   */
+  default boolean tryReadCached(ByteBuffer target, long offset) {
+    return false;
+  }
+
   /** Writes the remainder of {@code source} at {@code offset}, extending the file if necessary. */
   void writeFully(ByteBuffer source, long offset) throws IOException;
 

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Implements {@link OpenMode#BACKGROUND_READ} on Linux. The kernel's read-ahead queues megabytes at
@@ -26,12 +27,17 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class LocalFileBackgroundHandle implements FileHandle {
   private static final int O_RDONLY_CLOEXEC = 0x80000;
   private static final int POSIX_FADV_RANDOM = 1;
+  private static final int RWF_NOWAIT = 8;
 
   private static final MethodHandle OPEN = linkFunction("open", JAVA_INT, ADDRESS, JAVA_INT);
   private static final MethodHandle FADVISE =
       linkFunction("posix_fadvise", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
   private static final MethodHandle PREAD =
       linkFunction("pread", JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_LONG);
+  private static final @Nullable MethodHandle PREADV2 =
+      CLibrary.hasFunction("preadv2")
+          ? linkFunction("preadv2", JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG, JAVA_INT)
+          : null;
   private static final MethodHandle CLOSE = linkFunction("close", JAVA_INT, JAVA_INT);
 
   private static final int MAX_READ_BYTES = 128 << 10;
@@ -76,6 +82,34 @@ final class LocalFileBackgroundHandle implements FileHandle {
           channel.readFully(target, endOffset - target.remaining());
         }
       }
+    }
+  }
+
+  @Override
+  public boolean tryReadCached(ByteBuffer target, long offset) {
+    if (PREADV2 == null || !target.isDirect()) {
+      return false;
+    }
+    long endOffset = offset + target.remaining();
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment ioVector = arena.allocate(JAVA_LONG, 2);
+      while (target.hasRemaining()) {
+        // Recent kernels start to read the missing pages, so the length is limited here too.
+        int length = Math.min(target.remaining(), MAX_READ_BYTES);
+        ioVector.setAtIndex(JAVA_LONG, 0, MemorySegment.ofBuffer(target).address());
+        ioVector.setAtIndex(JAVA_LONG, 1, length);
+        long byteCount =
+            (long)
+                PREADV2.invokeExact(
+                    descriptor.get(), ioVector, 1, endOffset - target.remaining(), RWF_NOWAIT);
+        if (byteCount != length) {
+          return false;
+        }
+        target.position(target.position() + length);
+      }
+      return true;
+    } catch (Throwable e) {
+      throw new LinkageError("cannot call preadv2", e);
     }
   }
 

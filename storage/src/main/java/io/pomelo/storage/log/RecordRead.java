@@ -21,6 +21,15 @@ final class RecordRead {
 
   private static final int MAX_RUN_BYTES = 1 << 20;
 
+  /** In the page cache, a gap costs as much as another call at about this size. */
+  private static final int MAX_CACHED_GAP_BYTES = 8 << 10;
+
+  /**
+   * A failed attempt to read from the page cache can cost an I/O operation, which a shorter run is
+   * not worth.
+   */
+  private static final int MIN_CACHED_RUN_BYTES = 128 << 10;
+
   /** Receives record {@code index}, which is at {@code offset} in {@code run}. */
   private interface RecordVisitor {
     void visitRecord(int index, ByteBuf run, int offset) throws CorruptionException;
@@ -96,7 +105,13 @@ final class RecordRead {
             && positions[order[next]] - runEnd <= MAX_GAP_BYTES
             && runEnd - runStart < MAX_RUN_BYTES);
         int runLength = (int) (runEnd - runStart);
-        cursor.readBytes(runStart, runLength, runLength, run.clear());
+        run.clear().ensureWritable(runLength);
+        if (runLength >= MIN_CACHED_RUN_BYTES
+            && tryReadCached(cursor, Arrays.copyOfRange(order, first, next), run)) {
+          run.writerIndex(runLength);
+        } else {
+          cursor.readBytes(runStart, runLength, runLength, run);
+        }
         for (int i = first; i < next; i++) {
           visitor.visitRecord(order[i], run, (int) (positions[order[i]] - runStart));
         }
@@ -104,6 +119,28 @@ final class RecordRead {
     } finally {
       run.release();
     }
+  }
+
+  /**
+   * Reads the records {@code indexes} from the page cache to their offsets in {@code run}, skipping
+   * large gaps.
+   */
+  private boolean tryReadCached(SegmentCursor cursor, int[] indexes, ByteBuf run) {
+    long runStart = positions[indexes[0]];
+    int next = 0;
+    while (next < indexes.length) {
+      long start = positions[indexes[next]];
+      long end = start;
+      do {
+        end = Math.max(end, positions[indexes[next]] + sizes[indexes[next]]);
+        next++;
+      } while (next < indexes.length && positions[indexes[next]] - end <= MAX_CACHED_GAP_BYTES);
+      if (!cursor.tryReadCached(
+          start, run.nioBuffer((int) (start - runStart), (int) (end - start)))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**

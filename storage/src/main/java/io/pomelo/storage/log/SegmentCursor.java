@@ -50,6 +50,20 @@ final class SegmentCursor implements Closeable {
     target.writerIndex(target.writerIndex() + view.position());
   }
 
+  /**
+   * Fills {@code target} from the page cache, or returns false. Failures are left for {@link
+   * #readBytes}.
+   */
+  boolean tryReadCached(long position, ByteBuffer target) {
+    try {
+      return files.getLengthInSegment(position, target.remaining()) == target.remaining()
+          && openSegment(files.getSegment(position))
+              .tryReadCached(target, files.getFileOffset(position));
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   private FileHandle openSegment(long segment) throws IOException {
     if (handle == null || openSegment != segment) {
       close();

@@ -2,6 +2,7 @@ package io.pomelo.storage.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.EOFException;
 import java.io.IOException;
@@ -32,6 +33,23 @@ class BackgroundReadTest {
       handle.readFully(target.limit(300_000), 5);
       assertThatThrownBy(() -> handle.readFully(target.limit(1 << 20), 300_005))
           .isInstanceOf(EOFException.class);
+    }
+
+    assertThat(target.flip()).isEqualTo(ByteBuffer.wrap(content).position(5));
+  }
+
+  @Test
+  void cachedReadReturnsTheContentOrDeclines() throws IOException {
+    byte[] content = new byte[300_000];
+    new SplittableRandom(1).nextBytes(content);
+    Path file = Files.write(directory.resolve("segment"), content);
+    ByteBuffer target = ByteBuffer.allocateDirect(content.length - 5);
+
+    try (FileHandle handle = fileSystem.open(file, OpenMode.BACKGROUND_READ)) {
+      assertThat(handle.tryReadCached(target, 6)).isFalse();
+      assumeThat(handle.tryReadCached(target.clear(), 5))
+          .as("the file system supports RWF_NOWAIT")
+          .isTrue();
     }
 
     assertThat(target.flip()).isEqualTo(ByteBuffer.wrap(content).position(5));

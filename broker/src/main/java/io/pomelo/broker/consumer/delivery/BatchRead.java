@@ -104,10 +104,7 @@ final class BatchRead implements QueueCursor.EntryVisitor {
     if (recordBytes >= maxBytes) {
       return false;
     }
-    // A record that a later command published, as with a timer, is not evidence of a backlog.
-    if (visiblePosition <= position) {
-      readAhead.countAccess(position);
-    }
+    readAhead.countAccess(position, visiblePosition > position);
     addItem(offset, position, size);
     recordCount++;
     recordBytes += size;

@@ -36,6 +36,9 @@ final class IndexMerge {
     /** The first offset that no read has selected; the cursor follows when the reads complete. */
     long nextOffset;
 
+    /** A copy of the cursor's, which would cost each comparison another cache miss. */
+    long nextVisiblePosition;
+
     Source(StreamCursor cursor) {
       this.cursor = cursor;
       nextOffset = cursor.getOffset();
@@ -48,7 +51,7 @@ final class IndexMerge {
   private final QueueIndexStore indexStore;
   private final PriorityQueue<Source> loadedSources =
       new PriorityQueue<>(
-          (left, right) -> StreamCursor.OLDEST_FIRST.compare(left.cursor, right.cursor));
+          (left, right) -> Long.compare(left.nextVisiblePosition, right.nextVisiblePosition));
   private final ArrayDeque<Source> unloadedSources = new ArrayDeque<>();
   private int indexReadCount;
 
@@ -117,7 +120,7 @@ final class IndexMerge {
     long limitPosition =
         loadedSources.isEmpty()
             ? Long.MAX_VALUE
-            : loadedSources.element().cursor.nextVisiblePosition + SLACK_BYTES;
+            : loadedSources.element().nextVisiblePosition + SLACK_BYTES;
     int endIndex = getNextIndex(source, entries);
     while (endIndex < entries.getCount() && entries.getVisiblePosition(endIndex) <= limitPosition) {
       endIndex++;
@@ -143,6 +146,7 @@ final class IndexMerge {
     } else {
       source.cursor.setNextEntry(entries, getNextIndex(source, entries));
     }
+    source.nextVisiblePosition = source.cursor.nextVisiblePosition;
     loadedSources.add(source);
   }
 

@@ -20,8 +20,7 @@ public final class ReadScheduler {
   private static final int MAX_CONCURRENT_READS = 12;
 
   // Apply gets a fixed slice of each poll, so reads that lengthen the polls would make live
-  // messages
-  // fall behind. Above this lag, reads start only at this interval.
+  // messages fall behind. Above this lag, reads start only at this interval.
   private static final long MAX_APPLY_LAG_BYTES = 1 << 20;
   private static final long LAGGING_READ_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -66,11 +65,11 @@ public final class ReadScheduler {
 
   /** Starts one read of a writable connection, and asks for another poll if it has. */
   public void poll() {
-    readAhead.poll();
+    long nowNanos = context.clock().getMonotonicNanos();
+    readAhead.poll(TimeUnit.NANOSECONDS.toMillis(nowNanos), getAppliedPosition());
     if (waitingReads.isEmpty()) {
       return;
     }
-    long nowNanos = context.clock().getMonotonicNanos();
     if (context.log().getApplyLagBytes() > MAX_APPLY_LAG_BYTES
         && nowNanos - lastStartNanos < LAGGING_READ_INTERVAL_NANOS) {
       return;

@@ -4,10 +4,12 @@ import io.pomelo.protocol.frame.ClientConnection;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The open streams of a replica, and the round-robin order of those that have work. */
@@ -22,7 +24,9 @@ final class StreamTable {
 
   private final CursorIndex cursorIndex;
   private final StreamSlots slots = new StreamSlots();
-  private final Map<Long, DeliveryStream> streamsByMembershipId = new LinkedHashMap<>();
+  private final Set<DeliveryStream> streams = new LinkedHashSet<>();
+  private final Long2ObjectHashMap<DeliveryStream> streamsByMembershipId =
+      new Long2ObjectHashMap<>();
   private final Map<ClientConnection, Map<Integer, DeliveryStream>> streamsByConnection =
       new HashMap<>();
   private final ArrayDeque<DeliveryStream> runnableStreams = new ArrayDeque<>();
@@ -45,12 +49,12 @@ final class StreamTable {
 
   /** Returns a view, during whose iteration no stream may close. */
   Collection<DeliveryStream> getStreams() {
-    return streamsByMembershipId.values();
+    return streams;
   }
 
   /** Returns a copy, so that the caller may close streams while it iterates. */
   List<DeliveryStream> listStreams() {
-    return List.copyOf(streamsByMembershipId.values());
+    return List.copyOf(streams);
   }
 
   @Nullable DeliveryStream findStream(long membershipId) {
@@ -64,6 +68,7 @@ final class StreamTable {
   void addStream(DeliveryStream stream) {
     StreamOutput output = stream.getOutput();
     stream.setSlot(slots.allocateSlot(stream));
+    streams.add(stream);
     streamsByMembershipId.put(stream.getMembershipId(), stream);
     streamsByConnection
         .computeIfAbsent(output.getConnection(), _ -> new HashMap<>())
@@ -73,6 +78,7 @@ final class StreamTable {
   void removeStream(DeliveryStream stream) {
     StreamOutput output = stream.getOutput();
     slots.releaseSlot(stream.getSlot());
+    streams.remove(stream);
     streamsByMembershipId.remove(stream.getMembershipId());
     Objects.requireNonNull(streamsByConnection.get(output.getConnection()))
         .remove(output.getStreamId());

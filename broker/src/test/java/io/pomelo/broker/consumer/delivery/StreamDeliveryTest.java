@@ -242,6 +242,21 @@ class StreamDeliveryTest {
   }
 
   @Test
+  void backlogOnDiskPrefetchesTheBlocksAheadOfTheStream() {
+    int recordsPerBlock = 32;
+    sendBacklog(
+        0,
+        (LogReadAhead.LEAD_BLOCK_COUNT + 4) * recordsPerBlock,
+        LogReadAhead.BLOCK_SIZE / recordsPerBlock);
+
+    openStream(member, Source.DISK, 3 * LogReadAhead.BLOCK_SIZE);
+
+    assertThat(fixture.storage.getPrefetchedPositions())
+        .map(position -> position / LogReadAhead.BLOCK_SIZE - LogReadAhead.LEAD_BLOCK_COUNT)
+        .containsExactly(1L, 2L);
+  }
+
+  @Test
   void unreadableRecordClosesTheStreamAndIsNotSkipped() {
     producer.send(newMessage(0, "damaged"));
     fixture.storage.evictCache();
