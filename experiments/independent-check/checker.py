@@ -14,7 +14,8 @@ ROCKETMQ_SILENCE_US = 31_000_000
 REPORT_DELAY_US = 500_000
 COMMIT_ORDER_TOPIC = "invoices"
 CLOCK_WINDOW_US = 10_000_000
-ORDERED_GROUPS = ("ordered", "batched", "filtered", "timing", "rocketmq_ordered")
+ORDERED_GROUPS = ("ordered", "batched", "filtered", "timing", "rocketmq_ordered", "grpc_ordered")
+LATENESS_RULES = {"timing": "late", "rocketmq_timing": "late_for_rocketmq", "grpc_timing": "late_for_grpc"}
 SUBSCRIPTIONS = {
     "ordered": lambda send: True,
     "batched": lambda send: True,
@@ -26,6 +27,7 @@ SUBSCRIPTIONS = {
     "timing": lambda send: send.topic == "timers",
     "dead": lambda send: send.topic in ("orders", "payments") and send.number % DEAD_LETTER_MODULUS == 0,
 }
+SUBSCRIPTIONS |= {f"grpc_{group}": SUBSCRIPTIONS[group] for group in ("ordered", "filtered", "timing")}
 
 Delivery = namedtuple("Delivery", "time number topic key tag checksum message_id queue offset status member")
 BulkCount = namedtuple("BulkCount", "topic outcome delivered_group_count is_reordered count")
@@ -51,6 +53,9 @@ class Send:
 
     def is_native(self):
         return self.sender.isdigit()
+
+    def get_protocol(self):
+        return "native" if self.is_native() else "gRPC" if "grpc" in self.sender else "RocketMQ"
 
     def may_be_stored_twice(self):
         """A RocketMQ client's retry and an application's resend are not deduplicated."""
@@ -99,6 +104,7 @@ class History:
             for group in SUBSCRIPTIONS}
         # Only a native consumer sees the broker group of a message that a RocketMQ client sent.
         self.native_ids = {delivery.number: delivery.message_id for delivery in self.deliveries["ordered"]}
+        self.native_queues = {delivery.number: delivery.queue for delivery in self.deliveries["timing"]}
 
     def add_producer_event(self, time, kind, fields):
         if kind == "send":
@@ -249,7 +255,7 @@ def check_content(history):
     locations, numbers = {}, {}
     clock_offsets = history.list_majority_clock_offsets()
     for group, deliveries in history.deliveries.items():
-        is_rocketmq = group.startswith("rocketmq")
+        is_rocketmq, is_grpc = group.startswith("rocketmq"), group.startswith("grpc")
         for delivery in deliveries:
             send = history.sends.get(delivery.number)
             if not send or delivery[2:6] != (
@@ -258,7 +264,9 @@ def check_content(history):
                 continue
             if not SUBSCRIPTIONS[group](send):
                 yield "not_subscribed", delivery
-            has_sender_id = group != "dead" and (is_rocketmq or send.is_native())
+            # The gRPC client gives each resend of the application a new id.
+            has_sender_id = (group != "dead" and (is_rocketmq or is_grpc or send.is_native())
+                             and not send.sender.startswith("repeating_grpc"))
             if has_sender_id and send.outcome == "acknowledged" and delivery.message_id != send.detail:
                 yield "message_id_changed", (delivery, send)
             if send.due_time and delivery.time + clock_offsets.get(history.get_broker_group(send), 0) < send.due_time:
@@ -267,8 +275,8 @@ def check_content(history):
                 transaction_id = history.transaction_ids.get(send.transaction_number)
                 if delivery.time < history.ledger.get(transaction_id, (inf,))[0]:
                     yield "delivered_before_decision", (delivery, send)
-            if group in ORDERED_GROUPS:
-                # The two libraries number queues differently.
+            if group in ORDERED_GROUPS and not is_grpc:
+                # The two libraries number queues differently, and a gRPC client sees none.
                 location = (is_rocketmq, delivery.topic, delivery.queue, delivery.offset)
                 first_location = locations.setdefault((is_rocketmq, send.number), location)
                 if (numbers.setdefault(location, send.number) != send.number
@@ -307,7 +315,7 @@ def check_order(history):
         deliveries_by_key = defaultdict(list)
         for delivery in history.deliveries[group]:
             # A sealed queue fires its timers independently of its successors.
-            queue = delivery.queue if delivery.topic == "timers" and history.growth_intervals else None
+            queue = history.native_queues.get(delivery.number) if delivery.topic == "timers" and history.growth_intervals else None
             deliveries_by_key[delivery.topic, delivery.key, queue].append(delivery)
         for deliveries in deliveries_by_key.values():
             ranks, previous_calls, next_rank = {}, {}, 0
@@ -315,14 +323,16 @@ def check_order(history):
             for delivery in deliveries:
                 rank = ranks.setdefault((delivery.number, delivery.offset), len(ranks))
                 # A call that was running when its member was paused may overlap with the new owner's calls.
-                previous_time = previous_calls.get(delivery.member, 0)
+                previous_time, previous_status = previous_calls.get(delivery.member, (0, None))
                 if previous_time != delivery.time:  # The messages of a batch have the same time.
                     may_overlap = any(previous_time < time < delivery.time for time in resume_times[delivery.member])
+                # A gRPC client retries by itself, also after a node's failure has given the message to another member.
+                may_overlap |= group == "grpc_ordered" and previous_status == "failed"
                 if rank > (handled_count if may_overlap else next_rank):
                     yield "skipped", (delivery, f"rank {rank}, expected at most {next_rank}")
                 next_rank = max(rank + (delivery.status != "failed"), next_rank if may_overlap else 0)
                 handled_count = max(handled_count, next_rank)
-                previous_calls[delivery.member] = delivery.time
+                previous_calls[delivery.member] = delivery.time, delivery.status
             # A second stored copy must not follow a later message of its key either.
             sends = [history.sends[number] for number, _ in ranks if number in history.sends]
             yield from check_first_delivery_order(history, sends)
@@ -344,7 +354,7 @@ def measure_lateness(history, consumer_group):
 
 
 def check_lateness(history):
-    for rule, group in (("late", "timing"), ("late_for_rocketmq", "rocketmq_timing")):
+    for group, rule in LATENESS_RULES.items():
         yield from ((rule, item) for item in measure_lateness(history, group) if item[0] > MAX_LATENESS_US)
 
 
@@ -363,17 +373,18 @@ def check_bulk_load(history):
 
 def print_fault_effects(history):
     """Prints the worst results from each fault's start until 5 s after its end. These are not rules."""
-    lateness = {group: list(measure_lateness(history, group)) for group in ("timing", "rocketmq_timing")}
+    lateness = {group: list(measure_lateness(history, group)) for group in LATENESS_RULES}
     for description, start, end in history.get_intervals("effect"):
         sends = [send for send in history.sends.values() if start < send.time < end + MAX_LATENESS_US]
         native_sends = [send for send in sends if send.is_native() and int(send.sender) % 2]
         latency = max((send.result_time - send.time for send in native_sends), default=0)
         maxima = [max([0] + [value for value, delivery in items if start < delivery.time - value < end + MAX_LATENESS_US])
                   for items in lateness.values()]
+        failure_counts = Counter(send.get_protocol() for send in sends if send.outcome != "acknowledged")
         print(f"{description}: send latency {latency / 1000:.0f} ms,",
               f"failed {sum(send.outcome != 'acknowledged' for send in native_sends)} of {len(native_sends)},",
-              f"RocketMQ failed {sum(not send.is_native() and send.outcome != 'acknowledged' for send in sends)},",
-              f"lateness {maxima[0] / 1000:.0f} ms, RocketMQ {maxima[1] / 1000:.0f} ms")
+              f"RocketMQ failed {failure_counts['RocketMQ']}, gRPC {failure_counts['gRPC']},",
+              f"lateness {maxima[0] / 1000:.0f} ms, RocketMQ {maxima[1] / 1000:.0f} ms, gRPC {maxima[2] / 1000:.0f} ms")
 
 
 def print_counts(history):
@@ -381,8 +392,8 @@ def print_counts(history):
     counters = {
         "faults": Counter(fields[1] if fields[0] == "fault" else f"member_{fields[2]}"
                           for _, fields in history.faults if fields[0] in ("fault", "member")),
-        "native outcomes": Counter(send.outcome for send in sends if send.is_native()),
-        "RocketMQ outcomes": Counter(send.outcome for send in sends if not send.is_native()),
+        **{f"{protocol} outcomes": Counter(send.outcome for send in sends if send.get_protocol() == protocol)
+           for protocol in ("native", "RocketMQ", "gRPC")},
         "bulk outcomes": sum((Counter({item.outcome: item.count}) for item in history.bulk_counts), Counter()),
         "clock offset ranges in microseconds": history.clock_offsets,
         "send errors": Counter(send.detail for send in sends if send.outcome != "acknowledged"),

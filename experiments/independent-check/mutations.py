@@ -91,6 +91,8 @@ def generate_mutations(history):
         ("offset_not_unique", checker.check_content, "ordered", [single_attempt, single_attempt._replace(offset=-1)]),
         ("late", checker.check_lateness, "timing", [late_timer]),
         ("late_for_rocketmq", checker.check_lateness, "rocketmq_timing", [late_timer]),
+        ("late_for_grpc", checker.check_lateness, "grpc_timing", [late_timer]),
+        ("skipped", checker.check_order, "grpc_ordered", [first, second, third, first, third]),
     ]:
         yield rule, check, "deliveries", dict.fromkeys(checker.SUBSCRIPTIONS, []) | {group: deliveries}
 

@@ -5,7 +5,7 @@
   <artifactId>pomelo-independent-check</artifactId>
   <version>0</version>
   <packaging>pom</packaging>
-  <description>Copies the stock RocketMQ client, with its own dependency versions, to target/dependency</description>
+  <description>Copies the stock RocketMQ clients, with their own dependency versions, to target</description>
 
   <dependencies>
     <dependency>
@@ -16,6 +16,22 @@
   </dependencies>
 
   <build>
-    <defaultGoal>dependency:copy-dependencies</defaultGoal>
+    <defaultGoal>dependency:copy-dependencies dependency:copy</defaultGoal>
+    <plugins>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <version>3.11.0</version>
+        <configuration>
+          <artifactItems>
+            <artifactItem>
+              <groupId>org.apache.rocketmq</groupId>
+              <artifactId>rocketmq-client-java</artifactId>
+              <version>5.2.2</version>
+              <outputDirectory>${project.build.directory}/grpc-client</outputDirectory>
+            </artifactItem>
+          </artifactItems>
+        </configuration>
+      </plugin>
+    </plugins>
   </build>
 </project>

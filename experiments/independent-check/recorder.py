@@ -4,6 +4,7 @@ import itertools
 import os
 import random
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -13,10 +14,11 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parent
 PROJECT_DIRECTORY = SOURCE_DIRECTORY.parent.parent
 NATIVE_JARS = PROJECT_DIRECTORY / "target/pomelo/lib/*"
 ROCKETMQ_JARS = SOURCE_DIRECTORY / "target/dependency/*"
+GRPC_JARS = SOURCE_DIRECTORY / "target/grpc-client/*"
 ROCKETMQ_PORT_OFFSET = 2
 RECOVERY_TIMEOUT_S = 45
 DRAIN_IDLE_S = 8
-REPLICATED_GROUPS = ("ordered", "batched", "filtered", "unordered", "rocketmq_ordered")
+REPLICATED_GROUPS = ("ordered", "batched", "filtered", "unordered", "rocketmq_ordered", "grpc_ordered")
 
 
 def run_cli(*arguments):
@@ -51,7 +53,7 @@ def flip_bytes(directory, generator):
 
 
 def compile_clients(java_home, class_directory):
-    subprocess.run([java_home / "bin/javac", "-proc:none", "-cp", f"{NATIVE_JARS}:{ROCKETMQ_JARS}",
+    subprocess.run([java_home / "bin/javac", "-proc:none", "-cp", f"{NATIVE_JARS}:{ROCKETMQ_JARS}:{GRPC_JARS}",
                     "-d", class_directory, *SOURCE_DIRECTORY.glob("*.java")], check=True)
 
 
@@ -66,7 +68,8 @@ class Recorder:
     def __init__(self, addresses, directory, seed):
         self.seed, self.random = seed, random.Random(seed)
         self.servers = ",".join(f"{host}:{port}" for host, port in addresses)
-        self.name_servers = ";".join(f"{host}:{port + ROCKETMQ_PORT_OFFSET}" for host, port in addresses)
+        # The gRPC client accepts a list only of IP addresses.
+        self.name_servers = ";".join(f"{socket.gethostbyname(host)}:{port + ROCKETMQ_PORT_OFFSET}" for host, port in addresses)
         self.directory = directory.resolve()
         self.history_directory = self.directory / "history"
         self.history_directory.mkdir(parents=True)
@@ -83,7 +86,8 @@ class Recorder:
 
     def start_client(self, name, role, *arguments):
         prefix, jars, servers = (
-            ("RocketMq", ROCKETMQ_JARS, self.name_servers) if "rocketmq" in name else ("Recording", NATIVE_JARS, self.servers))
+            ("RocketMq", ROCKETMQ_JARS, self.name_servers) if "rocketmq" in name else
+            ("Grpc", GRPC_JARS, self.name_servers) if "grpc" in name else ("Recording", NATIVE_JARS, self.servers))
         command = [self.java_home / "bin/java", "-Xmx768m", "-XX:ActiveProcessorCount=3",
                    f"-Duser.home={self.directory / name}", "-cp", f"{self.directory}/classes:{jars}",
                    prefix + role, servers, self.history_directory / name, *map(str, arguments)]
@@ -101,12 +105,15 @@ class Recorder:
         for topic in ("orders", "payments", "timers"):
             run_cli("topic", "create", topic, "--server", self.servers)
         run_cli("topic", "create", "invoices", "--transaction-order", "commit", "--server", self.servers)
-        for group in 2 * REPLICATED_GROUPS + ("ordered", "timing", "rocketmq_filtered", "rocketmq_timing"):
+        run_cli("consumer-group", "configure", "grpc_ordered", "--fifo", "--server", self.servers)
+        for group in 2 * REPLICATED_GROUPS + (
+                "ordered", "timing", "rocketmq_filtered", "rocketmq_timing", "grpc_filtered", "grpc_timing"):
             self.start_consumer(group)
         time.sleep(10)
         self.start_client("producer", "Producer", self.seed, duration_s, max_delay_ms)
         # The native producer waits for all open transactions, so it must finish last.
-        self.start_client("producer-rocketmq", "Producer", self.seed, duration_s - 4, max_delay_ms)
+        for name in ("producer-rocketmq", "producer-grpc"):
+            self.start_client(name, "Producer", self.seed, duration_s - 4, max_delay_ms)
         time.sleep(4)
 
     @contextlib.contextmanager
