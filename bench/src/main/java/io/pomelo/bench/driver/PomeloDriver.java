@@ -126,7 +126,7 @@ public class PomeloDriver implements BrokerDriver {
 
   @Override
   public int getCallRatePerCarrier() {
-    return 60_000;
+    return 45_000;
   }
 
   @Override

@@ -176,7 +176,7 @@ final class StepExecutor {
 
   private static void retainTimer(
       FlowExecution execution, MeasuredSend send, @Nullable PendingTimer timer) {
-    if (timer != null) {
+    if (timer != null && execution.flow.hasCancellation()) {
       execution.latestTimer = new CancellableTimer(send.getMessage(), timer);
     }
   }

@@ -54,6 +54,10 @@ public record Flow(
     }
   }
 
+  public boolean hasCancellation() {
+    return steps.stream().anyMatch(step -> step.type() == StepType.CANCEL);
+  }
+
   public boolean hasTransaction() {
     return steps.stream().anyMatch(step -> step.type() == StepType.TRANSACTION);
   }
