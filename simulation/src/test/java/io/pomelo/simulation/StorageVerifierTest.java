@@ -209,9 +209,14 @@ class StorageVerifierTest {
 
   @Test
   void findsATimerThatPointsAtNoRecord() throws IOException {
-    // Which buckets still have live timers depends on the run.
+    // Which buckets still have live timers depends on the run. A position before the queue's
+    // creation would make the timer one of a deleted topic.
     for (Path file : listFiles(".*/schedule/.*\\.queue")) {
-      forgeBlock(file, block -> block.putLong(FIRST_ENTRY + POSITION_FIELD, 1));
+      forgeBlock(
+          file,
+          block ->
+              block.putLong(
+                  FIRST_ENTRY + POSITION_FIELD, block.getLong(FIRST_ENTRY + POSITION_FIELD) + 1));
     }
 
     assertFinding(Invariant.I1, "state-0", "a timer for queue");
