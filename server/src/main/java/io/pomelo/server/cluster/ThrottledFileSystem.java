@@ -88,6 +88,12 @@ record ThrottledFileSystem(FileSystem delegate, DiskThrottle throttle) implement
     }
 
     @Override
+    public boolean tryAllocate(long offset, long length) throws IOException {
+      throttle.awaitOperation(0);
+      return delegate.tryAllocate(offset, length);
+    }
+
+    @Override
     public void sync() throws IOException {
       throttle.awaitOperation(0);
       delegate.sync();

@@ -24,6 +24,15 @@ public interface FileHandle extends Closeable {
   /** Writes the remainder of {@code source} at {@code offset}, extending the file if necessary. */
   void writeFully(ByteBuffer source, long offset) throws IOException;
 
+  /**
+   * Reserves disk space for a range without writing it, and extends the file if necessary. New
+   * space reads as zeros. Returns false if the file system cannot, also for lack of space. The file
+   * must still have the name under which it was opened.
+   */
+  default boolean tryAllocate(long offset, long length) throws IOException {
+    return false;
+  }
+
   /** Makes the content and size durable (fdatasync), but not the file's directory entry. */
   void sync() throws IOException;
 

@@ -45,6 +45,11 @@ final class LocalFileHandle implements FileHandle {
   }
 
   @Override
+  public boolean tryAllocate(long offset, long length) {
+    return CLibrary.IS_LINUX && LocalFileAllocator.tryAllocate(file, offset, length);
+  }
+
+  @Override
   public void sync() throws IOException {
     try {
       channel.force(false);

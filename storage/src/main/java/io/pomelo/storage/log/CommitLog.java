@@ -437,6 +437,7 @@ public final class CommitLog implements LogRetention, AutoCloseable {
       return;
     }
     if (marker.point().index() > durable.index()) {
+      preallocator.recordWrite(marker.point().endPosition() - durable.endPosition());
       durable = marker.point();
       lastProgressNanos = clock.getMonotonicNanos();
     }

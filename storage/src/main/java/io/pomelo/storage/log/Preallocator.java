@@ -37,6 +37,14 @@ final class Preallocator {
   private static final long SLOW_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
   private static final int SHORT_CHUNK_DIVISOR = 4;
 
+  /**
+   * The first write to allocated space makes its sync update the file's extents. From this size on,
+   * that costs less than writing as many zeros beforehand. See journal/commit-path.md.
+   */
+  private static final long LARGE_WRITE_BYTES = 128 << 10;
+
+  private static final int AVERAGED_WRITE_COUNT = 16;
+
   private enum StepOutcome {
     PROGRESS,
     IDLE,
@@ -64,6 +72,7 @@ final class Preallocator {
   private long refreshedAtNanos;
   private long nextDeletionNanos;
   private boolean hasSurplus;
+  private long meanWriteBytes;
   private long stepStartNanos;
   private int chunkDivisor = 1;
   private volatile long usableBytes;
@@ -135,6 +144,11 @@ final class Preallocator {
     return Math.min(freeCount - 1, getMaxFreeSegments());
   }
 
+  /** Records how much of the log one sync has made durable. */
+  void recordWrite(long byteCount) {
+    meanWriteBytes += (byteCount - meanWriteBytes) / AVERAGED_WRITE_COUNT;
+  }
+
   long getUsableBytes() {
     return isDiskFull ? 0 : usableBytes;
   }
@@ -177,6 +191,7 @@ final class Preallocator {
       startRelease(retainedSegment, endPosition);
     } else if (hasWork && executors.diskSpaceWaiters().isEmpty()) {
       boolean wasDiskFull = isDiskFull;
+      boolean mayOmitZeros = meanWriteBytes >= LARGE_WRITE_BYTES;
       int chunkBytes = SegmentPool.MAX_CHUNK_SIZE / chunkDivisor;
       int maxFreeSegments = takeFreeSegmentAllowance(retainedSegment, isDeletionDue);
       startStep(
@@ -188,7 +203,8 @@ final class Preallocator {
                       retainedSegment,
                       maxFreeSegments,
                       wasDiskFull,
-                      chunkBytes)
+                      chunkBytes,
+                      mayOmitZeros)
                   ? StepOutcome.PROGRESS
                   : StepOutcome.IDLE);
     }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Creates, recycles and deletes segment files. Overwriting allocated blocks lets fdatasync skip the
  * file system's journal, so a segment is recycled, or filled with zeros as the spare file, before
- * the writer reaches it.
+ * the writer reaches it. For large writes, it is only allocated.
  *
  * <p>Methods block. The log writer contends for the monitor only when it has overtaken
  * preallocation.
@@ -105,7 +105,8 @@ final class SegmentPool implements Closeable {
       long firstRetainedSegment,
       int maxFreeSegments,
       boolean isDiskFull,
-      int chunkBytes)
+      int chunkBytes,
+      boolean mayOmitZeros)
       throws IOException {
     if (isClosed) {
       return false;
@@ -119,7 +120,7 @@ final class SegmentPool implements Closeable {
         // Space that checkpoints and indexes have returned stays theirs.
         reserve.extendFile(zeros);
       } else {
-        extendSpare(findMissingSegment(position), chunkBytes);
+        extendSpare(findMissingSegment(position), chunkBytes, mayOmitZeros);
       }
       return true;
     }
@@ -142,7 +143,12 @@ final class SegmentPool implements Closeable {
     return segment;
   }
 
-  private void extendSpare(long nextSegment, int chunkBytes) throws IOException {
+  private void extendSpare(long nextSegment, int chunkBytes, boolean mayOmitZeros)
+      throws IOException {
+    if (mayOmitZeros && openSpare().tryAllocate(0, files.segmentSize())) {
+      openSpare().sync();
+      spareBytes = files.segmentSize();
+    }
     if (spareBytes < files.segmentSize()) {
       int length = files.getLengthInSegment(spareBytes, chunkBytes);
       FileHandle handle = openSpare();

@@ -317,6 +317,20 @@ public final class MemoryFileSystem implements FileSystem {
     }
 
     @Override
+    public boolean tryAllocate(long offset, long length) throws IOException {
+      synchronized (MemoryFileSystem.this) {
+        beginModification(Operation.WRITE);
+        int addedBytes = Math.toIntExact(Math.max(0, offset + length - file.getSize()));
+        if (addedBytes > getUsableBytes(path)) {
+          return false;
+        }
+        file.write(ByteBuffer.allocate(addedBytes), file.getSize());
+        usedBytes += addedBytes;
+        return true;
+      }
+    }
+
+    @Override
     public void sync() throws IOException {
       synchronized (MemoryFileSystem.this) {
         try {
