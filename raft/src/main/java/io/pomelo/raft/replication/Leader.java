@@ -176,10 +176,8 @@ public final class Leader implements RoleState {
 
   @Override
   public void replicateLog() {
-    // Proposals accumulate until the previous entry is written here, or committed without this
-    // disk.
     boolean isPaced = getPacingDelayNanos() > 0;
-    if (!isPaced && (!log.isWriting() || positions.getCommitPosition() == log.getEndPosition())) {
+    if (!isPaced && !isWaitingForPreviousEntry()) {
       sealOpenEntry();
     }
     for (Replicator replicator : quorum.getReplicators()) {
@@ -189,6 +187,16 @@ public final class Leader implements RoleState {
         replicator.announceCommit();
       }
     }
+  }
+
+  /**
+   * Without an interval, proposals accumulate until the previous entry is written here, or is
+   * committed without this disk. With one, a slow write here delays no entry for the followers.
+   */
+  private boolean isWaitingForPreviousEntry() {
+    return pacer.getIntervalNanos() == 0
+        && log.isWriting()
+        && positions.getCommitPosition() < log.getEndPosition();
   }
 
   @Override

@@ -12,7 +12,7 @@ final class PacingInterval {
   private static final long MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
 
   /** About the duration of a large commit. A shorter interval costs CPU time and gains little. */
-  private static final long MIN_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long MIN_NANOS = TimeUnit.MICROSECONDS.toNanos(1500);
 
   /** Requests and responses take about half as long again as the stages that are measured here. */
   private static final double ROUND_TRIP_FACTOR = 1.5;

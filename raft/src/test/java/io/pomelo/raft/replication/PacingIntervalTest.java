@@ -13,7 +13,7 @@ class PacingIntervalTest {
   private long nowNanos;
 
   @ParameterizedTest
-  @CsvSource({"1, 1, 6", "4, 4, 4.5", "1, 3, 3", "20, 20, 2"})
+  @CsvSource({"1, 1, 6", "4, 4, 4.5", "1, 3, 3", "20, 20, 1.5"})
   void slowOrUnevenCommitsShortenTheInterval(int firstMs, int secondMs, double expectedMs) {
     for (int i = 0; i < 500; i++) {
       commitEntry(firstMs);
