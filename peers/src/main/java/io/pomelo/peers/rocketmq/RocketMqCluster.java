@@ -81,7 +81,6 @@ public final class RocketMqCluster implements PeerCluster {
               PROXY_CONFIG.formatted(getClientAddress(), port, port + 1));
       List<String> arguments = buildJavaArguments("org.apache.rocketmq.proxy.ProxyStartup", config);
       arguments.set(arguments.indexOf("-c"), "-pc");
-      arguments.addFirst("-Drocketmq.serialize.type=ROCKETMQ");
       processes.startBesideBroker(index, "proxy-" + index, arguments);
       addresses.add(HOST + ":" + port);
     }
