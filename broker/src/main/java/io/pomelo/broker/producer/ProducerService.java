@@ -45,10 +45,18 @@ public final class ProducerService implements BrokerComponent {
   /** A connection's closed sessions are dropped each time that it has this many more senders. */
   private static final int SENDER_CLEANUP_INTERVAL = 1024;
 
+  private static final long BATCH_INTERVAL_NANOS_PER_CONNECTION = 8_000;
+  private static final long MAX_BATCH_INTERVAL_NANOS = 8_000_000;
+
   /** What the leader knows of a session that sends on one connection. */
   private static final class Sender extends FairQueue.Flow {
+    final ClientConnection connection;
     int epoch;
     long lastProposedSequence;
+
+    Sender(ClientConnection connection) {
+      this.connection = connection;
+    }
   }
 
   private record BatchWithDeadline(LeaderTime deadline, ByteBuf body) {
@@ -67,6 +75,9 @@ public final class ProducerService implements BrokerComponent {
   private final SendMetrics metrics;
   private final Map<ClientConnection, Long2ObjectHashMap<Sender>> sendersByConnection =
       new HashMap<>();
+
+  /** The most recent sender of each session, which saves the lookup by connection. */
+  private final Long2ObjectHashMap<Sender> latestSenders = new Long2ObjectHashMap<>();
 
   /** Present while this replica leads. */
   private @Nullable AdmissionScheduler<Sender> scheduler;
@@ -144,6 +155,7 @@ public final class ProducerService implements BrokerComponent {
       scheduler = null;
     }
     sendersByConnection.clear();
+    latestSenders.clear();
     metrics.clearAdmissions();
   }
 
@@ -163,6 +175,7 @@ public final class ProducerService implements BrokerComponent {
     }
     senders.values().forEach(Objects.requireNonNull(scheduler)::removeFlow);
     for (long sessionId : senders.keySet()) {
+      latestSenders.remove(sessionId);
       if (isTransactional(sessions.findSession(sessionId))) {
         transactions.onSessionDisconnected(sessionId);
       }
@@ -231,16 +244,23 @@ public final class ProducerService implements BrokerComponent {
   }
 
   private Sender getOrAddSender(ClientConnection connection, long sessionId) {
+    Sender sender = latestSenders.get(sessionId);
+    if (sender != null && sender.connection.equals(connection)) {
+      return sender;
+    }
     Long2ObjectHashMap<Sender> senders =
         sendersByConnection.computeIfAbsent(connection, _ -> new Long2ObjectHashMap<>());
     if (senders.size() % SENDER_CLEANUP_INTERVAL == 0 && !senders.containsKey(sessionId)) {
+      senders.keySet().forEach(latestSenders::remove);
       senders
           .entrySet()
           .removeIf(
               entry ->
                   sessions.findSession(entry.getKey()) == null && !entry.getValue().hasBatches());
     }
-    return senders.computeIfAbsent(sessionId, _ -> new Sender());
+    sender = senders.computeIfAbsent(sessionId, _ -> new Sender(connection));
+    latestSenders.put(sessionId, sender);
+    return sender;
   }
 
   private boolean applyProduce(Command command) {
@@ -274,8 +294,7 @@ public final class ProducerService implements BrokerComponent {
       session.endBatch(response);
       sessions.addRejectionCount(session.getRejectionCount() - previousRejectionCount);
       if (wasAdmittedHere) {
-        command.sendResponse(
-            new PacedProduceResponse(response, context.log().getCommitIntervalNanos()));
+        command.sendResponse(new PacedProduceResponse(response, computeBatchIntervalNanos()));
         metrics.recordResponse(
             arrivalNanos, batch.recordCount(), command.body().readableBytes(), response);
       }
@@ -289,6 +308,18 @@ public final class ProducerService implements BrokerComponent {
                       ErrorCode.OUT_OF_ORDER_SEQUENCE, describeSequenceGap(batch, lastSequence)));
     }
     return true;
+  }
+
+  /** Thousands of producers that each pipeline small batches would saturate the network threads. */
+  private long computeBatchIntervalNanos() {
+    long commitIntervalNanos = context.log().getCommitIntervalNanos();
+    return commitIntervalNanos == 0
+        ? 0
+        : Math.max(
+            commitIntervalNanos,
+            Math.min(
+                MAX_BATCH_INTERVAL_NANOS,
+                sendersByConnection.size() * BATCH_INTERVAL_NANOS_PER_CONNECTION));
   }
 
   private static boolean isTransactional(@Nullable ProducerSession session) {
