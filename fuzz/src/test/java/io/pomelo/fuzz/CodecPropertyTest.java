@@ -29,6 +29,7 @@ class CodecPropertyTest {
           "ChangeProgressRequest",
           "DescribeQueuesResponse",
           "FindMessagesRequest",
+          "GetMetadataRequest",
           "GetOffsetsResponse",
           "GroupReport",
           "NodeHealth",
@@ -36,7 +37,8 @@ class CodecPropertyTest {
           "NodeStatusRequest",
           "PacedProduceResponse",
           "SignedCommit",
-          "SynchronizeGroupRequest");
+          "SynchronizeGroupRequest",
+          "WatchMetadataRequest");
 
   @ParameterizedTest
   @FieldSource("io.pomelo.fuzz.Codec#ALL")

@@ -10,6 +10,12 @@ import io.pomelo.protocol.metadata.WatchMetadataRequest;
  */
 public record SynchronizeGroupRequest(WatchMetadataRequest watch, GroupReport report)
     implements Encodable {
+  public SynchronizeGroupRequest {
+    if (watch.selection() != null) {
+      throw new IllegalArgumentException("the watch of a broker group cannot select topics");
+    }
+  }
+
   public static SynchronizeGroupRequest decode(ByteBuf source) {
     return new SynchronizeGroupRequest(
         WatchMetadataRequest.decodePrefix(source), GroupReport.decode(source));
