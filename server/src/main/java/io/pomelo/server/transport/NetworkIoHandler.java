@@ -26,6 +26,7 @@ final class NetworkIoHandler extends ForwardingIoHandler {
   /** The time of the first request of the latest round that had any. */
   private long roundStartNanos = System.nanoTime();
 
+  private int eventCount;
   private volatile @Nullable Thread parkedThread;
 
   NetworkIoHandler(IoHandler delegate, LongSupplier readIntervalNanos) {
@@ -47,6 +48,12 @@ final class NetworkIoHandler extends ForwardingIoHandler {
     }
   }
 
+  /** Returns the number of sockets that were ready in the previous round; 0 outside a round. */
+  static int getPreviousEventCount() {
+    NetworkIoHandler handler = READING.get();
+    return handler == null ? 0 : handler.eventCount;
+  }
+
   @Override
   public int run(IoHandlerContext context) {
     long remainingNanos = roundStartNanos + readIntervalNanos.getAsLong() - System.nanoTime();
@@ -61,7 +68,8 @@ final class NetworkIoHandler extends ForwardingIoHandler {
     }
     READING.set(this);
     try {
-      return super.run(context);
+      eventCount = super.run(context);
+      return eventCount;
     } finally {
       READING.set(null);
       roundEndTasks.forEach(Runnable::run);

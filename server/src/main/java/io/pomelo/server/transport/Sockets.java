@@ -102,6 +102,11 @@ public final class Sockets {
             .group(group, childGroup)
             .channel(SocketTransport.findByEventLoop(group).getListenerType())
             .option(ChannelOption.SO_REUSEADDR, true)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                SocketTransport.findByEventLoop(group) == SocketTransport.EPOLL
+                    ? new AcceptQuota()
+                    : null)
             .childHandler(createInitializer(initializer))
             .bind(address.resolveAddress())
             .awaitUninterruptibly();
