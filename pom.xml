@@ -23,6 +23,7 @@
     <module>sdk/application-tests</module>
     <module>bench</module>
     <module>cli</module>
+    <module>migration</module>
     <module>peers</module>
     <module>examples</module>
     <module>simulation</module>

@@ -27,29 +27,11 @@
       <groupId>io.pomelo</groupId>
       <artifactId>pomelo-cli</artifactId>
     </dependency>
+    <!-- Supplies the stock RocketMQ client. -->
     <dependency>
-      <groupId>org.apache.rocketmq</groupId>
-      <artifactId>rocketmq-client</artifactId>
-      <version>5.5.1</version>
-      <!-- Large artifacts of which the client needs nothing, or only the Netty modules below. -->
-      <exclusions>
-        <exclusion>
-          <groupId>org.rocksdb</groupId>
-          <artifactId>rocksdbjni</artifactId>
-        </exclusion>
-        <exclusion>
-          <groupId>io.grpc</groupId>
-          <artifactId>grpc-netty-shaded</artifactId>
-        </exclusion>
-        <exclusion>
-          <groupId>io.netty</groupId>
-          <artifactId>netty-all</artifactId>
-        </exclusion>
-      </exclusions>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-handler-proxy</artifactId>
+      <groupId>io.pomelo</groupId>
+      <artifactId>pomelo-migration</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>org.apache.kafka</groupId>

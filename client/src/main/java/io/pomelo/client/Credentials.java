@@ -65,7 +65,8 @@ public final class Credentials {
     }
     try (InputStream input = Files.newInputStream(file)) {
       Credentials credentials = parse(new String(input.readNBytes(MAX_FILE_BYTES), UTF_8));
-      credentials.file = file;
+      // A pipe cannot be read again.
+      credentials.file = Files.isRegularFile(file) ? file : null;
       return credentials;
     } catch (IllegalArgumentException e) {
       throw new IOException("credentials file " + file + ": " + e.getMessage(), e);

@@ -1,0 +1,38 @@
+package io.pomelo.migration;
+
+import java.util.regex.Pattern;
+import org.apache.rocketmq.common.MixAll;
+import org.apache.rocketmq.common.message.Message;
+import org.apache.rocketmq.common.message.MessageAccessor;
+import org.apache.rocketmq.common.message.MessageExt;
+
+/** Converts a stored message to one that can be sent again under the same message id. */
+final class MessageCopies {
+  /** These describe the source's storage, or would delay or hold back the copy again. */
+  private static final Pattern DROPPED_PROPERTIES =
+      Pattern.compile(
+          "TIMER_(DELAY_SEC|DELAY_MS|DELAY_LEVEL|DELIVER_MS|ENQUEUE_MS|DEQUEUE_MS|OUT_MS|ROLL_TIMES|ROLL_LABEL)|E_T|DELAY|REAL_TOPIC|REAL_QID"
+              + "|TRAN_MSG|TRAN_PREPARED_QUEUE_OFFSET|PGROUP|MIN_OFFSET|MAX_OFFSET|CLUSTER|MSG_REGION|TRACE_ON");
+
+  private MessageCopies() {}
+
+  static Message copyMessage(MessageExt original, String topic) {
+    Message copy = new Message(topic, original.getBody());
+    copy.setFlag(original.getFlag());
+    original
+        .getProperties()
+        .forEach(
+            (name, value) -> {
+              if (!DROPPED_PROPERTIES.matcher(name).matches()) {
+                MessageAccessor.putProperty(copy, name, value);
+              }
+            });
+    // All messages of a batch must agree on this.
+    copy.setWaitStoreMsgOK(true);
+    if (topic.startsWith(MixAll.RETRY_GROUP_TOPIC_PREFIX)) {
+      MessageAccessor.setReconsumeTime(copy, Integer.toString(original.getReconsumeTimes()));
+      MessageAccessor.setMaxReconsumeTimes(copy, Integer.toString(Integer.MAX_VALUE));
+    }
+    return copy;
+  }
+}

@@ -1,0 +1,243 @@
+package io.pomelo.migration;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Properties;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.apache.rocketmq.acl.common.AclClientRPCHook;
+import org.apache.rocketmq.acl.common.SessionCredentials;
+import org.apache.rocketmq.client.ClientConfig;
+import org.apache.rocketmq.client.consumer.DefaultMQPullConsumer;
+import org.apache.rocketmq.client.consumer.PullResult;
+import org.apache.rocketmq.client.consumer.PullStatus;
+import org.apache.rocketmq.client.exception.MQClientException;
+import org.apache.rocketmq.client.exception.OffsetNotFoundException;
+import org.apache.rocketmq.client.impl.MQClientAPIImpl;
+import org.apache.rocketmq.client.impl.factory.MQClientInstance;
+import org.apache.rocketmq.client.producer.DefaultMQProducer;
+import org.apache.rocketmq.common.MixAll;
+import org.apache.rocketmq.common.message.Message;
+import org.apache.rocketmq.common.message.MessageExt;
+import org.apache.rocketmq.common.message.MessageQueue;
+import org.apache.rocketmq.remoting.RPCHook;
+import org.apache.rocketmq.remoting.protocol.header.QueryConsumerOffsetRequestHeader;
+import org.apache.rocketmq.remoting.protocol.header.UpdateConsumerOffsetRequestHeader;
+
+/** One of the two clusters, through RocketMQ's protocol. Thread-safe. */
+@SuppressWarnings("deprecation") // Only the pull consumer reads a given offset of a system topic.
+final class RemoteCluster implements AutoCloseable {
+  private static final int TIMEOUT_MS = 30_000;
+  private static final int PULL_BATCH_SIZE = 256;
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+  private static final int MAX_ATTEMPTS = 30;
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  private final DefaultMQPullConsumer consumer;
+  private final DefaultMQProducer producer;
+  private final MQClientInstance client;
+
+  /** The variables PREFIX_ACCESS_KEY and PREFIX_SECRET_KEY hold the credential, if there is one. */
+  RemoteCluster(String nameServers, String variablePrefix, boolean usesTls)
+      throws MQClientException {
+    String accessKey = System.getenv(variablePrefix + "_ACCESS_KEY");
+    RPCHook signer =
+        accessKey == null
+            ? null
+            : new AclClientRPCHook(
+                new SessionCredentials(
+                    accessKey, System.getenv().getOrDefault(variablePrefix + "_SECRET_KEY", "")));
+    consumer = new DefaultMQPullConsumer(MixAll.TOOLS_CONSUMER_GROUP, signer);
+    producer = new DefaultMQProducer("migration", signer);
+    String instanceName = UUID.randomUUID().toString();
+    for (ClientConfig config : List.<ClientConfig>of(consumer, producer)) {
+      config.setNamesrvAddr(nameServers.replace(',', ';'));
+      config.setInstanceName(instanceName);
+      config.setUseTLS(usesTls);
+      config.setPollNameServerInterval(3000);
+    }
+    producer.setSendMsgTimeout(TIMEOUT_MS);
+    producer.start();
+    consumer.start();
+    client = producer.getDefaultMQProducerImpl().getMqClientFactory();
+  }
+
+  /** Returns the queues in the order in which a queue selector sees them. */
+  List<MessageQueue> listQueues(String topic) {
+    try {
+      client.updateTopicRouteInfoFromNameServer(topic);
+      List<MessageQueue> queues = producer.fetchPublishMessageQueues(topic);
+      if (!consumer.fetchSubscribeMessageQueues(topic).equals(Set.copyOf(queues))) {
+        throw new MigrationException(
+            "the readable and the writable queues of topic '"
+                + topic
+                + "' differ at "
+                + producer.getNamesrvAddr());
+      }
+      return queues;
+    } catch (MQClientException e) {
+      throw new MigrationException(
+          "found no route of topic '" + topic + "' at " + producer.getNamesrvAddr(), e);
+    }
+  }
+
+  long fetchEndOffset(MessageQueue queue) {
+    return retryCall(() -> consumer.maxOffset(queue));
+  }
+
+  long searchOffset(MessageQueue queue, long timeMs) {
+    return retryCall(() -> consumer.searchOffset(queue, timeMs));
+  }
+
+  /**
+   * Returns some messages from {@code offset} on, or none if there is none below {@code endOffset}.
+   */
+  List<MessageExt> readMessages(MessageQueue queue, long offset, long endOffset) {
+    long nextOffset = offset;
+    while (nextOffset < endOffset) {
+      long pullOffset = nextOffset;
+      PullResult result =
+          retryCall(
+              () -> {
+                PullResult response = consumer.pull(queue, "*", pullOffset, PULL_BATCH_SIZE);
+                if (response.getNextBeginOffset() <= pullOffset) {
+                  throw new MigrationException(queue + " does not serve offset " + pullOffset);
+                }
+                return response;
+              });
+      if (result.getPullStatus() == PullStatus.FOUND) {
+        return result.getMsgFoundList().stream()
+            .filter(message -> message.getQueueOffset() < endOffset)
+            .toList();
+      }
+      nextOffset = result.getNextBeginOffset();
+    }
+    return List.of();
+  }
+
+  /**
+   * Returns the messages of an offset range in batches, which are read as the stream is consumed.
+   */
+  Stream<List<MessageExt>> streamBatches(MessageQueue queue, long offset, long endOffset) {
+    return Stream.iterate(
+        readMessages(queue, offset, endOffset),
+        batch -> !batch.isEmpty(),
+        batch -> readMessages(queue, batch.getLast().getQueueOffset() + 1, endOffset));
+  }
+
+  Set<String> listConsumerGroups(MessageQueue queue) {
+    Set<String> groups =
+        new TreeSet<>(
+            retryCall(
+                    () ->
+                        getApi()
+                            .queryTopicConsumeByWho(getMaster(queue), queue.getTopic(), TIMEOUT_MS))
+                .getGroupList());
+    groups.remove(MixAll.TOOLS_CONSUMER_GROUP);
+    return groups;
+  }
+
+  OptionalLong findCommittedOffset(String group, MessageQueue queue) {
+    QueryConsumerOffsetRequestHeader request = new QueryConsumerOffsetRequestHeader();
+    request.setConsumerGroup(group);
+    request.setTopic(queue.getTopic());
+    request.setQueueId(queue.getQueueId());
+    request.setSetZeroIfNotFound(false);
+    return retryCall(
+        () -> {
+          try {
+            return OptionalLong.of(
+                getApi().queryConsumerOffset(getMaster(queue), request, TIMEOUT_MS));
+          } catch (OffsetNotFoundException e) {
+            return OptionalLong.empty();
+          }
+        });
+  }
+
+  void commitOffset(String group, MessageQueue queue, long offset) {
+    UpdateConsumerOffsetRequestHeader request = new UpdateConsumerOffsetRequestHeader();
+    request.setConsumerGroup(group);
+    request.setTopic(queue.getTopic());
+    request.setQueueId(queue.getQueueId());
+    request.setCommitOffset(offset);
+    retryCall(
+        () -> {
+          getApi().updateConsumerOffset(getMaster(queue), request, TIMEOUT_MS);
+          return offset;
+        });
+  }
+
+  /** Returns the settings and the runtime figures of the broker of {@code queue}. */
+  Properties describeBroker(MessageQueue queue) {
+    Properties properties = retryCall(() -> getApi().getBrokerConfig(getMaster(queue), TIMEOUT_MS));
+    retryCall(() -> getApi().getBrokerRuntimeInfo(getMaster(queue), TIMEOUT_MS))
+        .getTable()
+        .forEach(properties::setProperty);
+    return properties;
+  }
+
+  void sendMessage(Message message, MessageQueue queue) {
+    retryCall(() -> producer.send(message, queue));
+  }
+
+  /** Sends messages without delays, in order. A repeated batch can store duplicates. */
+  void sendMessages(List<Message> messages, MessageQueue queue) {
+    long byteCount =
+        messages.stream()
+            .mapToLong(
+                message -> message.getBody().length + message.getProperties().toString().length())
+            .sum();
+    if (messages.size() == 1) {
+      sendMessage(messages.getFirst(), queue);
+    } else if (byteCount > MAX_BATCH_BYTES) {
+      sendMessages(messages.subList(0, messages.size() / 2), queue);
+      sendMessages(messages.subList(messages.size() / 2, messages.size()), queue);
+    } else if (!messages.isEmpty()) {
+      retryCall(() -> producer.send(messages, queue));
+    }
+  }
+
+  @Override
+  public void close() {
+    consumer.shutdown();
+    producer.shutdown();
+  }
+
+  private MQClientAPIImpl getApi() {
+    return client.getMQClientAPIImpl();
+  }
+
+  private String getMaster(MessageQueue queue) {
+    // The client would send a request without an address to the name server.
+    return Objects.requireNonNull(
+        client.findBrokerAddressInPublish(queue.getBrokerName()),
+        () -> "broker " + queue.getBrokerName() + " has no master");
+  }
+
+  private <T> T retryCall(Callable<T> call) {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return call.call();
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new MigrationException("interrupted", e);
+      } catch (Exception e) {
+        if (attempt == MAX_ATTEMPTS) {
+          throw new MigrationException(
+              "a request to the cluster at "
+                  + producer.getNamesrvAddr()
+                  + " keeps failing: "
+                  + e.getMessage(),
+              e);
+        }
+        LockSupport.parkNanos(RETRY_DELAY.toNanos());
+      }
+    }
+  }
+}
