@@ -26,12 +26,14 @@ At first all of a closing member's queues idled until the last call returned, fo
 
 | Option | Outcome |
 |---|---|
-| Keep serving the other keys while closing | Not built. `close()` promises that no further call starts |
+| Keep serving the other keys of the call's queue, after a pause of 3 s | Chosen. It weakens the rule that `close()` starts no further call, but none starts once it has returned |
+| Release the queue, and have its next owner wait with the call's key | Not built. It needs keys in the replicated state, older clients would ignore them, and a call that returns late would be repeated |
 | A default timeout of 4 s, as long as a lease | Not built. More calls would be interrupted, and one that ignores the interrupt overlaps with the next owner's |
 | Count the time that a call has already run | Chosen. A call that has hung for `closeTimeout` delays closing by 1 s |
 | Release the drained queues first, with `BEGIN_LEAVE` | Chosen. It needs a replicated flag, or the assigner would grant them to the same member again |
 
-The other keys in the queue of a call that hangs just before closing still wait for up to `closeTimeout`.
+If a handler or an error closes the consumer, no further call starts, since a handler that stops after N messages relies on that. The other
+keys in the queue of a hung call then still wait for up to `closeTimeout`.
 
 ## The key's backlog
 

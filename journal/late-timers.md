@@ -57,9 +57,23 @@ that. The one run with all nodes' links capped then had 16% less goodput; it was
 
 ### What remains
 
-- A stream on a slow consumer link moves to the leader and back every 5 s, until it lags by 5 s and counts as a replay.
+- A consumer whose link carries less than its topics does not keep up, so its timers are late with everything else. Letting a timer overtake
+  would need delivery out of offset order, together with the earlier messages of its key. That is not built.
+- A stream on a slow consumer link moves to the leader and back every 5 s, until it lags by 5 s and counts as a replay. Each return used to
+  discard the records in transit, which the full link then carried again. The consumer now drains them first. The capped run was not repeated.
 - Socket buffers held up to 25 MB on a follower. That lag is invisible to it, and delays the notice that a stream has closed.
 - With all links capped, the rate swings between half and all of the offered load, because too many streams move at once.
+
+## Blocking handlers on a busy machine
+
+Four runs at 300,000/s, beside other heavy load, had timers up to 20 s late. In the two that were inspected, only the consumer group with the 2 ms handler was late.
+
+That group needs over a hundred concurrent calls in each member, and several hundred once its threads wait for a core. But only one worker could be starting at a time, and it
+started the next. Concurrency thus grew by one for each scheduling delay, and fell to zero whenever the ready queue was empty. With a delay of 10 ms,
+reaching 500 calls took 5 s. Groups with fast handlers need one worker, which explains why they were on time.
+
+As many workers may now be starting as are running. In `HandlerPoolTest`, ten scheduling delays reach the limit of 200 calls, which they did not before.
+The runs themselves were not repeated under contention. The same defect may have caused the run above, whose generators had eight cores.
 
 ## A stall in the drain
 
