@@ -35,7 +35,14 @@ final class Prefetcher {
   /** Loads what acknowledging the messages of {@code tasks} changes. */
   void loadFifos(List<HandlerTask> tasks) {
     for (HandlerTask task : tasks) {
-      sink += task.getFirstMessage().getSize() + task.getFifo().getQueue().loadIntoCache();
+      BufferedMessage message = task.getFirstMessage();
+      KeyFifo fifo = task.getFifo();
+      // Both objects span two cache lines.
+      sink +=
+          message.getSize()
+              + (message.getNext() == null ? 0 : 1)
+              + fifo.getMessageCount()
+              + fifo.getQueue().loadIntoCache();
     }
   }
 }

@@ -25,10 +25,10 @@ final class RecordRead {
   private static final int MAX_CACHED_GAP_BYTES = 8 << 10;
 
   /**
-   * A failed attempt to read from the page cache can cost an I/O operation, which a shorter run is
-   * not worth.
+   * A miss in the page cache can start a read of just the requested bytes. A shorter run is
+   * therefore requested whole, unless the previous one was cached.
    */
-  private static final int MIN_CACHED_RUN_BYTES = 128 << 10;
+  private static final int MIN_SPLIT_RUN_BYTES = 128 << 10;
 
   /** Receives record {@code index}, which is at {@code offset} in {@code run}. */
   private interface RecordVisitor {
@@ -93,6 +93,7 @@ final class RecordRead {
     int[] order = sortByPosition();
     ByteBuf run = allocator.directBuffer();
     try (SegmentCursor cursor = new SegmentCursor(files)) {
+      boolean isCached = false;
       int next = 0;
       while (next < count) {
         int first = next;
@@ -106,8 +107,10 @@ final class RecordRead {
             && runEnd - runStart < MAX_RUN_BYTES);
         int runLength = (int) (runEnd - runStart);
         run.clear().ensureWritable(runLength);
-        if (runLength >= MIN_CACHED_RUN_BYTES
-            && tryReadCached(cursor, Arrays.copyOfRange(order, first, next), run)) {
+        int maxGapBytes =
+            isCached || runLength >= MIN_SPLIT_RUN_BYTES ? MAX_CACHED_GAP_BYTES : MAX_GAP_BYTES;
+        isCached = tryReadCached(cursor, Arrays.copyOfRange(order, first, next), maxGapBytes, run);
+        if (isCached) {
           run.writerIndex(runLength);
         } else {
           cursor.readBytes(runStart, runLength, runLength, run);
@@ -125,7 +128,7 @@ final class RecordRead {
    * Reads the records {@code indexes} from the page cache to their offsets in {@code run}, skipping
    * large gaps.
    */
-  private boolean tryReadCached(SegmentCursor cursor, int[] indexes, ByteBuf run) {
+  private boolean tryReadCached(SegmentCursor cursor, int[] indexes, int maxGapBytes, ByteBuf run) {
     long runStart = positions[indexes[0]];
     int next = 0;
     while (next < indexes.length) {
@@ -134,7 +137,7 @@ final class RecordRead {
       do {
         end = Math.max(end, positions[indexes[next]] + sizes[indexes[next]]);
         next++;
-      } while (next < indexes.length && positions[indexes[next]] - end <= MAX_CACHED_GAP_BYTES);
+      } while (next < indexes.length && positions[indexes[next]] - end <= maxGapBytes);
       if (!cursor.tryReadCached(
           start, run.nioBuffer((int) (start - runStart), (int) (end - start)))) {
         return false;
