@@ -17,6 +17,7 @@
     <module>rocketmq</module>
     <module>grpc</module>
     <module>server</module>
+    <module>launcher</module>
     <module>sdk/client</module>
     <module>sdk/test-broker</module>
     <module>sdk/spring-boot-starter</module>
@@ -104,6 +105,11 @@
       <dependency>
         <groupId>io.pomelo</groupId>
         <artifactId>pomelo-server-core</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.pomelo</groupId>
+        <artifactId>pomelo-launcher</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

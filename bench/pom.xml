@@ -17,7 +17,7 @@
     <dependency>
       <!-- Only for the fault injector, which starts and inspects a local cluster. -->
       <groupId>io.pomelo</groupId>
-      <artifactId>pomelo-server-core</artifactId>
+      <artifactId>pomelo-launcher</artifactId>
     </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.pomelo</groupId>
-      <artifactId>pomelo-server-core</artifactId>
+      <artifactId>pomelo-launcher</artifactId>
     </dependency>
     <dependency>
       <groupId>io.pomelo</groupId>

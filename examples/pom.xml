@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>io.pomelo</groupId>
-      <artifactId>pomelo-server-core</artifactId>
+      <artifactId>pomelo-launcher</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -17,7 +17,7 @@
   <dependencies>
     <dependency>
       <groupId>io.pomelo</groupId>
-      <artifactId>pomelo-server-core</artifactId>
+      <artifactId>pomelo-launcher</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -1,6 +1,6 @@
 package io.pomelo.cli;
 
-import io.pomelo.server.Failures;
+import io.pomelo.server.support.Failures;
 import java.io.PrintWriter;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;

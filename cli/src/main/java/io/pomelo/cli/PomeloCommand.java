@@ -9,6 +9,7 @@ import io.pomelo.cli.bench.BenchCommand;
 import io.pomelo.cli.bench.DemoCommand;
 import io.pomelo.cli.cluster.ClusterCommand;
 import io.pomelo.cli.cluster.ServerCommand;
+import io.pomelo.cli.common.Converters;
 import io.pomelo.cli.consume.ConsumeCommand;
 import io.pomelo.cli.inspect.ConsumerGroupCommand;
 import io.pomelo.cli.inspect.DeadLetterCommand;
@@ -21,14 +22,11 @@ import io.pomelo.protocol.Units;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
-import picocli.CommandLine.TypeConversionException;
 
 /** The entry point. Exit codes are 0 for success, 1 for a failure and 2 for incorrect usage. */
 @Command(
@@ -107,7 +105,7 @@ public final class PomeloCommand {
     // Only the public constructor applies a command's model transformer.
     subcommands.forEach(subcommand -> root.addSubcommand(new CommandLine(subcommand)));
     return HelpExamples.addHelpSection(root)
-        .registerConverter(Duration.class, createConverter(Units::parseDuration))
+        .registerConverter(Duration.class, Converters.createConverter(Units::parseDuration))
         .setCaseInsensitiveEnumValuesAllowed(true)
         // A message body or key may start with '@'.
         .setExpandAtFiles(false)
@@ -115,17 +113,6 @@ public final class PomeloCommand {
         .setParameterExceptionHandler(ErrorReporter::reportUsageError)
         .setExecutionExceptionHandler(
             (failure, command, _) -> ErrorReporter.reportFailure(failure, command));
-  }
-
-  /** Adapts a parser so that its error message is shown without the exception's class name. */
-  static <T> ITypeConverter<T> createConverter(Function<String, T> parser) {
-    return text -> {
-      try {
-        return parser.apply(text);
-      } catch (IllegalArgumentException e) {
-        throw new TypeConversionException(e.getMessage());
-      }
-    };
   }
 
   static final class VersionProvider implements IVersionProvider {

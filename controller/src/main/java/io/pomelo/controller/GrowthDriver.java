@@ -53,7 +53,7 @@ final class GrowthDriver {
   private static final long SEAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** What follows from one metadata version; computing it visits every range. */
-  private record Survey(
+  private record LayoutSummary(
       long version,
       Map<Integer, Set<Integer>> pendingMoves,
       Map<Integer, Long> sealedQueueCountsByGroup,
@@ -77,7 +77,7 @@ final class GrowthDriver {
   private final GroupReports reports;
   private final LayoutGate gate;
   private final MetadataRecovery recovery;
-  private Survey survey = new Survey(0, Map.of(), Map.of(), new HashMap<>());
+  private LayoutSummary layoutSummary = new LayoutSummary(0, Map.of(), Map.of(), new HashMap<>());
   private boolean isStepInFlight;
 
   /** When the unpublished move first made the controller refuse a change. */
@@ -172,14 +172,14 @@ final class GrowthDriver {
     isStepInFlight = false;
     if (refusal != null) {
       LOGGER.warn("Cannot move the queues of group {}: {}", step.ids().getFirst(), refusal);
-      getSurvey().refusalsByGroup().put(step.ids().getFirst(), refusal);
+      getLayoutSummary().refusalsByGroup().put(step.ids().getFirst(), refusal);
       refusalEndNanos = clock.getMonotonicNanos() + REFUSAL_DELAY_NANOS;
     }
   }
 
   GrowthStatus describeGrowth() {
     ClusterMetadata metadata = catalog.getMetadata();
-    Set<Integer> movingGroupIds = new TreeSet<>(getSurvey().pendingMoves().keySet());
+    Set<Integer> movingGroupIds = new TreeSet<>(getLayoutSummary().pendingMoves().keySet());
     Optional.ofNullable(catalog.getUnpublishedMove())
         .ifPresent(move -> movingGroupIds.add(move.groupId()));
     Optional.ofNullable(metadata.getUnconfirmedSeal())
@@ -188,7 +188,9 @@ final class GrowthDriver {
         metadata.getVersion(),
         List.copyOf(movingGroupIds),
         listDrainingGroupIds(),
-        getSurvey().sealedQueueCountsByGroup().values().stream().mapToLong(Long::longValue).sum(),
+        getLayoutSummary().sealedQueueCountsByGroup().values().stream()
+            .mapToLong(Long::longValue)
+            .sum(),
         metadata.getGroups().stream().flatMap(group -> listWaits(group).stream()).toList());
   }
 
@@ -203,7 +205,7 @@ final class GrowthDriver {
               "",
               "no leader of the group has reported to the controller for 2s"));
     }
-    String refusal = getSurvey().refusalsByGroup().get(groupId);
+    String refusal = getLayoutSummary().refusalsByGroup().get(groupId);
     if (refusal != null) {
       waits.add(new GrowthWait(groupId, Cause.LIMIT_EXCEEDED, "", refusal));
     }
@@ -246,7 +248,7 @@ final class GrowthDriver {
 
   /** A seal refuses sends until the successors accept them, so all groups concerned must be up. */
   private void proposeMove() {
-    Survey current = getSurvey();
+    LayoutSummary current = getLayoutSummary();
     if (clock.getMonotonicNanos() - refusalEndNanos >= 0) {
       current.refusalsByGroup().clear();
     }
@@ -315,8 +317,8 @@ final class GrowthDriver {
     Topology topology = catalog.getMetadata().getTopology();
     for (int groupId : listDrainingGroupIds()) {
       if (!isStepInFlight
-          && !getSurvey().pendingMoves().containsKey(groupId)
-          && !getSurvey().sealedQueueCountsByGroup().containsKey(groupId)
+          && !getLayoutSummary().pendingMoves().containsKey(groupId)
+          && !getLayoutSummary().sealedQueueCountsByGroup().containsKey(groupId)
           && listControllerNodeIds(groupId).isEmpty()
           && topology.groups().stream()
               .allMatch(
@@ -344,16 +346,16 @@ final class GrowthDriver {
         .toList();
   }
 
-  private Survey getSurvey() {
+  private LayoutSummary getLayoutSummary() {
     ClusterMetadata metadata = catalog.getMetadata();
-    if (survey.version() == metadata.getVersion()) {
-      return survey;
+    if (layoutSummary.version() == metadata.getVersion()) {
+      return layoutSummary;
     }
-    if (survey.staysEmptyUntil(metadata)) {
-      survey = new Survey(metadata.getVersion(), Map.of(), Map.of(), new HashMap<>());
+    if (layoutSummary.staysEmptyUntil(metadata)) {
+      layoutSummary = new LayoutSummary(metadata.getVersion(), Map.of(), Map.of(), new HashMap<>());
     } else {
-      survey =
-          new Survey(
+      layoutSummary =
+          new LayoutSummary(
               metadata.getVersion(),
               catalog.listPendingMoves(),
               metadata.listTopics().stream()
@@ -363,6 +365,6 @@ final class GrowthDriver {
                           QueueRange::groupId, Collectors.summingLong(QueueRange::queueCount))),
               new HashMap<>());
     }
-    return survey;
+    return layoutSummary;
   }
 }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.Credentials;
 import io.pomelo.client.PomeloClient;
-import io.pomelo.protocol.metadata.TopicNames;
+import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.security.Permission;
 import io.pomelo.protocol.security.Privilege;
 import io.pomelo.protocol.security.Quotas;

@@ -3,10 +3,12 @@ package io.pomelo.integration;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
+import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass.Predicates;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.pomelo.client.PomeloClient;
 import io.pomelo.protocol.Clock;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -78,9 +80,16 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
+  /** The entry point of the client's API creates the implementations of that API. */
   @Test
-  void brokerPackagesHaveNoCycle() {
-    slices().matching("io.pomelo.broker.(*)..").should().beFreeOfCycles().check(CLASSES);
+  void packagesHaveNoCycle() {
+    slices()
+        .matching("io.pomelo.(**)")
+        .should()
+        .beFreeOfCycles()
+        .ignoreDependency(
+            Predicates.belongToAnyOf(PomeloClient.class), DescribedPredicate.alwaysTrue())
+        .check(CLASSES);
   }
 
   @Test

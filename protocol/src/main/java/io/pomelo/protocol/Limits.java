@@ -32,6 +32,8 @@ public final class Limits {
 
   private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9_.%|-]+");
 
+  public static final int MAX_SUBSCRIBED_TOPICS = 10_000;
+
   private Limits() {}
 
   /** Throws {@link ErrorCode#LIMIT_EXCEEDED} if {@code value} is greater than {@code limit}. */

@@ -1,6 +1,6 @@
 package io.pomelo.raft;
 
-import io.pomelo.raft.config.Timeouts;
+import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.replication.Follower;
 import io.pomelo.raft.replication.Leader;
 import io.pomelo.raft.state.ReplicaContext;
@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class PollSchedule {
   /** Above the heartbeat interval, so that the next heartbeat normally ends a follower's wait. */
-  static final long IDLE_FOLLOWER_DELAY_MS = Timeouts.HEARTBEAT_INTERVAL_MS * 3 / 2;
+  static final long IDLE_FOLLOWER_DELAY_MS = RaftTimeouts.HEARTBEAT_INTERVAL_MS * 3 / 2;
 
   private static final long IDLE_AFTER_MS = 1000;
 
@@ -47,7 +47,7 @@ final class PollSchedule {
       return Replica.POLL_INTERVAL_MS;
     }
     return switch (roles.getRoleState()) {
-      case Leader _ -> Timeouts.HEARTBEAT_INTERVAL_MS;
+      case Leader _ -> RaftTimeouts.HEARTBEAT_INTERVAL_MS;
       // Election timeouts keep their precision: they are longer than this state lasts.
       case Follower follower when follower.isRefusingPreVotes() -> IDLE_FOLLOWER_DELAY_MS;
       default -> Replica.POLL_INTERVAL_MS;

@@ -1,6 +1,6 @@
 package io.pomelo.raft;
 
-import io.pomelo.raft.config.Timeouts;
+import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.election.Candidate;
 import io.pomelo.raft.election.VoteHandler;
 import io.pomelo.raft.message.AppendRequest;
@@ -96,7 +96,7 @@ final class RaftNode implements RoleTransitions {
             messenger,
             this,
             GroupState.NO_NODE,
-            Timeouts.drawRetryMs(context.environment().random()));
+            RaftTimeouts.drawRetryMs(context.environment().random()));
     // Entries and the term are written in parallel, so the log can be ahead after a crash.
     long logTerm = Math.max(log.getLast().term(), persistentState.getVotingPoint(log).term());
     if (logTerm > persistentState.getTerm()) {
@@ -192,8 +192,8 @@ final class RaftNode implements RoleTransitions {
             this,
             leaderId,
             role instanceof Leader
-                ? Timeouts.drawElectionMs(random)
-                : Timeouts.drawRetryMs(random));
+                ? RaftTimeouts.drawElectionMs(random)
+                : RaftTimeouts.drawRetryMs(random));
     changeRole(follower);
     return follower;
   }
@@ -268,7 +268,7 @@ final class RaftNode implements RoleTransitions {
         && log.getLostPoint() == null
         && !health.isDiskStalled()
         && (!health.isBlockedByDamage()
-            || context.getTimeMs() - leaderKnownTimeMs >= Timeouts.DAMAGED_CANDIDATE_DELAY_MS);
+            || context.getTimeMs() - leaderKnownTimeMs >= RaftTimeouts.DAMAGED_CANDIDATE_DELAY_MS);
   }
 
   /** Returns whether the node is in contact with its group, and its data is complete. */

@@ -12,10 +12,10 @@ import io.pomelo.raft.apply.Checkpointer;
 import io.pomelo.raft.apply.StateLoader;
 import io.pomelo.raft.apply.StoredState;
 import io.pomelo.raft.config.Membership;
+import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.config.ReplicaEnvironment;
 import io.pomelo.raft.config.ReplicaIdentity;
 import io.pomelo.raft.config.ReplicaOptions;
-import io.pomelo.raft.config.Timeouts;
 import io.pomelo.raft.election.LeadershipTransfer;
 import io.pomelo.raft.export.LogDescription;
 import io.pomelo.raft.export.ReplicaExport;
@@ -623,7 +623,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   public boolean isRecovering() {
     // Without a leader nothing can be replayed, and the checkpoint is the best state there is.
     boolean mustCatchUp =
-        hasLostState || isLeaderKnown() || context.getTimeMs() < Timeouts.FIRST_LEADER_MS;
+        hasLostState || isLeaderKnown() || context.getTimeMs() < RaftTimeouts.FIRST_LEADER_MS;
     return !isLeader()
         && (node.isLearner() || (getAppliedPosition() < recoveryEndPosition && mustCatchUp));
   }

@@ -2,7 +2,7 @@ package io.pomelo.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pomelo.raft.config.Timeouts;
+import io.pomelo.raft.config.RaftTimeouts;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -11,7 +11,8 @@ class PollScheduleTest extends ThreeNodeTestBase {
   void waitUntilIdle() {
     fixture.setLoadEnabled(false);
     group.runFor(2000);
-    assertThat(leader.getReplica().getMaxPollDelayMs()).isEqualTo(Timeouts.HEARTBEAT_INTERVAL_MS);
+    assertThat(leader.getReplica().getMaxPollDelayMs())
+        .isEqualTo(RaftTimeouts.HEARTBEAT_INTERVAL_MS);
     assertThat(follower.getReplica().getMaxPollDelayMs())
         .isEqualTo(PollSchedule.IDLE_FOLLOWER_DELAY_MS);
   }
@@ -29,7 +30,7 @@ class PollScheduleTest extends ThreeNodeTestBase {
   @Test
   void followerOfASilentLeaderIsActiveBeforeItsElectionTimeout() {
     leader.setPaused(true);
-    group.runFor(Timeouts.MIN_ELECTION_MS - 2 * PollSchedule.IDLE_FOLLOWER_DELAY_MS);
+    group.runFor(RaftTimeouts.MIN_ELECTION_MS - 2 * PollSchedule.IDLE_FOLLOWER_DELAY_MS);
 
     assertThat(follower.getReplica().getMaxPollDelayMs()).isEqualTo(Replica.POLL_INTERVAL_MS);
   }

@@ -5,7 +5,7 @@ import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.raft.Replica;
-import io.pomelo.storage.file.DiskFullException;
+import io.pomelo.storage.DiskFullException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.TimeUnit;

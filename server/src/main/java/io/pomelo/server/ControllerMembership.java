@@ -6,6 +6,7 @@ import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.raft.Replica;
 import io.pomelo.raft.config.Membership;
+import io.pomelo.server.admin.ControllerPlacement;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

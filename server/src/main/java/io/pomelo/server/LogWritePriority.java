@@ -1,6 +1,7 @@
 package io.pomelo.server;
 
 import io.pomelo.raft.Replica;
+import io.pomelo.server.environment.NodeEnvironment;
 import io.pomelo.storage.PausableExecutor;
 import java.util.concurrent.TimeUnit;
 

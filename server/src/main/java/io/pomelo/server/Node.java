@@ -8,9 +8,11 @@ import io.pomelo.raft.config.PeerTransport;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.IoOptions.ThreadRole;
 import io.pomelo.server.config.NodeConfig;
+import io.pomelo.server.environment.NodeEnvironment;
 import io.pomelo.server.security.ConnectionLimits;
 import io.pomelo.server.security.NodeSecurity;
 import io.pomelo.server.security.PrivateFiles;
+import io.pomelo.server.support.Failures;
 import io.pomelo.server.transport.ClientListener;
 import io.pomelo.server.transport.HttpListener;
 import io.pomelo.server.transport.NodeConnections;
@@ -93,7 +95,8 @@ public final class Node implements AutoCloseable {
     clientListener.enableRelays(new RelayOpener(config.nodeId(), replicaThread, router, security));
     peerNetwork.acceptRelayedClients(clientListener);
     rocketMqListener = new RocketMqListener(config, connectionLimits, security);
-    httpListener = new HttpListener(config, new NodeInspector(router, replicaThread), security);
+    httpListener =
+        new HttpListener(config, new ReplicaThreadInspector(router, replicaThread), security);
   }
 
   /**

@@ -1,9 +1,10 @@
 package io.pomelo.server;
 
-import io.pomelo.server.cluster.DiskThrottle;
 import io.pomelo.server.config.ConfigurationException;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.config.Settings;
+import io.pomelo.server.support.Failures;
+import io.pomelo.server.throttle.DiskThrottle;
 import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.file.LocalFileSystem;
 import java.io.IOException;

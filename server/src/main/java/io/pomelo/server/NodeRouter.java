@@ -25,6 +25,7 @@ import io.pomelo.protocol.node.RelayRequest;
 import io.pomelo.protocol.node.SignedCommit;
 import io.pomelo.protocol.node.TransferLeadershipRequest;
 import io.pomelo.raft.Replica;
+import io.pomelo.server.environment.NodeEnvironment;
 import io.pomelo.server.leadership.LeaderWatch;
 import io.pomelo.server.security.RequestAuthorizer;
 import io.pomelo.server.transport.PeerFrameType;

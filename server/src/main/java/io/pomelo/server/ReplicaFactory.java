@@ -13,6 +13,7 @@ import io.pomelo.raft.config.Membership;
 import io.pomelo.raft.config.ReplicaEnvironment;
 import io.pomelo.raft.config.ReplicaIdentity;
 import io.pomelo.raft.config.Voter;
+import io.pomelo.server.environment.NodeEnvironment;
 import io.pomelo.server.transport.PeerFrameType;
 import io.pomelo.server.witness.NodeWitnesses;
 import io.pomelo.storage.StorageExecutors;

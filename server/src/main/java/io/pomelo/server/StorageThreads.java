@@ -2,6 +2,7 @@ package io.pomelo.server;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.pomelo.server.spin.SpinningQueue;
+import io.pomelo.server.support.Polling;
 import io.pomelo.storage.StorageExecutors;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package io.pomelo.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.pomelo.server.Failures;
+import io.pomelo.server.support.Failures;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

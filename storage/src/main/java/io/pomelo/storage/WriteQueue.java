@@ -1,7 +1,6 @@
 package io.pomelo.storage;
 
 import io.pomelo.storage.StorageExecutors.IoTask;
-import io.pomelo.storage.file.DiskFullException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;

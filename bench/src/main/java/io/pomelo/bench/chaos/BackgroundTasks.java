@@ -1,7 +1,7 @@
 package io.pomelo.bench.chaos;
 
 import io.pomelo.bench.checker.Outage;
-import io.pomelo.server.Failures;
+import io.pomelo.server.support.Failures;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -2,11 +2,11 @@ package io.pomelo.bench.chaos;
 
 import io.pomelo.bench.chaos.RelayNetwork.Relay;
 import io.pomelo.bench.workload.FaultSchedule;
-import io.pomelo.server.cluster.DiskThrottle;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.cluster.LocalClusterBuilder;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.NodeConfig;
+import io.pomelo.server.throttle.DiskThrottle;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;

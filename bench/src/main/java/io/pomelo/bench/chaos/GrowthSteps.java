@@ -10,7 +10,7 @@ import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
-import io.pomelo.server.Failures;
+import io.pomelo.server.support.Failures;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -7,7 +7,7 @@ import io.pomelo.bench.checker.Outage;
 import io.pomelo.bench.generator.BenchRun;
 import io.pomelo.bench.workload.FaultKind;
 import io.pomelo.bench.workload.FaultSchedule.FaultStep;
-import io.pomelo.server.cluster.DiskThrottle.Limit;
+import io.pomelo.server.throttle.DiskThrottle.Limit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

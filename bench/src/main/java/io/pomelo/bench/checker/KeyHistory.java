@@ -30,7 +30,7 @@ public final class KeyHistory {
   /** The queue of the last delivered message and its offsets, which saves the next one a lookup. */
   int latestQueue;
 
-  @Nullable OffsetSet latestOffsets;
+  @Nullable SeenOffsets latestOffsets;
 
   /** For each consumer group, the highest {@link TrackedMessage#indexInKey} that it received. */
   final long[] highestIndexByGroup;

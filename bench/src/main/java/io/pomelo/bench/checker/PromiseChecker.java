@@ -29,7 +29,7 @@ public final class PromiseChecker {
   private final InstantSource clock;
   private final AtomicLong nextMessageId = new AtomicLong();
   private final UnfinishedMessages unfinishedMessages;
-  private final Map<String, Map<Integer, OffsetSet>> offsetsByTopic = new ConcurrentHashMap<>();
+  private final Map<String, Map<Integer, SeenOffsets>> offsetsByTopic = new ConcurrentHashMap<>();
   private final ViolationLog violations = new ViolationLog();
   private final LongAdder redeliveryCount = new LongAdder();
   private final RecentMessages recentMessages;
@@ -124,7 +124,7 @@ public final class PromiseChecker {
     }
   }
 
-  public void recordCancelOutcome(TrackedMessage message, CancelOutcome outcome) {
+  public void recordCancelOutcome(TrackedMessage message, ReportedCancellation outcome) {
     synchronized (message.key) {
       message.cancelOutcome = outcome;
       finishIfProhibited(message);
@@ -268,7 +268,7 @@ public final class PromiseChecker {
   long getStateSize() {
     return offsetsByTopic.values().stream()
             .flatMap(queues -> queues.values().stream())
-            .mapToLong(OffsetSet::getRangeCount)
+            .mapToLong(SeenOffsets::getRangeCount)
             .sum()
         + unfinishedMessages.getMessageCount()
         + redeliveryChecker.getReplayCount();
@@ -439,9 +439,9 @@ public final class PromiseChecker {
     violations.addViolation(type, "at " + delivery + ", group " + group + " received " + content);
   }
 
-  private OffsetSet getOffsets(Delivery delivery) {
+  private SeenOffsets getOffsets(Delivery delivery) {
     return offsetsByTopic
         .computeIfAbsent(delivery.topic(), _ -> new ConcurrentHashMap<>())
-        .computeIfAbsent(delivery.queue(), _ -> new OffsetSet());
+        .computeIfAbsent(delivery.queue(), _ -> new SeenOffsets());
   }
 }

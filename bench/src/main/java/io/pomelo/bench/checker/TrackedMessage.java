@@ -19,7 +19,7 @@ public final class TrackedMessage {
   final DeliveryListener listener;
 
   @Nullable SendOutcome outcome;
-  @Nullable CancelOutcome cancelOutcome;
+  @Nullable ReportedCancellation cancelOutcome;
   long acknowledgedAtMs = NEVER;
   boolean prohibitionRecorded;
 
@@ -119,7 +119,9 @@ public final class TrackedMessage {
     if (transaction != null && transaction.state == TrackedTransaction.State.ROLLED_BACK) {
       return ViolationType.ROLLED_BACK_DELIVERED;
     }
-    return cancelOutcome == CancelOutcome.CANCELLED ? ViolationType.CANCELLED_BUT_DELIVERED : null;
+    return cancelOutcome == ReportedCancellation.CANCELLED
+        ? ViolationType.CANCELLED_BUT_DELIVERED
+        : null;
   }
 
   /** Returns whether every consumer group must receive the message. */
@@ -131,7 +133,7 @@ public final class TrackedMessage {
       return true;
     }
     return outcome == SendOutcome.ACKNOWLEDGED
-        && cancelOutcome != CancelOutcome.UNKNOWN
+        && cancelOutcome != ReportedCancellation.UNKNOWN
         && (transaction == null || transaction.state == TrackedTransaction.State.COMMITTED);
   }
 

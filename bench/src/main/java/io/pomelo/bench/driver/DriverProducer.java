@@ -1,6 +1,6 @@
 package io.pomelo.bench.driver;
 
-import io.pomelo.bench.checker.CancelOutcome;
+import io.pomelo.bench.checker.ReportedCancellation;
 import io.pomelo.bench.checker.SendOutcome;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +48,7 @@ public interface DriverProducer extends AutoCloseable {
   /** A delayed message that the broker has stored. */
   @FunctionalInterface
   interface PendingTimer {
-    CancelOutcome cancelTimer();
+    ReportedCancellation cancelTimer();
   }
 
   SendReceipt sendMessage(OutgoingMessage message);

@@ -1,6 +1,6 @@
 package io.pomelo.bench.driver;
 
-import io.pomelo.bench.checker.CancelOutcome;
+import io.pomelo.bench.checker.ReportedCancellation;
 import io.pomelo.bench.checker.SendOutcome;
 import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
@@ -111,20 +111,20 @@ final class PomeloProducer implements DriverProducer {
     return new SendReceipt(SendOutcome.ACKNOWLEDGED, transaction, timer, null);
   }
 
-  private CancelOutcome cancelTimer(SendResult result) {
+  private ReportedCancellation cancelTimer(SendResult result) {
     try {
       return switch (producer.cancelTimer(result.getTimerHandle().orElseThrow())) {
-        case CANCELLED -> CancelOutcome.CANCELLED;
-        case ALREADY_FIRED -> CancelOutcome.NOT_CANCELLED;
+        case CANCELLED -> ReportedCancellation.CANCELLED;
+        case ALREADY_FIRED -> ReportedCancellation.NOT_CANCELLED;
       };
     } catch (PomeloException e) {
       // A broker that does not know a timer has not cancelled it, so the timer remains required.
       return e.getErrorCode() == ErrorCode.TIMER_NOT_FOUND
-          ? CancelOutcome.NOT_CANCELLED
-          : CancelOutcome.UNKNOWN;
+          ? ReportedCancellation.NOT_CANCELLED
+          : ReportedCancellation.UNKNOWN;
     } catch (IllegalStateException e) {
       rethrowUnlessClosed(e);
-      return CancelOutcome.UNKNOWN;
+      return ReportedCancellation.UNKNOWN;
     }
   }
 

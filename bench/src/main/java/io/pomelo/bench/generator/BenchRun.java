@@ -79,8 +79,8 @@ public final class BenchRun implements AutoCloseable {
     String namePrefix = "bench-" + HexFormat.of().toHexDigits(runId) + "-";
     context = createContext(options, groupCount, runId, this::handleThreadFailure);
     context.checker().getViolations().setToleratedTypes(driver.getToleratedViolations());
-    TransactionDecider decider =
-        new TransactionDecider(context, openLedger(options.ledgerDirectory, namePrefix, resources));
+    LedgerDecider decider =
+        new LedgerDecider(context, openLedger(options.ledgerDirectory, namePrefix, resources));
     MessageBody.initializeKind(options.bodyKind);
     topics = new RunTopics(driver, options, namePrefix, groupCount);
     resources.push(topics);

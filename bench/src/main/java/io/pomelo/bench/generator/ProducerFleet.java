@@ -40,7 +40,7 @@ final class ProducerFleet implements AutoCloseable {
   private final Workload workload;
   private final BrokerDriver driver;
   private final String producerGroup;
-  private final TransactionDecider decider;
+  private final LedgerDecider decider;
   private final @Nullable RestartScenario restart;
   private final List<DriverProducer> producers = Collections.synchronizedList(new ArrayList<>());
   private final List<KeySpace> keySpaces = new ArrayList<>();
@@ -57,7 +57,7 @@ final class ProducerFleet implements AutoCloseable {
       BrokerDriver driver,
       String producerGroup,
       RunTopics topics,
-      TransactionDecider decider,
+      LedgerDecider decider,
       @Nullable RestartScenario restart) {
     this.restart = restart;
     this.driver = driver;

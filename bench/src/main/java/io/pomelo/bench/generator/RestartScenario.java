@@ -29,7 +29,7 @@ final class RestartScenario implements Scenario {
   private final BrokerDriver driver;
   private final ProducerRestart restart;
   private final String producerGroup;
-  private final TransactionDecider decider;
+  private final LedgerDecider decider;
   private final Collection<DriverProducer> openProducers = new ConcurrentLinkedQueue<>();
 
   /** What a stalled check waits for. It fails once its client can no longer answer. */
@@ -43,7 +43,7 @@ final class RestartScenario implements Scenario {
       BrokerDriver driver,
       ProducerRestart restart,
       String producerGroup,
-      TransactionDecider decider) {
+      LedgerDecider decider) {
     this.context = context;
     this.driver = driver;
     this.restart = restart;

@@ -21,7 +21,7 @@ final class RunMonitor {
 
   private final RunContext context;
   private final ProducerFleet producers;
-  private final TransactionDecider decider;
+  private final LedgerDecider decider;
   private final List<ConsumerGroupRunner> consumerGroups;
   private final List<Scenario> scenarios;
   private final Set<OutageInterval> declaredOutages = new HashSet<>();
@@ -31,7 +31,7 @@ final class RunMonitor {
   RunMonitor(
       RunContext context,
       ProducerFleet producers,
-      TransactionDecider decider,
+      LedgerDecider decider,
       List<ConsumerGroupRunner> consumerGroups,
       List<Scenario> scenarios) {
     this.scenarios = scenarios;

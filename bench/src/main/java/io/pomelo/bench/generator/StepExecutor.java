@@ -1,7 +1,7 @@
 package io.pomelo.bench.generator;
 
-import io.pomelo.bench.checker.CancelOutcome;
 import io.pomelo.bench.checker.KeyHistory;
+import io.pomelo.bench.checker.ReportedCancellation;
 import io.pomelo.bench.checker.Sender;
 import io.pomelo.bench.checker.TrackedTransaction;
 import io.pomelo.bench.driver.DriverProducer;
@@ -27,7 +27,7 @@ final class StepExecutor {
   private final RunContext context;
   private final DriverProducer producer;
   private final Supplier<TransactionClient> transactionClients;
-  private final TransactionDecider decider;
+  private final LedgerDecider decider;
   private final Sender synchronousSender;
   private final Sender pipelinedSender;
 
@@ -36,7 +36,7 @@ final class StepExecutor {
       DriverProducer producer,
       int producerIndex,
       Supplier<TransactionClient> transactionClients,
-      TransactionDecider decider) {
+      LedgerDecider decider) {
     this.context = context;
     this.producer = producer;
     this.transactionClients = transactionClients;
@@ -153,9 +153,9 @@ final class StepExecutor {
       return;
     }
     execution.latestTimer = null;
-    CancelOutcome outcome = latest.timer().cancelTimer();
+    ReportedCancellation outcome = latest.timer().cancelTimer();
     context.checker().recordCancelOutcome(latest.message(), outcome);
-    if (outcome == CancelOutcome.CANCELLED) {
+    if (outcome == ReportedCancellation.CANCELLED) {
       context.countEvent(CountMetric.TIMER_CANCELLED);
     }
   }

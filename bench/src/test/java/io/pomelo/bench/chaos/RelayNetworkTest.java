@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pomelo.bench.chaos.RelayNetwork.Link;
 import io.pomelo.bench.chaos.RelayNetwork.Relay;
-import io.pomelo.server.cluster.FreePorts;
+import io.pomelo.server.layout.FreePorts;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;

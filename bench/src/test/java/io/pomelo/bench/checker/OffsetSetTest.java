@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class OffsetSetTest {
   @Test
   void agreesWithHashSetAndCollapsesWhenGapsClose() {
-    OffsetSet offsets = new OffsetSet();
+    SeenOffsets offsets = new SeenOffsets();
     Set<Long> expected = new HashSet<>();
     SplittableRandom random = new SplittableRandom(1);
     while (expected.size() < 500) {

@@ -239,7 +239,7 @@ class TimerCheckTest {
     "UNKNOWN,true,",
     "UNKNOWN,false,"
   })
-  void checksCancellation(CancelOutcome outcome, boolean delivered, ViolationType expected) {
+  void checksCancellation(ReportedCancellation outcome, boolean delivered, ViolationType expected) {
     TrackedMessage timer = history.sendTimer(DELAY_MS);
     checker.recordCancelOutcome(timer, outcome);
     history.nowMs += DELAY_MS;
@@ -255,7 +255,7 @@ class TimerCheckTest {
     TrackedMessage timer = history.sendTimer(DELAY_MS);
     history.nowMs += DELAY_MS;
     history.deliverToAll(timer);
-    checker.recordCancelOutcome(timer, CancelOutcome.CANCELLED);
+    checker.recordCancelOutcome(timer, ReportedCancellation.CANCELLED);
     history.assertViolations(ViolationType.CANCELLED_BUT_DELIVERED);
   }
 }

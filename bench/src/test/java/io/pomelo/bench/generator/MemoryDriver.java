@@ -2,8 +2,8 @@ package io.pomelo.bench.generator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pomelo.bench.checker.CancelOutcome;
 import io.pomelo.bench.checker.Delivery;
+import io.pomelo.bench.checker.ReportedCancellation;
 import io.pomelo.bench.checker.SendOutcome;
 import io.pomelo.bench.checker.ViolationType;
 import io.pomelo.bench.driver.BrokerDriver;
@@ -188,9 +188,11 @@ final class MemoryDriver implements BrokerDriver {
     return message.dueAtMs() == 0 ? null : () -> cancelTimer(message);
   }
 
-  private synchronized CancelOutcome cancelTimer(OutgoingMessage message) {
+  private synchronized ReportedCancellation cancelTimer(OutgoingMessage message) {
     cancelledTimers.add(message);
-    return firedTimers.contains(message) ? CancelOutcome.NOT_CANCELLED : CancelOutcome.CANCELLED;
+    return firedTimers.contains(message)
+        ? ReportedCancellation.NOT_CANCELLED
+        : ReportedCancellation.CANCELLED;
   }
 
   private synchronized PreparedTransaction openTransaction(

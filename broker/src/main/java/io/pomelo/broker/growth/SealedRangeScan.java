@@ -30,11 +30,11 @@ final class SealedRangeScan {
 
   private static final class ScannedRange {
     final QueueRange range;
-    final TopicRemainder remainder;
+    final SealedQueueTotals remainder;
     int nextQueueId;
     boolean mayBeFinished;
 
-    ScannedRange(QueueRange range, TopicRemainder remainder, boolean mayBeFinished) {
+    ScannedRange(QueueRange range, SealedQueueTotals remainder, boolean mayBeFinished) {
       this.range = range;
       this.remainder = remainder;
       this.mayBeFinished = mayBeFinished;
@@ -45,7 +45,7 @@ final class SealedRangeScan {
   private final BrokerContext context;
   private final QueueTable queues;
   private final ConsumerService consumers;
-  private final List<TopicRemainder> remainders = new ArrayList<>();
+  private final List<SealedQueueTotals> remainders = new ArrayList<>();
   private final List<ScannedRange> ranges = new ArrayList<>();
   private final int[] firstQueueIds;
   private @Nullable TimerTargetScan timerScan;
@@ -137,7 +137,7 @@ final class SealedRangeScan {
     if (sealedRanges.isEmpty()) {
       return;
     }
-    remainders.add(new TopicRemainder(topic));
+    remainders.add(new SealedQueueTotals(topic));
     for (QueueRange range : sealedRanges) {
       // A range that awaits its subscriptions keeps its predecessors, which have them, from being
       // removed.

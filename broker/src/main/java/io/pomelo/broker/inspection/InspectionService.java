@@ -116,7 +116,7 @@ public final class InspectionService implements BrokerComponent {
       if (filter.matchesReference(scan.getPosition(), scan.getKeyHash())
           && filter.matchesTopic(queues.findTopic(scan.getQueueId(), scan.getPosition()))) {
         page.addCandidate(
-            new Candidate(
+            new SearchCandidate(
                 new Cursor(scan.getRow(), 0),
                 scan.isHalf() ? MessageState.HALF : MessageState.WAITING,
                 scan.getPosition(),
@@ -154,7 +154,7 @@ public final class InspectionService implements BrokerComponent {
                 return;
               }
               page.addCandidate(
-                  new Candidate(
+                  new SearchCandidate(
                       cursor,
                       match.isCancelled() ? MessageState.CANCELLED : MessageState.SCHEDULED,
                       match.position(),

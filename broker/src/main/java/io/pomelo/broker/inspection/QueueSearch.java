@@ -126,8 +126,8 @@ final class QueueSearch {
           && position < recordEnd
           && visiblePosition >= getFirstVisiblePosition()) {
         long offset = entries.getFirstOffset() + index;
-        Candidate candidate =
-            new Candidate(
+        SearchCandidate candidate =
+            new SearchCandidate(
                 new Cursor(offset, 0),
                 MessageState.VISIBLE,
                 position,

@@ -37,7 +37,7 @@ final class ResultPage {
   private final RecordIds recordIds;
   private final ConsumerService consumers;
   private final Runnable completionListener;
-  private final List<Candidate> candidates = new ArrayList<>();
+  private final List<SearchCandidate> candidates = new ArrayList<>();
 
   /** The record positions of the candidates that match whatever their time is. */
   private final LongHashSet latePositions = new LongHashSet();
@@ -70,13 +70,13 @@ final class ResultPage {
         || recordBytes >= MAX_BYTES;
   }
 
-  void addCandidate(Candidate candidate) {
+  void addCandidate(SearchCandidate candidate) {
     addUncountedCandidate(candidate);
     expectedCount++;
   }
 
   /** Adds a candidate that became visible in the filter's time range. */
-  void addLateCandidate(Candidate candidate) {
+  void addLateCandidate(SearchCandidate candidate) {
     addCandidate(candidate);
     latePositions.add(candidate.position());
   }
@@ -84,7 +84,7 @@ final class ResultPage {
   /**
    * Adds a candidate whose time may well be too early, so it does not count toward the page size.
    */
-  void addUncountedCandidate(Candidate candidate) {
+  void addUncountedCandidate(SearchCandidate candidate) {
     candidates.add(candidate);
     recordBytes += candidate.size();
   }
@@ -98,8 +98,8 @@ final class ResultPage {
       return;
     }
     recordReader.readRecords(
-        candidates.stream().mapToLong(Candidate::position).toArray(),
-        candidates.stream().mapToInt(Candidate::size).toArray(),
+        candidates.stream().mapToLong(SearchCandidate::position).toArray(),
+        candidates.stream().mapToInt(SearchCandidate::size).toArray(),
         candidates.size(),
         new ReadCallback() {
           @Override
@@ -143,7 +143,7 @@ final class ResultPage {
     List<FoundMessage> messages = new ArrayList<>();
     int deliveryBytes = 0;
     int index = records.readerIndex();
-    for (Candidate candidate : candidates) {
+    for (SearchCandidate candidate : candidates) {
       if (messages.size() == getMaxCount() || deliveryBytes >= MAX_BYTES) {
         return new Page<>(messages, candidate.cursor());
       }
@@ -157,7 +157,7 @@ final class ResultPage {
     return new Page<>(messages, next);
   }
 
-  private FoundMessage describeMessage(Candidate candidate, ByteBuf records, int index) {
+  private FoundMessage describeMessage(SearchCandidate candidate, ByteBuf records, int index) {
     int omittedBytes =
         Math.max(0, MessageRecord.getBodyLength(records, index) - find.maxBodyBytes());
     long id = recordIds.toId(candidate.position());

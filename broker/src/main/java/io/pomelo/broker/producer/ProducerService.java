@@ -210,7 +210,7 @@ public final class ProducerService implements BrokerComponent {
 
   private void proposeBatch(Sender sender, Request request, ByteBuf body, long arrivalNanos) {
     ProduceBatch batch = ProduceBatch.decode(body.duplicate());
-    ProducerSession session = sessions.findSession(batch.sessionId());
+    ProducerSessionState session = sessions.findSession(batch.sessionId());
     checkAdmission(batch, session == null ? "" : session.getProducerGroup());
     if (session != null && session.getEpoch() == batch.epoch()) {
       reserveSequence(sender, session, batch);
@@ -230,7 +230,8 @@ public final class ProducerService implements BrokerComponent {
   /**
    * Keeps the successors of a refused batch out of the log, where apply would only discard them.
    */
-  private static void reserveSequence(Sender sender, ProducerSession session, ProduceBatch batch) {
+  private static void reserveSequence(
+      Sender sender, ProducerSessionState session, ProduceBatch batch) {
     long lastSequence =
         Math.max(
             session.getLastAppliedSequence(),
@@ -274,7 +275,7 @@ public final class ProducerService implements BrokerComponent {
       Objects.requireNonNull(scheduler).recordApply(command.body());
     }
     ProduceBatch batch = ProduceBatch.decode(command.body());
-    ProducerSession session = sessions.renewSession(command, batch.sessionId());
+    ProducerSessionState session = sessions.renewSession(command, batch.sessionId());
     if (session == null) {
       return true;
     }
@@ -322,7 +323,7 @@ public final class ProducerService implements BrokerComponent {
                 sendersByConnection.size() * BATCH_INTERVAL_NANOS_PER_CONNECTION));
   }
 
-  private static boolean isTransactional(@Nullable ProducerSession session) {
+  private static boolean isTransactional(@Nullable ProducerSessionState session) {
     return session != null && !session.getProducerGroup().isEmpty();
   }
 

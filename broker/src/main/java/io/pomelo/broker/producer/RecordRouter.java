@@ -117,7 +117,7 @@ final class RecordRouter {
 
   /** Routes the readable bytes of {@code records}, which are stored from log {@code position}. */
   ProduceResponse routeRecords(
-      ProducerSession session,
+      ProducerSessionState session,
       ProduceBatch batch,
       ByteBuf records,
       long position,
@@ -158,7 +158,7 @@ final class RecordRouter {
   }
 
   private @Nullable Refusal checkRecord(
-      ProducerSession session, ByteBuf records, int index, long timestampMs) {
+      ProducerSessionState session, ByteBuf records, int index, long timestampMs) {
     int markedQueueId = MessageRecord.getQueueId(records, index);
     int queueId = markedQueueId & ~MessageRecord.DENIED_QUEUE_BIT;
     if (queues.getSeals().isSealed(queueId)) {
@@ -215,7 +215,8 @@ final class RecordRouter {
   /**
    * Accepts the record at {@code index}, which was just checked, and the rest of its transaction.
    */
-  private void acceptRecord(ProducerSession session, ByteBuf records, int index, long position) {
+  private void acceptRecord(
+      ProducerSessionState session, ByteBuf records, int index, long position) {
     int queueId = MessageRecord.getQueueId(records, index);
     int size = MessageRecord.getSize(records, index);
     int tagHash = MessageRecord.getTagHash(records, index);
@@ -233,7 +234,8 @@ final class RecordRouter {
     }
   }
 
-  private static void rejectKeys(ProducerSession session, ByteBuf records, int start, int end) {
+  private static void rejectKeys(
+      ProducerSessionState session, ByteBuf records, int start, int end) {
     for (int index = start; index < end; index += MessageRecord.getSize(records, index)) {
       if (MessageRecord.getKeyHash(records, index) != KeyHash.NO_KEY) {
         session.rejectKey(OrderKey.ofRecord(records, index));

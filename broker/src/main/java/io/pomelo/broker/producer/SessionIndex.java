@@ -11,59 +11,60 @@ import org.jspecify.annotations.Nullable;
  * and a LinkedHashMap would add cache misses for a boxed key and a node.
  */
 final class SessionIndex {
-  private final Long2ObjectHashMap<ProducerSession> sessionsById = new Long2ObjectHashMap<>();
-  private @Nullable ProducerSession oldest;
-  private @Nullable ProducerSession newest;
+  private final Long2ObjectHashMap<ProducerSessionState> sessionsById = new Long2ObjectHashMap<>();
+  private @Nullable ProducerSessionState oldest;
+  private @Nullable ProducerSessionState newest;
 
   int getSize() {
     return sessionsById.size();
   }
 
-  @Nullable ProducerSession findSession(long sessionId) {
+  @Nullable ProducerSessionState findSession(long sessionId) {
     return sessionsById.get(sessionId);
   }
 
-  ProducerSession getOldest() {
+  ProducerSessionState getOldest() {
     return Objects.requireNonNull(oldest);
   }
 
   /** Returns the sessions, the least recently active first. */
-  List<ProducerSession> listSessions() {
-    List<ProducerSession> sessions = new ArrayList<>(getSize());
-    for (ProducerSession session = oldest; session != null; session = session.newer) {
+  List<ProducerSessionState> listSessions() {
+    List<ProducerSessionState> sessions = new ArrayList<>(getSize());
+    for (ProducerSessionState session = oldest; session != null; session = session.newer) {
       sessions.add(session);
     }
     return sessions;
   }
 
-  void addSession(ProducerSession session) {
+  void addSession(ProducerSessionState session) {
     sessionsById.put(session.getId(), session);
     linkAsNewest(session);
   }
 
-  void markActive(ProducerSession session) {
+  void markActive(ProducerSessionState session) {
     unlinkSession(session);
     linkAsNewest(session);
   }
 
-  @Nullable ProducerSession removeSession(long sessionId) {
-    ProducerSession session = sessionsById.remove(sessionId);
+  @Nullable ProducerSessionState removeSession(long sessionId) {
+    ProducerSessionState session = sessionsById.remove(sessionId);
     if (session != null) {
       unlinkSession(session);
     }
     return session;
   }
 
-  private void linkAsNewest(ProducerSession session) {
+  private void linkAsNewest(ProducerSessionState session) {
     linkSessions(newest, session);
     linkSessions(session, null);
   }
 
-  private void unlinkSession(ProducerSession session) {
+  private void unlinkSession(ProducerSessionState session) {
     linkSessions(session.older, session.newer);
   }
 
-  private void linkSessions(@Nullable ProducerSession older, @Nullable ProducerSession newer) {
+  private void linkSessions(
+      @Nullable ProducerSessionState older, @Nullable ProducerSessionState newer) {
     if (older == null) {
       oldest = newer;
     } else {

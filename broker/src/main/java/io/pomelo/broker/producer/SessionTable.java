@@ -58,9 +58,9 @@ public final class SessionTable implements BrokerComponent {
     this.transactions = transactions;
     ByteBuf section = checkpoint.getSection(SECTION);
     if (section != null) {
-      Wire.readList(section, ProducerSession::decode).forEach(sessions::addSession);
+      Wire.readList(section, ProducerSessionState::decode).forEach(sessions::addSession);
       rejectionCount =
-          sessions.listSessions().stream().mapToLong(ProducerSession::getRejectionCount).sum();
+          sessions.listSessions().stream().mapToLong(ProducerSessionState::getRejectionCount).sum();
     }
     // A producer that has outlived a restore may be ahead of its session's sequence.
     context
@@ -91,7 +91,7 @@ public final class SessionTable implements BrokerComponent {
    * session may yet be opened, by a command that this replica has not applied.
    */
   public boolean checkSessionAccess(Principal principal, long sessionId) {
-    ProducerSession session = sessions.findSession(sessionId);
+    ProducerSessionState session = sessions.findSession(sessionId);
     if (session != null && !session.getCredentialName().equals(principal.getName())) {
       throw principal.newDenial("did not open producer session " + sessionId);
     }
@@ -101,17 +101,17 @@ public final class SessionTable implements BrokerComponent {
 
   /** Returns the empty string for a session that has no producer group or does not exist. */
   public String getProducerGroup(long sessionId) {
-    ProducerSession session = sessions.findSession(sessionId);
+    ProducerSessionState session = sessions.findSession(sessionId);
     return session == null ? "" : session.getProducerGroup();
   }
 
-  @Nullable ProducerSession findSession(long sessionId) {
+  @Nullable ProducerSessionState findSession(long sessionId) {
     return sessions.findSession(sessionId);
   }
 
   /** Returns the session that a command names and marks it active, or refuses the command. */
-  @Nullable ProducerSession renewSession(Command command, long sessionId) {
-    ProducerSession session = sessions.findSession(sessionId);
+  @Nullable ProducerSessionState renewSession(Command command, long sessionId) {
+    ProducerSessionState session = sessions.findSession(sessionId);
     if (session == null) {
       command.sendError(
           ErrorCode.SESSION_EXPIRED, "producer session " + sessionId + " has expired");
@@ -129,12 +129,12 @@ public final class SessionTable implements BrokerComponent {
       removeSession(
           Collections.max(
                   sessions.listSessions(),
-                  Comparator.comparingInt(ProducerSession::getRejectionCount))
+                  Comparator.comparingInt(ProducerSessionState::getRejectionCount))
               .getId());
     }
   }
 
-  static void refuseEpoch(Command command, ProducerSession session, int epoch) {
+  static void refuseEpoch(Command command, ProducerSessionState session, int epoch) {
     command.sendError(
         ErrorCode.SESSION_FENCED,
         "producer session "
@@ -167,9 +167,10 @@ public final class SessionTable implements BrokerComponent {
       context.memory().addBytes(MemoryUse.SESSIONS, SESSION_BYTES);
       String credentialName = Wire.readString(command.body());
       sessions.addSession(
-          new ProducerSession(sessionId, request.producerGroup(), credentialName, request.epoch()));
+          new ProducerSessionState(
+              sessionId, request.producerGroup(), credentialName, request.epoch()));
     }
-    ProducerSession session = renewSession(command, sessionId);
+    ProducerSessionState session = renewSession(command, sessionId);
     if (session == null) {
       return true;
     }
@@ -184,7 +185,8 @@ public final class SessionTable implements BrokerComponent {
   }
 
   private boolean applyClose(Command command) {
-    ProducerSession session = removeSession(CloseSessionRequest.decode(command.body()).sessionId());
+    ProducerSessionState session =
+        removeSession(CloseSessionRequest.decode(command.body()).sessionId());
     if (session != null && !session.getProducerGroup().isEmpty()) {
       transactions.onSessionDisconnected(session.getId());
     }
@@ -208,8 +210,8 @@ public final class SessionTable implements BrokerComponent {
     return (long) sessions.getSize() * SESSION_BYTES;
   }
 
-  private @Nullable ProducerSession removeSession(long sessionId) {
-    ProducerSession session = sessions.removeSession(sessionId);
+  private @Nullable ProducerSessionState removeSession(long sessionId) {
+    ProducerSessionState session = sessions.removeSession(sessionId);
     if (session != null) {
       rejectionCount -= session.getRejectionCount();
       context.memory().addBytes(MemoryUse.SESSIONS, -SESSION_BYTES);

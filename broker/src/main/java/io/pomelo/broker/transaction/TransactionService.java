@@ -67,7 +67,7 @@ public final class TransactionService implements BrokerComponent {
   private final SealedQueueHolds sealedQueueHolds;
 
   // Leader state.
-  private @Nullable TransactionChecker checker;
+  private @Nullable CheckSender checker;
   private @Nullable TimeoutScan timeoutScan;
   private boolean releaseProposed;
 
@@ -249,7 +249,7 @@ public final class TransactionService implements BrokerComponent {
 
   @Override
   public void onLeadershipGained() {
-    checker = new TransactionChecker(context.clock(), transactions, describer);
+    checker = new CheckSender(context.clock(), transactions, describer);
     timeoutScan = new TimeoutScan(context, queues, transactions, messages);
     releaseProposed = false;
   }

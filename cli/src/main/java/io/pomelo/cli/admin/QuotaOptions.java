@@ -1,7 +1,7 @@
 package io.pomelo.cli.admin;
 
-import io.pomelo.cli.CommandFailedException;
-import io.pomelo.cli.SizeConverter;
+import io.pomelo.cli.common.CommandFailedException;
+import io.pomelo.cli.common.SizeConverter;
 import io.pomelo.protocol.security.Quotas;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

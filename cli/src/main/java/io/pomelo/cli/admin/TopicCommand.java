@@ -1,10 +1,10 @@
 package io.pomelo.cli.admin;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import io.pomelo.cli.ClientOptions;
-import io.pomelo.cli.ForceOption;
-import io.pomelo.cli.OutputOption;
-import io.pomelo.cli.SizeConverter;
+import io.pomelo.cli.common.ClientOptions;
+import io.pomelo.cli.common.ForceOption;
+import io.pomelo.cli.common.OutputOption;
+import io.pomelo.cli.common.SizeConverter;
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.TopicSettings;

@@ -1,9 +1,9 @@
 package io.pomelo.cli.admin;
 
-import io.pomelo.cli.ClientOptions;
-import io.pomelo.cli.ForceOption;
-import io.pomelo.cli.LimitOption;
-import io.pomelo.cli.OutputOption;
+import io.pomelo.cli.common.ClientOptions;
+import io.pomelo.cli.common.ForceOption;
+import io.pomelo.cli.common.LimitOption;
+import io.pomelo.cli.common.OutputOption;
 import io.pomelo.client.OpenTransaction;
 import io.pomelo.client.PomeloClient;
 import java.io.IOException;

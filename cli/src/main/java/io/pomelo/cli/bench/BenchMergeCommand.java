@@ -5,7 +5,7 @@ import io.pomelo.bench.report.BenchReport;
 import io.pomelo.bench.report.RecordMerger;
 import io.pomelo.bench.report.ReportBuilder;
 import io.pomelo.bench.report.RunRecord;
-import io.pomelo.cli.OutputOption;
+import io.pomelo.cli.common.OutputOption;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

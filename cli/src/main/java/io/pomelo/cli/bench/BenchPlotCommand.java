@@ -3,7 +3,7 @@ package io.pomelo.cli.bench;
 import io.pomelo.bench.plot.HtmlReport;
 import io.pomelo.bench.plot.Plot;
 import io.pomelo.bench.plot.PlottedRun;
-import io.pomelo.cli.CommandFailedException;
+import io.pomelo.cli.common.CommandFailedException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -7,7 +7,7 @@ import io.pomelo.bench.generator.RunOptions;
 import io.pomelo.bench.report.BenchReport;
 import io.pomelo.bench.workload.Workload;
 import io.pomelo.bench.workload.WorkloadFiles;
-import io.pomelo.cli.OutputOption;
+import io.pomelo.cli.common.OutputOption;
 import io.pomelo.server.cluster.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -2,8 +2,8 @@ package io.pomelo.cli.bench;
 
 import io.pomelo.bench.plot.HtmlReport;
 import io.pomelo.bench.plot.PlottedRun;
-import io.pomelo.cli.OutputFormat;
-import io.pomelo.cli.OutputOption;
+import io.pomelo.cli.common.OutputFormat;
+import io.pomelo.cli.common.OutputOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.pomelo.cli.cluster;
 
-import io.pomelo.cli.SizeConverter;
+import io.pomelo.cli.common.SizeConverter;
 import io.pomelo.protocol.Units;
 import io.pomelo.server.config.Setting;
 import io.pomelo.server.config.Settings;

@@ -1,17 +1,17 @@
 package io.pomelo.cli.cluster;
 
-import io.pomelo.cli.OutputOption;
+import io.pomelo.cli.common.OutputOption;
 import io.pomelo.client.GrowthAdmin;
 import io.pomelo.client.PomeloClient;
-import io.pomelo.server.cluster.ClusterBootstrap;
-import io.pomelo.server.cluster.ClusterDirectory;
-import io.pomelo.server.cluster.ClusterExtension;
-import io.pomelo.server.cluster.ClusterHost;
-import io.pomelo.server.cluster.HostsFile;
+import io.pomelo.server.admin.ClusterBootstrap;
+import io.pomelo.server.admin.NodeState;
 import io.pomelo.server.cluster.LocalCluster;
-import io.pomelo.server.cluster.NodeState;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.NodeConfig;
+import io.pomelo.server.layout.ClusterDirectory;
+import io.pomelo.server.layout.ClusterExtension;
+import io.pomelo.server.layout.ClusterHost;
+import io.pomelo.server.layout.HostsFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package io.pomelo.cli.cluster;
 
-import io.pomelo.cli.OutputOption;
-import io.pomelo.cli.SizeConverter;
+import io.pomelo.cli.common.OutputOption;
+import io.pomelo.cli.common.SizeConverter;
+import io.pomelo.server.admin.ClusterView;
 import io.pomelo.server.backup.BackupSummary;
 import io.pomelo.server.backup.ClusterBackup;
-import io.pomelo.server.cluster.ClusterView;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

@@ -1,8 +1,8 @@
 package io.pomelo.cli.cluster;
 
-import io.pomelo.cli.OutputOption;
+import io.pomelo.cli.common.OutputOption;
 import io.pomelo.protocol.node.BootstrapPlan;
-import io.pomelo.server.cluster.ClusterBootstrap;
+import io.pomelo.server.admin.ClusterBootstrap;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;

@@ -1,9 +1,9 @@
 package io.pomelo.cli.cluster;
 
-import io.pomelo.cli.OutputOption;
-import io.pomelo.server.cluster.ClusterHealth;
-import io.pomelo.server.cluster.ClusterView;
-import io.pomelo.server.cluster.NodeConnector;
+import io.pomelo.cli.common.OutputOption;
+import io.pomelo.server.admin.ClusterHealth;
+import io.pomelo.server.admin.ClusterView;
+import io.pomelo.server.admin.NodeConnector;
 import io.pomelo.server.config.HostPort;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,15 +1,15 @@
 package io.pomelo.cli.cluster;
 
-import io.pomelo.cli.CommandFailedException;
-import io.pomelo.cli.OutputOption;
-import io.pomelo.server.cluster.ClusterDirectory;
-import io.pomelo.server.cluster.ClusterHost;
-import io.pomelo.server.cluster.ClusterLayout;
-import io.pomelo.server.cluster.ClusterSecurity;
-import io.pomelo.server.cluster.HostsFile;
+import io.pomelo.cli.common.CommandFailedException;
+import io.pomelo.cli.common.OutputOption;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.config.Setting;
 import io.pomelo.server.config.Settings;
+import io.pomelo.server.layout.ClusterDirectory;
+import io.pomelo.server.layout.ClusterHost;
+import io.pomelo.server.layout.ClusterLayout;
+import io.pomelo.server.layout.ClusterSecurity;
+import io.pomelo.server.layout.HostsFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.pomelo.cli.cluster;
 
-import io.pomelo.cli.OutputOption;
+import io.pomelo.cli.common.OutputOption;
 import io.pomelo.client.GrowthAdmin;
 import io.pomelo.client.PomeloClient;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.pomelo.cli.cluster;
 
-import io.pomelo.cli.CommandFailedException;
-import io.pomelo.cli.ForceOption;
-import io.pomelo.cli.OutputOption;
+import io.pomelo.cli.common.CommandFailedException;
+import io.pomelo.cli.common.ForceOption;
+import io.pomelo.cli.common.OutputOption;
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.protocol.ErrorCode;

@@ -1,12 +1,12 @@
 package io.pomelo.cli.cluster;
 
-import io.pomelo.cli.CommandFailedException;
-import io.pomelo.cli.OutputOption;
+import io.pomelo.cli.common.CommandFailedException;
+import io.pomelo.cli.common.OutputOption;
 import io.pomelo.server.backup.BackupSummary;
 import io.pomelo.server.backup.ClusterRestore;
-import io.pomelo.server.cluster.ClusterDirectory;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.config.NodeConfig;
+import io.pomelo.server.layout.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package io.pomelo.cli.cluster;
 
-import io.pomelo.cli.ForceOption;
-import io.pomelo.cli.OutputOption;
-import io.pomelo.server.cluster.ClusterDirectory;
-import io.pomelo.server.cluster.ClusterSecurity;
+import io.pomelo.cli.common.ForceOption;
+import io.pomelo.cli.common.OutputOption;
+import io.pomelo.server.layout.ClusterDirectory;
+import io.pomelo.server.layout.ClusterSecurity;
 import io.pomelo.server.security.ClusterKeys;
 import io.pomelo.server.security.RotationStep;
 import java.io.IOException;

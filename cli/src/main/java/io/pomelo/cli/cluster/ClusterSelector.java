@@ -1,13 +1,13 @@
 package io.pomelo.cli.cluster;
 
-import io.pomelo.cli.ServerOption;
+import io.pomelo.cli.common.ServerOption;
 import io.pomelo.client.Credentials;
 import io.pomelo.client.PomeloClient;
-import io.pomelo.server.cluster.ClusterDirectory;
-import io.pomelo.server.cluster.ClusterSecurity;
-import io.pomelo.server.cluster.NodeConnector;
+import io.pomelo.server.admin.NodeConnector;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.NodeConfig;
+import io.pomelo.server.layout.ClusterDirectory;
+import io.pomelo.server.layout.ClusterSecurity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;

@@ -1,12 +1,12 @@
 package io.pomelo.cli.cluster;
 
-import io.pomelo.cli.OutputOption;
-import io.pomelo.server.cluster.ClusterDirectory;
+import io.pomelo.cli.common.OutputOption;
+import io.pomelo.server.admin.NodeState;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.cluster.LocalClusterBuilder;
-import io.pomelo.server.cluster.NodeState;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.config.Settings;
+import io.pomelo.server.layout.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

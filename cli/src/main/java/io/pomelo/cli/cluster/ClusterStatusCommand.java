@@ -1,9 +1,9 @@
 package io.pomelo.cli.cluster;
 
-import io.pomelo.cli.OutputFormat;
-import io.pomelo.cli.OutputOption;
+import io.pomelo.cli.common.OutputFormat;
+import io.pomelo.cli.common.OutputOption;
+import io.pomelo.server.admin.NodeState;
 import io.pomelo.server.cluster.LocalCluster;
-import io.pomelo.server.cluster.NodeState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;

@@ -1,6 +1,6 @@
 package io.pomelo.cli.cluster;
 
-import io.pomelo.cli.OutputOption;
+import io.pomelo.cli.common.OutputOption;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.config.ConfigurationException;
 import java.io.IOException;

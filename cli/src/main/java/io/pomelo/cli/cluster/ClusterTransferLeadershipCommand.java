@@ -1,8 +1,8 @@
 package io.pomelo.cli.cluster;
 
-import io.pomelo.cli.OutputOption;
-import io.pomelo.server.cluster.ClusterView;
-import io.pomelo.server.cluster.LeadershipTransfers;
+import io.pomelo.cli.common.OutputOption;
+import io.pomelo.server.admin.ClusterView;
+import io.pomelo.server.admin.LeadershipTransfers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

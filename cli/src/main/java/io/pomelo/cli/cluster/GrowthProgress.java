@@ -1,6 +1,6 @@
 package io.pomelo.cli.cluster;
 
-import io.pomelo.cli.OutputOption;
+import io.pomelo.cli.common.OutputOption;
 import io.pomelo.protocol.growth.GrowthStatus;
 import io.pomelo.protocol.growth.GrowthWait;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.pomelo.cli.cluster;
 
-import io.pomelo.cli.CommandFailedException;
-import io.pomelo.cli.OutputOption;
+import io.pomelo.cli.common.CommandFailedException;
+import io.pomelo.cli.common.OutputOption;
 import io.pomelo.client.GrowthAdmin;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;

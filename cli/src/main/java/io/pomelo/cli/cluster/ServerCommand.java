@@ -1,6 +1,6 @@
 package io.pomelo.cli.cluster;
 
-import io.pomelo.cli.OutputOption;
+import io.pomelo.cli.common.OutputOption;
 import io.pomelo.server.LogConfigurator;
 import io.pomelo.server.NodeProcess;
 import io.pomelo.server.config.NodeConfig;

@@ -1,7 +1,7 @@
 package io.pomelo.cli.consume;
 
-import io.pomelo.cli.ClientOptions;
-import io.pomelo.cli.OutputOption;
+import io.pomelo.cli.common.ClientOptions;
+import io.pomelo.cli.common.OutputOption;
 import io.pomelo.client.Consumer;
 import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.PomeloClient;

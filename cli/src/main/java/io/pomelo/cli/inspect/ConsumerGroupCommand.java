@@ -1,9 +1,9 @@
 package io.pomelo.cli.inspect;
 
-import io.pomelo.cli.ClientOptions;
-import io.pomelo.cli.CommandFailedException;
-import io.pomelo.cli.ForceOption;
-import io.pomelo.cli.OutputOption;
+import io.pomelo.cli.common.ClientOptions;
+import io.pomelo.cli.common.CommandFailedException;
+import io.pomelo.cli.common.ForceOption;
+import io.pomelo.cli.common.OutputOption;
 import io.pomelo.client.ConsumerGroupAdmin;
 import io.pomelo.client.ConsumerGroupDescription;
 import io.pomelo.client.ConsumerGroupDescription.BlockedKey;

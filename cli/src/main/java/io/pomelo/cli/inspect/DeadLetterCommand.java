@@ -1,10 +1,10 @@
 package io.pomelo.cli.inspect;
 
-import io.pomelo.cli.ClientOptions;
-import io.pomelo.cli.ForceOption;
-import io.pomelo.cli.LimitOption;
-import io.pomelo.cli.OutputFormat;
-import io.pomelo.cli.OutputOption;
+import io.pomelo.cli.common.ClientOptions;
+import io.pomelo.cli.common.ForceOption;
+import io.pomelo.cli.common.LimitOption;
+import io.pomelo.cli.common.OutputFormat;
+import io.pomelo.cli.common.OutputOption;
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.DeadLetter;
 import io.pomelo.client.DeadLetterAdmin;

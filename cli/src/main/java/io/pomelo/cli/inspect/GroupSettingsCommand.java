@@ -1,12 +1,12 @@
 package io.pomelo.cli.inspect;
 
-import io.pomelo.cli.ClientOptions;
-import io.pomelo.cli.OutputOption;
+import io.pomelo.cli.common.ClientOptions;
+import io.pomelo.cli.common.OutputOption;
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.metadata.ClusterMetadata;
-import io.pomelo.protocol.metadata.TopicNames;
 import io.pomelo.rocketmq.settings.GroupSettings;
 import java.util.List;
 import java.util.Map;

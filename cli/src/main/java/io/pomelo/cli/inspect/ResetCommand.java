@@ -1,8 +1,8 @@
 package io.pomelo.cli.inspect;
 
-import io.pomelo.cli.ClientOptions;
-import io.pomelo.cli.ForceOption;
-import io.pomelo.cli.OutputOption;
+import io.pomelo.cli.common.ClientOptions;
+import io.pomelo.cli.common.ForceOption;
+import io.pomelo.cli.common.OutputOption;
 import io.pomelo.client.ConsumerGroupAdmin;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.ResetPlan;

@@ -1,8 +1,8 @@
 package io.pomelo.cli.inspect;
 
-import io.pomelo.cli.ClientOptions;
-import io.pomelo.cli.LimitOption;
-import io.pomelo.cli.OutputOption;
+import io.pomelo.cli.common.ClientOptions;
+import io.pomelo.cli.common.LimitOption;
+import io.pomelo.cli.common.OutputOption;
 import io.pomelo.client.CancelResult;
 import io.pomelo.client.MessageDetails;
 import io.pomelo.client.MessageQuery;

@@ -1,14 +1,14 @@
 package io.pomelo.cli.produce;
 
-import io.pomelo.cli.ClientOptions;
-import io.pomelo.cli.OutputFormat;
-import io.pomelo.cli.OutputOption;
+import io.pomelo.cli.common.ClientOptions;
+import io.pomelo.cli.common.OutputFormat;
+import io.pomelo.cli.common.OutputOption;
 import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
 import io.pomelo.client.ProducerOptions;
 import io.pomelo.client.TransactionState;
-import io.pomelo.protocol.metadata.TopicNames;
+import io.pomelo.protocol.TopicNames;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;

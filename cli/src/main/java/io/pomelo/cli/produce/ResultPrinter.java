@@ -1,6 +1,6 @@
 package io.pomelo.cli.produce;
 
-import io.pomelo.cli.CommandFailedException;
+import io.pomelo.cli.common.CommandFailedException;
 import java.io.PrintWriter;
 import java.util.ArrayDeque;
 import java.util.concurrent.ArrayBlockingQueue;

@@ -1,7 +1,7 @@
 package io.pomelo.cli.storage;
 
-import io.pomelo.cli.ForceOption;
-import io.pomelo.cli.OutputOption;
+import io.pomelo.cli.common.ForceOption;
+import io.pomelo.cli.common.OutputOption;
 import io.pomelo.server.NodeDirectory;
 import io.pomelo.server.ReplicaFactory;
 import io.pomelo.storage.file.LocalFileSystem;

@@ -1,7 +1,7 @@
 package io.pomelo.cli.storage;
 
-import io.pomelo.cli.CommandFailedException;
-import io.pomelo.cli.OutputOption;
+import io.pomelo.cli.common.CommandFailedException;
+import io.pomelo.cli.common.OutputOption;
 import io.pomelo.server.verify.StorageVerifier;
 import io.pomelo.server.verify.VerificationReport;
 import io.pomelo.storage.repair.Findings;

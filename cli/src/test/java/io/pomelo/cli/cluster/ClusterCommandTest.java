@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.cli.CommandResult;
 import io.pomelo.server.Node;
-import io.pomelo.server.cluster.ClusterDirectory;
-import io.pomelo.server.cluster.FreePorts;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.config.NodeConfig;
+import io.pomelo.server.layout.ClusterDirectory;
+import io.pomelo.server.layout.FreePorts;
 import io.pomelo.storage.file.LocalFileSystem;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.cli.CommandResult;
 import io.pomelo.server.Node;
-import io.pomelo.server.cluster.ClusterHost;
-import io.pomelo.server.cluster.ClusterLayout;
-import io.pomelo.server.cluster.FreePorts;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.config.Setting;
 import io.pomelo.server.config.Settings;
+import io.pomelo.server.layout.ClusterHost;
+import io.pomelo.server.layout.ClusterLayout;
+import io.pomelo.server.layout.FreePorts;
 import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.file.LocalFileSystem;
 import java.io.IOException;

@@ -12,6 +12,7 @@ import io.pomelo.client.TopicSettings;
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.Callback;
 import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.client.cluster.ControllerRequests;
 import io.pomelo.client.inspection.ClusterConsumerGroupAdmin;
 import io.pomelo.client.inspection.ClusterDeadLetterAdmin;
 import io.pomelo.client.inspection.ClusterMessageAdmin;

@@ -4,6 +4,7 @@ import io.pomelo.client.CredentialAdmin;
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.Callback;
 import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.client.cluster.ControllerRequests;
 import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.protocol.Encodable;

@@ -3,6 +3,7 @@ package io.pomelo.client.admin;
 import io.pomelo.client.GrowthAdmin;
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.client.cluster.ControllerRequests;
 import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.frame.FrameType;

@@ -10,9 +10,8 @@ import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
-import io.pomelo.protocol.consumer.JoinGroupRequest;
+import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.consumer.StartPosition;
-import io.pomelo.protocol.metadata.TopicNames;
 import java.io.Flushable;
 import java.time.Duration;
 import java.util.Collection;
@@ -80,10 +79,7 @@ final class DefaultConsumerBuilder implements ConsumerBuilder {
     selectorsByTopic.merge(topic, selector, MessageSelector::unionWith);
     // One topic is reserved for retries.
     Limits.checkLimit(
-        "subscription size",
-        selectorsByTopic.size(),
-        JoinGroupRequest.MAX_TOPIC_COUNT - 1,
-        "topics");
+        "subscription size", selectorsByTopic.size(), Limits.MAX_SUBSCRIBED_TOPICS - 1, "topics");
     return this;
   }
 

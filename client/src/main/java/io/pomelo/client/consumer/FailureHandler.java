@@ -6,7 +6,7 @@ import io.pomelo.client.ProducerOptions;
 import io.pomelo.client.ReceivedMessage;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.producer.BatchingProducer;
-import io.pomelo.protocol.metadata.TopicNames;
+import io.pomelo.protocol.TopicNames;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

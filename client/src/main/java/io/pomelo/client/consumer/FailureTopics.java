@@ -1,12 +1,13 @@
 package io.pomelo.client.consumer;
 
-import io.pomelo.client.TopicSettings;
-import io.pomelo.client.admin.ClusterAdminClient;
 import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.client.cluster.ControllerRequests;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
+import io.pomelo.protocol.metadata.TopicConfig;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -36,9 +37,12 @@ public final class FailureTopics {
 
   private static CompletableFuture<Boolean> createTopic(
       ClusterClient cluster, String name, int queueCount) {
-    return new ClusterAdminClient(cluster)
-        .createTopicAsync(name, queueCount, TopicSettings.NONE)
-        .thenApply(topic -> true)
+    return new ControllerRequests(cluster)
+        .changeMetadata(
+            FrameType.CREATE_TOPIC,
+            operationId ->
+                new CreateTopicRequest(operationId, name, queueCount, TopicConfig.DEFAULT))
+        .thenApply(metadata -> true)
         .exceptionallyCompose(
             failure ->
                 failure.getCause() instanceof PomeloException e

@@ -1,10 +1,10 @@
 package io.pomelo.client.consumer;
 
 import io.pomelo.client.cluster.MetadataCache;
+import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
-import io.pomelo.protocol.metadata.TopicNames;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

@@ -121,7 +121,7 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
   private CompletableFuture<List<GroupQueues>> describeSubscription(
       String consumerGroup, TopicMetadata topic) {
     return LeaderRequests.mapEach(
-            ClusterView.listGroupIds(topic),
+            MetadataLookup.listGroupIds(topic),
             groupId ->
                 requests
                     .describeQueues(groupId, topic, consumerGroup)
@@ -147,7 +147,7 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
     List<QueueMetadata> queues = plan.topic().listQueues();
     Map<Long, List<Map.Entry<QueueMetadata, Long>>> offsetsByOpenedVersion = new TreeMap<>();
     for (QueueReset reset : plan.queues()) {
-      QueueMetadata queue = ClusterView.getQueueByIndex(queues, reset.queue());
+      QueueMetadata queue = MetadataLookup.getQueueByIndex(queues, reset.queue());
       offsetsByOpenedVersion
           .computeIfAbsent(queue.openedVersion(), version -> new ArrayList<>())
           .add(Map.entry(queue, reset.newOffset()));
@@ -175,7 +175,7 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
     return result;
   }
 
-  private static void checkSameLayout(ClusterView view, TopicMetadata planned) {
+  private static void checkSameLayout(MetadataLookup view, TopicMetadata planned) {
     if (view.getMetadata().getTopic(planned.name()).layoutVersion() != planned.layoutVersion()) {
       throw new PomeloException(
           ErrorCode.METADATA_STALE,
@@ -238,7 +238,7 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
   }
 
   private CompletableFuture<QueueReset> planQueue(
-      ClusterView view, int groupId, QueueDescription queue, ResetTarget target) {
+      MetadataLookup view, int groupId, QueueDescription queue, ResetTarget target) {
     int index =
         view.findQueue(groupId, queue.queueId())
             .orElseThrow(
@@ -263,7 +263,7 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
   }
 
   private CompletableFuture<List<SubscriptionTotals>> readGroupTotals(
-      ClusterView view, String consumerGroup) {
+      MetadataLookup view, String consumerGroup) {
     Limits.checkName("consumer group", consumerGroup);
     return readTotals(view, view.listAllGroupIds(), consumerGroup)
         .thenApply(
@@ -278,7 +278,7 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
   }
 
   CompletableFuture<List<SubscriptionTotals>> readTotals(
-      ClusterView view, List<Integer> groupIds, String consumerGroup) {
+      MetadataLookup view, List<Integer> groupIds, String consumerGroup) {
     return LeaderRequests.flatMapEach(
             groupIds,
             groupId ->
@@ -291,7 +291,7 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
   }
 
   private static List<SubscriptionTotals> sumStatuses(
-      ClusterView view, List<SubscriptionStatus> statuses) {
+      MetadataLookup view, List<SubscriptionStatus> statuses) {
     Map<SubscriptionId, SubscriptionTotals> totals = new HashMap<>();
     for (SubscriptionStatus status : statuses) {
       TopicMetadata topic = view.findTopic(status.topicId());

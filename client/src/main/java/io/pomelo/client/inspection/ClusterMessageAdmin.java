@@ -132,7 +132,7 @@ public final class ClusterMessageAdmin implements MessageAdmin {
         .thenCompose(
             view -> {
               TopicMetadata topic = view.getMetadata().getTopic(topicName);
-              QueueMetadata queue = ClusterView.getQueueByIndex(topic.listQueues(), queueIndex);
+              QueueMetadata queue = MetadataLookup.getQueueByIndex(topic.listQueues(), queueIndex);
               return requests
                   .describeQueues(queue.groupId(), topic, "")
                   .thenApply(
@@ -148,7 +148,7 @@ public final class ClusterMessageAdmin implements MessageAdmin {
 
   /** {@code queue} is described before the search, so no later message is below its end offset. */
   CompletableFuture<Long> searchOffset(
-      ClusterView view, int groupId, QueueDescription queue, long timeMs) {
+      MetadataLookup view, int groupId, QueueDescription queue, long timeMs) {
     if (queue.startOffset() == queue.endOffset()) {
       return CompletableFuture.completedFuture(queue.endOffset());
     }
@@ -162,7 +162,7 @@ public final class ClusterMessageAdmin implements MessageAdmin {
   }
 
   CompletableFuture<MessageDetails> readMessage(
-      ClusterView view, String messageId, int maxBodyBytes) {
+      MetadataLookup view, String messageId, int maxBodyBytes) {
     MessageId id = MessageId.tryParse(messageId.strip());
     if (id == null) {
       throw new PomeloException(
@@ -216,7 +216,7 @@ public final class ClusterMessageAdmin implements MessageAdmin {
   }
 
   private CompletableFuture<Optional<MessageDetails>> searchLocation(
-      ClusterView view, MessageId id, MessageLocation location, int maxBodyBytes) {
+      MetadataLookup view, MessageId id, MessageLocation location, int maxBodyBytes) {
     // The due time limits the search to one bucket, and to the queue's entries since then.
     boolean isDelayed = location.deliverAtMs() > 0 && location.deliverAtMs() < Long.MAX_VALUE;
     // A search of all topics would need the permission to consume all of them.
@@ -256,7 +256,7 @@ public final class ClusterMessageAdmin implements MessageAdmin {
   }
 
   private CompletableFuture<List<SourceReader>> createReaders(
-      ClusterView view,
+      MetadataLookup view,
       MessageQuery query,
       Set<Source> sources,
       UnaryOperator<FindMessagesRequest> requestEditor) {
@@ -322,7 +322,7 @@ public final class ClusterMessageAdmin implements MessageAdmin {
   }
 
   private CompletableFuture<List<SourceReader>> createQueueReaders(
-      ClusterView view, TopicMetadata topic, MessageFilter filter, int maxBodyBytes) {
+      MetadataLookup view, TopicMetadata topic, MessageFilter filter, int maxBodyBytes) {
     return selectQueues(view, topic, filter.keyHash())
         .thenApply(
             queues ->
@@ -343,7 +343,7 @@ public final class ClusterMessageAdmin implements MessageAdmin {
    * Returns the queues whose hash range contains the key or, without a key, all that are not empty.
    */
   private CompletableFuture<List<QueueMetadata>> selectQueues(
-      ClusterView view, TopicMetadata topic, long keyHash) {
+      MetadataLookup view, TopicMetadata topic, long keyHash) {
     if (keyHash != KeyHash.NO_KEY) {
       return CompletableFuture.completedFuture(
           topic.listQueues().stream()
@@ -351,7 +351,7 @@ public final class ClusterMessageAdmin implements MessageAdmin {
               .toList());
     }
     return LeaderRequests.flatMapEach(
-        ClusterView.listGroupIds(topic),
+        MetadataLookup.listGroupIds(topic),
         groupId ->
             requests
                 .describeQueues(groupId, topic, "")
@@ -360,12 +360,12 @@ public final class ClusterMessageAdmin implements MessageAdmin {
                         queues.stream()
                             .filter(queue -> queue.startOffset() < queue.endOffset())
                             .flatMap(queue -> view.findQueue(groupId, queue.queueId()).stream())
-                            .map(ClusterView.TopicQueue::queue)
+                            .map(MetadataLookup.TopicQueue::queue)
                             .toList()));
   }
 
   private SourceReader createReader(
-      ClusterView view,
+      MetadataLookup view,
       int groupId,
       Source source,
       int queueId,

@@ -20,17 +20,17 @@ import java.util.function.Predicate;
 /** Exposes only the queries of the admin classes, because a change must reach every group. */
 public final class ClusterReachableGroups implements ReachableGroups {
   private final ClusterClient cluster;
-  private final Outage outage;
+  private final UnreachableGroups outage;
   private final LeaderRequests requests;
 
-  private ClusterReachableGroups(ClusterClient cluster, Outage outage) {
+  private ClusterReachableGroups(ClusterClient cluster, UnreachableGroups outage) {
     this.cluster = cluster;
     this.outage = outage;
     requests = new LeaderRequests(cluster, outage);
   }
 
   public static CompletableFuture<ReachableGroups> probeGroups(ClusterClient cluster) {
-    return Outage.detectOutage(cluster)
+    return UnreachableGroups.detectOutage(cluster)
         .thenApply(outage -> new ClusterReachableGroups(cluster, outage));
   }
 

@@ -13,12 +13,12 @@ import io.pomelo.client.consumer.FailureTopics;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.Action;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
-import io.pomelo.protocol.metadata.TopicNames;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
@@ -43,14 +43,14 @@ final class DeadLetterMover {
   private static final int MAX_SUBSCRIPTION_POLLS = 60;
 
   private final ClusterClient cluster;
-  private final ClusterView view;
+  private final MetadataLookup view;
   private final Producer producer;
   private final String consumerGroup;
   private final LeaderRequests requests;
   private final ClusterMessageAdmin messages;
 
   DeadLetterMover(
-      ClusterClient cluster, ClusterView view, Producer producer, String consumerGroup) {
+      ClusterClient cluster, MetadataLookup view, Producer producer, String consumerGroup) {
     this.cluster = cluster;
     this.view = view;
     this.producer = producer;
@@ -292,7 +292,7 @@ final class DeadLetterMover {
   private CompletableFuture<?> checkProgressAccess(String subscriber, MessageDetails target) {
     TopicMetadata topic = view.getMetadata().getTopic(target.topic());
     return requests.checkProgressAccess(
-        ClusterView.getQueueByIndex(topic.listQueues(), target.queue()).groupId(),
+        MetadataLookup.getQueueByIndex(topic.listQueues(), target.queue()).groupId(),
         new SubscriptionId(subscriber, topic.topicId()));
   }
 
@@ -319,7 +319,7 @@ final class DeadLetterMover {
                   .map(
                       message ->
                           Map.entry(
-                              ClusterView.getQueueByIndex(queues, message.queue()),
+                              MetadataLookup.getQueueByIndex(queues, message.queue()),
                               Objects.requireNonNull(message.offset())))
                   .toList(),
               acceptedAtMs);

@@ -33,7 +33,7 @@ final class GroupDescriber {
       Comparator.comparing(QueueLag::topic).thenComparingInt(QueueLag::queue);
 
   private final LeaderRequests requests;
-  private final ClusterView view;
+  private final MetadataLookup view;
   private final String consumerGroup;
   private final int maxQueueCount;
   private final PriorityQueue<QueueLag> queues =
@@ -44,7 +44,7 @@ final class GroupDescriber {
   private final Map<String, String> addressesByMemberId = new TreeMap<>();
 
   GroupDescriber(
-      LeaderRequests requests, ClusterView view, String consumerGroup, int maxQueueCount) {
+      LeaderRequests requests, MetadataLookup view, String consumerGroup, int maxQueueCount) {
     this.requests = requests;
     this.view = view;
     this.consumerGroup = consumerGroup;
@@ -58,7 +58,7 @@ final class GroupDescriber {
             subscription -> {
               TopicMetadata topic = view.getMetadata().getTopic(subscription.topic());
               return LeaderRequests.runForEach(
-                  ClusterView.listGroupIds(topic), groupId -> readSubscription(groupId, topic));
+                  MetadataLookup.listGroupIds(topic), groupId -> readSubscription(groupId, topic));
             })
         .thenApply(completed -> buildDescription(subscriptions));
   }

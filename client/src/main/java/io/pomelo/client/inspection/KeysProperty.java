@@ -57,7 +57,7 @@ final class KeysProperty {
 
   /** Returns whether the topic's queues may have a key that is not indexed. */
   CompletableFuture<Boolean> isUsedInTopic(TopicMetadata topic, int maxQueueCount) {
-    List<Integer> groupIds = ClusterView.listGroupIds(topic);
+    List<Integer> groupIds = MetadataLookup.listGroupIds(topic);
     return anyMatch(
         groupIds,
         groupId ->

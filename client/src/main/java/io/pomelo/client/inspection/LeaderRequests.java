@@ -41,14 +41,14 @@ public final class LeaderRequests {
   private static final int MAX_CONCURRENCY = 12;
 
   private final ClusterClient cluster;
-  private final @Nullable Outage outage;
+  private final @Nullable UnreachableGroups outage;
 
   public LeaderRequests(ClusterClient cluster) {
     this(cluster, null);
   }
 
   /** With an {@code outage}, reads omit unreachable groups instead of failing. */
-  LeaderRequests(ClusterClient cluster, @Nullable Outage outage) {
+  LeaderRequests(ClusterClient cluster, @Nullable UnreachableGroups outage) {
     this.cluster = cluster;
     this.outage = outage;
   }
@@ -84,7 +84,7 @@ public final class LeaderRequests {
   }
 
   /** Loads a view that lacks one of {@code topics} only if that topic does not exist. */
-  CompletableFuture<ClusterView> loadView(String... topics) {
+  CompletableFuture<MetadataLookup> loadView(String... topics) {
     return cluster
         .<ClusterMetadata>submitOperation(
             callback -> {
@@ -95,7 +95,7 @@ public final class LeaderRequests {
                 cache.loadLatest(List.of(topics), cluster.getRequestTimeout(), callback);
               }
             })
-        .thenApply(ClusterView::new);
+        .thenApply(MetadataLookup::new);
   }
 
   <T> CompletableFuture<T> sendRequest(int groupId, Call<T> call) {

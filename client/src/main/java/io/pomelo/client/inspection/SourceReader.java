@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 final class SourceReader {
   private static final int MAX_PAGE_SIZE = 1024;
 
-  private final ClusterView view;
+  private final MetadataLookup view;
   private final int groupId;
   private final Source source;
   private final PageReader<FoundMessage> pages;
@@ -32,7 +32,7 @@ final class SourceReader {
 
   /** Ignores the cursor and the page size of {@code template}. */
   SourceReader(
-      LeaderRequests requests, ClusterView view, int groupId, FindMessagesRequest template) {
+      LeaderRequests requests, MetadataLookup view, int groupId, FindMessagesRequest template) {
     this.view = view;
     this.groupId = groupId;
     source = template.source();

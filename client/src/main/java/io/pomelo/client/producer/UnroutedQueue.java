@@ -1,8 +1,8 @@
 package io.pomelo.client.producer;
 
 import io.pomelo.client.Message;
+import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.metadata.ClusterMetadata;
-import io.pomelo.protocol.metadata.TopicNames;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -20,13 +20,13 @@ class ClusterViewTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 5, 6})
   void findsAQueueByItsIndexAfterOthersWereRemoved(int index) {
-    assertThat(ClusterView.getQueueByIndex(queues, index).index()).isEqualTo(index);
+    assertThat(MetadataLookup.getQueueByIndex(queues, index).index()).isEqualTo(index);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {-1, 0, 3, 7})
   void refusesTheIndexOfARemovedOrUnknownQueue(int index) {
-    assertThatThrownBy(() -> ClusterView.getQueueByIndex(queues, index))
+    assertThatThrownBy(() -> MetadataLookup.getQueueByIndex(queues, index))
         .hasMessageContaining("queue " + index + " does not exist");
   }
 }

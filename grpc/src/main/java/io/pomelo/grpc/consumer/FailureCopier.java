@@ -3,7 +3,7 @@ package io.pomelo.grpc.consumer;
 import io.pomelo.client.Message;
 import io.pomelo.client.Producer;
 import io.pomelo.client.consumer.MessageOrigin;
-import io.pomelo.protocol.metadata.TopicNames;
+import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.message.MessageProperties;

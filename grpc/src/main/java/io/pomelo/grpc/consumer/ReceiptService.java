@@ -19,7 +19,7 @@ import io.pomelo.grpc.transport.CallException;
 import io.pomelo.grpc.transport.GrpcCall;
 import io.pomelo.grpc.transport.Statuses;
 import io.pomelo.protocol.Limits;
-import io.pomelo.protocol.metadata.TopicNames;
+import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.security.Privilege;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.session.FilterExpression;

@@ -12,7 +12,7 @@ import apache.rocketmq.v2.SystemProperties;
 import com.google.protobuf.UnsafeByteOperations;
 import io.pomelo.grpc.transport.CallException;
 import io.pomelo.protocol.Limits;
-import io.pomelo.protocol.metadata.TopicNames;
+import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.rocketmq.message.Envelope;
 import io.pomelo.rocketmq.message.HostAddress;

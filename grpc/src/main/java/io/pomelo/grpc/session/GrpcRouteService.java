@@ -21,7 +21,7 @@ import io.pomelo.grpc.transport.GrpcCall;
 import io.pomelo.grpc.transport.Statuses;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.Limits;
-import io.pomelo.protocol.metadata.TopicNames;
+import io.pomelo.protocol.TopicNames;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.settings.TopicMessageTypes;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.pomelo.peers.rocketmq;
 
-import io.pomelo.bench.checker.CancelOutcome;
+import io.pomelo.bench.checker.ReportedCancellation;
 import io.pomelo.bench.checker.SendOutcome;
 import io.pomelo.bench.driver.DriverProducer;
 import java.util.List;
@@ -120,12 +120,12 @@ final class GrpcProducer implements DriverProducer {
     RocketMqClients.runUnchecked("close a producer", producer::close);
   }
 
-  private CancelOutcome recallMessage(String topic, String handle) {
+  private ReportedCancellation recallMessage(String topic, String handle) {
     try {
       producer.recallMessage(topic, handle);
-      return CancelOutcome.CANCELLED;
+      return ReportedCancellation.CANCELLED;
     } catch (ClientException | RuntimeException _) {
-      return CancelOutcome.UNKNOWN;
+      return ReportedCancellation.UNKNOWN;
     }
   }
 

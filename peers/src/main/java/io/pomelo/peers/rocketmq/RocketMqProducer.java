@@ -3,7 +3,7 @@ package io.pomelo.peers.rocketmq;
 import static io.pomelo.peers.rocketmq.RocketMqClients.callUnchecked;
 import static io.pomelo.peers.rocketmq.RocketMqClients.runUnchecked;
 
-import io.pomelo.bench.checker.CancelOutcome;
+import io.pomelo.bench.checker.ReportedCancellation;
 import io.pomelo.bench.checker.SendOutcome;
 import io.pomelo.bench.driver.DriverProducer;
 import java.time.Duration;
@@ -190,7 +190,7 @@ final class RocketMqProducer implements DriverProducer {
     return new SendReceipt(SendOutcome.ACKNOWLEDGED, transaction, timer, null);
   }
 
-  private static CancelOutcome rejectCancellation() {
+  private static ReportedCancellation rejectCancellation() {
     throw new UnsupportedOperationException("the RocketMQ driver does not support cancel steps");
   }
 

@@ -30,7 +30,6 @@ public record JoinGroupRequest(
     StartPosition startPosition,
     List<TopicSubscription> topics)
     implements Encodable {
-  public static final int MAX_TOPIC_COUNT = 10_000;
 
   /**
    * The upper half of the id of a member that a node runs for its clients. It has a shorter lease.
@@ -39,7 +38,7 @@ public record JoinGroupRequest(
 
   public JoinGroupRequest {
     Limits.checkName("consumer group", consumerGroup);
-    Limits.checkLimit("subscription size", topics.size(), MAX_TOPIC_COUNT, "topics");
+    Limits.checkLimit("subscription size", topics.size(), Limits.MAX_SUBSCRIBED_TOPICS, "topics");
     if (topics.isEmpty()
         || topics.stream().map(TopicSubscription::topicId).distinct().count() < topics.size()) {
       throw new PomeloException(
@@ -66,7 +65,7 @@ public record JoinGroupRequest(
         source.readLong(),
         source.readLong(),
         readStartPosition(source),
-        Wire.readList(source, MAX_TOPIC_COUNT, TopicSubscription::decode));
+        Wire.readList(source, Limits.MAX_SUBSCRIBED_TOPICS, TopicSubscription::decode));
   }
 
   private static StartPosition readStartPosition(ByteBuf source) {

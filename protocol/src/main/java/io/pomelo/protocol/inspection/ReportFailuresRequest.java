@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.Wire;
-import io.pomelo.protocol.consumer.JoinGroupRequest;
 import java.util.List;
 
 /**
@@ -30,7 +29,7 @@ public record ReportFailuresRequest(long membershipId, List<TopicFailures> topic
   public static ReportFailuresRequest decode(ByteBuf source) {
     return new ReportFailuresRequest(
         source.readLong(),
-        Wire.readList(source, JoinGroupRequest.MAX_TOPIC_COUNT, TopicFailures::decode));
+        Wire.readList(source, Limits.MAX_SUBSCRIBED_TOPICS, TopicFailures::decode));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.pomelo.protocol.metadata;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.Wire;
 import java.util.UUID;
 

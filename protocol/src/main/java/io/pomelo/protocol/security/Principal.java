@@ -2,7 +2,7 @@ package io.pomelo.protocol.security;
 
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
-import io.pomelo.protocol.metadata.TopicNames;
+import io.pomelo.protocol.TopicNames;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;

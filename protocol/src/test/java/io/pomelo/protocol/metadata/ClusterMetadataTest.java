@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.TopicNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

@@ -1,7 +1,7 @@
 package io.pomelo.raft.election;
 
 import io.pomelo.protocol.RestoreGeneration;
-import io.pomelo.raft.config.Timeouts;
+import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.config.Voter;
 import io.pomelo.raft.message.MessageHeader;
 import io.pomelo.raft.message.VoteRequest;
@@ -56,7 +56,7 @@ public final class Candidate implements RoleState {
     this.roles = roles;
     this.witnessedCommits = witnessedCommits;
     this.isPreVote = isPreVote;
-    deadlineMs = context.getTimeMs() + Timeouts.drawElectionMs(context.environment().random());
+    deadlineMs = context.getTimeMs() + RaftTimeouts.drawElectionMs(context.environment().random());
     grants.put(context.identity().toVoter(), persistentState.getRestoreId());
   }
 
@@ -73,7 +73,7 @@ public final class Candidate implements RoleState {
     } else if (!isPreVote) {
       // The vote is probably split, and waiting for the full timeout would prolong the outage.
       long retryTimeMs =
-          context.getTimeMs() + 2 * Timeouts.drawRetryMs(context.environment().random());
+          context.getTimeMs() + 2 * RaftTimeouts.drawRetryMs(context.environment().random());
       deadlineMs = Math.min(deadlineMs, retryTimeMs);
     }
   }
@@ -82,7 +82,7 @@ public final class Candidate implements RoleState {
   public void poll() {
     if (!persistentState.isVoteDurable()) {
       // The round begins when the node's own vote is durable, however slow its disk is.
-      deadlineMs = Math.max(deadlineMs, context.getTimeMs() + Timeouts.MIN_ELECTION_MS);
+      deadlineMs = Math.max(deadlineMs, context.getTimeMs() + RaftTimeouts.MIN_ELECTION_MS);
     } else if (isUnanimous() || hasMajority()) {
       winRound();
     } else if (context.getTimeMs() >= deadlineMs) {
@@ -120,7 +120,7 @@ public final class Candidate implements RoleState {
   }
 
   private void sendRequests() {
-    nextRequestTimeMs = context.getTimeMs() + Timeouts.HEARTBEAT_INTERVAL_MS;
+    nextRequestTimeMs = context.getTimeMs() + RaftTimeouts.HEARTBEAT_INTERVAL_MS;
     for (Voter voter : group.getMembership().voters()) {
       if (!grants.containsKey(voter)) {
         messenger.sendMessage(

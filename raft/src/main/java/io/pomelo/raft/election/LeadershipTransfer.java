@@ -1,6 +1,6 @@
 package io.pomelo.raft.election;
 
-import io.pomelo.raft.config.Timeouts;
+import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.raft.replication.Leader;
 import io.pomelo.raft.state.GroupState;
@@ -31,7 +31,9 @@ public final class LeadershipTransfer {
     boolean isPossible = roles.getRoleState() instanceof Leader && !group.getPeerIds().isEmpty();
     requests.add(
         new Request(
-            targetId, context.getTimeMs() + (isPossible ? Timeouts.MAX_ELECTION_MS : 0), callback));
+            targetId,
+            context.getTimeMs() + (isPossible ? RaftTimeouts.MAX_ELECTION_MS : 0),
+            callback));
   }
 
   public void poll() {

@@ -1,6 +1,6 @@
 package io.pomelo.raft.replication;
 
-import io.pomelo.raft.config.Timeouts;
+import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.state.LogPositions;
 import io.pomelo.raft.state.ReplicaContext;
 import io.pomelo.raft.state.ReplicaHealth;
@@ -48,26 +48,27 @@ final class DiskHandoverPolicy {
   }
 
   void recordHandover() {
-    health.setNextHandoverTimeMs(context.getTimeMs() + Timeouts.DISK_HANDOVER_INTERVAL_MS);
+    health.setNextHandoverTimeMs(context.getTimeMs() + RaftTimeouts.DISK_HANDOVER_INTERVAL_MS);
   }
 
   private boolean isStallTooLong() {
     long stallMs = TimeUnit.NANOSECONDS.toMillis(log.getWriteStallNanos());
     if (!isHandoverCostly()) {
-      return stallMs >= Timeouts.DISK_STALL_MS;
+      return stallMs >= RaftTimeouts.DISK_STALL_MS;
     }
     boolean isBlocking =
         isApplyWaiting() || quorum.getReplicators().stream().anyMatch(Replicator::isReading);
-    return stallMs >= Timeouts.MAX_DISK_WAIT_MS
+    return stallMs >= RaftTimeouts.MAX_DISK_WAIT_MS
         && (isBlocking || stallMs >= commitLatency.getSlowLatencyMs());
   }
 
   boolean isSlowDiskHandoverDue() {
     long slowTimeMs = diskLag.getSlowTimeMs();
     if (isHandoverCostly()) {
-      return isApplyWaiting() && slowTimeMs >= Timeouts.MAX_DISK_WAIT_MS;
+      return isApplyWaiting() && slowTimeMs >= RaftTimeouts.MAX_DISK_WAIT_MS;
     }
-    return slowTimeMs >= (isApplyWaiting() ? Timeouts.URGENT_SLOW_DISK_MS : Timeouts.SLOW_DISK_MS);
+    return slowTimeMs
+        >= (isApplyWaiting() ? RaftTimeouts.URGENT_SLOW_DISK_MS : RaftTimeouts.SLOW_DISK_MS);
   }
 
   private boolean isApplyWaiting() {
@@ -77,7 +78,7 @@ final class DiskHandoverPolicy {
   /** An election needs several writes in a row, so it takes seconds if the other disks are slow. */
   private boolean isHandoverCostly() {
     return context.getTimeMs() < health.getNextHandoverTimeMs()
-        || commitLatency.getSlowLatencyMs() >= Timeouts.DISK_STALL_MS;
+        || commitLatency.getSlowLatencyMs() >= RaftTimeouts.DISK_STALL_MS;
   }
 
   private boolean hasFollowerSyncedMore() {

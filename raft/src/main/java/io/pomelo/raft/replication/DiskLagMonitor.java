@@ -1,6 +1,6 @@
 package io.pomelo.raft.replication;
 
-import io.pomelo.raft.config.Timeouts;
+import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.state.LogPositions;
 import io.pomelo.raft.state.ReplicaContext;
 import io.pomelo.storage.log.CommitLog;
@@ -11,7 +11,7 @@ import io.pomelo.storage.log.CommitLog;
  */
 final class DiskLagMonitor {
   /** Bounds the time for which a voter still counts as slow after its disk has recovered. */
-  private static final long MAX_SLOW_TIME_MS = Timeouts.MAX_DISK_WAIT_MS;
+  private static final long MAX_SLOW_TIME_MS = RaftTimeouts.MAX_DISK_WAIT_MS;
 
   private final ReplicaContext context;
   private final CommitLog log;

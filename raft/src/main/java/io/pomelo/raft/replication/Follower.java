@@ -1,7 +1,7 @@
 package io.pomelo.raft.replication;
 
 import io.netty.buffer.ByteBuf;
-import io.pomelo.raft.config.Timeouts;
+import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.message.AppendRequest;
 import io.pomelo.raft.message.AppendResponse;
 import io.pomelo.raft.state.EntryPayload;
@@ -72,8 +72,8 @@ public final class Follower implements RoleState {
   @Override
   public void restartElectionTimer() {
     electionDeadlineMs =
-        context.getTimeMs() + Timeouts.drawElectionMs(context.environment().random());
-    stickinessDeadlineMs = context.getTimeMs() + Timeouts.LEADER_STICKINESS_MS;
+        context.getTimeMs() + RaftTimeouts.drawElectionMs(context.environment().random());
+    stickinessDeadlineMs = context.getTimeMs() + RaftTimeouts.LEADER_STICKINESS_MS;
   }
 
   public void handleAppend(AppendRequest request) {

@@ -1,6 +1,6 @@
 package io.pomelo.raft.replication;
 
-import io.pomelo.raft.config.Timeouts;
+import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.config.Voter;
 import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.raft.message.AppendResponse;
@@ -133,7 +133,7 @@ public final class FollowerProgress {
 
   /** Returns the reported delay, or {@link StateMachine#UNKNOWN_DELAY} if it is not current. */
   public long getBacklogDelayMs() {
-    return context.getTimeMs() - responseTimeMs < Timeouts.LEADER_STICKINESS_MS
+    return context.getTimeMs() - responseTimeMs < RaftTimeouts.LEADER_STICKINESS_MS
         ? response.backlogDelayMs()
         : StateMachine.UNKNOWN_DELAY;
   }
@@ -146,7 +146,7 @@ public final class FollowerProgress {
   public boolean isCaughtUp() {
     return restoreId == MessageHeader.NOT_RESTORED
         && !isRebuilding()
-        && caughtUpTimeMs > context.getTimeMs() - Timeouts.MIN_ELECTION_MS;
+        && caughtUpTimeMs > context.getTimeMs() - RaftTimeouts.MIN_ELECTION_MS;
   }
 
   public boolean isRebuilding() {
@@ -162,7 +162,7 @@ public final class FollowerProgress {
   }
 
   public boolean isSlow() {
-    return diskLag.getSlowTimeMs() >= Timeouts.URGENT_SLOW_DISK_MS;
+    return diskLag.getSlowTimeMs() >= RaftTimeouts.URGENT_SLOW_DISK_MS;
   }
 
   boolean isUsingDiskReserve() {

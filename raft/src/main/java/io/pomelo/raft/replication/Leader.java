@@ -2,7 +2,7 @@ package io.pomelo.raft.replication;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.raft.config.Membership;
-import io.pomelo.raft.config.Timeouts;
+import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.message.AppendResponse;
 import io.pomelo.raft.message.MessageHeader;
 import io.pomelo.raft.message.Notification;
@@ -206,7 +206,7 @@ public final class Leader implements RoleState {
     positions.setCatchUpPosition(quorum.computeCatchUpPosition());
     diskHandover.measureDisks();
     if (context.getTimeMs() >= nextMaintenanceTimeMs) {
-      nextMaintenanceTimeMs = context.getTimeMs() + Timeouts.HEARTBEAT_INTERVAL_MS;
+      nextMaintenanceTimeMs = context.getTimeMs() + RaftTimeouts.HEARTBEAT_INTERVAL_MS;
       promoteLearners();
       stepDownIfIneligible();
     }

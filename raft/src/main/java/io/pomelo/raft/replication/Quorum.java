@@ -1,6 +1,6 @@
 package io.pomelo.raft.replication;
 
-import io.pomelo.raft.config.Timeouts;
+import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.raft.message.AppendResponse;
@@ -180,7 +180,7 @@ public final class Quorum {
         Math.max(
             contactTimeMs,
             computeMajorityValue(context.getTimeMs(), FollowerProgress::getResponseTimeMs));
-    return context.getTimeMs() - contactTimeMs < Timeouts.MAX_ELECTION_MS;
+    return context.getTimeMs() - contactTimeMs < RaftTimeouts.MAX_ELECTION_MS;
   }
 
   /** Returns the lowest retained position that a follower needs. */

@@ -2,7 +2,7 @@ package io.pomelo.raft.replication;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.pomelo.raft.config.Timeouts;
+import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.message.AppendRequest;
 import io.pomelo.raft.message.AppendResponse;
 import io.pomelo.raft.message.MessageHeader;
@@ -188,7 +188,7 @@ public final class Replicator {
   private void sendRequest(ByteBuf entries) {
     boolean isHeartbeatDue = context.getTimeMs() >= nextHeartbeatTimeMs;
     if (isHeartbeatDue) {
-      nextHeartbeatTimeMs = context.getTimeMs() + Timeouts.HEARTBEAT_INTERVAL_MS;
+      nextHeartbeatTimeMs = context.getTimeMs() + RaftTimeouts.HEARTBEAT_INTERVAL_MS;
     }
     LogPoint previous = sent;
     for (int offset = entries.readerIndex();

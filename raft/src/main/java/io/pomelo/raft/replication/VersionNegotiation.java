@@ -2,7 +2,7 @@ package io.pomelo.raft.replication;
 
 import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.RestoreGeneration;
-import io.pomelo.raft.config.Timeouts;
+import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.state.EntryPayload;
 import io.pomelo.raft.state.GroupState;
 import io.pomelo.raft.state.PersistentState;
@@ -40,7 +40,7 @@ final class VersionNegotiation {
     this.leader = leader;
     reportDeadlineMs =
         log.getEndPosition() == 0 || RestoreGeneration.isFirstValue(persistentState.getTerm())
-            ? context.getTimeMs() + Timeouts.MIN_ELECTION_MS
+            ? context.getTimeMs() + RaftTimeouts.MIN_ELECTION_MS
             : 0;
   }
 
@@ -58,7 +58,7 @@ final class VersionNegotiation {
         FollowerProgress progress = replicator.getProgress();
         // An old report may be from a process that has since been replaced by an earlier release.
         if (progress == null
-            || context.getTimeMs() - progress.getResponseTimeMs() > Timeouts.MAX_ELECTION_MS) {
+            || context.getTimeMs() - progress.getResponseTimeMs() > RaftTimeouts.MAX_ELECTION_MS) {
           return;
         }
         commonVersion = Math.min(commonVersion, progress.getMaxFormatVersion());

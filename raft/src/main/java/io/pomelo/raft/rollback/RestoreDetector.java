@@ -1,6 +1,6 @@
 package io.pomelo.raft.rollback;
 
-import io.pomelo.raft.config.Timeouts;
+import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.config.Voter;
 import io.pomelo.raft.message.HistoryUpdate;
 import io.pomelo.raft.message.HistoryUpdate.StoredPrefix;
@@ -97,7 +97,7 @@ public final class RestoreDetector {
   public void poll() {
     long nowMs = context.getTimeMs();
     if (!unansweredPeerIds.isEmpty() && nowMs >= nextQueryTimeMs) {
-      nextQueryTimeMs = nowMs + Timeouts.HEARTBEAT_INTERVAL_MS;
+      nextQueryTimeMs = nowMs + RaftTimeouts.HEARTBEAT_INTERVAL_MS;
       unansweredPeerIds.retainAll(group.getPeerIds());
       sendUpdates(unansweredPeerIds, /* isResponseRequired= */ true);
     }

@@ -1,9 +1,9 @@
 package io.pomelo.raft.state;
 
+import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.config.ReplicaEnvironment;
 import io.pomelo.raft.config.ReplicaIdentity;
 import io.pomelo.raft.config.ReplicaOptions;
-import io.pomelo.raft.config.Timeouts;
 
 /**
  * What every part of a replica is given, and none changes.
@@ -16,7 +16,7 @@ public record ReplicaContext(
     ReplicaOptions options,
     ReplicaEnvironment environment,
     ActiveClock activeClock) {
-  /** Returns the time by which {@link Timeouts} are measured. */
+  /** Returns the time by which {@link RaftTimeouts} are measured. */
   public long getTimeMs() {
     return activeClock.getTimeMs();
   }

@@ -1,7 +1,7 @@
 package io.pomelo.raft.state;
 
+import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.config.ReplicaOptions;
-import io.pomelo.raft.config.Timeouts;
 import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.storage.log.CommitLog;
 import java.util.concurrent.TimeUnit;
@@ -20,7 +20,7 @@ public final class ReplicaHealth {
   }
 
   public boolean isDiskStalled() {
-    return TimeUnit.NANOSECONDS.toMillis(log.getWriteStallNanos()) >= Timeouts.DISK_STALL_MS;
+    return TimeUnit.NANOSECONDS.toMillis(log.getWriteStallNanos()) >= RaftTimeouts.DISK_STALL_MS;
   }
 
   public boolean isDiskFull() {

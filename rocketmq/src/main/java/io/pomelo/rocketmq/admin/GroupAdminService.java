@@ -2,13 +2,13 @@ package io.pomelo.rocketmq.admin;
 
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.inspection.LeaderRequests;
+import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.inspection.ListSubscriptionsRequest;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.inspection.SubscriptionStatus;
 import io.pomelo.protocol.metadata.TopicMetadata;
-import io.pomelo.protocol.metadata.TopicNames;
 import io.pomelo.rocketmq.admin.OffsetTables.Row;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.cluster.LocalQueue;

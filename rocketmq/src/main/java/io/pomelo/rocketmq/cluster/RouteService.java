@@ -1,8 +1,8 @@
 package io.pomelo.rocketmq.cluster;
 
+import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.QueueRange;
-import io.pomelo.protocol.metadata.TopicNames;
 import io.pomelo.rocketmq.remoting.RemotingHeader;
 import io.pomelo.rocketmq.remoting.RemotingResponse;
 import io.pomelo.rocketmq.remoting.RequestCode;

@@ -3,7 +3,7 @@ package io.pomelo.rocketmq.producer;
 import io.pomelo.client.Message;
 import io.pomelo.client.Producer;
 import io.pomelo.client.SendResult;
-import io.pomelo.protocol.metadata.TopicNames;
+import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.cluster.MessageReader;

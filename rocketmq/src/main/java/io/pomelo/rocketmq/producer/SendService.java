@@ -10,7 +10,7 @@ import io.pomelo.client.producer.BatchingProducer;
 import io.pomelo.client.producer.SendDeadline;
 import io.pomelo.client.producer.StoredMessage;
 import io.pomelo.client.runtime.ClientFuture;
-import io.pomelo.protocol.metadata.TopicNames;
+import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.security.Privilege;
 import io.pomelo.rocketmq.cluster.BrokerDirectory;
 import io.pomelo.rocketmq.cluster.Gateway;

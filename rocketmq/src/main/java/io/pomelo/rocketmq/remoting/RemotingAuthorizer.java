@@ -8,7 +8,7 @@ import static io.pomelo.protocol.security.Privilege.MONITOR;
 import static io.pomelo.protocol.security.Privilege.PRODUCE;
 import static io.pomelo.protocol.security.Privilege.PRODUCER_GROUP;
 
-import io.pomelo.protocol.metadata.TopicNames;
+import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.protocol.security.Privilege;
 import tools.jackson.databind.JsonNode;

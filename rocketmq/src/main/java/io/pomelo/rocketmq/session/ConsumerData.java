@@ -1,7 +1,7 @@
 package io.pomelo.rocketmq.session;
 
 import io.pomelo.protocol.Limits;
-import io.pomelo.protocol.metadata.TopicNames;
+import io.pomelo.protocol.TopicNames;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

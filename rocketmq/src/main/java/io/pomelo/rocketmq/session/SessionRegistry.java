@@ -3,7 +3,7 @@ package io.pomelo.rocketmq.session;
 import io.pomelo.client.inspection.LeaderRequests;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
-import io.pomelo.protocol.metadata.TopicNames;
+import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.protocol.security.Privilege;
 import io.pomelo.rocketmq.cluster.Gateway;

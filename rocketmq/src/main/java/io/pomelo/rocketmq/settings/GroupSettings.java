@@ -2,8 +2,8 @@ package io.pomelo.rocketmq.settings;
 
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.metadata.ClusterMetadata;
-import io.pomelo.protocol.metadata.TopicNames;
 import io.pomelo.rocketmq.message.DueTimes;
 import java.util.List;
 import java.util.Map;

@@ -2,12 +2,12 @@ package io.pomelo.server.embedded;
 
 import io.pomelo.client.PomeloClient;
 import io.pomelo.server.Node;
-import io.pomelo.server.cluster.ClusterBootstrap;
-import io.pomelo.server.cluster.ClusterLayout;
-import io.pomelo.server.cluster.FreePorts;
+import io.pomelo.server.admin.ClusterBootstrap;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.config.Setting;
 import io.pomelo.server.config.Settings;
+import io.pomelo.server.layout.ClusterLayout;
+import io.pomelo.server.layout.FreePorts;
 import io.pomelo.storage.file.LocalFileSystem;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -15,7 +15,7 @@ import io.pomelo.client.SubscriptionTotals;
 import io.pomelo.protocol.inspection.TimerCount;
 import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
-import io.pomelo.server.Futures;
+import io.pomelo.server.support.Futures;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

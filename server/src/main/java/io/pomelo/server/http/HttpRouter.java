@@ -10,10 +10,9 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.pomelo.client.Credentials;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
-import io.pomelo.server.Failures;
-import io.pomelo.server.NodeInspector;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.security.NodeSecurity;
+import io.pomelo.server.support.Failures;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 

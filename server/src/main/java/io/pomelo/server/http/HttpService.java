@@ -12,7 +12,6 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
-import io.pomelo.server.NodeInspector;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.security.NodeSecurity;
 import java.util.LinkedHashSet;

@@ -8,7 +8,6 @@ import io.pomelo.protocol.metrics.MetricSample;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.protocol.node.NodeHealth;
-import io.pomelo.server.NodeInspector;
 import io.pomelo.server.security.NodeSecurity;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;

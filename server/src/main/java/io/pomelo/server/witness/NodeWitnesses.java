@@ -5,7 +5,7 @@ import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.protocol.node.SignedCommit;
 import io.pomelo.raft.Replica;
-import io.pomelo.server.NodeEnvironment;
+import io.pomelo.server.environment.NodeEnvironment;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

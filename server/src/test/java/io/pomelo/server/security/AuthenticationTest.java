@@ -28,7 +28,7 @@ import io.pomelo.protocol.node.NodeStatusRequest;
 import io.pomelo.protocol.security.AuthenticateRequest;
 import io.pomelo.protocol.security.CredentialDescription;
 import io.pomelo.protocol.security.Secret;
-import io.pomelo.server.cluster.NodeConnector;
+import io.pomelo.server.admin.NodeConnector;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.NodeConfig;
 import java.io.IOException;

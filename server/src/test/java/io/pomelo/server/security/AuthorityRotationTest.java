@@ -10,7 +10,7 @@ import io.pomelo.client.Producer;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.GetMetadataRequest;
-import io.pomelo.server.cluster.NodeConnector;
+import io.pomelo.server.admin.NodeConnector;
 import io.pomelo.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -21,7 +21,7 @@ import io.pomelo.client.TopicSettings;
 import io.pomelo.client.cluster.MessageId;
 import io.pomelo.client.consumer.MessageOrigin;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.metadata.TopicNames;
+import io.pomelo.protocol.TopicNames;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;

@@ -21,14 +21,14 @@ import io.pomelo.protocol.security.Privilege;
 import io.pomelo.protocol.security.Quotas;
 import io.pomelo.protocol.security.Secret;
 import io.pomelo.server.Node;
-import io.pomelo.server.cluster.ClusterBootstrap;
-import io.pomelo.server.cluster.ClusterDirectory;
-import io.pomelo.server.cluster.ClusterSecurity;
-import io.pomelo.server.cluster.LocalCluster;
-import io.pomelo.server.cluster.NodeConnector;
+import io.pomelo.server.admin.ClusterBootstrap;
+import io.pomelo.server.admin.NodeConnector;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.config.Settings;
+import io.pomelo.server.layout.ClusterDirectory;
+import io.pomelo.server.layout.ClusterSecurity;
+import io.pomelo.server.layout.LoopbackLayout;
 import io.pomelo.storage.file.MemoryFileSystem;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -66,17 +66,10 @@ final class SecuredCluster implements AutoCloseable {
   }
 
   SecuredCluster(Path path, int groupCount, Settings settings) throws IOException {
-    LocalCluster files =
-        LocalCluster.builder(path)
-            .secure()
-            .budgets(settings)
-            .groupCount(groupCount)
-            .memoryBudget(256L << 20)
-            .diskBudget(256L << 20)
-            .threadCount(1)
-            .build();
+    LoopbackLayout.writeSettings(path, groupCount, settings);
     security = new ClusterSecurity(new ClusterDirectory(path));
-    configs = files.getConfigs();
+    security.secureNodes(false);
+    configs = new ClusterDirectory(path).readConfigs();
     adminCredentials = security.findAdminCredentials();
     for (NodeConfig config : configs) {
       startNode(config.nodeId());

@@ -5,7 +5,7 @@ import io.pomelo.client.ReceivedMessage;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.simulation.kernel.Kernel;
-import io.pomelo.simulation.workload.ClientProcess;
+import io.pomelo.simulation.workload.SimulatedClient;
 import java.io.IOException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -13,13 +13,13 @@ import org.jspecify.annotations.Nullable;
 /** The only member of an ordered consumer group that has its topic's name. */
 final class AdministeredConsumer {
   private final MessageHistory history;
-  private final ClientProcess process;
+  private final SimulatedClient process;
   private final String topic;
   private final ConsumerBuilder builder;
   private @Nullable ReceivedMessage failingMessage;
   private boolean hasStarted;
 
-  AdministeredConsumer(MessageHistory history, ClientProcess process, String topic) {
+  AdministeredConsumer(MessageHistory history, SimulatedClient process, String topic) {
     this.history = history;
     this.process = process;
     this.topic = topic;

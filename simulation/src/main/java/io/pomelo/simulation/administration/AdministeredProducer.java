@@ -9,7 +9,7 @@ import io.pomelo.client.TransactionProducer;
 import io.pomelo.client.TransactionState;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.SeededRandom;
-import io.pomelo.simulation.workload.ClientProcess;
+import io.pomelo.simulation.workload.SimulatedClient;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.HashMap;
@@ -29,7 +29,7 @@ final class AdministeredProducer {
   private final Kernel kernel;
   private final SeededRandom random;
   private final MessageHistory history;
-  private final ClientProcess process;
+  private final SimulatedClient process;
   private final BooleanSupplier isActive;
   private final TransactionProducer producer;
   private final Map<String, Boolean> decisionsById = new HashMap<>();
@@ -38,7 +38,7 @@ final class AdministeredProducer {
   private final Set<String> runningIds = new HashSet<>();
 
   AdministeredProducer(
-      Kernel kernel, MessageHistory history, ClientProcess process, BooleanSupplier isActive) {
+      Kernel kernel, MessageHistory history, SimulatedClient process, BooleanSupplier isActive) {
     this.kernel = kernel;
     this.history = history;
     this.process = process;

@@ -2,7 +2,7 @@ package io.pomelo.simulation.administration;
 
 import io.pomelo.client.TopicSettings;
 import io.pomelo.simulation.kernel.Kernel;
-import io.pomelo.simulation.workload.ClientProcess;
+import io.pomelo.simulation.workload.SimulatedClient;
 import io.pomelo.simulation.workload.SimulatedWorkload;
 import java.util.concurrent.CompletableFuture;
 
@@ -18,7 +18,7 @@ public final class AdministeredWorkload {
   public AdministeredWorkload(Kernel kernel, SimulatedWorkload workload, int queueCount) {
     this.kernel = kernel;
     history = new MessageHistory(kernel);
-    ClientProcess process = startProcess(workload, "operator");
+    SimulatedClient process = startProcess(workload, "operator");
     AdministeredConsumer consumer =
         startConsumer(workload, process, MessageHistory.DURABLE_TOPIC, queueCount);
     startConsumer(workload, process, MessageHistory.DISPOSABLE_TOPIC, queueCount);
@@ -44,8 +44,8 @@ public final class AdministeredWorkload {
   }
 
   private AdministeredConsumer startConsumer(
-      SimulatedWorkload workload, ClientProcess adminProcess, String topic, int queueCount) {
-    ClientProcess process = startProcess(workload, topic);
+      SimulatedWorkload workload, SimulatedClient adminProcess, String topic, int queueCount) {
+    SimulatedClient process = startProcess(workload, topic);
     AdministeredConsumer consumer = new AdministeredConsumer(history, process, topic);
     adminProcess.handleResult(
         adminProcess
@@ -59,8 +59,8 @@ public final class AdministeredWorkload {
     return consumer;
   }
 
-  private ClientProcess startProcess(SimulatedWorkload workload, String name) {
-    CompletableFuture<ClientProcess> process = new CompletableFuture<>();
+  private SimulatedClient startProcess(SimulatedWorkload workload, String name) {
+    CompletableFuture<SimulatedClient> process = new CompletableFuture<>();
     workload.addClient(name, process::complete);
     kernel.runUntil(name + " has started", START_TIMEOUT_NANOS, process::isDone);
     return process.join();

@@ -14,7 +14,7 @@ import io.pomelo.protocol.metadata.TransactionOrder;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.RecoveryPath;
 import io.pomelo.simulation.kernel.SeededRandom;
-import io.pomelo.simulation.workload.ClientProcess;
+import io.pomelo.simulation.workload.SimulatedClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -34,7 +34,7 @@ final class Operator {
   private final Kernel kernel;
   private final SeededRandom random;
   private final MessageHistory history;
-  private final ClientProcess process;
+  private final SimulatedClient process;
   private final AdminClient admin;
   private final AdministeredConsumer consumer;
   private final BooleanSupplier isActive;
@@ -45,7 +45,7 @@ final class Operator {
   Operator(
       Kernel kernel,
       MessageHistory history,
-      ClientProcess process,
+      SimulatedClient process,
       AdministeredConsumer consumer,
       BooleanSupplier isActive,
       int queueCount) {

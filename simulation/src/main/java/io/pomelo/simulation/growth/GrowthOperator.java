@@ -21,7 +21,7 @@ import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.SeededRandom;
 import io.pomelo.simulation.kernel.SimulatedProcess;
 import io.pomelo.simulation.network.Host;
-import io.pomelo.simulation.workload.ClientProcess;
+import io.pomelo.simulation.workload.SimulatedClient;
 import io.pomelo.simulation.workload.SimulatedWorkload;
 import java.util.List;
 import java.util.Map;
@@ -121,7 +121,7 @@ public final class GrowthOperator implements ClusterObserver {
     return "additions " + additionsByGroupId.keySet() + ", " + finalStatus;
   }
 
-  private void scheduleOperation(ClientProcess process) {
+  private void scheduleOperation(SimulatedClient process) {
     process.scheduleStep(
         random.nextLong(2 * meanIntervalNanos),
         () -> {
@@ -132,7 +132,7 @@ public final class GrowthOperator implements ClusterObserver {
         });
   }
 
-  private void startOperation(ClientProcess process, GrowthAdmin growth) {
+  private void startOperation(SimulatedClient process, GrowthAdmin growth) {
     List<GroupMetadata> groups = cluster.getTopology().groups();
     GroupMetadata group = random.chooseElement(groups);
     int choice = random.nextInt(10);
@@ -158,7 +158,7 @@ public final class GrowthOperator implements ClusterObserver {
     }
   }
 
-  private void splitTopic(ClientProcess process, GrowthAdmin growth, ClusterMetadata metadata) {
+  private void splitTopic(SimulatedClient process, GrowthAdmin growth, ClusterMetadata metadata) {
     boolean mayBeUnchecked = random.nextBoolean(0.2);
     List<TopicMetadata> topics =
         metadata.listTopics().stream()
@@ -177,7 +177,7 @@ public final class GrowthOperator implements ClusterObserver {
 
   /** An operation may time out, or be refused because another has overtaken it. */
   private void countResult(
-      ClientProcess process, CompletableFuture<?> operation, GrowthEvent event) {
+      SimulatedClient process, CompletableFuture<?> operation, GrowthEvent event) {
     process.handleResult(operation, _ -> recordEvent(event), _ -> {});
   }
 
@@ -195,7 +195,7 @@ public final class GrowthOperator implements ClusterObserver {
             });
   }
 
-  private void checkProgress(ClientProcess process) {
+  private void checkProgress(SimulatedClient process) {
 
     for (int groupId : cluster.listRemovedGroupIds()) {
       cluster.shutDownGroup(groupId);
@@ -219,7 +219,7 @@ public final class GrowthOperator implements ClusterObserver {
   }
 
   /** Repeats the steps of {@code cluster add-group}. */
-  private void continueAddition(ClientProcess process, int groupId) {
+  private void continueAddition(SimulatedClient process, int groupId) {
     if (cluster.getTopology().findGroup(groupId) == null) {
       AddGroupRequest request = Objects.requireNonNull(additionsByGroupId.get(groupId));
       cluster

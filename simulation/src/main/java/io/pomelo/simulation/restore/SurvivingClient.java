@@ -15,7 +15,7 @@ import io.pomelo.protocol.PomeloException;
 import io.pomelo.simulation.cluster.SimulatedCluster;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.workload.ClientMachine;
-import io.pomelo.simulation.workload.ClientProcess;
+import io.pomelo.simulation.workload.SimulatedClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,7 +48,7 @@ final class SurvivingClient {
   private final List<String> lostTimerHandles = new ArrayList<>();
 
   private final List<String> lostTransactionIds = new ArrayList<>();
-  private @Nullable ClientProcess process;
+  private @Nullable SimulatedClient process;
   private TransactionProducer producer;
   private boolean isConsumerStopped;
   private int messageCount;
@@ -201,7 +201,7 @@ final class SurvivingClient {
     return getProcess().getClient().newAdminClient();
   }
 
-  private ClientProcess getProcess() {
+  private SimulatedClient getProcess() {
     return Objects.requireNonNull(process);
   }
 }

@@ -12,7 +12,7 @@ import io.pomelo.simulation.kernel.EventLoop;
 import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.kernel.SimulatedProcess;
 import io.pomelo.simulation.network.Host;
-import io.pomelo.simulation.workload.ClientProcess;
+import io.pomelo.simulation.workload.SimulatedClient;
 import io.pomelo.simulation.workload.SimulatedWorkload;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +28,7 @@ public final class SelfAssignedConsumers {
   private final Kernel kernel;
   private final SimulatedCluster cluster;
   private final List<QueueContest> contests = new ArrayList<>();
-  private @Nullable ClientProcess adminProcess;
+  private @Nullable SimulatedClient adminProcess;
   private List<QueueMetadata> queues = List.of();
   private int storedCount;
   private boolean isDeleted;
@@ -77,7 +77,7 @@ public final class SelfAssignedConsumers {
     kernel.runUntil("the self-assigned topic is deleted", timeoutNanos, () -> isDeleted);
   }
 
-  private void createTopic(ClientProcess process) {
+  private void createTopic(SimulatedClient process) {
     adminProcess = process;
     process.handleResult(
         process
@@ -88,7 +88,7 @@ public final class SelfAssignedConsumers {
         process::reportUnexpected);
   }
 
-  private void fillTopic(ClientProcess process, TopicMetadata topic) {
+  private void fillTopic(SimulatedClient process, TopicMetadata topic) {
     queues = topic.listQueues();
     Producer producer =
         process.getClient().newProducer(ProducerOptions.DEFAULT.withBlockWhenFull(false));
@@ -101,7 +101,7 @@ public final class SelfAssignedConsumers {
     }
   }
 
-  private void deleteTopic(ClientProcess process) {
+  private void deleteTopic(SimulatedClient process) {
     process.scheduleStep(
         0,
         () ->

@@ -14,13 +14,13 @@ public final class ClientMachine {
   private final SimulatedCluster cluster;
   private final Host host;
   private final HostClock clock;
-  private final Consumer<ClientProcess> application;
-  private ClientProcess process;
+  private final Consumer<SimulatedClient> application;
+  private SimulatedClient process;
   private int stopCount;
 
   /** Starts the first process; {@code application} is the main method of each. */
   public ClientMachine(
-      Kernel kernel, SimulatedCluster cluster, String name, Consumer<ClientProcess> application) {
+      Kernel kernel, SimulatedCluster cluster, String name, Consumer<SimulatedClient> application) {
     this.kernel = kernel;
     this.cluster = cluster;
     this.application = application;
@@ -82,9 +82,9 @@ public final class ClientMachine {
     }
   }
 
-  private ClientProcess startProcess() {
+  private SimulatedClient startProcess() {
     host.restorePower();
-    ClientProcess started = new ClientProcess(kernel, host, clock, cluster);
+    SimulatedClient started = new SimulatedClient(kernel, host, clock, cluster);
     started.scheduleStep(0, () -> application.accept(started));
     return started;
   }

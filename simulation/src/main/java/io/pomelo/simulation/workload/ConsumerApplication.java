@@ -13,7 +13,7 @@ import java.time.Duration;
 final class ConsumerApplication {
   private final SimulatedWorkload workload;
   private final SeededRandom random;
-  private final ClientProcess process;
+  private final SimulatedClient process;
   private final ConsumerBuilder builder;
   private final MessageHandler recorder;
 
@@ -22,7 +22,7 @@ final class ConsumerApplication {
    * loss.
    */
   ConsumerApplication(
-      SimulatedWorkload workload, ClientProcess process, String group, MessageHandler recorder) {
+      SimulatedWorkload workload, SimulatedClient process, String group, MessageHandler recorder) {
     this.workload = workload;
     this.process = process;
     this.recorder = recorder;

@@ -1,10 +1,10 @@
 package io.pomelo.simulation.workload;
 
-import io.pomelo.bench.checker.CancelOutcome;
 import io.pomelo.bench.checker.DeliveryListener;
 import io.pomelo.bench.checker.KeyHistory;
 import io.pomelo.bench.checker.MessageBody;
 import io.pomelo.bench.checker.PromiseChecker;
+import io.pomelo.bench.checker.ReportedCancellation;
 import io.pomelo.bench.checker.SendOutcome;
 import io.pomelo.bench.checker.Sender;
 import io.pomelo.bench.checker.TrackedMessage;
@@ -53,7 +53,7 @@ final class ProducerApplication {
   private final Kernel kernel;
   private final SeededRandom random;
   private final PromiseChecker checker;
-  private final ClientProcess process;
+  private final SimulatedClient process;
   private final Sender sender;
   private final Runnable onAcknowledged;
   private final TransactionResolver resolver;
@@ -61,7 +61,7 @@ final class ProducerApplication {
   private final Map<KeyHistory, KeySendSequence> sequencesByKey = new HashMap<>();
 
   ProducerApplication(
-      SimulatedWorkload workload, ClientProcess process, Sender sender, Runnable onAcknowledged) {
+      SimulatedWorkload workload, SimulatedClient process, Sender sender, Runnable onAcknowledged) {
     this.workload = workload;
     this.process = process;
     this.sender = sender;
@@ -252,15 +252,15 @@ final class ProducerApplication {
     if (!workload.isSending()) {
       return;
     }
-    checker.recordCancelOutcome(message, CancelOutcome.UNKNOWN);
+    checker.recordCancelOutcome(message, ReportedCancellation.UNKNOWN);
     process.handleResult(
         producer.cancelTimerAsync(timerHandle),
         result -> {
           if (result == CancelResult.CANCELLED) {
             kernel.getTrace().countEvent(RecoveryPath.TIMER_CANCELLED);
-            checker.recordCancelOutcome(message, CancelOutcome.CANCELLED);
+            checker.recordCancelOutcome(message, ReportedCancellation.CANCELLED);
           } else {
-            checker.recordCancelOutcome(message, CancelOutcome.NOT_CANCELLED);
+            checker.recordCancelOutcome(message, ReportedCancellation.NOT_CANCELLED);
           }
         },
         _ -> {});

@@ -263,7 +263,7 @@ public final class SimulatedWorkload {
   }
 
   /** Starts an application on a machine that faults can affect. */
-  public ClientMachine addClient(String name, Consumer<ClientProcess> application) {
+  public ClientMachine addClient(String name, Consumer<SimulatedClient> application) {
     clients.add(new ClientMachine(kernel, cluster, name, application));
     return clients.getLast();
   }

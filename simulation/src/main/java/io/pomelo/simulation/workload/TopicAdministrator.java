@@ -26,7 +26,7 @@ final class TopicAdministrator {
   /** Whether each topic exists. A topic is absent while its last change has no known outcome. */
   private final Map<String, Boolean> existenceByTopic = new HashMap<>();
 
-  private @Nullable ClientProcess adminProcess;
+  private @Nullable SimulatedClient adminProcess;
   private long backlogQuotaBytes;
   private int temporaryTopicCount;
 
@@ -40,7 +40,7 @@ final class TopicAdministrator {
    * ones.
    */
   void createTopics(
-      ClientProcess process, List<String> topics, int queueCount, Duration retention) {
+      SimulatedClient process, List<String> topics, int queueCount, Duration retention) {
     adminProcess = process;
     for (String topic : topics) {
       process.handleResult(
@@ -62,7 +62,7 @@ final class TopicAdministrator {
    */
   void setBacklogQuota(String topic, long byteCount) {
     backlogQuotaBytes = byteCount;
-    ClientProcess process = Objects.requireNonNull(adminProcess);
+    SimulatedClient process = Objects.requireNonNull(adminProcess);
     process.scheduleStep(
         0,
         () ->
@@ -85,7 +85,7 @@ final class TopicAdministrator {
         .allMatch(topic -> hasTopic(topic) == (metadata.findTopic(topic) != null));
   }
 
-  private void scheduleCreation(ClientProcess process, Producer producer) {
+  private void scheduleCreation(SimulatedClient process, Producer producer) {
     String topic = "temporary-" + temporaryTopicCount++;
     scheduleStep(
         process,
@@ -107,7 +107,7 @@ final class TopicAdministrator {
   }
 
   /** One message is still a pending timer when most topics are deleted. */
-  private void fillTopic(ClientProcess process, Producer producer, String topic) {
+  private void fillTopic(SimulatedClient process, Producer producer, String topic) {
     for (Duration delay : List.of(Duration.ZERO, Duration.ofSeconds(1))) {
       Message.Builder message = Message.builder(topic).body(topic);
       if (delay.isPositive()) {
@@ -128,7 +128,7 @@ final class TopicAdministrator {
     }
   }
 
-  private void scheduleStep(ClientProcess process, Runnable step) {
+  private void scheduleStep(SimulatedClient process, Runnable step) {
     process.scheduleStep(
         kernel.getRandom().nextLong(MAX_STEP_DELAY_NANOS),
         () -> {

@@ -26,9 +26,9 @@ final class TransactionResolver {
   private final SeededRandom random;
   private final PromiseChecker checker;
   private final TransactionLedger ledger;
-  private final ClientProcess process;
+  private final SimulatedClient process;
 
-  TransactionResolver(SimulatedWorkload workload, ClientProcess process) {
+  TransactionResolver(SimulatedWorkload workload, SimulatedClient process) {
     this.process = process;
     kernel = workload.getKernel();
     cluster = workload.getCluster();

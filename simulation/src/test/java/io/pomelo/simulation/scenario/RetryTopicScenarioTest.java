@@ -13,7 +13,7 @@ import io.pomelo.client.Message;
 import io.pomelo.client.MessageQuery;
 import io.pomelo.client.ReceivedMessage;
 import io.pomelo.client.TopicSettings;
-import io.pomelo.protocol.metadata.TopicNames;
+import io.pomelo.protocol.TopicNames;
 import io.pomelo.simulation.cluster.Machine;
 import io.pomelo.simulation.fault.UndoList;
 import java.io.IOException;

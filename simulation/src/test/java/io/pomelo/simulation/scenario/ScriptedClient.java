@@ -6,7 +6,7 @@ import io.pomelo.client.ProducerOptions;
 import io.pomelo.client.TransactionChecker;
 import io.pomelo.client.TransactionProducer;
 import io.pomelo.simulation.workload.ClientMachine;
-import io.pomelo.simulation.workload.ClientProcess;
+import io.pomelo.simulation.workload.SimulatedClient;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -20,12 +20,12 @@ final class ScriptedClient {
           .withBufferBytes(256 << 20);
 
   final ClientMachine machine;
-  final ClientProcess process;
+  final SimulatedClient process;
   final PomeloClient client;
   final Producer producer;
 
   ScriptedClient(Scenario scenario) {
-    CompletableFuture<ClientProcess> started = new CompletableFuture<>();
+    CompletableFuture<SimulatedClient> started = new CompletableFuture<>();
     machine = new ClientMachine(scenario.kernel, scenario.cluster, "script", started::complete);
     process = scenario.awaitResult(started);
     client = process.getClient();

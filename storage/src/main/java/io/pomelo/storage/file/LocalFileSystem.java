@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.pomelo.storage.DiskFullException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

@@ -3,7 +3,7 @@ package io.pomelo.storage.log;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.Wire;
-import io.pomelo.storage.file.DiskFullException;
+import io.pomelo.storage.DiskFullException;
 import io.pomelo.storage.file.FileFormat;
 import java.io.IOException;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.pomelo.storage.log;
 
 import io.pomelo.protocol.Clock;
+import io.pomelo.storage.DiskFullException;
 import io.pomelo.storage.StorageExecutors;
-import io.pomelo.storage.file.DiskFullException;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;

@@ -1,5 +1,6 @@
 package io.pomelo.storage.file;
 
+import io.pomelo.storage.DiskFullException;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;

@@ -2,10 +2,10 @@ package io.pomelo.broker.consumer.group;
 
 import io.pomelo.broker.queue.OffsetSearch;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.TopicMetadata;
-import io.pomelo.protocol.metadata.TopicNames;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

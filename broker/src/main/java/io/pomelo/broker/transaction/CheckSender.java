@@ -1,0 +1,251 @@
+package io.pomelo.broker.transaction;
+
+import static io.pomelo.broker.transaction.RowPool.NO_ROW;
+
+import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.frame.ClientConnection;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.Frames;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.LongArrayQueue;
+import org.agrona.collections.LongHashSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Asks producers about their open transactions, for one term of leadership. It writes nothing to
+ * the log and never decides. A due transaction waits, without backoff, until a member of its
+ * producer group has a credit, so a returning fleet is asked at once.
+ */
+final class CheckSender {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CheckSender.class);
+  private static final long LONG_OPEN_MS = TimeUnit.MINUTES.toMillis(15);
+  private static final long ALERT_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  /** Closed sessions are collected for this long, so that a fleet restart costs few scans. */
+  private static final long SESSION_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /**
+   * Members grant credits every second. One that is this far behind another may have lost power.
+   */
+  private static final long MAX_GRANT_LAG_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final int MAX_ENTRIES_PER_POLL = 4096;
+  private static final int MAX_READS_IN_FLIGHT = 4;
+  private static final int MAX_GROUPS_PER_CONNECTION = 1024;
+
+  private record Grant(int credits, long timeNanos) {}
+
+  /** A producer group's due transactions, and its members that have credits, in turn order. */
+  private static final class ProducerGroup {
+    final LongArrayQueue duePositions = new LongArrayQueue();
+    final SequencedMap<ClientConnection, Grant> credits = new LinkedHashMap<>();
+    long lastGrantNanos = Long.MIN_VALUE;
+  }
+
+  private final Clock clock;
+  private final OpenTransactions transactions;
+  private final TransactionDescriber describer;
+  private final CheckSchedule schedule;
+  private final Map<String, ProducerGroup> groups = new HashMap<>();
+
+  /** The groups for which each connection has credits. */
+  private final Map<ClientConnection, Set<String>> groupNamesByConnection = new HashMap<>();
+
+  /** The groups that have both a due transaction and a credit, in turn order. */
+  private final SequencedSet<String> readyGroups = new LinkedHashSet<>();
+
+  /** The transactions that are not in the schedule yet, after the start of the term. */
+  private final OpenTransactions.Cursor unscheduled;
+
+  private LongHashSet closedSessionIds = new LongHashSet();
+  private long nextSessionScanNanos;
+  private long nextAlertNanos;
+  private int readsInFlight;
+
+  CheckSender(Clock clock, OpenTransactions transactions, TransactionDescriber describer) {
+    this.clock = clock;
+    this.transactions = transactions;
+    this.describer = describer;
+    schedule = new CheckSchedule(transactions);
+    long nowNanos = clock.getMonotonicNanos();
+    nextSessionScanNanos = nowNanos;
+    nextAlertNanos = nowNanos;
+    unscheduled = transactions.openCursor();
+  }
+
+  void onTransactionOpened(int transaction) {
+    // Otherwise the cursor will reach it, which keeps the schedule sorted.
+    if (!unscheduled.hasTransaction()) {
+      schedule.scheduleFirstCheck(transaction, clock.getMonotonicNanos(), 0);
+    }
+  }
+
+  void onSessionDisconnected(long sessionId) {
+    closedSessionIds.add(sessionId);
+  }
+
+  void onConnectionClosed(ClientConnection connection) {
+    List.copyOf(getGroupNames(connection)).forEach(name -> setCredits(name, connection, 0));
+    groupNamesByConnection.remove(connection);
+  }
+
+  void setCredits(String groupName, ClientConnection connection, int credits) {
+    setCredits(groupName, connection, credits, clock.getMonotonicNanos());
+  }
+
+  private void setCredits(
+      String groupName, ClientConnection connection, int credits, long grantNanos) {
+    Set<String> groupNames = getGroupNames(connection);
+    if (credits > 0 && !groupNames.contains(groupName)) {
+      Limits.checkLimit(
+          "the connection's count of checked producer groups",
+          groupNames.size() + 1L,
+          MAX_GROUPS_PER_CONNECTION,
+          "groups");
+    }
+    ProducerGroup group = getGroup(groupName);
+    if (credits == 0) {
+      groupNames.remove(groupName);
+      group.credits.remove(connection);
+    } else {
+      groupNames.add(groupName);
+      group.credits.put(connection, new Grant(credits, grantNanos));
+      group.lastGrantNanos = Math.max(group.lastGrantNanos, grantNanos);
+    }
+    updateGroup(groupName, group);
+  }
+
+  /** Does a bounded amount of work, and returns whether more is ready. */
+  boolean poll() {
+    long nowNanos = clock.getMonotonicNanos();
+    for (int count = 0; count < MAX_ENTRIES_PER_POLL && unscheduled.hasTransaction(); count++) {
+      int transaction = unscheduled.takeTransaction();
+      transactions.setCheckCount(transaction, 0);
+      schedule.scheduleFirstCheck(transaction, nowNanos, getAgeMs(transaction));
+    }
+    scanClosedSessions(nowNanos);
+    schedule.takeDueTransactions(nowNanos, MAX_ENTRIES_PER_POLL, this::markDue);
+    for (int count = 0; count < MAX_READS_IN_FLIGHT && canSendChecks(); count++) {
+      sendChecks(readyGroups.removeFirst(), nowNanos);
+    }
+    if (nowNanos - nextAlertNanos >= 0) {
+      nextAlertNanos = nowNanos + ALERT_INTERVAL_NANOS;
+      describeLongOpenTransaction().ifPresent(LOGGER::warn);
+    }
+    return unscheduled.hasTransaction() || schedule.isScanningSessions() || canSendChecks();
+  }
+
+  private boolean canSendChecks() {
+    return readsInFlight < MAX_READS_IN_FLIGHT && !readyGroups.isEmpty();
+  }
+
+  private void scanClosedSessions(long nowNanos) {
+    if (!closedSessionIds.isEmpty()
+        && !schedule.isScanningSessions()
+        && !unscheduled.hasTransaction()
+        && nowNanos - nextSessionScanNanos >= 0) {
+      schedule.startSessionScan(closedSessionIds);
+      closedSessionIds = new LongHashSet();
+    }
+    if (schedule.isScanningSessions()) {
+      schedule.advanceSessionScan(MAX_ENTRIES_PER_POLL, this::markDue);
+      nextSessionScanNanos = nowNanos + SESSION_SCAN_INTERVAL_NANOS;
+    }
+  }
+
+  private void markDue(int transaction) {
+    String groupName = transactions.getProducerGroup(transaction);
+    ProducerGroup group = getGroup(groupName);
+    group.duePositions.addLong(transactions.getPosition(transaction));
+    updateGroup(groupName, group);
+  }
+
+  /** Sends one batch to the group's next member, which then moves to the end of the turn order. */
+  private void sendChecks(String groupName, long nowNanos) {
+    ProducerGroup group = getGroup(groupName);
+    Map.Entry<ClientConnection, Grant> member =
+        Objects.requireNonNull(group.credits.pollFirstEntry());
+    ClientConnection connection = member.getKey();
+    Grant grant = member.getValue();
+    // A member that is silent or not reading loses its credits until it grants them again.
+    boolean isSilent = group.lastGrantNanos - grant.timeNanos() > MAX_GRANT_LAG_NANOS;
+    int credits = connection.isWritable() && !isSilent ? grant.credits() : 0;
+    TransactionDescriber.Batch batch = describer.newBatch();
+    for (int count = 0;
+        count < MAX_ENTRIES_PER_POLL
+            && !group.duePositions.isEmpty()
+            && batch.getSize() < credits
+            && !batch.isFull();
+        count++) {
+      int transaction = transactions.findTransaction(group.duePositions.pollLong());
+      if (transaction != NO_ROW) {
+        transactions.setCheckCount(transaction, transactions.getCheckCount(transaction) + 1);
+        schedule.scheduleNextCheck(transaction, nowNanos, getAgeMs(transaction) >= LONG_OPEN_MS);
+        batch.addTransaction(transaction);
+      }
+    }
+    setCredits(groupName, connection, credits - batch.getSize(), grant.timeNanos());
+    if (batch.getSize() > 0) {
+      readsInFlight++;
+      batch.readDescriptions(
+          checks -> {
+            readsInFlight--;
+            connection.send(
+                Frames.encodeFrame(
+                    connection.getAllocator(),
+                    FrameType.CHECK_TRANSACTIONS,
+                    Frames.NO_REQUEST_ID,
+                    checks));
+          });
+    }
+  }
+
+  private Set<String> getGroupNames(ClientConnection connection) {
+    return groupNamesByConnection.computeIfAbsent(connection, _ -> new HashSet<>());
+  }
+
+  private ProducerGroup getGroup(String groupName) {
+    return groups.computeIfAbsent(groupName, _ -> new ProducerGroup());
+  }
+
+  private void updateGroup(String groupName, ProducerGroup group) {
+    if (group.duePositions.isEmpty() || group.credits.isEmpty()) {
+      readyGroups.remove(groupName);
+    } else {
+      readyGroups.add(groupName);
+    }
+    if (group.duePositions.isEmpty() && group.credits.isEmpty()) {
+      groups.remove(groupName);
+    }
+  }
+
+  /** Returns an alert if the oldest transaction has been open for too long. */
+  Optional<String> describeLongOpenTransaction() {
+    int oldest = transactions.getOldest();
+    if (oldest == NO_ROW || getAgeMs(oldest) < LONG_OPEN_MS) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "A transaction of producer group %s has been open for %d minutes and may block its key; see 'pomelo transaction list'"
+            .formatted(
+                transactions.getProducerGroup(oldest),
+                TimeUnit.MILLISECONDS.toMinutes(getAgeMs(oldest))));
+  }
+
+  private long getAgeMs(int transaction) {
+    return clock.getWallTimeMs() - transactions.getPreparedAtMs(transaction);
+  }
+}

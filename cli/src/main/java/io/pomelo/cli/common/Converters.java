@@ -1,0 +1,21 @@
+package io.pomelo.cli.common;
+
+import java.util.function.Function;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
+
+/** Creates converters of option values. */
+public final class Converters {
+  private Converters() {}
+
+  /** Adapts a parser so that its error message is shown without the exception's class name. */
+  public static <T> ITypeConverter<T> createConverter(Function<String, T> parser) {
+    return text -> {
+      try {
+        return parser.apply(text);
+      } catch (IllegalArgumentException e) {
+        throw new TypeConversionException(e.getMessage());
+      }
+    };
+  }
+}

@@ -1,0 +1,116 @@
+package io.pomelo.server.admin;
+
+import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.node.HealthCause;
+import io.pomelo.protocol.node.HealthIssue;
+import io.pomelo.protocol.node.NodeHealth;
+import io.pomelo.server.config.NodeConfig;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of {@code pomelo cluster health}. A healthy cluster tolerates the loss of any one
+ * node.
+ */
+public record ClusterHealth(boolean healthy, int nodeCount, int groupCount, List<Cause> causes) {
+  /**
+   * One reason for being unhealthy.
+   *
+   * @param groupId null if the cause is the controller as a whole
+   * @param nodeId the node that is down or reports the cause; null if the cause is a whole group
+   */
+  public record Cause(
+      HealthCause cause, @Nullable Integer groupId, @Nullable Integer nodeId, String message) {}
+
+  /** Evaluates {@code view} without I/O. Missing leaders come first, then the nodes in order. */
+  public static ClusterHealth evaluateView(ClusterView view) {
+    List<NodeMetadata> nodes = view.plan().topology().nodes();
+    List<Integer> groupIds = nodes.stream().map(NodeMetadata::groupId).distinct().toList();
+    List<Cause> causes = new ArrayList<>();
+    for (int groupId : groupIds) {
+      if (view.findLeader(groupId).isEmpty()) {
+        causes.add(
+            new Cause(
+                HealthCause.NO_LEADER,
+                groupId,
+                null,
+                "Group "
+                    + groupId
+                    + " has no leader, and refuses sends"
+                    + getAdvice(view, groupId)));
+      }
+    }
+    if (view.findLeader(ClusterView.CONTROLLER).isEmpty()) {
+      causes.add(
+          new Cause(
+              HealthCause.NO_CONTROLLER_LEADER,
+              null,
+              null,
+              "The controller on nodes "
+                  + view.plan().topology().controllerNodeIds()
+                  + " has no leader, so topics and groups cannot change"
+                  + getAdvice(view, ClusterView.CONTROLLER)));
+    }
+    for (NodeMetadata node : nodes) {
+      for (HealthIssue issue : listIssues(node, view.reports().get(node.nodeId()))) {
+        causes.add(new Cause(issue.cause(), node.groupId(), node.nodeId(), issue.message()));
+      }
+    }
+    addZoneCauses(view, causes);
+    return new ClusterHealth(causes.isEmpty(), nodes.size(), groupIds.size(), causes);
+  }
+
+  /** With fewer than three zones, one of them has a majority in every placement. */
+  private static void addZoneCauses(ClusterView view, List<Cause> causes) {
+    if (view.reports().values().stream()
+            .map(NodeHealth::zone)
+            .filter(zone -> !zone.isEmpty())
+            .distinct()
+            .count()
+        < NodeConfig.NODES_PER_GROUP) {
+      return;
+    }
+    for (int groupId : view.listRaftGroupIds()) {
+      List<NodeMetadata> members = view.listMembers(groupId);
+      members.stream()
+          .map(NodeMetadata::nodeId)
+          .collect(
+              Collectors.groupingBy(
+                  nodeId ->
+                      Optional.ofNullable(view.reports().get(nodeId))
+                          .map(NodeHealth::zone)
+                          .orElse("")))
+          .forEach(
+              (zone, nodeIds) -> {
+                if (!zone.isEmpty() && 2 * nodeIds.size() > members.size()) {
+                  causes.add(
+                      new Cause(
+                          HealthCause.ZONE_NOT_REDUNDANT,
+                          groupId == ClusterView.CONTROLLER ? null : groupId,
+                          null,
+                          "Zone %s has nodes %s, a majority of %s; replace one by a node in another zone"
+                              .formatted(zone, nodeIds, ClusterView.describeGroup(groupId))));
+                }
+              });
+    }
+  }
+
+  private static String getAdvice(ClusterView view, int groupId) {
+    return view.lacksMajority(groupId) ? "; " + SurvivorPromotion.getAdvice(groupId) : "";
+  }
+
+  private static List<HealthIssue> listIssues(NodeMetadata node, @Nullable NodeHealth report) {
+    String name = "Node " + node.nodeId() + " at " + node.clientAddress();
+    if (report == null) {
+      return List.of(new HealthIssue(HealthCause.NODE_DOWN, name + " does not answer"));
+    }
+    return report.status().clusterId() == null
+        ? List.of(
+            new HealthIssue(
+                HealthCause.NOT_BOOTSTRAPPED, name + " is empty, and no peer has reached it"))
+        : report.issues();
+  }
+}

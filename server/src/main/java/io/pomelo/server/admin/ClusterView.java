@@ -1,0 +1,129 @@
+package io.pomelo.server.admin;
+
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.metadata.GroupMetadata;
+import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.protocol.node.NodeHealth;
+import io.pomelo.protocol.node.NodeRole;
+import io.pomelo.protocol.node.ReplicaSummary;
+import io.pomelo.server.config.HostPort;
+import io.pomelo.server.support.ConcurrentTasks;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/**
+ * What all nodes of a running cluster reported at about one time.
+ *
+ * @param reports by node id; a node that did not answer has none
+ */
+public record ClusterView(
+    NodeConnector connector, BootstrapPlan plan, Map<Integer, NodeHealth> reports) {
+  /** Stands for the controller wherever a group id is expected. */
+  public static final int CONTROLLER = -1;
+
+  /** Queries every node of the cluster that one of {@code servers} belongs to. */
+  public static ClusterView fetchView(NodeConnector connector, Collection<HostPort> servers)
+      throws IOException {
+    BootstrapPlan plan = connector.fetchPlan(servers, NodeClient.STATUS_TIMEOUT);
+    return fetchReports(connector, plan, plan.topology().nodes());
+  }
+
+  private static ClusterView fetchReports(
+      NodeConnector connector, BootstrapPlan plan, List<NodeMetadata> nodes) {
+    Map<Integer, NodeHealth> reports = new ConcurrentHashMap<>();
+    ConcurrentTasks.tryForEach(
+        nodes,
+        node -> {
+          NodeHealth report =
+              connector.createClient(HostPort.parse(node.clientAddress())).fetchHealth();
+          UUID clusterId = report.status().clusterId();
+          if (clusterId == null || clusterId.equals(plan.clusterId())) {
+            reports.put(node.nodeId(), report);
+          }
+        });
+    return new ClusterView(connector, plan, reports);
+  }
+
+  public NodeClient createClient(NodeMetadata node) {
+    return connector.createClient(HostPort.parse(node.clientAddress()));
+  }
+
+  public static String describeGroup(int groupId) {
+    return groupId == CONTROLLER ? "the controller" : "group " + groupId;
+  }
+
+  /** Returns a new view that has reports of one group's nodes only. */
+  public ClusterView fetchGroup(int groupId) {
+    return fetchReports(connector, plan, listMembers(groupId));
+  }
+
+  /** Returns the ids of the broker groups, followed by {@link #CONTROLLER}. */
+  public List<Integer> listRaftGroupIds() {
+    return Stream.concat(
+            plan.topology().groups().stream().map(GroupMetadata::groupId), Stream.of(CONTROLLER))
+        .toList();
+  }
+
+  /** Returns whether too few running members vote for an election, and none follows a leader. */
+  boolean lacksMajority(int groupId) {
+    List<NodeMetadata> members = listMembers(groupId);
+    List<ReplicaSummary> replicas =
+        members.stream().flatMap(member -> findReplica(groupId, member).stream()).toList();
+    return !isLeaderKnown(groupId)
+        && 2 * replicas.stream().filter(replica -> replica.role() != NodeRole.LEARNER).count()
+            <= members.size();
+  }
+
+  /** Unlike {@link #findLeader}, this includes a leader that does not serve yet. */
+  boolean isLeaderKnown(int groupId) {
+    return listMembers(groupId).stream()
+        .flatMap(member -> findReplica(groupId, member).stream())
+        .anyMatch(replica -> replica.leaderId() >= 0);
+  }
+
+  public NodeMetadata getNode(int nodeId) {
+    NodeMetadata node = plan.topology().findNode(nodeId);
+    if (node == null) {
+      throw new PomeloException(ErrorCode.INVALID_ARGUMENT, "the cluster has no node " + nodeId);
+    }
+    return node;
+  }
+
+  public List<NodeMetadata> listMembers(int groupId) {
+    return groupId == CONTROLLER
+        ? plan.topology().controllerNodeIds().stream().map(this::getNode).toList()
+        : plan.topology().nodes().stream().filter(node -> node.groupId() == groupId).toList();
+  }
+
+  /** Returns the role of a member of the group; a node without a replica counts as down. */
+  public NodeRole getRole(int groupId, NodeMetadata member) {
+    return findReplica(groupId, member).map(ReplicaSummary::role).orElse(NodeRole.DOWN);
+  }
+
+  public NodeMetadata getLeader(int groupId) throws IOException {
+    return findLeader(groupId)
+        .orElseThrow(() -> new IOException(describeGroup(groupId) + " has no leader"));
+  }
+
+  Optional<NodeMetadata> findLeader(int groupId) {
+    return listMembers(groupId).stream()
+        .filter(member -> getRole(groupId, member) == NodeRole.LEADER)
+        .max(Comparator.comparingLong(member -> findReplica(groupId, member).orElseThrow().term()));
+  }
+
+  public Optional<ReplicaSummary> findReplica(int groupId, NodeMetadata member) {
+    return Optional.ofNullable(reports.get(member.nodeId()))
+        .map(
+            report ->
+                groupId == CONTROLLER ? report.status().controller() : report.status().broker());
+  }
+}

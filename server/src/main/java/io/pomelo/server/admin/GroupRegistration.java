@@ -1,0 +1,89 @@
+package io.pomelo.server.admin;
+
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.metadata.AddGroupRequest;
+import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.protocol.node.NodeDescriptor;
+import io.pomelo.server.support.Retries;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * Registers new groups with the controller of a running cluster, which accepts each group id once.
+ */
+final class GroupRegistration {
+  private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(30);
+
+  private GroupRegistration() {}
+
+  /**
+   * Adds the groups of those {@code emptyNodes} that the cluster lacks, and returns a plan that has
+   * them.
+   */
+  static BootstrapPlan registerGroups(
+      NodeConnector connector, BootstrapPlan knownPlan, List<NodeDescriptor> emptyNodes)
+      throws IOException {
+    if (groupUnknownNodes(knownPlan, emptyNodes).isEmpty()) {
+      return knownPlan;
+    }
+    AtomicReference<BootstrapPlan> plan = new AtomicReference<>(knownPlan);
+    UUID operationPrefix = UUID.randomUUID();
+    Retries.runWithRetries(
+        CONTROLLER_TIMEOUT,
+        () -> {
+          NodeClient leader = findControllerLeader(connector, knownPlan);
+          Collection<List<NodeDescriptor>> groups =
+              groupUnknownNodes(fetchPlan(leader), emptyNodes);
+          groups.forEach(ClusterBootstrap::checkGroup);
+          for (List<NodeDescriptor> nodes : groups) {
+            sendRequest(
+                leader,
+                new AddGroupRequest(
+                    new UUID(operationPrefix.getMostSignificantBits(), nodes.getFirst().groupId()),
+                    nodes.stream().map(NodeDescriptor::toMetadata).toList(),
+                    nodes.stream().map(NodeDescriptor::directoryId).toList()));
+          }
+          plan.set(fetchPlan(leader));
+        });
+    return Objects.requireNonNull(plan.get());
+  }
+
+  private static NodeClient findControllerLeader(NodeConnector connector, BootstrapPlan plan)
+      throws IOException {
+    ClusterView view =
+        new ClusterView(connector, plan, Map.of()).fetchGroup(ClusterView.CONTROLLER);
+    return view.createClient(view.getLeader(ClusterView.CONTROLLER));
+  }
+
+  private static BootstrapPlan fetchPlan(NodeClient node) throws IOException {
+    return node.connector().fetchPlan(List.of(node.address()), NodeClient.STATUS_TIMEOUT);
+  }
+
+  private static Collection<List<NodeDescriptor>> groupUnknownNodes(
+      BootstrapPlan plan, List<NodeDescriptor> nodes) {
+    return ClusterBootstrap.groupNodes(
+        nodes.stream().filter(node -> plan.topology().findNode(node.nodeId()) == null).toList());
+  }
+
+  /** Throws a refusal unchecked, so that it is not retried. */
+  private static void sendRequest(NodeClient leader, AddGroupRequest request) throws IOException {
+    try {
+      leader.sendRequest(FrameType.ADD_GROUP, request, NodeClient.STATUS_TIMEOUT);
+    } catch (IOException e) {
+      if (e.getCause() instanceof PomeloException refusal
+          && (refusal.getErrorCode() == ErrorCode.INVALID_ARGUMENT
+              || refusal.getErrorCode() == ErrorCode.LIMIT_EXCEEDED)) {
+        throw refusal;
+      }
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package io.pomelo.server.admin;
+
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.metadata.UpdateNodeRequest;
+import io.pomelo.protocol.node.HealthCause;
+import io.pomelo.protocol.node.HealthIssue;
+import io.pomelo.protocol.node.NodeHealth;
+import io.pomelo.protocol.node.NodeRole;
+import io.pomelo.protocol.node.NodeStatus;
+import io.pomelo.server.config.HostPort;
+import io.pomelo.server.support.Retries;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/**
+ * Replaces a node by an empty one with the same id, usually on another machine. Only the address
+ * needs an operation: the node's group, and the controller if the node hosts it, rebuild and
+ * promote any empty directory that they find there. Repeating an interrupted replacement is
+ * therefore safe.
+ */
+public final class NodeReplacement {
+  private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(10);
+
+  private final ClusterView view;
+  private final NodeMetadata oldNode;
+  private final NodeMetadata newNode;
+
+  private NodeReplacement(ClusterView view, NodeMetadata newNode) {
+    this.view = view;
+    this.oldNode = view.getNode(newNode.nodeId());
+    this.newNode = newNode;
+  }
+
+  /**
+   * Checks, without changing anything, that the node at {@code address} can replace {@code nodeId}.
+   */
+  public static NodeReplacement prepareReplacement(ClusterView view, int nodeId, HostPort address)
+      throws IOException {
+    int groupId = view.getNode(nodeId).groupId();
+    NodeStatus status = view.connector().createClient(address).fetchStatus(false);
+    NodeMetadata newNode = status.node().toMetadata();
+    if (newNode.nodeId() != nodeId || newNode.groupId() != groupId) {
+      throw newRefusal(
+          "%s has node-id %d and group-id %d; expected %d and %d"
+              .formatted(address, newNode.nodeId(), newNode.groupId(), nodeId, groupId));
+    }
+    NodeReplacement replacement = new NodeReplacement(view, newNode);
+    if (replacement.changesAddress()) {
+      checkAddressChange(view, status);
+      replacement.checkLeaders();
+    }
+    replacement.checkMajorities();
+    return replacement;
+  }
+
+  public boolean changesAddress() {
+    return !oldNode.equals(newNode);
+  }
+
+  /** Publishes the new address, and returns when the new node votes. */
+  public NodeState replaceNode(Duration timeout) throws IOException {
+    if (changesAddress()) {
+      UpdateNodeRequest request = new UpdateNodeRequest(UUID.randomUUID(), newNode);
+      Retries.runWithRetries(
+          CONTROLLER_TIMEOUT,
+          () ->
+              view.createClient(
+                      view.fetchGroup(ClusterView.CONTROLLER).getLeader(ClusterView.CONTROLLER))
+                  .sendRequest(FrameType.UPDATE_NODE, request, NodeClient.STATUS_TIMEOUT));
+    }
+    NodeClient client = view.createClient(newNode);
+    Retries.runWithRetries(timeout, () -> checkVoting(client.fetchHealth()));
+    return NodeState.fromStatus(client.fetchStatus(false));
+  }
+
+  static void checkAddressChange(ClusterView view, NodeStatus newStatus) {
+    NodeMetadata newNode = newStatus.node().toMetadata();
+    NodeMetadata oldNode = view.getNode(newNode.nodeId());
+    if (newStatus.clusterId() != null) {
+      throw newRefusal(
+          newNode.clientAddress()
+              + " already belongs to cluster "
+              + newStatus.clusterId()
+              + "; a replacement needs an empty data directory");
+    }
+    if (view.reports().containsKey(oldNode.nodeId())
+        && !oldNode.clientAddress().equals(newNode.clientAddress())) {
+      throw newRefusal(
+          "node "
+              + oldNode.nodeId()
+              + " still runs at "
+              + oldNode.clientAddress()
+              + "; stop it first");
+    }
+  }
+
+  /** Fails if a group of the node cannot elect the leader that the copy needs. */
+  private void checkMajorities() {
+    for (int groupId : List.of(oldNode.groupId(), ClusterView.CONTROLLER)) {
+      if (view.listMembers(groupId).contains(oldNode)
+          && view.fetchGroup(groupId).lacksMajority(groupId)) {
+        throw newRefusal(
+            ClusterView.describeGroup(groupId)
+                + " has no majority; "
+                + SurvivorPromotion.getAdvice(groupId));
+      }
+    }
+  }
+
+  /**
+   * Without a majority, the old directory may hold the only other copy of acknowledged messages.
+   */
+  private void checkLeaders() {
+    for (int groupId : List.of(oldNode.groupId(), ClusterView.CONTROLLER)) {
+      if (view.findLeader(groupId).isEmpty()) {
+        throw newRefusal(
+            ClusterView.describeGroup(groupId)
+                + " has no leader; "
+                + SurvivorPromotion.getAdvice(groupId));
+      }
+    }
+  }
+
+  private void checkVoting(NodeHealth report) throws IOException {
+    if (Stream.of(report.status().broker(), report.status().controller())
+        .anyMatch(
+            replica ->
+                replica != null && replica.role() == NodeRole.LEARNER && replica.leaderId() < 0)) {
+      checkMajorities();
+    }
+    if (!view.plan().clusterId().equals(report.status().clusterId())) {
+      throw new IOException(
+          "no peer has reached node " + newNode.nodeId() + " at " + newNode.peerAddress());
+    }
+    for (HealthIssue issue : report.issues()) {
+      if (issue.cause() == HealthCause.REPLICA_RECOVERING) {
+        throw new IOException(issue.message() + "; the replacement continues in the background");
+      }
+    }
+  }
+
+  static PomeloException newRefusal(String reason) {
+    return new PomeloException(ErrorCode.INVALID_ARGUMENT, reason);
+  }
+}

@@ -1,0 +1,20 @@
+package io.pomelo.server.http;
+
+import io.pomelo.protocol.inspection.SubscriptionStatus;
+import io.pomelo.protocol.node.NodeHealth;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Reads this node's state from other threads, in short tasks of the replica thread. Calls block.
+ */
+public interface NodeInspector {
+  NodeHealth fetchHealth() throws IOException;
+
+  /** Returns the broker group's subscriptions if this node leads throughout, and otherwise none. */
+  List<SubscriptionStatus> listSubscriptions() throws IOException;
+
+  /** Returns the broker group's counts by consumer group if this node leads, and otherwise none. */
+  Map<String, Long> countUnresolvedDeadLetters() throws IOException;
+}

@@ -1,0 +1,106 @@
+package io.pomelo.server.layout;
+
+import io.pomelo.server.config.ConfigurationException;
+import io.pomelo.server.config.NodeConfig;
+import io.pomelo.server.config.Settings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A directory that holds {@code node-ID/node.yaml} for each node of a cluster, with ids from 0. */
+public record ClusterDirectory(Path path) {
+  public Path getNodeDirectory(int nodeId) {
+    return path.resolve("node-" + nodeId);
+  }
+
+  public Path getConfigFile(int nodeId) {
+    return getNodeDirectory(nodeId).resolve("node.yaml");
+  }
+
+  public boolean hasCluster() throws IOException {
+    return countNodes() > 0;
+  }
+
+  /** Validates all settings, indexed by node id, and only then writes them. */
+  public void writeSettings(List<Settings> nodes) throws IOException {
+    nodes.forEach(NodeConfig::parse);
+    // Descending, so that an interrupted creation leaves a gap and not a smaller valid cluster.
+    for (int nodeId = nodes.size() - 1; nodeId >= 0; nodeId--) {
+      Files.createDirectories(getNodeDirectory(nodeId));
+      nodes.get(nodeId).writeFile(getConfigFile(nodeId));
+    }
+  }
+
+  /**
+   * Creates or replaces the configuration of one node. Its directory appears only when complete.
+   */
+  void addNode(int nodeId, Settings settings) throws IOException {
+    if (Files.exists(getNodeDirectory(nodeId))) {
+      settings.writeFile(getConfigFile(nodeId));
+      return;
+    }
+    Path temporaryDirectory = Files.createDirectories(path.resolve("node-" + nodeId + ".tmp"));
+    settings.writeFile(temporaryDirectory.resolve(getConfigFile(nodeId).getFileName()));
+    Files.move(temporaryDirectory, getNodeDirectory(nodeId), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /**
+   * Returns whether the node's group has left the cluster. Its configuration stays, so that no id
+   * is reused.
+   */
+  public boolean isRemoved(int nodeId) {
+    return Files.exists(getRemovalMarker(nodeId));
+  }
+
+  public void markRemoved(int nodeId) throws IOException {
+    Files.writeString(
+        getRemovalMarker(nodeId),
+        "This node's group was removed. Its data directory can be deleted.\n");
+  }
+
+  private Path getRemovalMarker(int nodeId) {
+    return getNodeDirectory(nodeId).resolve("removed");
+  }
+
+  /** Returns the settings of all nodes, indexed by node id. */
+  public List<Settings> readSettings() throws IOException {
+    List<Settings> nodes = new ArrayList<>();
+    for (Path configFile : listConfigFiles()) {
+      nodes.add(Settings.readFile(configFile));
+    }
+    return nodes;
+  }
+
+  public List<NodeConfig> readConfigs() throws IOException {
+    return readSettings().stream().map(NodeConfig::parse).toList();
+  }
+
+  public List<Path> listConfigFiles() throws IOException {
+    int nodeCount = countNodes();
+    if (nodeCount == 0) {
+      throw new ConfigurationException(
+          "directory "
+              + path
+              + " holds no cluster; create one with 'pomelo cluster start' or 'pomelo cluster init'");
+    }
+    return IntStream.range(0, nodeCount).mapToObj(this::getConfigFile).toList();
+  }
+
+  private int countNodes() throws IOException {
+    if (Files.notExists(path)) {
+      return 0;
+    }
+    try (var children = Files.list(path)) {
+      return children
+          .map(child -> child.getFileName().toString())
+          .filter(name -> name.matches("node-\\d{1,4}"))
+          .mapToInt(name -> Integer.parseInt(name.substring("node-".length())) + 1)
+          .max()
+          .orElse(0);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Waiting, retrying and reporting failures. */
+package io.pomelo.server.support;
