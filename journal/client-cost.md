@@ -44,7 +44,7 @@ rarely has two sends in one interval.
 
 | Option | Outcome |
 |---|---|
-| The broker sends only the topics that the client names | Not built: the first send to each topic would cost a round trip and a request on the replica thread, and a version would no longer identify the content |
+| The broker sends only the topics that the client names | Built later for large clusters ([request-path.md](request-path.md)). At first it was not, because the first send to each topic would cost a round trip and a request on the replica thread, and a version would no longer identify the content |
 | Clients of one process share a copy | Not built: it helps the generator, and not a fleet of processes |
 | Keep all topics in their wire form, and decode each at its first use | Chosen |
 
