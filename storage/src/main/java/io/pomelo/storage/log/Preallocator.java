@@ -38,10 +38,11 @@ final class Preallocator {
   private static final int SHORT_CHUNK_DIVISOR = 4;
 
   /**
-   * The first write to allocated space makes its sync update the file's extents. From this size on,
-   * that costs less than writing as many zeros beforehand. See journal/commit-path.md.
+   * The first write to allocated space makes its sync update the file's extents, which can double
+   * its latency on a journaling file system. Zeros avoid that, but from this size on they take
+   * throughput that many disks lack. See journal/commit-path.md.
    */
-  private static final long LARGE_WRITE_BYTES = 128 << 10;
+  private static final long LARGE_WRITE_BYTES = 256 << 10;
 
   private static final int AVERAGED_WRITE_COUNT = 16;
 

@@ -19,12 +19,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ZeroFillTest {
   private static final int SEGMENT_SIZE = 1 << 20;
-  private static final int MEASURED_BYTES = 8 * SEGMENT_SIZE;
+  private static final int MEASURED_BYTES = 16 * SEGMENT_SIZE;
 
   private final LogFixture fixture = new LogFixture();
 
   @ParameterizedTest
-  @CsvSource({"16, 2", "256, 1"})
+  @CsvSource({"16, 2", "512, 1"})
   void zerosPrecedeOnlySmallWrites(int entryKib, double expectedWriteFactor) throws IOException {
     fixture.options = new LogOptions(SEGMENT_SIZE, SEGMENT_SIZE, 2, /* directIo= */ true);
     CommitLog log = fixture.openLog(LogPoint.ORIGIN);
