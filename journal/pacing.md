@@ -61,4 +61,4 @@ At 29,200/s, the leader's network threads are 80% system calls for small request
 At 300,000/s on 32 cores, the p50 is 12 ms with pacing, and the worst p99 just above the limit. A variant that stops pacing above 180,000/s
 was run twice beside the paced build, but other load had the machine at a load average above 30. All four runs were overloaded, with
 22,000 to 406,000 violations; in the two that were inspected, those were late timers of the group with the 2 ms handler. They decide nothing,
-so the variant was not kept. It is the next thing to measure.
+so the variant was not kept. [commit-path.md](commit-path.md) measures the interval.
