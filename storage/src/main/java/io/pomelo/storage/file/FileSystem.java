@@ -34,6 +34,13 @@ public interface FileSystem {
 
   void syncDirectory(Path directory) throws IOException;
 
+  /** Calls {@link FileHandle#sync} on all {@code handles}, in any order or concurrently. */
+  default void syncFiles(List<FileHandle> handles) throws IOException {
+    for (FileHandle handle : handles) {
+      handle.sync();
+    }
+  }
+
   /** Returns the free space that this process can use on the device of {@code path}. */
   long getUsableBytes(Path path) throws IOException;
 

@@ -142,6 +142,11 @@ public final class LocalFileSystem implements FileSystem {
   }
 
   @Override
+  public void syncFiles(List<FileHandle> handles) throws IOException {
+    ConcurrentSyncs.syncFiles(handles);
+  }
+
+  @Override
   public long getUsableBytes(Path path) throws IOException {
     return Files.getFileStore(path).getUsableSpace();
   }

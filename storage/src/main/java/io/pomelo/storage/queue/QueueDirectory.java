@@ -12,11 +12,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files of one store. All changes run in submission order on the background executor. A file is
@@ -33,6 +35,9 @@ final class QueueDirectory {
   private final StorageExecutors executors;
   private final WriteQueue writes;
   private final Path path;
+
+  /** The last submitted change, if it consists of appends. Later appends may join it. */
+  private @Nullable AppendGroup lastGroup;
 
   /** Belongs to the background executor. */
   private ByteBuffer writeBuffer = ByteBuffer.allocate(0);
@@ -61,11 +66,16 @@ final class QueueDirectory {
    * of a new file is durable only after the next barrier.
    */
   void submitAppends(List<FileAppend> appends, Runnable onSynced) {
+    if (lastGroup != null && lastGroup.tryAddAppends(appends, onSynced)) {
+      return;
+    }
+    AppendGroup group = new AppendGroup(appends, onSynced);
     submitChange(
         () -> {
-          writeAndSync(appends);
-          executors.replica().execute(onSynced);
+          writeAndSync(group.takeAppends(), new ArrayList<>());
+          executors.replica().execute(group::runCallbacks);
         });
+    lastGroup = group;
   }
 
   /** Deletes in the background. The deletion need not be durable, because recovery repeats it. */
@@ -166,6 +176,7 @@ final class QueueDirectory {
   }
 
   private void submitChange(StorageExecutors.IoTask change) {
+    lastGroup = null;
     writes.submitTask(
         () -> {
           if (!isStopped) {
@@ -175,16 +186,18 @@ final class QueueDirectory {
   }
 
   /** Writes all files before syncing any, so that they share the writes of file system metadata. */
-  private void writeAndSync(List<FileAppend> appends) throws IOException {
-    if (appends.isEmpty()) {
+  private void writeAndSync(List<FileAppend> appends, List<FileHandle> writtenFiles)
+      throws IOException {
+    if (writtenFiles.size() == appends.size()) {
+      fileSystem.syncFiles(writtenFiles.reversed());
       return;
     }
-    FileAppend append = appends.getFirst();
+    FileAppend append = appends.get(writtenFiles.size());
     try (FileHandle handle = fileSystem.open(resolveFile(append.file()), OpenMode.WRITE)) {
       handle.writeFully(encodeBlocks(append), (long) append.firstBlockIndex() * Blocks.SIZE);
       // Recursion keeps each file open until its sync, which then reports any write-back error.
-      writeAndSync(appends.subList(1, appends.size()));
-      handle.sync();
+      writtenFiles.add(handle);
+      writeAndSync(appends, writtenFiles);
     }
   }
 
