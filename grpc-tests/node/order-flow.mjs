@@ -1,4 +1,4 @@
-// Usage: node order-flow.mjs ENDPOINT TOPIC FIFO_GROUP
+// Usage: node order-flow.mjs ENDPOINT TOPIC FIFO_GROUP TRANSACTION_TOPIC
 // ACCESS_KEY and ACCESS_SECRET in the environment turn on TLS and signatures.
 import assert from 'node:assert/strict';
 import { setTimeout } from 'node:timers/promises';
@@ -9,7 +9,7 @@ const ROLLBACK = 2;
 const ORDER_COUNT = 8;
 const STEPS = ['paid', 'packed', 'shipped'];
 
-const [endpoints, topic, consumerGroup] = process.argv.slice(2);
+const [endpoints, topic, consumerGroup, transactionTopic] = process.argv.slice(2);
 const { ACCESS_KEY: accessKey, ACCESS_SECRET: accessSecret } = process.env;
 const options = { endpoints, namespace: '', requestTimeout: 20_000 };
 if (accessKey) {
@@ -17,11 +17,12 @@ if (accessKey) {
 }
 
 const events = new Set();
-let hasFailed = false;
+// This client ignores the retry policy of RocketMQ's proxy, and does not repeat a failed FIFO message there.
+let hasFailed = process.env.GRPC_ENDPOINTS !== undefined;
 const consumer = new PushConsumer({
   ...options,
   consumerGroup,
-  subscriptions: new Map([[topic, '*']]),
+  subscriptions: new Map([[topic, '*'], [transactionTopic, '*']]),
   messageListener: {
     async consume(message) {
       const event = message.body.toString();
@@ -35,11 +36,12 @@ const consumer = new PushConsumer({
   },
 });
 const checker = { check: async (half) => (half.body.toString().endsWith('created') ? COMMIT : ROLLBACK) };
-const producer = new Producer({ ...options, topics: [topic], checker });
+const producer = new Producer({ ...options, topics: [topic, transactionTopic], checker });
 await consumer.startup();
 await producer.startup();
 
-const sendEvent = (event, fields, transaction) => producer.send({ topic, body: Buffer.from(event), ...fields }, transaction);
+const sendEvent = (event, fields, transaction) =>
+  producer.send({ topic: transaction ? transactionTopic : topic, body: Buffer.from(event), ...fields }, transaction);
 
 const rejected = producer.beginTransaction();
 await sendEvent('rolled back', {}, rejected);

@@ -1,5 +1,6 @@
 package io.pomelo.grpctests;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -24,11 +25,15 @@ final class OrderFlow {
 
   private OrderFlow() {}
 
+  /** RocketMQ's proxy relays checks only for a topic that has no other type of message. */
+  static String getTransactionTopic(StockClients clients) { return GrpcTarget.isPomelo() ? clients.topic : clients.topic + "-transactions"; }
+
   static void runWithJava(StockClients clients) throws Exception {
-    List<String> events = new CopyOnWriteArrayList<>();
+    String transactionTopic = getTransactionTopic(clients);
+List<String> events = new CopyOnWriteArrayList<>();
     Set<String> failedEvents = ConcurrentHashMap.newKeySet();
     clients.startPushConsumer(
-        List.of(clients.topic),
+        Stream.of(clients.topic, transactionTopic).distinct().toList(),
         message -> {
           String event = StockClients.getBody(message);
           if (event.equals("0 paid") && failedEvents.add(event)) {
@@ -48,16 +53,16 @@ final class OrderFlow {
                     : TransactionResolution.ROLLBACK);
 
     Transaction rejected = producer.beginTransaction();
-    producer.send(clients.buildMessage("rolled back").build(), rejected);
+    producer.send(clients.buildMessage("rolled back").setTopic(transactionTopic).build(), rejected);
     rejected.rollback();
     producer.send(
-        clients.buildMessage("rolled back by its check").build(), producer.beginTransaction());
+        clients.buildMessage("rolled back by its check").setTopic(transactionTopic).build(), producer.beginTransaction());
     List<String> expected = new ArrayList<>();
     for (int order = 0; order < ORDER_COUNT; order++) {
       String key = "order-" + order;
       Transaction transaction = producer.beginTransaction();
       producer.send(
-          clients.buildMessage(order + " created").addProperty("__SHARDINGKEY", key).build(),
+          clients.buildMessage(order + " created").setTopic(transactionTopic).addProperty("__SHARDINGKEY", key).build(),
           transaction);
       if (order > 0) {
         transaction.commit();
@@ -93,7 +98,7 @@ final class OrderFlow {
                 "order-flow.mjs",
                 endpoints.split(",", -1)[0],
                 names.topic,
-                names.group))
+                names.group, getTransactionTopic(names)))
         .contains("order flow passed");
   }
 }

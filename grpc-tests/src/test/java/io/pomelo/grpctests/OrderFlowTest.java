@@ -12,13 +12,13 @@ import org.junit.jupiter.api.Test;
 class OrderFlowTest extends GrpcScenario {
   @Test
   void javaClientRunsTheOrderFlow() throws Exception {
-    admin.createGroup(clients.group, true, 16);
+    prepareOrderFlow();
     OrderFlow.runWithJava(clients);
   }
 
   @Test
   void nodeClientRunsTheOrderFlow() throws Exception {
-    admin.createGroup(clients.group, true, 16);
+    prepareOrderFlow();
     OrderFlow.runWithNode(clients, target.getEndpoints(), Map.of());
   }
 
@@ -51,4 +51,7 @@ class OrderFlowTest extends GrpcScenario {
         .orElseThrow()
         .group(1);
   }
+
+private void prepareOrderFlow() { admin.createGroup(clients.group, true, 16);
+if (!GrpcTarget.isPomelo()) { admin.createTopic(OrderFlow.getTransactionTopic(clients), 4, "TRANSACTION"); } }
 }

@@ -28,7 +28,7 @@ public final class RocketMqCluster implements PeerCluster {
       """
       {"proxyMode": "cluster", "rocketMQClusterName": "peers", "namesrvAddr": "%s",
        "localServeAddr": "127.0.0.1", "grpcServerPort": %d, "remotingListenPort": %d,
-       "useEndpointPortFromRequest": true, "enableTopicMessageTypeCheck": false,
+       "useEndpointPortFromRequest": true,
        "enableGrpcEpoll": true, "minInvisibleTimeMillsForRecv": 1000}
       """;
 
