@@ -1,6 +1,5 @@
 package io.pomelo.grpctests;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.apache.rocketmq.client.apis.consumer.ConsumeResult;
 import org.apache.rocketmq.client.apis.producer.Producer;
 import org.apache.rocketmq.client.apis.producer.Transaction;
@@ -26,11 +26,13 @@ final class OrderFlow {
   private OrderFlow() {}
 
   /** RocketMQ's proxy relays checks only for a topic that has no other type of message. */
-  static String getTransactionTopic(StockClients clients) { return GrpcTarget.isPomelo() ? clients.topic : clients.topic + "-transactions"; }
+  static String getTransactionTopic(StockClients clients) {
+    return GrpcTarget.isPomelo() ? clients.topic : clients.topic + "-transactions";
+  }
 
   static void runWithJava(StockClients clients) throws Exception {
     String transactionTopic = getTransactionTopic(clients);
-List<String> events = new CopyOnWriteArrayList<>();
+    List<String> events = new CopyOnWriteArrayList<>();
     Set<String> failedEvents = ConcurrentHashMap.newKeySet();
     clients.startPushConsumer(
         Stream.of(clients.topic, transactionTopic).distinct().toList(),
@@ -56,13 +58,18 @@ List<String> events = new CopyOnWriteArrayList<>();
     producer.send(clients.buildMessage("rolled back").setTopic(transactionTopic).build(), rejected);
     rejected.rollback();
     producer.send(
-        clients.buildMessage("rolled back by its check").setTopic(transactionTopic).build(), producer.beginTransaction());
+        clients.buildMessage("rolled back by its check").setTopic(transactionTopic).build(),
+        producer.beginTransaction());
     List<String> expected = new ArrayList<>();
     for (int order = 0; order < ORDER_COUNT; order++) {
       String key = "order-" + order;
       Transaction transaction = producer.beginTransaction();
       producer.send(
-          clients.buildMessage(order + " created").setTopic(transactionTopic).addProperty("__SHARDINGKEY", key).build(),
+          clients
+              .buildMessage(order + " created")
+              .setTopic(transactionTopic)
+              .addProperty("__SHARDINGKEY", key)
+              .build(),
           transaction);
       if (order > 0) {
         transaction.commit();
@@ -98,7 +105,8 @@ List<String> events = new CopyOnWriteArrayList<>();
                 "order-flow.mjs",
                 endpoints.split(",", -1)[0],
                 names.topic,
-                names.group, getTransactionTopic(names)))
+                names.group,
+                getTransactionTopic(names)))
         .contains("order flow passed");
   }
 }

@@ -52,6 +52,10 @@ class OrderFlowTest extends GrpcScenario {
         .group(1);
   }
 
-private void prepareOrderFlow() { admin.createGroup(clients.group, true, 16);
-if (!GrpcTarget.isPomelo()) { admin.createTopic(OrderFlow.getTransactionTopic(clients), 4, "TRANSACTION"); } }
+  private void prepareOrderFlow() {
+    createGroup(clients.group, true, 16);
+    if (!GrpcTarget.isPomelo()) {
+      createTopic(OrderFlow.getTransactionTopic(clients), 4, "TRANSACTION");
+    }
+  }
 }

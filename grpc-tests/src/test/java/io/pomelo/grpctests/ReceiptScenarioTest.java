@@ -72,7 +72,7 @@ class ReceiptScenarioTest extends GrpcScenario {
 
   @Test
   void fifoGroupGetsAKeysNextMessageOnlyAfterTheAcknowledgement() throws Exception {
-    admin.createGroup(clients.group, true, 16);
+    createGroup(clients.group, true, 16);
     Producer producer = clients.startProducer();
     SimpleConsumer consumer = clients.startSimpleConsumer();
     producer.send(clients.buildMessage("1").setMessageGroup("order").build());
@@ -96,7 +96,7 @@ class ReceiptScenarioTest extends GrpcScenario {
   @ParameterizedTest
   @ValueSource(strings = {"paid || shipped", "amount > 1 AND TAGS IS NOT NULL"})
   void filterSelectsMessages(String expression) throws Exception {
-    admin.createGroup(clients.group, true, 16);
+    createGroup(clients.group, true, 16);
     Producer producer = clients.startProducer();
     List<String> tags = List.of("created", "viewed", "paid", "shipped");
     for (String tag : tags) {
@@ -151,11 +151,11 @@ class ReceiptScenarioTest extends GrpcScenario {
   @ValueSource(booleans = {false, true})
   void failingMessageIsRetriedAndThenDeadLettered(boolean isFifo) throws Exception {
     String deadLetterTopic = "%DLQ%" + clients.group;
-    admin.createGroup(clients.group, isFifo, 1);
-    admin.createGroup(clients.group + "-audit", false, 16);
-    admin.createTopic(deadLetterTopic, 2, null);
+    createGroup(clients.group, isFifo, 1);
+    createGroup(clients.group + "-audit", false, 16);
+    createTopic(deadLetterTopic, 2, null);
     // The members of both topics share the group's retry topic.
-    admin.createTopic(clients.topic + "-idle", 2, null);
+    createTopic(clients.topic + "-idle", 2, null);
     List<Integer> attempts = new CopyOnWriteArrayList<>();
     clients.startPushConsumer(
         List.of(clients.topic, clients.topic + "-idle"),
@@ -184,7 +184,7 @@ class ReceiptScenarioTest extends GrpcScenario {
   @Test
   void topicAcceptsOnlyItsMessageTypeAndAnUnknownTopicIsAnError() throws Exception {
     String fifoTopic = clients.topic + "-fifo";
-    admin.createTopic(fifoTopic, 2, "FIFO");
+    createTopic(fifoTopic, 2, "FIFO");
     Producer producer = clients.startProducer();
 
     producer.send(

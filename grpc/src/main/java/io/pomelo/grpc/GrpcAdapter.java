@@ -26,7 +26,10 @@ public final class GrpcAdapter implements AutoCloseable {
   private final TelemetryService telemetry;
   private final TopicConsumers consumers;
 
-  /** All methods but {@link #close} must be called on the event loop of {@code runtime}. */
+  /**
+   * Any thread may create and close it. The other methods belong to the event loop of {@code
+   * runtime}.
+   */
   public GrpcAdapter(ClientRuntime runtime, RocketMqAdapter.Options options, PauseDetector pauses) {
     GrpcConnections connections = new GrpcConnections(runtime, pauses, options.bufferBytes());
     gateway = options.createGateway(runtime, () -> !connections.isEmpty());

@@ -97,7 +97,7 @@ class GrpcFailoverTest extends GrpcScenario {
   @Test
   void unacknowledgedMessageStillBlocksItsKeyAfterItsNodeDies() throws Exception {
     LocalCluster cluster = target.getCluster();
-    admin.createGroup(clients.group, true, 16);
+    createGroup(clients.group, true, 16);
     Producer producer = clients.startProducer();
     producer.send(clients.buildMessage("1").setMessageGroup("order").build());
     producer.send(clients.buildMessage("2").setMessageGroup("order").build());
@@ -129,7 +129,7 @@ class GrpcFailoverTest extends GrpcScenario {
   @Test
   void rollingRestartFailsNoSendAndDuplicatesNoMessage() throws Exception {
     LocalCluster cluster = target.getCluster();
-    admin.createGroup(clients.group, true, 16);
+    createGroup(clients.group, true, 16);
     clients.configuration.setEndpoints(
         String.join(";", Arrays.copyOf(target.getEndpoints().split(",", -1), 2)));
     List<String> received = new CopyOnWriteArrayList<>();

@@ -13,9 +13,10 @@ public final class SelfSignedTls {
   private static final SslContext CONTEXT = createContext();
   private static final TlsFailureHandler FAILURE_HANDLER = new TlsFailureHandler();
 
-  private SelfSignedTls() {}
+  /** The first call generates the certificate. */
+  public SelfSignedTls() {}
 
-  public static void addServerTls(Channel channel) {
+  public void addServerTls(Channel channel) {
     channel.pipeline().addLast(CONTEXT.newHandler(channel.alloc()), FAILURE_HANDLER);
   }
 

@@ -36,7 +36,7 @@ public final class RocketMqListener implements AutoCloseable {
 
   // Created on the adapters' thread.
   private volatile @Nullable RocketMqAdapter adapter;
-  private volatile @Nullable GrpcAdapter grpcAdapter;
+  private volatile @Nullable CompletableFuture<GrpcAdapter> grpcAdapter;
 
   public RocketMqListener(
       NodeConfig config, ConnectionLimits limits, @Nullable NodeSecurity security) {
@@ -87,9 +87,13 @@ public final class RocketMqListener implements AutoCloseable {
                 },
                 () -> {
                   if (grpcAdapter == null) {
-                    grpcAdapter = new GrpcAdapter(createRuntime(), createOptions(address), pauses);
+                    grpcAdapter =
+                        CompletableFuture.supplyAsync(
+                            () -> new GrpcAdapter(createRuntime(), createOptions(address), pauses),
+                            Thread::startVirtualThread);
                   }
-                  grpcAdapter.serveChannel(channel, login);
+                  return grpcAdapter.thenApply(
+                      started -> () -> started.serveChannel(channel, login));
                 },
                 security == null));
   }
@@ -134,14 +138,16 @@ public final class RocketMqListener implements AutoCloseable {
             drainTime ->
                 CompletableFuture.allOf(
                     adapter == null ? CompletableFuture.allOf() : adapter.drainClients(drainTime),
-                    grpcAdapter == null ? CompletableFuture.allOf() : grpcAdapter.drainClients()),
+                    grpcAdapter == null
+                        ? CompletableFuture.allOf()
+                        : grpcAdapter.thenComposeAsync(GrpcAdapter::drainClients, adapterThread)),
             adapterThread);
   }
 
   @Override
   public void close() {
     if (grpcAdapter != null) {
-      grpcAdapter.close();
+      var _ = grpcAdapter.thenAccept(GrpcAdapter::close);
     }
     Sockets.closeEventLoops(adapterThread);
   }
