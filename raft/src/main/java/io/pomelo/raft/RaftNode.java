@@ -16,12 +16,12 @@ import io.pomelo.raft.replication.Leader;
 import io.pomelo.raft.rollback.DivergenceDetector;
 import io.pomelo.raft.rollback.RestoreDetector;
 import io.pomelo.raft.rollback.WitnessedCommits;
-import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.GroupView;
+import io.pomelo.raft.state.LocalHealth;
 import io.pomelo.raft.state.LogPositions;
 import io.pomelo.raft.state.PeerMessenger;
 import io.pomelo.raft.state.PersistentState;
 import io.pomelo.raft.state.ReplicaContext;
-import io.pomelo.raft.state.ReplicaHealth;
 import io.pomelo.raft.state.RoleState;
 import io.pomelo.raft.state.RoleTransitions;
 import io.pomelo.storage.log.CommitLog;
@@ -41,9 +41,9 @@ final class RaftNode implements RoleTransitions {
   private final ReplicaContext context;
   private final CommitLog log;
   private final PersistentState persistentState;
-  private final GroupState group;
+  private final GroupView group;
   private final LogPositions positions;
-  private final ReplicaHealth health;
+  private final LocalHealth health;
   private final PeerMessenger messenger;
   private final WitnessedCommits witnessedCommits;
   private final DivergenceDetector divergenceDetector;
@@ -58,9 +58,9 @@ final class RaftNode implements RoleTransitions {
       ReplicaContext context,
       CommitLog log,
       PersistentState persistentState,
-      GroupState group,
+      GroupView group,
       LogPositions positions,
-      ReplicaHealth health,
+      LocalHealth health,
       PeerMessenger messenger) {
     this.context = context;
     this.log = log;
@@ -95,12 +95,12 @@ final class RaftNode implements RoleTransitions {
             health,
             messenger,
             this,
-            GroupState.NO_NODE,
+            GroupView.NO_NODE,
             RaftTimeouts.drawRetryMs(context.environment().random()));
     // Entries and the term are written in parallel, so the log can be ahead after a crash.
     long logTerm = Math.max(log.getLast().term(), persistentState.getVotingPoint(log).term());
     if (logTerm > persistentState.getTerm()) {
-      persistentState.setVote(logTerm, GroupState.NO_NODE);
+      persistentState.setVote(logTerm, GroupView.NO_NODE);
     }
     restoreDetector.recordStoredPrefixes();
   }
@@ -110,8 +110,8 @@ final class RaftNode implements RoleTransitions {
       restoreDetector.handleUpdate(sender, update);
     } else if (restoreDetector.isStartupCheckDone()) {
       if (sender.term() > persistentState.getTerm()) {
-        persistentState.setVote(sender.term(), GroupState.NO_NODE);
-        becomeFollower(GroupState.NO_NODE);
+        persistentState.setVote(sender.term(), GroupView.NO_NODE);
+        becomeFollower(GroupView.NO_NODE);
       }
       if (sender.term() == persistentState.getTerm()) {
         handleCurrentTermMessage(sender, message);
@@ -136,7 +136,7 @@ final class RaftNode implements RoleTransitions {
     } else if (message == Notification.TIMEOUT_NOW && canCampaign()) {
       startElection(persistentState.getTerm() + 1);
     } else if (message == Notification.STEPPED_DOWN && role.getLeaderId() == sender.nodeId()) {
-      becomeFollower(GroupState.NO_NODE);
+      becomeFollower(GroupView.NO_NODE);
     }
   }
 
@@ -153,7 +153,7 @@ final class RaftNode implements RoleTransitions {
   /** Begins a poll: advances the clock of the timeouts and, on the leader, the commit position. */
   void beginPoll() {
     context.activeClock().advanceTime();
-    if (role.getLeaderId() != GroupState.NO_NODE) {
+    if (role.getLeaderId() != GroupView.NO_NODE) {
       leaderKnownTimeMs = context.getTimeMs();
     }
     if (role instanceof Leader leader) {

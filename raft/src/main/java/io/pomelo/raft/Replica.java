@@ -33,12 +33,12 @@ import io.pomelo.raft.replication.Leader;
 import io.pomelo.raft.snapshot.SnapshotReceiver;
 import io.pomelo.raft.snapshot.SnapshotSender;
 import io.pomelo.raft.state.ActiveClock;
-import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.GroupView;
+import io.pomelo.raft.state.LocalHealth;
 import io.pomelo.raft.state.LogPositions;
 import io.pomelo.raft.state.PeerMessenger;
 import io.pomelo.raft.state.PersistentState;
 import io.pomelo.raft.state.ReplicaContext;
-import io.pomelo.raft.state.ReplicaHealth;
 import io.pomelo.raft.state.StoredLog;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.file.FileSystem;
@@ -83,9 +83,9 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   private final ReplicaContext context;
   private final CommitLog log;
   private final PersistentState persistentState;
-  private final GroupState group;
+  private final GroupView group;
   private final LogPositions positions;
-  private final ReplicaHealth health;
+  private final LocalHealth health;
   private final PeerMessenger messenger;
   private final RaftNode node;
   private final StateLoader<M> stateLoader;
@@ -123,9 +123,9 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     this.persistentState = persistentState;
     log = storedLog.log();
     group =
-        new GroupState(context.identity(), context.environment().clock(), storedLog.membership());
+        new GroupView(context.identity(), context.environment().clock(), storedLog.membership());
     positions = new LogPositions(log, context.options(), group);
-    health = new ReplicaHealth(log, context.options());
+    health = new LocalHealth(log, context.options());
     messenger = new PeerMessenger(context, persistentState);
     node = new RaftNode(context, log, persistentState, group, positions, health, messenger);
     this.stateLoader = stateLoader;
@@ -455,7 +455,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   }
 
   private boolean isLeaderKnown() {
-    return group.getLeaderId() != GroupState.NO_NODE;
+    return group.getLeaderId() != GroupView.NO_NODE;
   }
 
   private Role getRole() {
@@ -565,7 +565,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   @Override
   public int getLeaderId() {
     int leaderId = group.getLeaderId();
-    return leaderId == context.identity().nodeId() && !isLeader() ? GroupState.NO_NODE : leaderId;
+    return leaderId == context.identity().nodeId() && !isLeader() ? GroupView.NO_NODE : leaderId;
   }
 
   @Override
@@ -679,7 +679,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   public void close() {
     if (!isClosed) {
       isClosed = true;
-      node.becomeFollower(GroupState.NO_NODE);
+      node.becomeFollower(GroupView.NO_NODE);
       announceLeadership();
       generation.close();
       log.close();

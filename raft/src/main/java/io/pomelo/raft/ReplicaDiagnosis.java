@@ -7,10 +7,10 @@ import io.pomelo.raft.replication.FollowerProgress;
 import io.pomelo.raft.replication.Leader;
 import io.pomelo.raft.rollback.DivergenceDetector;
 import io.pomelo.raft.rollback.WitnessedCommits;
-import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.GroupView;
+import io.pomelo.raft.state.LocalHealth;
 import io.pomelo.raft.state.LogPositions;
 import io.pomelo.raft.state.ReplicaContext;
-import io.pomelo.raft.state.ReplicaHealth;
 import io.pomelo.raft.state.RoleTransitions;
 import io.pomelo.storage.log.CommitLog;
 import java.util.List;
@@ -20,9 +20,9 @@ import java.util.concurrent.TimeUnit;
 final class ReplicaDiagnosis {
   private final ReplicaContext context;
   private final CommitLog log;
-  private final GroupState group;
+  private final GroupView group;
   private final LogPositions positions;
-  private final ReplicaHealth health;
+  private final LocalHealth health;
   private final RoleTransitions roles;
   private final WitnessedCommits witnessedCommits;
   private final DivergenceDetector divergenceDetector;
@@ -31,9 +31,9 @@ final class ReplicaDiagnosis {
   ReplicaDiagnosis(
       ReplicaContext context,
       CommitLog log,
-      GroupState group,
+      GroupView group,
       LogPositions positions,
-      ReplicaHealth health,
+      LocalHealth health,
       RoleTransitions roles,
       WitnessedCommits witnessedCommits,
       DivergenceDetector divergenceDetector,
@@ -58,8 +58,7 @@ final class ReplicaDiagnosis {
               + " of "
               + positions.getGroupCommitPosition());
     }
-    if (group.getLeaderId() == GroupState.NO_NODE
-        && witnessedCommits.isMissingFrom(log.getLast())) {
+    if (group.getLeaderId() == GroupView.NO_NODE && witnessedCommits.isMissingFrom(log.getLast())) {
       addIssue(
           HealthCause.REPLICA_RECOVERING,
           witnessedCommits.describeMissingCommit()

@@ -4,7 +4,7 @@ import io.pomelo.protocol.metrics.Metric;
 import io.pomelo.protocol.metrics.MetricSample;
 import io.pomelo.raft.replication.FollowerProgress;
 import io.pomelo.raft.replication.Leader;
-import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.GroupView;
 import io.pomelo.raft.state.PersistentState;
 import io.pomelo.storage.log.CommitLog;
 import java.util.List;
@@ -17,7 +17,7 @@ final class ReplicaMetrics {
   static void collectMetrics(
       CommitLog log,
       PersistentState persistentState,
-      GroupState group,
+      GroupView group,
       @Nullable Leader leader,
       long applyLagBytes,
       List<MetricSample> samples) {

@@ -3,7 +3,7 @@ package io.pomelo.raft.apply;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.raft.state.EntryPayload;
-import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.GroupView;
 import io.pomelo.raft.state.LogPositions;
 import io.pomelo.raft.state.ReplicaContext;
 import io.pomelo.storage.CorruptionException;
@@ -54,7 +54,7 @@ public final class Applier implements ReadCallback {
   public Applier(
       ReplicaContext context,
       CommitLog log,
-      GroupState group,
+      GroupView group,
       LogPositions positions,
       StateMachine machine,
       Checkpointer checkpointer) {

@@ -1,7 +1,7 @@
 package io.pomelo.raft.apply;
 
 import io.pomelo.raft.machine.StateMachine;
-import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.GroupView;
 import io.pomelo.raft.state.LogPositions;
 import io.pomelo.raft.state.ReplicaContext;
 import io.pomelo.storage.checkpoint.CheckpointFile;
@@ -41,7 +41,7 @@ public final class Checkpointer {
 
   private final ReplicaContext context;
   private final CommitLog log;
-  private final GroupState group;
+  private final GroupView group;
   private final LogPositions positions;
   private final StateMachine machine;
   private final CheckpointStore store;
@@ -62,7 +62,7 @@ public final class Checkpointer {
   public Checkpointer(
       ReplicaContext context,
       CommitLog log,
-      GroupState group,
+      GroupView group,
       LogPositions positions,
       StateMachine machine,
       StoredState state) {

@@ -4,7 +4,7 @@ import io.pomelo.raft.config.ReplicaEnvironment;
 import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.raft.machine.StateMachineFactory;
-import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.GroupView;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.log.CommitLog;
@@ -51,8 +51,7 @@ public final class StateLoader<M extends StateMachine> {
   }
 
   public LoadedMachine<M> createMachine(
-      StoredState state, ReplicatedLog replica, CommitLog log, GroupState group)
-      throws IOException {
+      StoredState state, ReplicatedLog replica, CommitLog log, GroupView group) throws IOException {
     if (!hasPeers && state.getPositions().applied().endPosition() < log.getStartPosition()) {
       throw new IOException(
           "directory "
@@ -67,8 +66,7 @@ public final class StateLoader<M extends StateMachine> {
   }
 
   private LoadedMachine<M> callFactory(
-      StoredState state, ReplicatedLog replica, CommitLog log, GroupState group)
-      throws IOException {
+      StoredState state, ReplicatedLog replica, CommitLog log, GroupView group) throws IOException {
     group.setFormatVersion(state.checkpoint().getFormatVersion());
     return new LoadedMachine<>(
         state,

@@ -7,7 +7,7 @@ import io.pomelo.raft.message.MessageHeader;
 import io.pomelo.raft.message.VoteRequest;
 import io.pomelo.raft.message.VoteResponse;
 import io.pomelo.raft.rollback.WitnessedCommits;
-import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.GroupView;
 import io.pomelo.raft.state.PeerMessenger;
 import io.pomelo.raft.state.PersistentState;
 import io.pomelo.raft.state.ReplicaContext;
@@ -27,7 +27,7 @@ public final class Candidate implements RoleState {
   private final ReplicaContext context;
   private final CommitLog log;
   private final PersistentState persistentState;
-  private final GroupState group;
+  private final GroupView group;
   private final PeerMessenger messenger;
   private final RoleTransitions roles;
   private final WitnessedCommits witnessedCommits;
@@ -43,7 +43,7 @@ public final class Candidate implements RoleState {
       ReplicaContext context,
       CommitLog log,
       PersistentState persistentState,
-      GroupState group,
+      GroupView group,
       PeerMessenger messenger,
       RoleTransitions roles,
       WitnessedCommits witnessedCommits,
@@ -86,7 +86,7 @@ public final class Candidate implements RoleState {
     } else if (isUnanimous() || hasMajority()) {
       winRound();
     } else if (context.getTimeMs() >= deadlineMs) {
-      roles.becomeFollower(GroupState.NO_NODE);
+      roles.becomeFollower(GroupView.NO_NODE);
     } else if (context.getTimeMs() >= nextRequestTimeMs) {
       sendRequests();
     }

@@ -3,7 +3,7 @@ package io.pomelo.raft.election;
 import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.raft.replication.Leader;
-import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.GroupView;
 import io.pomelo.raft.state.ReplicaContext;
 import io.pomelo.raft.state.RoleTransitions;
 import java.util.ArrayDeque;
@@ -17,11 +17,11 @@ public final class LeadershipTransfer {
       int targetId, long deadlineMs, ReplicatedLog.ConfirmationCallback callback) {}
 
   private final ReplicaContext context;
-  private final GroupState group;
+  private final GroupView group;
   private final RoleTransitions roles;
   private final Deque<Request> requests = new ArrayDeque<>();
 
-  public LeadershipTransfer(ReplicaContext context, GroupState group, RoleTransitions roles) {
+  public LeadershipTransfer(ReplicaContext context, GroupView group, RoleTransitions roles) {
     this.context = context;
     this.group = group;
     this.roles = roles;
@@ -43,8 +43,8 @@ public final class LeadershipTransfer {
     }
     int leaderId = group.getLeaderId();
     boolean isTransferred =
-        request.targetId() == GroupState.NO_NODE
-            ? leaderId != GroupState.NO_NODE && leaderId != context.identity().nodeId()
+        request.targetId() == GroupView.NO_NODE
+            ? leaderId != GroupView.NO_NODE && leaderId != context.identity().nodeId()
             : leaderId == request.targetId();
     if (isTransferred || context.getTimeMs() >= request.deadlineMs()) {
       requests.remove().callback().onCompleted(isTransferred);

@@ -4,7 +4,7 @@ import io.pomelo.raft.message.VoteRequest;
 import io.pomelo.raft.message.VoteResponse;
 import io.pomelo.raft.rollback.DivergenceDetector;
 import io.pomelo.raft.rollback.WitnessedCommits;
-import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.GroupView;
 import io.pomelo.raft.state.PeerMessenger;
 import io.pomelo.raft.state.PersistentState;
 import io.pomelo.raft.state.ReplicaContext;
@@ -20,7 +20,7 @@ public final class VoteHandler {
   private final ReplicaContext context;
   private final CommitLog log;
   private final PersistentState persistentState;
-  private final GroupState group;
+  private final GroupView group;
   private final PeerMessenger messenger;
   private final RoleTransitions roles;
   private final WitnessedCommits witnessedCommits;
@@ -35,7 +35,7 @@ public final class VoteHandler {
       ReplicaContext context,
       CommitLog log,
       PersistentState persistentState,
-      GroupState group,
+      GroupView group,
       PeerMessenger messenger,
       RoleTransitions roles,
       WitnessedCommits witnessedCommits,
@@ -67,13 +67,13 @@ public final class VoteHandler {
           && candidateId < context.identity().nodeId()
           && roles.getRoleState() instanceof Candidate candidate
           && candidate.isPreVote()) {
-        roles.becomeFollower(GroupState.NO_NODE);
+        roles.becomeFollower(GroupView.NO_NODE);
       }
     } else if (isLogCurrent
-        && votedFor == GroupState.NO_NODE
-        && group.getLeaderId() == GroupState.NO_NODE) {
+        && votedFor == GroupView.NO_NODE
+        && group.getLeaderId() == GroupView.NO_NODE) {
       persistentState.setVote(persistentState.getTerm(), candidateId);
-      roles.becomeFollower(GroupState.NO_NODE);
+      roles.becomeFollower(GroupView.NO_NODE);
       roles.getRoleState().restartElectionTimer();
       unsentVoteTerm = persistentState.getTerm();
       unsentVoteCandidatePoint = request.last();

@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.raft.message.RepairMessage.RepairRequest;
 import io.pomelo.raft.message.RepairMessage.RepairResponse;
-import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.GroupView;
 import io.pomelo.raft.state.PeerMessenger;
 import io.pomelo.raft.state.ReplicaContext;
 import io.pomelo.storage.repair.DamageQueue;
@@ -48,7 +48,7 @@ final class RepairAttempt {
 
   RepairAttempt(
       ReplicaContext context,
-      GroupState group,
+      GroupView group,
       PeerMessenger messenger,
       RepairableStore store,
       DamageQueue.Item item) {

@@ -4,12 +4,12 @@ import io.pomelo.protocol.PomeloException;
 import io.pomelo.raft.message.RepairMessage;
 import io.pomelo.raft.message.RepairMessage.RepairRequest;
 import io.pomelo.raft.message.RepairMessage.RepairResponse;
-import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.GroupView;
+import io.pomelo.raft.state.LocalHealth;
 import io.pomelo.raft.state.LogPositions;
 import io.pomelo.raft.state.PeerMessenger;
 import io.pomelo.raft.state.PersistentState;
 import io.pomelo.raft.state.ReplicaContext;
-import io.pomelo.raft.state.ReplicaHealth;
 import io.pomelo.raft.state.TokenBucket;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.log.CommitLog;
@@ -41,9 +41,9 @@ public final class Repairer {
   private final ReplicaContext context;
   private final CommitLog log;
   private final PersistentState persistentState;
-  private final GroupState group;
+  private final GroupView group;
   private final LogPositions positions;
-  private final ReplicaHealth health;
+  private final LocalHealth health;
   private final PeerMessenger messenger;
   private final TokenBucket rate;
   private List<RepairableStore> stores = List.of();
@@ -61,9 +61,9 @@ public final class Repairer {
       ReplicaContext context,
       CommitLog log,
       PersistentState persistentState,
-      GroupState group,
+      GroupView group,
       LogPositions positions,
-      ReplicaHealth health,
+      LocalHealth health,
       PeerMessenger messenger) {
     this.context = context;
     this.log = log;

@@ -1,9 +1,9 @@
 package io.pomelo.raft.replication;
 
 import io.pomelo.raft.config.RaftTimeouts;
+import io.pomelo.raft.state.LocalHealth;
 import io.pomelo.raft.state.LogPositions;
 import io.pomelo.raft.state.ReplicaContext;
-import io.pomelo.raft.state.ReplicaHealth;
 import io.pomelo.storage.log.CommitLog;
 import java.util.concurrent.TimeUnit;
 
@@ -12,7 +12,7 @@ final class DiskHandoverPolicy {
   private final ReplicaContext context;
   private final CommitLog log;
   private final LogPositions positions;
-  private final ReplicaHealth health;
+  private final LocalHealth health;
   private final Quorum quorum;
   private final CommitLatency commitLatency;
   private final DiskLagMonitor diskLag;
@@ -21,7 +21,7 @@ final class DiskHandoverPolicy {
       ReplicaContext context,
       CommitLog log,
       LogPositions positions,
-      ReplicaHealth health,
+      LocalHealth health,
       Quorum quorum) {
     this.context = context;
     this.log = log;

@@ -5,12 +5,12 @@ import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.message.AppendRequest;
 import io.pomelo.raft.message.AppendResponse;
 import io.pomelo.raft.state.EntryPayload;
-import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.GroupView;
+import io.pomelo.raft.state.LocalHealth;
 import io.pomelo.raft.state.LogPositions;
 import io.pomelo.raft.state.PeerMessenger;
 import io.pomelo.raft.state.PersistentState;
 import io.pomelo.raft.state.ReplicaContext;
-import io.pomelo.raft.state.ReplicaHealth;
 import io.pomelo.raft.state.RoleState;
 import io.pomelo.raft.state.RoleTransitions;
 import io.pomelo.storage.log.CommitLog;
@@ -28,9 +28,9 @@ public final class Follower implements RoleState {
   private final ReplicaContext context;
   private final CommitLog log;
   private final PersistentState persistentState;
-  private final GroupState group;
+  private final GroupView group;
   private final LogPositions positions;
-  private final ReplicaHealth health;
+  private final LocalHealth health;
   private final PeerMessenger messenger;
   private final RoleTransitions roles;
   private final int leaderId;
@@ -50,9 +50,9 @@ public final class Follower implements RoleState {
       ReplicaContext context,
       CommitLog log,
       PersistentState persistentState,
-      GroupState group,
+      GroupView group,
       LogPositions positions,
-      ReplicaHealth health,
+      LocalHealth health,
       PeerMessenger messenger,
       RoleTransitions roles,
       int leaderId,
@@ -221,7 +221,7 @@ public final class Follower implements RoleState {
       if (roles.canCampaign()) {
         roles.startPreVote();
       } else {
-        roles.becomeFollower(GroupState.NO_NODE);
+        roles.becomeFollower(GroupView.NO_NODE);
       }
     }
   }
@@ -240,7 +240,7 @@ public final class Follower implements RoleState {
   @Override
   public void onPeerDisconnected(int nodeId) {
     if (nodeId == leaderId) {
-      roles.becomeFollower(GroupState.NO_NODE);
+      roles.becomeFollower(GroupView.NO_NODE);
     }
   }
 }

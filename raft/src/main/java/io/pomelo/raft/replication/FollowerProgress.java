@@ -5,7 +5,7 @@ import io.pomelo.raft.config.Voter;
 import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.raft.message.AppendResponse;
 import io.pomelo.raft.message.MessageHeader;
-import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.GroupView;
 import io.pomelo.raft.state.LogPositions;
 import io.pomelo.raft.state.ReplicaContext;
 import io.pomelo.storage.log.CommitLog;
@@ -19,7 +19,7 @@ public final class FollowerProgress {
 
   private final ReplicaContext context;
   private final CommitLog log;
-  private final GroupState group;
+  private final GroupView group;
   private final Voter voter;
   private final long restoreId;
   private final DiskLagMonitor diskLag;
@@ -44,7 +44,7 @@ public final class FollowerProgress {
   FollowerProgress(
       ReplicaContext context,
       CommitLog log,
-      GroupState group,
+      GroupView group,
       LogPositions positions,
       MessageHeader sender,
       AppendResponse firstResponse) {

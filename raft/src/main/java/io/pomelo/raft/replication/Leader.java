@@ -7,12 +7,12 @@ import io.pomelo.raft.message.AppendResponse;
 import io.pomelo.raft.message.MessageHeader;
 import io.pomelo.raft.message.Notification;
 import io.pomelo.raft.state.EntryPayload;
-import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.GroupView;
+import io.pomelo.raft.state.LocalHealth;
 import io.pomelo.raft.state.LogPositions;
 import io.pomelo.raft.state.PeerMessenger;
 import io.pomelo.raft.state.PersistentState;
 import io.pomelo.raft.state.ReplicaContext;
-import io.pomelo.raft.state.ReplicaHealth;
 import io.pomelo.raft.state.RoleState;
 import io.pomelo.raft.state.RoleTransitions;
 import io.pomelo.storage.log.CommitLog;
@@ -28,9 +28,9 @@ public final class Leader implements RoleState {
   private final ReplicaContext context;
   private final CommitLog log;
   private final PersistentState persistentState;
-  private final GroupState group;
+  private final GroupView group;
   private final LogPositions positions;
-  private final ReplicaHealth health;
+  private final LocalHealth health;
   private final PeerMessenger messenger;
   private final RoleTransitions roles;
   private final Quorum quorum;
@@ -55,9 +55,9 @@ public final class Leader implements RoleState {
       ReplicaContext context,
       CommitLog log,
       PersistentState persistentState,
-      GroupState group,
+      GroupView group,
       LogPositions positions,
-      ReplicaHealth health,
+      LocalHealth health,
       PeerMessenger messenger,
       RoleTransitions roles,
       Set<Long> verifiedRestoreIds) {
@@ -221,7 +221,7 @@ public final class Leader implements RoleState {
       stepDown("a majority is unreachable");
     } else if (!group.isVoter() && isMembershipCommitted()) {
       String reason = "it was removed from the group";
-      if (!transferLeadership(GroupState.NO_NODE, reason)) {
+      if (!transferLeadership(GroupView.NO_NODE, reason)) {
         stepDown(reason);
       }
     } else if (diskHandover.isStallHandoverDue()) {
@@ -229,20 +229,20 @@ public final class Leader implements RoleState {
     } else if (quorum.getReplicators().stream().anyMatch(Replicator::hasReadFailure)) {
       String reason = "it cannot read entries that a follower needs";
       // If the damaged entry is uncommitted, the followers can elect a leader without it.
-      if (!transferLeadership(GroupState.NO_NODE, reason) && health.isBlockedByDamage()) {
+      if (!transferLeadership(GroupView.NO_NODE, reason) && health.isBlockedByDamage()) {
         stepDown(reason);
       }
     } else if (health.isBlockedByDamage()) {
-      transferLeadership(GroupState.NO_NODE, "it waits for a repair");
+      transferLeadership(GroupView.NO_NODE, "it waits for a repair");
     } else if (health.isDiskFull()) {
-      transferLeadership(GroupState.NO_NODE, "its disk is full");
+      transferLeadership(GroupView.NO_NODE, "its disk is full");
     } else if (diskHandover.isSlowDiskHandoverDue()) {
       handOverForDisk("its disk is much slower than its followers'");
     }
   }
 
   private void handOverForDisk(String reason) {
-    if (transferLeadership(GroupState.NO_NODE, reason)) {
+    if (transferLeadership(GroupView.NO_NODE, reason)) {
       diskHandover.recordHandover();
     }
   }
@@ -257,7 +257,7 @@ public final class Leader implements RoleState {
       replicator.sendRequests();
       FollowerProgress progress = replicator.getProgress();
       if (progress != null
-          && (targetId == GroupState.NO_NODE || targetId == progress.getVoter().nodeId())
+          && (targetId == GroupView.NO_NODE || targetId == progress.getVoter().nodeId())
           && replicator.hasSentWholeLog()
           && progress.isReadyToLead()
           && (successor == null || progress.getCaughtUpTimeMs() > successor.getCaughtUpTimeMs())) {
@@ -274,7 +274,7 @@ public final class Leader implements RoleState {
 
   private void stepDown(String reason) {
     LOGGER.info("{} steps down in term {}: {}", context.name(), persistentState.getTerm(), reason);
-    roles.becomeFollower(GroupState.NO_NODE);
+    roles.becomeFollower(GroupView.NO_NODE);
   }
 
   /** A replaced directory takes two changes: the old voter leaves, and then the new one joins. */

@@ -5,7 +5,7 @@ import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.raft.message.AppendResponse;
 import io.pomelo.raft.message.MessageHeader;
-import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.GroupView;
 import io.pomelo.raft.state.LogPositions;
 import io.pomelo.raft.state.PeerMessenger;
 import io.pomelo.raft.state.ReplicaContext;
@@ -28,7 +28,7 @@ public final class Quorum {
 
   private final ReplicaContext context;
   private final CommitLog log;
-  private final GroupState group;
+  private final GroupView group;
   private final LogPositions positions;
   private final PeerMessenger messenger;
   private final RoleTransitions roles;
@@ -41,7 +41,7 @@ public final class Quorum {
   Quorum(
       ReplicaContext context,
       CommitLog log,
-      GroupState group,
+      GroupView group,
       LogPositions positions,
       PeerMessenger messenger,
       RoleTransitions roles,

@@ -6,7 +6,7 @@ import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.message.AppendRequest;
 import io.pomelo.raft.message.AppendResponse;
 import io.pomelo.raft.message.MessageHeader;
-import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.GroupView;
 import io.pomelo.raft.state.LogPositions;
 import io.pomelo.raft.state.PeerMessenger;
 import io.pomelo.raft.state.ReplicaContext;
@@ -36,7 +36,7 @@ public final class Replicator {
 
   private final ReplicaContext context;
   private final CommitLog log;
-  private final GroupState group;
+  private final GroupView group;
   private final LogPositions positions;
   private final PeerMessenger messenger;
   private final RoleTransitions roles;
@@ -61,7 +61,7 @@ public final class Replicator {
   Replicator(
       ReplicaContext context,
       CommitLog log,
-      GroupState group,
+      GroupView group,
       LogPositions positions,
       PeerMessenger messenger,
       RoleTransitions roles,

@@ -4,7 +4,7 @@ import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.state.EntryPayload;
-import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.GroupView;
 import io.pomelo.raft.state.PersistentState;
 import io.pomelo.raft.state.ReplicaContext;
 import io.pomelo.storage.log.CommitLog;
@@ -16,7 +16,7 @@ final class VersionNegotiation {
   private static final Logger LOGGER = LoggerFactory.getLogger(VersionNegotiation.class);
 
   private final ReplicaContext context;
-  private final GroupState group;
+  private final GroupView group;
   private final Leader leader;
 
   /**
@@ -33,7 +33,7 @@ final class VersionNegotiation {
       ReplicaContext context,
       CommitLog log,
       PersistentState persistentState,
-      GroupState group,
+      GroupView group,
       Leader leader) {
     this.context = context;
     this.group = group;

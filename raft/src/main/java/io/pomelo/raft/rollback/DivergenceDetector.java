@@ -5,7 +5,7 @@ import io.pomelo.raft.message.AppendRequest;
 import io.pomelo.raft.message.AppendResponse;
 import io.pomelo.raft.message.MessageHeader;
 import io.pomelo.raft.replication.Leader;
-import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.GroupView;
 import io.pomelo.raft.state.PersistentState;
 import io.pomelo.raft.state.ReplicaContext;
 import io.pomelo.storage.log.CommitLog;
@@ -37,7 +37,7 @@ public final class DivergenceDetector {
   private final ReplicaContext context;
   private final CommitLog log;
   private final PersistentState persistentState;
-  private final GroupState group;
+  private final GroupView group;
   private final WitnessedCommits witnessedCommits;
   private final Map<Integer, PointLookup> lookupsByPeerId = new HashMap<>();
   private final Map<Integer, Divergence> divergencesByPeerId = new TreeMap<>();
@@ -46,7 +46,7 @@ public final class DivergenceDetector {
       ReplicaContext context,
       CommitLog log,
       PersistentState persistentState,
-      GroupState group,
+      GroupView group,
       WitnessedCommits witnessedCommits) {
     this.context = context;
     this.log = log;
@@ -60,7 +60,7 @@ public final class DivergenceDetector {
    */
   public boolean checkRequest(int leaderId, AppendRequest request) {
     int knownLeaderId = group.getLeaderId();
-    if (knownLeaderId != GroupState.NO_NODE && knownLeaderId != leaderId) {
+    if (knownLeaderId != GroupView.NO_NODE && knownLeaderId != leaderId) {
       recordDivergence(
           leaderId,
           "nodes "

@@ -8,7 +8,7 @@ import io.pomelo.raft.message.MessageHeader;
 import io.pomelo.raft.replication.FollowerProgress;
 import io.pomelo.raft.replication.Leader;
 import io.pomelo.raft.replication.Replicator;
-import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.GroupView;
 import io.pomelo.raft.state.LogPositions;
 import io.pomelo.raft.state.PeerMessenger;
 import io.pomelo.raft.state.PersistentState;
@@ -38,7 +38,7 @@ public final class RestoreDetector {
   private final ReplicaContext context;
   private final CommitLog log;
   private final PersistentState persistentState;
-  private final GroupState group;
+  private final GroupView group;
   private final LogPositions positions;
   private final PeerMessenger messenger;
   private final RoleTransitions roles;
@@ -51,7 +51,7 @@ public final class RestoreDetector {
       ReplicaContext context,
       CommitLog log,
       PersistentState persistentState,
-      GroupState group,
+      GroupView group,
       LogPositions positions,
       PeerMessenger messenger,
       RoleTransitions roles,

@@ -2,7 +2,7 @@ package io.pomelo.raft.rollback;
 
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.node.CommitPoint;
-import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.GroupView;
 import io.pomelo.raft.state.LogPositions;
 import io.pomelo.raft.state.PersistentState;
 import io.pomelo.raft.state.ReplicaContext;
@@ -36,7 +36,7 @@ public final class WitnessedCommits {
   private final ReplicaContext context;
   private final CommitLog log;
   private final PersistentState persistentState;
-  private final GroupState group;
+  private final GroupView group;
   private final LogPositions positions;
   private final RoleTransitions roles;
 
@@ -53,7 +53,7 @@ public final class WitnessedCommits {
       ReplicaContext context,
       CommitLog log,
       PersistentState persistentState,
-      GroupState group,
+      GroupView group,
       LogPositions positions,
       RoleTransitions roles) {
     this.context = context;
@@ -83,14 +83,14 @@ public final class WitnessedCommits {
     witnessName = name;
     if (point.term() > persistentState.getTerm()) {
       // Otherwise, this node could help to elect a second leader for that term.
-      persistentState.setVote(point.term(), GroupState.NO_NODE);
-      roles.becomeFollower(GroupState.NO_NODE);
+      persistentState.setVote(point.term(), GroupView.NO_NODE);
+      roles.becomeFollower(GroupView.NO_NODE);
     } else if (group.isLocalLeader() && isMissingFrom(log.getLast())) {
       LOGGER.error(
           "{} steps down, because a data volume of its group was rolled back: it {}",
           context.name(),
           describeMissingCommit());
-      roles.becomeFollower(GroupState.NO_NODE);
+      roles.becomeFollower(GroupView.NO_NODE);
     }
   }
 
@@ -106,7 +106,7 @@ public final class WitnessedCommits {
           name,
           point);
       persistentState.setRestored(true);
-      roles.becomeFollower(GroupState.NO_NODE);
+      roles.becomeFollower(GroupView.NO_NODE);
     }
   }
 
@@ -157,8 +157,8 @@ public final class WitnessedCommits {
     lossReportDeadlineMs = context.getTimeMs() + LOSS_REPORT_DURATION_MS;
     LOGGER.error("{} {}", context.name(), lossDescription);
     persistentState.setVote(
-        persistentState.computeRestoreTerm(context.environment().clock()), GroupState.NO_NODE);
-    roles.becomeFollower(GroupState.NO_NODE);
+        persistentState.computeRestoreTerm(context.environment().clock()), GroupView.NO_NODE);
+    roles.becomeFollower(GroupView.NO_NODE);
   }
 
   public Optional<String> describeRecentLoss() {

@@ -7,7 +7,7 @@ import io.pomelo.raft.message.SnapshotMessage.Chunk;
 import io.pomelo.raft.message.SnapshotMessage.ChunkRequest;
 import io.pomelo.raft.message.SnapshotMessage.Manifest;
 import io.pomelo.raft.message.SnapshotMessage.ManifestRequest;
-import io.pomelo.raft.state.GroupState;
+import io.pomelo.raft.state.GroupView;
 import io.pomelo.raft.state.LogPositions;
 import io.pomelo.raft.state.PeerMessenger;
 import io.pomelo.raft.state.PersistentState;
@@ -41,7 +41,7 @@ public final class SnapshotReceiver {
   private final ReplicaContext context;
   private final CommitLog log;
   private final PersistentState persistentState;
-  private final GroupState group;
+  private final GroupView group;
   private final LogPositions positions;
   private final PeerMessenger messenger;
   private final StateDirectories directories;
@@ -58,7 +58,7 @@ public final class SnapshotReceiver {
       ReplicaContext context,
       CommitLog log,
       PersistentState persistentState,
-      GroupState group,
+      GroupView group,
       LogPositions positions,
       PeerMessenger messenger,
       StateDirectories directories,
@@ -92,7 +92,7 @@ public final class SnapshotReceiver {
     log.deletePrefix(Math.min(positions.getLeaderStartPosition(), positions.getCommitPosition()));
     int leaderId = group.getLeaderId();
     long lagBytes = positions.getGroupCommitPosition() - positions.getCommitPosition();
-    if (leaderId != GroupState.NO_NODE
+    if (leaderId != GroupView.NO_NODE
         && lagBytes <= context.options().maxInflightBytes()
         && context.getTimeMs() >= nextRequestTimeMs) {
       sendRequest(leaderId, new ManifestRequest(log.getStartPosition()));
@@ -168,7 +168,7 @@ public final class SnapshotReceiver {
           && rate.hasTokens(context.getTimeMs())) {
         // Without the sender, the new leader may be unable to commit until this node is rebuilt.
         int leaderId = group.getLeaderId();
-        boolean isSenderReplaced = leaderId != GroupState.NO_NODE && leaderId != senderId;
+        boolean isSenderReplaced = leaderId != GroupView.NO_NODE && leaderId != senderId;
         if (++attemptCount <= (isSenderReplaced ? 1 : MAX_CHUNK_ATTEMPTS)) {
           sendRequest(senderId, new ChunkRequest(manifest.snapshotId(), offset));
         } else {

@@ -8,14 +8,14 @@ import io.pomelo.storage.log.CommitLog;
 public final class LogPositions {
   private final CommitLog log;
   private final ReplicaOptions options;
-  private final GroupState group;
+  private final GroupView group;
   private long commitPosition;
   private long leaderCommitPosition;
   private long leaderStartPosition;
   private long catchUpPosition;
   private long maxReportedPosition = Long.MAX_VALUE;
 
-  public LogPositions(CommitLog log, ReplicaOptions options, GroupState group) {
+  public LogPositions(CommitLog log, ReplicaOptions options, GroupView group) {
     this.log = log;
     this.options = options;
     this.group = group;

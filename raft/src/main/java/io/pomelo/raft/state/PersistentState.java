@@ -103,7 +103,7 @@ public final class PersistentState {
         fileSystem,
         encodeState(
             0,
-            GroupState.NO_NODE,
+            GroupView.NO_NODE,
             /* isRestored= */ true,
             new FileIdentity(0, 0),
             List.of(),

@@ -12,7 +12,7 @@ public interface RoleState {
   default void replicateLog() {}
 
   default int getLeaderId() {
-    return GroupState.NO_NODE;
+    return GroupView.NO_NODE;
   }
 
   /** Returns whether a pre-vote would disrupt a working leader or an election that is finishing. */

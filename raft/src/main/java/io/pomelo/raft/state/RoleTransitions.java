@@ -6,7 +6,7 @@ import java.util.Set;
 public interface RoleTransitions {
   RoleState getRoleState();
 
-  /** Follows {@code leaderId}, which is {@link GroupState#NO_NODE} if no leader is known. */
+  /** Follows {@code leaderId}, which is {@link GroupView#NO_NODE} if no leader is known. */
   void becomeFollower(int leaderId);
 
   boolean canCampaign();

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** The group as one replica knows it: its members, its leader and its format version. */
-public final class GroupState {
+public final class GroupView {
   public static final int NO_NODE = -1;
 
   private final ReplicaIdentity identity;
@@ -18,7 +18,7 @@ public final class GroupState {
   private int leaderId = NO_NODE;
   private long leaderContactDeadlineNanos;
 
-  public GroupState(ReplicaIdentity identity, Clock clock, Membership membership) {
+  public GroupView(ReplicaIdentity identity, Clock clock, Membership membership) {
     this.identity = identity;
     this.clock = clock;
     this.membership = membership;

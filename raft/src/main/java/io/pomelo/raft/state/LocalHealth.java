@@ -7,14 +7,14 @@ import io.pomelo.storage.log.CommitLog;
 import java.util.concurrent.TimeUnit;
 
 /** The local conditions that decide whether a replica should lead, and that it reports. */
-public final class ReplicaHealth {
+public final class LocalHealth {
   private final CommitLog log;
   private final ReplicaOptions options;
   private boolean isBlockedByDamage;
   private long nextHandoverTimeMs;
   private long backlogDelayMs = StateMachine.UNKNOWN_DELAY;
 
-  public ReplicaHealth(CommitLog log, ReplicaOptions options) {
+  public LocalHealth(CommitLog log, ReplicaOptions options) {
     this.log = log;
     this.options = options;
   }
