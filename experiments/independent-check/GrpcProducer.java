@@ -183,6 +183,7 @@ final class GrpcProducer {
     String tag = random.nextInt(3) == 0 ? "red" : "blue";
     MessageBuilder builder =
         PROVIDER.newMessageBuilder().setTopic(topic).setTag(tag).setBody(body).addProperty("number", Long.toString(number));
+    builder.addProperty("sampled", History.getSampleFlag(number));
     if (dueMs > 0) {
       builder.setDeliveryTimestamp(dueMs);
     }

@@ -244,7 +244,8 @@ final class RecordingProducer {
     random.nextBytes(body);
     String tag = random.nextInt(3) == 0 ? "red" : "blue";
     Message.Builder builder =
-        Message.builder(topic).key(key).tag(tag).property("number", Long.toString(number)).body(body);
+        Message.builder(topic).key(key).tag(tag).property("number", Long.toString(number)).body(body)
+            .property("sampled", History.getSampleFlag(number));
     if (dueMs > 0) {
       builder.deliverAt(Instant.ofEpochMilli(dueMs));
     }

@@ -187,6 +187,7 @@ final class RocketMqProducer {
     Message message = new Message(topic, random.nextInt(3) == 0 ? "red" : "blue", body);
     message.putUserProperty(KEY_PROPERTY, key);
     message.putUserProperty("number", Long.toString(number));
+    message.putUserProperty("sampled", History.getSampleFlag(number));
     if (dueMs > 0) {
       message.setDeliverTimeMs(dueMs);
     }

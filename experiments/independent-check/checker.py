@@ -7,6 +7,7 @@ from math import inf
 from pathlib import Path
 
 DEAD_LETTER_MODULUS = 1009
+SAMPLE_MODULUS = 16
 MAX_LATENESS_US = 5_000_000
 # A route query, then the timeout of a pull that went to a silent host.
 ROCKETMQ_SILENCE_US = 31_000_000
@@ -22,12 +23,14 @@ SUBSCRIPTIONS = {
     "rocketmq_ordered": lambda send: True,
     "rocketmq_filtered": lambda send: send.topic == "orders" and send.tag == "red",
     "rocketmq_timing": lambda send: send.topic == "timers",
+    "grpc_ordered": lambda send: send.topic != "orders" or send.number % SAMPLE_MODULUS == 0,
+    "grpc_filtered": lambda send: send.topic == "orders" and send.tag == "red",
+    "grpc_timing": lambda send: send.topic == "timers",
     "filtered": lambda send: send.topic == "orders" and send.tag == "red",
     "unordered": lambda send: send.topic in ("orders", "payments"),
     "timing": lambda send: send.topic == "timers",
     "dead": lambda send: send.topic in ("orders", "payments") and send.number % DEAD_LETTER_MODULUS == 0,
 }
-SUBSCRIPTIONS |= {f"grpc_{group}": SUBSCRIPTIONS[group] for group in ("ordered", "filtered", "timing")}
 
 Delivery = namedtuple("Delivery", "time number topic key tag checksum message_id queue offset status member")
 BulkCount = namedtuple("BulkCount", "topic outcome delivered_group_count is_reordered count")
@@ -323,16 +326,16 @@ def check_order(history):
             for delivery in deliveries:
                 rank = ranks.setdefault((delivery.number, delivery.offset), len(ranks))
                 # A call that was running when its member was paused may overlap with the new owner's calls.
-                previous_time, previous_status = previous_calls.get(delivery.member, (0, None))
+                previous_time = previous_calls.get(delivery.member, 0)
                 if previous_time != delivery.time:  # The messages of a batch have the same time.
                     may_overlap = any(previous_time < time < delivery.time for time in resume_times[delivery.member])
-                # A gRPC client retries by itself, also after a node's failure has given the message to another member.
-                may_overlap |= group == "grpc_ordered" and previous_status == "failed"
+                # A gRPC client has no lease. It handles what it had buffered before a node's failure at any later time.
+                may_overlap |= group == "grpc_ordered"
                 if rank > (handled_count if may_overlap else next_rank):
                     yield "skipped", (delivery, f"rank {rank}, expected at most {next_rank}")
                 next_rank = max(rank + (delivery.status != "failed"), next_rank if may_overlap else 0)
                 handled_count = max(handled_count, next_rank)
-                previous_calls[delivery.member] = delivery.time, delivery.status
+                previous_calls[delivery.member] = delivery.time
             # A second stored copy must not follow a later message of its key either.
             sends = [history.sends[number] for number, _ in ranks if number in history.sends]
             yield from check_first_delivery_order(history, sends)

@@ -92,7 +92,7 @@ def generate_mutations(history):
         ("late", checker.check_lateness, "timing", [late_timer]),
         ("late_for_rocketmq", checker.check_lateness, "rocketmq_timing", [late_timer]),
         ("late_for_grpc", checker.check_lateness, "grpc_timing", [late_timer]),
-        ("skipped", checker.check_order, "grpc_ordered", [first, second, third, first, third]),
+        ("skipped", checker.check_order, "grpc_ordered", [first._replace(status="failed"), second]),
     ]:
         yield rule, check, "deliveries", dict.fromkeys(checker.SUBSCRIPTIONS, []) | {group: deliveries}
 
