@@ -1,7 +1,10 @@
 package io.pomelo.bench.checker;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 public final class KeyHistory {
   private final String topic;
   private final String key;
-  private final UndeliveredList immediateMessages = new UndeliveredList();
+
+  // Most keys are idle, and each object that they hold is work for the collector. The lists are
+  // therefore null while they are empty.
+  private @Nullable UndeliveredList immediateMessages;
   private @Nullable UndeliveredList delayedMessages;
 
   private @Nullable Map<Integer, KeyHistory> timerHistoriesByQueue;
@@ -32,13 +38,19 @@ public final class KeyHistory {
 
   @Nullable SeenOffsets latestOffsets;
 
-  /** For each consumer group, the highest {@link TrackedMessage#indexInKey} that it received. */
-  final long[] highestIndexByGroup;
+  /**
+   * For each consumer group, the highest {@link TrackedMessage#indexInKey} that it received. It is
+   * null while all of those equal {@link #commonHighestIndex}.
+   */
+  private long @Nullable [] highestIndexByGroup;
+
+  private long commonHighestIndex;
+  private final int groupCount;
 
   KeyHistory(String topic, String key, int groupCount) {
     this.topic = topic;
     this.key = key;
-    this.highestIndexByGroup = new long[groupCount];
+    this.groupCount = groupCount;
   }
 
   public String getTopic() {
@@ -55,17 +67,42 @@ public final class KeyHistory {
       timerHistoriesByQueue = new HashMap<>();
     }
     return timerHistoriesByQueue.computeIfAbsent(
-        queue, _ -> new KeyHistory(topic, key, highestIndexByGroup.length));
+        queue, _ -> new KeyHistory(topic, key, groupCount));
   }
 
-  /** Delayed and immediate messages have no order relative to each other, hence two lists. */
-  UndeliveredList getUndeliveredList(TrackedMessage message) {
-    if (!message.isDelayed()) {
-      return immediateMessages;
+  long getHighestIndex(int groupIndex) {
+    return highestIndexByGroup == null ? commonHighestIndex : highestIndexByGroup[groupIndex];
+  }
+
+  void setHighestIndex(int groupIndex, long index) {
+    if (highestIndexByGroup == null) {
+      highestIndexByGroup = new long[groupCount];
+      Arrays.fill(highestIndexByGroup, commonHighestIndex);
     }
-    if (delayedMessages == null) {
-      delayedMessages = new UndeliveredList();
+    highestIndexByGroup[groupIndex] = index;
+    for (long otherIndex : highestIndexByGroup) {
+      if (otherIndex != index) {
+        return;
+      }
     }
-    return delayedMessages;
+    commonHighestIndex = index;
+    highestIndexByGroup = null;
+  }
+
+  /**
+   * Applies {@code operation} to the message and its list. Delayed and immediate messages have no
+   * order relative to each other, hence two lists.
+   */
+  void updateUndeliveredList(
+      TrackedMessage message, BiConsumer<UndeliveredList, TrackedMessage> operation) {
+    UndeliveredList list =
+        Objects.requireNonNullElseGet(
+            message.isDelayed() ? delayedMessages : immediateMessages, UndeliveredList::new);
+    operation.accept(list, message);
+    if (message.isDelayed()) {
+      delayedMessages = list.isEmpty() ? null : list;
+    } else {
+      immediateMessages = list.isEmpty() ? null : list;
+    }
   }
 }

@@ -77,7 +77,7 @@ public final class PromiseChecker {
           new TrackedMessage(
               nextMessageId.getAndIncrement(), key, sender, dueAtMs, transaction, listener);
       key.lastRegisteredId = message.id;
-      key.getUndeliveredList(message).addMessage(message);
+      key.updateUndeliveredList(message, UndeliveredList::addMessage);
     }
     if (transaction != null) {
       transaction.messages.add(message);
@@ -294,7 +294,7 @@ public final class PromiseChecker {
     if (message.isDelivered()) {
       violations.addViolation(prohibition, message + " had already been delivered");
     }
-    message.key.getUndeliveredList(message).removeProhibited(message);
+    message.key.updateUndeliveredList(message, UndeliveredList::removeProhibited);
     recentMessages.setProhibition(message.id, prohibition);
     unfinishedMessages.removeMessage(message);
   }
@@ -327,9 +327,8 @@ public final class PromiseChecker {
     if (!message.isDelivered()) {
       checkFirstDelivery(group, message, delivery);
     }
-    long[] highestIndexByGroup = message.orderScope.highestIndexByGroup;
-    if (message.indexInKey >= highestIndexByGroup[groupIndex]) {
-      highestIndexByGroup[groupIndex] = message.indexInKey;
+    if (message.indexInKey >= message.orderScope.getHighestIndex(groupIndex)) {
+      message.orderScope.setHighestIndex(groupIndex, message.indexInKey);
     } else {
       reportDelivery(
           ViolationType.REORDERED,
@@ -380,7 +379,7 @@ public final class PromiseChecker {
     message.queue = delivery.queue();
     message.offset = delivery.offset();
     if (message.overtakenById == TrackedMessage.NO_ID) {
-      key.getUndeliveredList(message).removeDelivered(message);
+      key.updateUndeliveredList(message, UndeliveredList::removeDelivered);
     } else if (!isIndependent) {
       reportDelivery(
           ViolationType.REORDERED,
@@ -426,7 +425,7 @@ public final class PromiseChecker {
       }
       boolean overtaken =
           message.isDelivered()
-              ? message.orderScope.highestIndexByGroup[groupIndex] > message.indexInKey
+              ? message.orderScope.getHighestIndex(groupIndex) > message.indexInKey
               : message.overtakenById != TrackedMessage.NO_ID;
       ViolationType type = overtaken ? ViolationType.SKIPPED : ViolationType.LOST;
       violations.addViolation(

@@ -19,6 +19,10 @@ final class UndeliveredList {
   /** Saves a batch of a hot key from scanning the other producers' sends for each message. */
   private @Nullable ScannedPrefix scannedPrefix;
 
+  boolean isEmpty() {
+    return head == null;
+  }
+
   void addMessage(TrackedMessage message) {
     TrackedMessage previous = tail != null && tail.dueAtMs <= message.dueAtMs ? tail : null;
     TrackedMessage next = previous == null ? head : null;

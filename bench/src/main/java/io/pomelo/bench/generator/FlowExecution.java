@@ -25,7 +25,7 @@ final class FlowExecution {
   private final long keyNumber;
   volatile boolean anySendFailed;
 
-  // Owned by the pacer.
+  // Owned by the pacer, and by the callers on its carrier.
   int nextStepIndex;
   long nextStepNanos;
   CompletableFuture<Boolean> previousStep = NO_PREVIOUS_STEP;
@@ -46,6 +46,15 @@ final class FlowExecution {
     this.keyNumber = keySpace.drawKeyNumber(executionId, random);
     this.key = keySpace.drawKeyHistory(keyNumber, flow.topicSetIndex(), random);
     this.nextStepNanos = startNanos;
+  }
+
+  /** Lets the next step start. An idle execution retains no future. */
+  @SuppressWarnings("ReferenceEquality")
+  void finishStep(CompletableFuture<Boolean> step, boolean acknowledged) {
+    if (step == previousStep) {
+      previousStep = NO_PREVIOUS_STEP;
+    }
+    step.complete(acknowledged);
   }
 
   /** Returns this execution's key in the topic that it uses in the given set. */

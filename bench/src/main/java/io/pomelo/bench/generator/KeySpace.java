@@ -12,9 +12,15 @@ import org.jspecify.annotations.Nullable;
 final class KeySpace {
   private static final String ORDER_KEY_PREFIX = "order-";
 
-  /** The histories are indexed by key number and then by topic, and created on first use. */
+  /**
+   * The histories are indexed by key number and then by topic, and created on first use. Those of
+   * one key share its name.
+   */
   private record SharedKeys(
-      String prefix, ZipfSampler sampler, AtomicReferenceArray<@Nullable KeyHistory> histories) {}
+      AtomicReferenceArray<@Nullable String> names,
+      String prefix,
+      ZipfSampler sampler,
+      AtomicReferenceArray<@Nullable KeyHistory> histories) {}
 
   private final RunTopics topics;
   private final int topicCount;
@@ -30,6 +36,7 @@ final class KeySpace {
         skuKeys == null
             ? null
             : new SharedKeys(
+                new AtomicReferenceArray<>(skuKeys.count()),
                 "sku-" + flowIndex + "-",
                 new ZipfSampler(skuKeys.count(), skuKeys.skew()),
                 new AtomicReferenceArray<>(skuKeys.count() * topicCount));
@@ -57,8 +64,12 @@ final class KeySpace {
     if (existing != null) {
       return existing;
     }
-    KeyHistory created =
-        checker.createKey(topics.getName(topicIndex), sharedKeys.prefix() + keyNumber);
+    String name = sharedKeys.names().get((int) keyNumber);
+    if (name == null) {
+      name = sharedKeys.prefix() + keyNumber;
+      sharedKeys.names().set((int) keyNumber, name);
+    }
+    KeyHistory created = checker.createKey(topics.getName(topicIndex), name);
     return Objects.requireNonNullElse(
         sharedKeys.histories().compareAndExchange(index, null, created), created);
   }

@@ -220,7 +220,7 @@ final class Pacer {
         idleClientIndexes.add(clientIndex);
       }
       completeStep(scheduled, acknowledged);
-      thisStep.complete(acknowledged);
+      scheduled.execution().finishStep(thisStep, acknowledged);
       // An exception keeps the permit, so that the run cannot finish before it sees the failure.
       idleCallers.release();
     } catch (InterruptedException | RuntimeException | Error e) {
