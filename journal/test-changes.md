@@ -127,3 +127,25 @@ The new rule excuses a further send only if all of this holds: it was *refused*,
 and key failed and is itself excused; and it was called before that send's result. The other messages of its transaction fail with it. Five
 new mutations break one condition each, and the rule must report them. A new rule, `acknowledged_behind_failure`, checks the converse, which
 nothing checked before.
+
+## Second reading of the changes since 0728fbfe
+
+The same model read every change to an existing test or to the simulator that removes or alters a line, up to commit 57c7cd25. It ran none
+of them. Changes that only follow a new name or signature are not listed. It wrote the changes in `bench` itself, so those have had no second
+reader: `CarrierLimiterTest` and one test of `PlotTest` were deleted with the classes that they tested.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `PartialSubscriptionScenarioTest`: unknown start | Expects each message once and in order, instead of a replay, and no assigned queue during the outage | Stricter about order. It now requires that a new consumer that starts at the latest gets nothing while other broker groups are down |
+| `PartialSubscriptionScenarioTest`: expiry | Expects no expiry during another broker group's outage, and expiry after it | Stricter about P1. No case now checks expiry after a restart of the broker group during that outage |
+| `CommitLogTest`: durable after the marker | Reads the durable point just before the marker's sync | As strict, and it now fails if that sync is omitted |
+| `CommitLogTest`: write stall | Pauses the log writer instead of the marker writer | The same exact durations. A stall in the marker's sync alone is no longer tested |
+| `ConcurrentMarkerTest` | Two tests of deleted helpers became tests of read-only recovery | Stricter: they use a real flipped bit, and fail on any write |
+| `StorageVerifierTest`: timer without a record | Forges the position plus one, instead of 1 | As strict for a position inside the log. No test now shows what the verifier does with a position before its queue's creation |
+| `QueueIdReuseTest` | Expects ids to wrap around, instead of a refusal | As strict: exact ids, which must skip those in use |
+| `CommitPacerTest`, `PacingIntervalTest` | A warm-up of 10 s instead of 1 s, a narrower range, and another shortest interval | Weaker in how soon pacing begins, and stricter afterward. Neither tests a promise |
+| `AdmissionSchedulerTest` | Six large batches instead of eight; the light client is second instead of fourth | As strict: five batches wait in both versions |
+| `OverloadScenarioTest` | Allows the light client 100 ms instead of 300 | Stricter |
+| `ArchitectureTest` | Refuses cycles among all packages, except through `PomeloClient` | Stricter |
+| `FieldParityTest` | Accepts any cluster name, and lists fewer differences | Stricter |
+| `RawClient` | Skips the node's probes of silent clients | As strict: every other request is still returned |
