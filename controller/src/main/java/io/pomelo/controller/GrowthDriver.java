@@ -71,7 +71,6 @@ final class GrowthDriver {
   }
 
   private final MetadataCatalog catalog;
-  private final ReplicatedLog log;
   private final Proposer proposer;
   private final Clock clock;
   private final GroupReports reports;
@@ -88,7 +87,6 @@ final class GrowthDriver {
   private long refusalEndNanos;
 
   GrowthDriver(MetadataCatalog catalog, ReplicatedLog log, Proposer proposer, Clock clock) {
-    this.log = log;
     this.catalog = catalog;
     this.proposer = proposer;
     this.clock = clock;
@@ -142,7 +140,6 @@ final class GrowthDriver {
     }
     changeRefusalNanos = OptionalLong.empty();
     if (recovery.isPending()) {
-      proposeGeneration();
       return;
     }
     UnconfirmedSeal seal = catalog.getMetadata().getUnconfirmedSeal();
@@ -231,19 +228,6 @@ final class GrowthDriver {
   private boolean doAllGroupsSupportSeal() {
     return catalog.getMetadata().getGroups().stream()
         .allMatch(group -> catalog.getBudgets().hasBudget(group.groupId()));
-  }
-
-  /**
-   * After a restore, clients may hold versions that were lost, and the new one replaces them. It
-   * would also delete the newer topics of a group that was not restored, so all must report first.
-   */
-  private void proposeGeneration() {
-    long generation = log.getRestoreGeneration();
-    if (recovery.listAwaitedGroupIds().isEmpty()) {
-      proposeStep(
-          Action.BEGIN_GENERATION,
-          List.of((int) (generation >>> Short.SIZE), (int) (generation & 0xffff)));
-    }
   }
 
   /** A seal refuses sends until the successors accept them, so all groups concerned must be up. */

@@ -7,6 +7,7 @@ import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.NodeRequestSender;
+import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GetMetadataRequest;
 import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.MetadataUpdate;
@@ -70,14 +71,9 @@ final class MetadataRecovery {
     if (log.getFormatVersion() < FormatVersion.V2 || isProposalPending()) {
       return;
     }
-    if (!isPending()) {
-      // A group can apply an ordinary version before this replica does, but not a new generation.
-      if (RestoreGeneration.isFirstValue(topology.version())
-          && topology.version() > catalog.getMetadata().getTopology().version()
-          && catalog.getUnpublishedMove() == null) {
-        proposalPosition =
-            proposer.proposeCommand(
-                Relocation.COMMAND_TYPE, new Relocation(topology.version(), topology.nodes()));
+    if (!isPending() || listAwaitedGroupIds().isEmpty()) {
+      if (catalog.getUnpublishedMove() == null) {
+        proposeNewVersion(topology);
       }
       return;
     }
@@ -85,6 +81,33 @@ final class MetadataRecovery {
         topology.nodes().stream().filter(node -> isAhead(node.groupId())).toList();
     if (!sources.isEmpty()) {
       requestImage(sender, sources.get(Math.floorMod(requestCount++, sources.size())).nodeId());
+    }
+  }
+
+  /**
+   * Clients may hold versions that were lost, and the new generation replaces them. It must begin
+   * together with any new addresses, or a change in between would override those with the old ones.
+   */
+  private void proposeNewVersion(Topology topology) {
+    ClusterMetadata metadata = catalog.getMetadata();
+    long generation = log.getRestoreGeneration();
+    // A group can apply an ordinary version before this replica does, but not such a one.
+    if (RestoreGeneration.isFirstValue(topology.version())
+        && topology.version() > metadata.getTopology().version()) {
+      proposalPosition =
+          proposer.proposeCommand(
+              Relocation.COMMAND_TYPE,
+              new Relocation(
+                  Math.max(topology.version(), RestoreGeneration.getFirstValue(generation)),
+                  topology.nodes()));
+    } else if (isPending()) {
+      proposalPosition =
+          proposer.proposeCommand(
+              GrowthStep.COMMAND_TYPE,
+              new GrowthStep(
+                  metadata.getVersion(),
+                  GrowthStep.Action.BEGIN_GENERATION,
+                  List.of((int) (generation >>> Short.SIZE), (int) (generation & 0xffff))));
     }
   }
 
