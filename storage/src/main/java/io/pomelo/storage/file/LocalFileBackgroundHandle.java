@@ -87,33 +87,42 @@ final class LocalFileBackgroundHandle implements FileHandle {
 
   @Override
   public boolean tryReadCached(ByteBuffer target, long offset) {
+    long endOffset = offset + target.remaining();
+    while (target.hasRemaining()) {
+      if (!tryReadCachedPart(target, endOffset - target.remaining())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns whether any bytes were read. Recent kernels start to read the missing pages, so each
+   * thread can have one part queued at the device without a permit.
+   */
+  private boolean tryReadCachedPart(ByteBuffer target, long offset) {
     if (PREADV2 == null || !target.isDirect()) {
       return false;
     }
-    long endOffset = offset + target.remaining();
     try (Arena arena = Arena.ofConfined()) {
-      MemorySegment ioVector = arena.allocate(JAVA_LONG, 2);
-      while (target.hasRemaining()) {
-        // Recent kernels start to read the missing pages, so the length is limited here too.
-        int length = Math.min(target.remaining(), MAX_READ_BYTES);
-        ioVector.setAtIndex(JAVA_LONG, 0, MemorySegment.ofBuffer(target).address());
-        ioVector.setAtIndex(JAVA_LONG, 1, length);
-        long byteCount =
-            (long)
-                PREADV2.invokeExact(
-                    descriptor.get(), ioVector, 1, endOffset - target.remaining(), RWF_NOWAIT);
-        if (byteCount != length) {
-          return false;
-        }
-        target.position(target.position() + length);
-      }
-      return true;
+      MemorySegment ioVector =
+          arena.allocateFrom(
+              JAVA_LONG,
+              MemorySegment.ofBuffer(target).address(),
+              Math.min(target.remaining(), MAX_READ_BYTES));
+      long byteCount =
+          (long) PREADV2.invokeExact(descriptor.get(), ioVector, 1, offset, RWF_NOWAIT);
+      target.position(target.position() + (int) Math.max(0, byteCount));
+      return byteCount > 0;
     } catch (Throwable e) {
       throw new LinkageError("cannot call preadv2", e);
     }
   }
 
   private boolean tryRead(ByteBuffer target, long offset) {
+    if (tryReadCachedPart(target, offset)) {
+      return true;
+    }
     int length = Math.min(target.remaining(), MAX_READ_BYTES);
     IN_FLIGHT_BYTES.acquireUninterruptibly(length);
     try {
