@@ -199,7 +199,9 @@ final class RetentionProposer {
               : diskUsage.getReclaimPosition();
       long reclaimCutoff =
           reclaimPosition == 0 ? 0 : queues.getTimeline().findPositionByRecord(reclaimPosition);
-      if (acknowledgedPolicyVersion != policyVersion) {
+      // policyVersion precedes the size scan, during which a topic may have been created.
+      if (acknowledgedPolicyVersion != policyVersion
+          || acknowledgedPositions.length != queues.getRowLimit()) {
         acknowledgedPolicyVersion = policyVersion;
         acknowledgedPositions = new long[queues.getRowLimit()];
       }

@@ -18,6 +18,7 @@ import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.metadata.TransactionOrder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -80,6 +81,35 @@ class RetentionServiceTest {
     advanceAndReclaim(2 * RETENTION_MS);
 
     assertThat(fixture.readBodies("orders")).containsExactly("recent");
+  }
+
+  @Test
+  void topicThatIsCreatedDuringASizeScanExpires() {
+    try (BrokerFixture node = new BrokerFixture(new BrokerOptions(4L << 20, 1L << 40))) {
+      TopicMetadata backlog = node.createTopic("backlog", 1);
+      TestProducer sender = node.newProducer("");
+      TestMessage[] batch = new TestMessage[500];
+      Arrays.fill(batch, TestMessage.of(backlog, "a", ""));
+      for (int i = 0; i < 100; i++) {
+        sender.send(batch);
+      }
+      TestSubscription subscription = new TestSubscription(node, backlog, "stock");
+      subscription.acknowledgeUpTo(1);
+      node.advanceMs(6000);
+      // The next size scan waits for the index entries at the new watermark.
+      node.executors.coldRead.setPaused(true);
+      subscription.acknowledgeUpTo(5000);
+      node.advanceMs(11_000);
+      TopicMetadata clicks =
+          node.createTopic("clicks", 1, new TopicConfig(1000, TransactionOrder.PREPARE));
+      sender.send(TestMessage.of(clicks, "a", "click"));
+      node.advanceMs(10_000);
+
+      node.executors.coldRead.setPaused(false);
+      node.advanceMs(6000);
+
+      assertThat(node.readBodies("clicks")).isEmpty();
+    }
   }
 
   @Test
