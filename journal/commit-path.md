@@ -56,14 +56,17 @@ This spends latency on CPU time by design: at 29,200/s the median is higher than
 | | CPU with 32 closed-loop senders, at 4% steal time | 202 | 173 |
 | A paced entry does not wait for the leader's own write | p50 at 400,000/s | 7.8 ms | 7.0 ms |
 | | p50 at 500,000/s; "before" had larger apply slices | 10.2 ms | 8.7 ms |
-| An interval of 1.4 instead of 2 ms, with apply slices of 256 KiB | p50 at 500,000/s | 8.7 ms | 6.4 ms |
-| Apply slices of 512 instead of 128 KiB | CPU at 130,000/s | 16.3 | 15.4 |
+| An interval of 1.4 instead of 2 ms, with apply slices of 256 KiB, which were not kept | p50 at 500,000/s | 8.7 ms | 6.4 ms |
 
 The 500,000/s run began with a backlog in the generator, so only its medians are usable.
 
 Two more changes came from profiles, and were not timed by themselves. Page faults in new tail cache chunks were 18 to 23% of a replica
 thread while the cache grew, so `SpareChunks` allocates them on another thread. Growing a buffer for each large peer frame was 8% of a
 follower's, so `PeerFrameDecoder` keeps one. Neither appears in later profiles.
+
+In three alternating rounds of `benchmarks/run one-sender --clients=32 --callers=32 --warm-up=7s --duration=4s`, release 0.1 reached 17,475, 10,679
+and 12,907 sends/s. With all of these changes and those to the clients, it was 20,604, 21,024 and 21,709, at under 0.5% steal time. The steal time of
+0.1's runs was not recorded; its earlier runs without any reached up to 18,426.
 
 ## Zero fill and other ways to write
 
@@ -100,6 +103,7 @@ message of 256 B now puts 1.2 KB on the three disks, with its index entries and 
 | io_uring with a linked write and sync | Not built. Like `O_DSYNC`, it saves system calls, but the log writer's time goes to context switches and to notifying the device |
 | Peer I/O on another thread | Not built. At 400,000/s, an entry is committed 0.2 ms after it is durable on the leader, so that is all there is to gain, for four more hand-offs |
 | Apply slices of 32 KiB, for the same purpose | The same latency, and 22% more CPU time |
+| Apply slices of 512 instead of 128 KiB | CPU fell from 16.3 to 15.4 at 130,000/s. But with 256 KiB or more, a light client waits too long in `OverloadScenarioTest` |
 | Building an entry in the tail cache | Not built. Sealing, with its copy and checksum, is 1% of the leader's replica thread |
 | The marker of one entry in the sync of the next | Not built. For equal latency it needs twice as many commits, and so as many syncs |
 

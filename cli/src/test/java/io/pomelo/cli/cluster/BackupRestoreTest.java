@@ -20,8 +20,11 @@ import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.layout.ClusterLayout;
 import io.pomelo.server.layout.FreePorts;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -145,6 +148,44 @@ class BackupRestoreTest {
             .isZero();
       }
     }
+  }
+
+  @Test
+  void damagedFileOfTheSourceIsCopiedFromAnotherNode() throws Exception {
+    Path source = directory.resolve("source");
+    Path target = directory.resolve("target");
+    Path backups = directory.resolve("backups");
+    try (LocalCluster cluster =
+            LocalCluster.builder(source).memoryBudget(256L << 20).diskBudget(512L << 20).start();
+        PomeloClient client = openClient(cluster)) {
+      client.newAdminClient().createTopic("orders");
+      Path stateDirectory =
+          cluster.getDataDirectory(cluster.awaitLeader(0) == 0 ? 1 : 0).resolve("broker/state-0");
+      await().atMost(TIMEOUT).ignoreExceptions().until(() -> tryDamageCheckpoints(stateDirectory));
+
+      runClusterCommand(source, "backup", "--to", backups).parseJson();
+    }
+
+    runClusterCommand(target, "restore", "--from", backups, "--node=0", "--disk-budget=512MiB")
+        .parseJson();
+    assertThat(runCommand("storage", "verify", target.resolve("node-0/data")).exitCode()).isZero();
+  }
+
+  /** Changes the topic's name in each checkpoint that has it, and returns whether there was one. */
+  private static boolean tryDamageCheckpoints(Path stateDirectory) throws IOException {
+    boolean hasDamaged = false;
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(stateDirectory, "checkpoint-*")) {
+      for (Path file : files) {
+        String content = Files.readString(file, StandardCharsets.ISO_8859_1);
+        hasDamaged |= content.contains("orders");
+        Files.writeString(
+            file,
+            content.replace("orders", "Orders"),
+            StandardCharsets.ISO_8859_1,
+            StandardOpenOption.WRITE);
+      }
+    }
+    return hasDamaged;
   }
 
   private static void checkDamageIsRefused(Path backups, Path target) throws IOException {

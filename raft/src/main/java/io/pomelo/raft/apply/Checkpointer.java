@@ -8,6 +8,8 @@ import io.pomelo.storage.checkpoint.CheckpointFile;
 import io.pomelo.storage.checkpoint.CheckpointStore;
 import io.pomelo.storage.log.CommitLog;
 import io.pomelo.storage.log.LogPoint;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -84,8 +86,14 @@ public final class Checkpointer {
     return newest;
   }
 
-  public List<CheckpointFile> getNewestFiles() {
-    return store.getNewestFiles();
+  /**
+   * The checkpoint's own file is first: a long transfer outlasts the pin, and it is deleted
+   * soonest.
+   */
+  public List<CheckpointFile> listFilesForTransfer() {
+    List<CheckpointFile> files = new ArrayList<>(store.getNewestFiles());
+    Collections.rotate(files, 1);
+    return files;
   }
 
   /** Returns the newest checkpoint's number, which is meaningful until this object is closed. */

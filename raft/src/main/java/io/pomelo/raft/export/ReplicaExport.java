@@ -12,8 +12,6 @@ import io.pomelo.storage.log.LogPoint;
 import io.pomelo.storage.log.ReadCallback;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 
 /**
@@ -51,8 +49,7 @@ public final class ReplicaExport {
     if (stateId == 0) {
       stateId = environment.random().nextLong(1, Long.MAX_VALUE);
     }
-    List<CheckpointFile> files = new ArrayList<>(checkpointer.getNewestFiles());
-    Collections.rotate(files, 1);
+    List<CheckpointFile> files = checkpointer.listFilesForTransfer();
     checkpointer.pinCheckpoint(checkpointer.getNewestNumber());
     return new CheckpointDescription(
         stateId,

@@ -13,8 +13,6 @@ import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.checkpoint.CheckpointFile;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,10 +47,7 @@ public final class SnapshotSender {
       checkpointer.requestCheckpoint(request.logStartPosition());
       return;
     }
-    // The checkpoint file goes first: a long transfer outlasts the pin, and that file is deleted
-    // soonest.
-    List<CheckpointFile> files = new ArrayList<>(checkpointer.getNewestFiles());
-    Collections.rotate(files, 1);
+    List<CheckpointFile> files = checkpointer.listFilesForTransfer();
     Transfer transfer =
         new Transfer(
             context.environment().random().nextLong(),

@@ -104,6 +104,16 @@ record BackupDirectory(Path path) {
     return Unpooled.wrappedBuffer(content);
   }
 
+  /** Returns a range of a chunk, without verifying it. */
+  byte[] readExtent(BackupManifest.Extent extent) throws IOException {
+    byte[] content = new byte[extent.length()];
+    try (FileHandle handle =
+        FILE_SYSTEM.open(getChunkDirectory().resolve(extent.chunk()), OpenMode.READ)) {
+      handle.readFully(ByteBuffer.wrap(content), extent.offset());
+    }
+    return content;
+  }
+
   /** Returns whether the chunk exists with its full size. */
   boolean hasChunk(String name) {
     return getChunkDirectory().resolve(name).toFile().length() == getChunkSize(name);

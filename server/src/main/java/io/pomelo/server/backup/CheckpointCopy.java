@@ -94,17 +94,19 @@ final class CheckpointCopy {
       throws IOException {
     String chunk = directory.writeChunk(content);
     int size = content.readableBytes();
-    selectFiles(filesByOffset, chunkOffset, size)
-        .forEach(
-            (fileOffset, file) -> {
-              int start = (int) Math.max(0, fileOffset - chunkOffset);
-              long end = fileOffset + file.length() - chunkOffset;
-              openExtents.add(new Extent(chunk, start, (int) Math.min(end, size) - start));
-              if (end <= size) {
-                storedFiles.put(file, new StateFile(file.relativePath(), List.copyOf(openExtents)));
-                openExtents.clear();
-              }
-            });
+    for (Map.Entry<Long, CheckpointFile> entry :
+        selectFiles(filesByOffset, chunkOffset, size).entrySet()) {
+      CheckpointFile file = entry.getValue();
+      int start = (int) Math.max(0, entry.getKey() - chunkOffset);
+      long end = entry.getKey() + file.length() - chunkOffset;
+      openExtents.add(new Extent(chunk, start, (int) Math.min(end, size) - start));
+      if (end <= size) {
+        StateFile stored = new StateFile(file.relativePath(), List.copyOf(openExtents));
+        StateFileVerifier.verifyFile(directory, stored);
+        storedFiles.put(file, stored);
+        openExtents.clear();
+      }
+    }
   }
 
   private static SortedMap<Long, CheckpointFile> selectFiles(

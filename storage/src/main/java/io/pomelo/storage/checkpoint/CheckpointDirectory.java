@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -25,6 +26,14 @@ public record CheckpointDirectory(FileSystem fileSystem, Path path) {
 
   /** A verified checkpoint; {@code files} are those that it references, followed by its own. */
   public record Loaded(Checkpoint checkpoint, List<CheckpointFile> files) {}
+
+  /** Returns the sequence number in the name of {@code file}, if that is a checkpoint. */
+  public static OptionalLong parseSequence(Path file) {
+    Matcher matcher = NAME_PATTERN.matcher(String.valueOf(file.getFileName()));
+    return matcher.matches()
+        ? OptionalLong.of(Long.parseLong(matcher.group(1)))
+        : OptionalLong.empty();
+  }
 
   public Path getFile(long sequence) {
     return path.resolve(String.format(Locale.ROOT, "checkpoint-%020d", sequence));
@@ -45,9 +54,7 @@ public record CheckpointDirectory(FileSystem fileSystem, Path path) {
   /** Returns the sequence numbers of all checkpoints in ascending order. */
   List<Long> listSequences() throws IOException {
     return fileSystem.listNames(path).stream()
-        .map(NAME_PATTERN::matcher)
-        .filter(Matcher::matches)
-        .map(matcher -> Long.parseLong(matcher.group(1)))
+        .flatMap(name -> parseSequence(path.resolve(name)).stream().boxed())
         .toList();
   }
 

@@ -16,6 +16,8 @@ import java.util.stream.LongStream;
 record CompactedFile(
     long fileId, long firstPosition, long recordBytes, long directoryOffset, long length)
     implements Encodable {
+  static final String NAME_SUFFIX = ".records";
+
   /** A {@link PositionMap} of a page's records. */
   static final FileFormat PAGE_FORMAT = new FileFormat("PCPG", 1);
 
@@ -35,7 +37,7 @@ record CompactedFile(
   }
 
   static String formatName(long fileId) {
-    return fileId + ".records";
+    return fileId + NAME_SUFFIX;
   }
 
   String getName() {

@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Finds, reads and verifies records in one {@link CompactedFile}. Methods block. */
-final class CompactedFileReader {
+public final class CompactedFileReader {
   /** Asks for the record at {@code position} to be copied to {@code targetOffset}. */
   record RecordRequest(long position, int size, int targetOffset) {}
 
@@ -101,6 +101,24 @@ final class CompactedFileReader {
     } catch (IOException e) {
       return new ScrubResult(0, 0, List.of(CorruptionException.fromReadFailure(path, offset, e)));
     }
+  }
+
+  /** Verifies a whole file whose {@link CompactedFile} is unknown, page by page. */
+  public static void verifyChecksums(FileSystem fileSystem, Path path) throws IOException {
+    try (FileHandle handle = fileSystem.open(path, OpenMode.READ)) {
+      long offset = 0;
+      while (CompactedFile.DIRECTORY_FORMAT.findDamage(fileSystem, path, offset).isPresent()) {
+        ByteBuf map = CompactedFile.PAGE_FORMAT.readPayload(handle, path, offset);
+        int pageSize = FileFormat.HEADER_SIZE + map.readableBytes();
+        pageSize += (int) PositionMap.decode(map).getTotalBytes();
+        new CompactedFileReader(handle, path).verifyPage(offset, pageSize);
+        offset += pageSize;
+      }
+    }
+  }
+
+  public static boolean isCompactedFile(Path path) {
+    return path.toString().endsWith(CompactedFile.NAME_SUFFIX);
   }
 
   private void verifyPage(long pageOffset, int pageSize) throws IOException {

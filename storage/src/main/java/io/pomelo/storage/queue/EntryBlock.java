@@ -50,9 +50,13 @@ final class EntryBlock {
     return getFirstOffset() + bytes.getShort(COUNT_INDEX);
   }
 
+  boolean hasValidChecksum() {
+    return bytes.getInt(CHECKSUM_INDEX) == computeChecksum();
+  }
+
   /** Returns why this is not a valid block of {@code file}, or null if it is one. */
   @Nullable String findDefect(QueueFile file) {
-    if (bytes.getInt(CHECKSUM_INDEX) != computeChecksum()) {
+    if (!hasValidChecksum()) {
       return "the block's checksum does not match";
     }
     if (bytes.getShort(VERSION_INDEX) != FORMAT_VERSION) {

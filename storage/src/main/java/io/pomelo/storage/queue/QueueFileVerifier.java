@@ -13,7 +13,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds all damaged ranges of one file. */
-final class QueueFileVerifier {
+public final class QueueFileVerifier {
   private static final int BLOCKS_PER_READ = 64;
 
   record DamagedRange(BlockRange blocks, CorruptionException cause) {}
@@ -33,6 +33,20 @@ final class QueueFileVerifier {
     this.path = path;
     this.file = file;
     intactEndOffset = file.firstOffset();
+  }
+
+  /** Verifies the blocks of a queue file or journal whose catalog is unknown. Blocks. */
+  public static void verifyChecksums(FileSystem fileSystem, Path path) throws IOException {
+    ByteBuffer block = ByteBuffer.allocate(Blocks.SIZE);
+    try (FileHandle handle = fileSystem.open(path, OpenMode.READ)) {
+      long size = handle.getSize();
+      for (long offset = 0; offset < size; offset += Blocks.SIZE) {
+        handle.readFully(block.clear(), offset);
+        if (!new EntryBlock(block, 0).hasValidChecksum()) {
+          throw new CorruptionException(path, offset, "the block's checksum does not match");
+        }
+      }
+    }
   }
 
   /** Reads the whole file. This call blocks. */

@@ -1,6 +1,7 @@
 package io.pomelo.storage.compaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.storage.CorruptionException;
@@ -164,8 +165,20 @@ class CompactedStoreTest {
       assertThat(read.exceptionNow())
           .isInstanceOf(CorruptionException.class)
           .hasMessageContaining(file.toString());
+      assertThatThrownBy(() -> CompactedFileReader.verifyChecksums(fixture.fileSystem, file))
+          .isInstanceOf(CorruptionException.class);
       fixture.fileSystem.flipBit(file, offset);
     }
+  }
+
+  @Test
+  void intactFileOfSeveralPagesIsVerifiedWithoutItsDescription() {
+    fixture.appendRecords(100, 10_000, 50_000);
+    fixture.compactLog();
+
+    assertThat(fixture.listFiles())
+        .isNotEmpty()
+        .allSatisfy(file -> CompactedFileReader.verifyChecksums(fixture.fileSystem, file));
   }
 
   @Test
