@@ -176,8 +176,8 @@ summarize_observer() {
 start_generator() {
   local credentials_file=$work_directory/cluster/admin.credentials # Written by CLUSTER_OPTIONS=--secure.
   [ -f "$credentials_file" ] || credentials_file=
-  POMELO_SERVER=127.0.0.1:$BASE_PORT POMELO_CREDENTIALS=$credentials_file "${generator_prefix[@]}" "$pomelo" bench "${@:2}" \
-    --report "$1.json" --html "$1.html" >"$1.txt" 2>>"$1.log" &
+  POMELO_SERVER=127.0.0.1:$BASE_PORT POMELO_CREDENTIALS=$credentials_file "${generator_prefix[@]}" \
+    "$benchmark_directory/with-huge-heap" "$pomelo" bench "${@:2}" --report "$1.json" --html "$1.html" >"$1.txt" 2>>"$1.log" &
   background_pids+=($!)
   echo $! >>"$work_directory/generator.pids"
 }

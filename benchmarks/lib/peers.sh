@@ -24,8 +24,8 @@ select_peer_cluster() {
   }
 }
 
-# Followed by DIRECTORY COMMAND..., it lists the command's process for the samplers.
-pid_recorder=(bash -c 'echo $BASHPID >>"$0/generator.pids" && exec "$@"')
+# Followed by DIRECTORY COMMAND..., it runs a generator, and lists its process for the samplers.
+pid_recorder=("$benchmark_directory/with-huge-heap" bash -c 'echo $BASHPID >>"$0/generator.pids" && exec "$@"')
 
 # Usage: start_peers_command RESULT COMMAND...
 start_peers_command() {

@@ -12,14 +12,11 @@ jvm_options=(
 # The load generator schedules its own virtual threads.
 generator_access_option=--add-opens=java.base/java.lang=ALL-UNNAMED
 # Page faults of a growing heap would slow the load generator and count as broker latency.
-# Unlike ZGC, Shenandoah can use transparent huge pages and compressed references. Its default free
-# threshold of 10% lasts for less than one cycle at full rate, and its pacing suspends threads that
-# allocate during a cycle. See journal/generator-cost.md.
+# Every other collector delayed its callers by tens of milliseconds; see journal/generator-cost.md.
 generator_jvm_options=("$generator_access_option" -Djdk.trackAllThreads=false
-  -XX:InitialRAMPercentage=25 -XX:ErgoHeapSizeLimit=12g -XX:+AlwaysPreTouch
-  -XX:+UseShenandoahGC -XX:ShenandoahGCMode=generational -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders
-  -XX:MetaspaceSize=256m -XX:+UnlockExperimentalVMOptions -XX:-ShenandoahUncommit -XX:-ShenandoahPacing
-  -XX:ShenandoahMinFreeThreshold=25)
+  -XX:InitialRAMPercentage=25 -XX:ErgoHeapSizeLimit=16g -XX:+AlwaysPreTouch
+  -XX:+UseZGC -XX:-ZUncommit -XX:+UseCompactObjectHeaders -XX:MetaspaceSize=256m
+  ${POMELO_GENERATOR_HEAP_DIRECTORY:+"-XX:AllocateHeapAt=$POMELO_GENERATOR_HEAP_DIRECTORY"})
 
 leading_jars=()
 
