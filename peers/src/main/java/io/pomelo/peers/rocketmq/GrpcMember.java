@@ -4,6 +4,7 @@ import io.pomelo.bench.checker.Delivery;
 import io.pomelo.bench.driver.BrokerDriver;
 import io.pomelo.bench.driver.BrokerDriver.DeliveryHandler;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.rocketmq.client.apis.ClientConfiguration;
@@ -21,6 +22,11 @@ final class GrpcMember implements BrokerDriver.GroupMember {
   private final PushConsumer consumer;
   private final List<GrpcMember> groupMembers;
   private final int queueCount;
+
+  /** Handler calls hold a permit, and closing takes all. */
+  private final Semaphore handlerPermits = new Semaphore(Integer.MAX_VALUE);
+
+  private volatile boolean isClosed;
 
   GrpcMember(
       ClientConfiguration configuration,
@@ -65,12 +71,22 @@ final class GrpcMember implements BrokerDriver.GroupMember {
   @Override
   public void close() {
     groupMembers.remove(this);
-    RocketMqClients.runUnchecked("close a consumer", consumer::close);
+    if (!isClosed) {
+      isClosed = true;
+      handlerPermits.acquireUninterruptibly(Integer.MAX_VALUE);
+      // The client waits for its long polls, which last 20 s on RocketMQ.
+      Thread.ofPlatform()
+          .daemon()
+          .start(() -> RocketMqClients.runUnchecked("close a consumer", consumer::close));
+    }
   }
 
-  private static ConsumeResult consumeMessage(MessageViewImpl message, DeliveryHandler handler) {
+  private ConsumeResult consumeMessage(MessageViewImpl message, DeliveryHandler handler) {
     byte[] body = new byte[message.getBody().remaining()];
     message.getBody().get(body);
+    if (isClosed || !handlerPermits.tryAcquire()) {
+      return ConsumeResult.FAILURE;
+    }
     try {
       handler.handleDelivery(
           new Delivery(
@@ -83,6 +99,8 @@ final class GrpcMember implements BrokerDriver.GroupMember {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       return ConsumeResult.FAILURE;
+    } finally {
+      handlerPermits.release();
     }
   }
 
