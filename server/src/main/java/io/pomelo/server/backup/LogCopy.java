@@ -10,15 +10,25 @@ import io.pomelo.storage.log.LogPoint;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 
 /**
  * A contiguous range of one group's committed entries. Those are the same on all replicas, so the
  * copy can continue from any of them.
  */
 final class LogCopy {
+  private static final int MAX_RUNNING_WRITES = 2;
+
+  private record PendingChunk(Future<String> name, LogPoint previous, LogPoint last) {}
+
   private final BackupDirectory directory;
   private final CopyPacer pacer;
-  private final List<LogChunk> chunks;
+
+  /** Chunks are hashed and written while the next ones are read. */
+  private final List<PendingChunk> chunks = new ArrayList<>();
 
   /** The entries after {@link #stored}, up to {@link #last}. */
   private final ByteBuf buffer = Unpooled.buffer();
@@ -31,12 +41,17 @@ final class LogCopy {
   LogCopy(BackupDirectory directory, CopyPacer pacer, List<LogChunk> earlierChunks) {
     this.directory = directory;
     this.pacer = pacer;
-    chunks =
-        new ArrayList<>(
-            earlierChunks.reversed().stream()
-                .takeWhile(entries -> directory.hasChunk(entries.chunk()))
-                .toList()
-                .reversed());
+    earlierChunks.reversed().stream()
+        .takeWhile(entries -> directory.hasChunk(entries.chunk()))
+        .toList()
+        .reversed()
+        .forEach(
+            entries ->
+                chunks.add(
+                    new PendingChunk(
+                        CompletableFuture.completedFuture(entries.chunk()),
+                        entries.previous(),
+                        entries.last())));
     stored = chunks.isEmpty() ? LogPoint.ORIGIN : chunks.getLast().last();
     last = stored;
   }
@@ -85,9 +100,14 @@ final class LogCopy {
   /** Returns the chunks from the entry that ends at {@code retainedPosition}. */
   List<LogChunk> finishCopy(long retainedPosition) throws IOException {
     storeBuffer();
-    return chunks.stream()
-        .filter(entries -> entries.last().endPosition() >= retainedPosition)
-        .toList();
+    List<LogChunk> retained = new ArrayList<>();
+    for (int index = 0; index < chunks.size(); index++) {
+      LogChunk entries = awaitChunk(index);
+      if (entries.last().endPosition() >= retainedPosition) {
+        retained.add(entries);
+      }
+    }
+    return retained;
   }
 
   private int appendEntries(ByteBuf entries, long endPosition) throws IOException {
@@ -108,9 +128,32 @@ final class LogCopy {
 
   private void storeBuffer() throws IOException {
     if (buffer.isReadable()) {
-      chunks.add(new LogChunk(directory.writeChunk(buffer), stored, last));
+      ByteBuf content = buffer.copy();
+      FutureTask<String> write = new FutureTask<>(() -> directory.writeChunk(content));
+      Thread.ofPlatform().start(write);
+      chunks.add(new PendingChunk(write, stored, last));
       stored = last;
       buffer.clear();
+    }
+    if (chunks.size() > MAX_RUNNING_WRITES) {
+      awaitChunk(chunks.size() - 1 - MAX_RUNNING_WRITES);
+    }
+  }
+
+  /** After a failed write, the copy returns to the start of that chunk. */
+  private LogChunk awaitChunk(int index) throws IOException {
+    PendingChunk chunk = chunks.get(index);
+    try {
+      return new LogChunk(chunk.name().get(), chunk.previous(), chunk.last());
+    } catch (ExecutionException e) {
+      chunks.subList(index, chunks.size()).clear();
+      buffer.clear();
+      stored = chunk.previous();
+      last = stored;
+      throw new IOException("cannot write to " + directory.path() + ": " + e.getMessage(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("interrupted", e);
     }
   }
 }
