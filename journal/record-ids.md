@@ -19,6 +19,8 @@ are counters that a restore winds back.
 The clock base grows by 1 GB/s, which lasts until 2054. After that, or when the clocks trail the ids by a minute, a random skip replaces it.
 The first draft added a random skip always. That is worse: a lost range that lies ahead of the clock is one that the next epoch grows into.
 
+A witnessed id raises the base if the clocks are behind it; see [rollback-witnesses.md](rollback-witnesses.md).
+
 Delivery pays one comparison and one addition for a record of the newest epoch, and a binary search for an older one; this was not measured.
 The table grows by 16 bytes for each election and is never pruned, because a compacted record of any age may still need its epoch.
 
