@@ -59,3 +59,29 @@ With those changes, at 29,200/s with 1 GiB nodes, on a **busy** machine (load av
 |---|---|
 | A fifth group replays 22 s | 16.3 / 28.0 |
 | A follower is killed, erased and rebuilt from about 1 GB of log | 40.7 / 48.7, in the window of the kill |
+
+## A replay beside 100,000 messages/s
+
+`cold-replay`, changed to a fifth consumer group that is offline for 20 s, with `--rate=100000 --warm-up=10s --duration=35s`. The machine is that
+of [delivery-path.md](delivery-path.md). Each row is one run, and adds to the row above. The two middle runs had a profiler, and the third 9% steal time.
+
+| Version | Backlog of 2 million drained in | Worst window's acknowledgement p99, ms |
+|---|---|---|
+| Before | 19.9 s | 44 |
+| Prefetch 16 MiB ahead of a dense reader; try long runs in the page cache first, without a permit | 19.3 s | 213 |
+| Try short runs there too | 16.8 s | 131 |
+| Every part of a read tries the page cache before it takes a permit | 10.8 s | 38 |
+
+The first version drained at the live rate, so the replaying group never caught up with newer messages. The checker counts it as caught up once
+the original backlog is handled, and reported 3,496 of its timers as late. The later runs had no violation.
+
+A third of the read threads' CPU time went to the semaphore that limits the bytes in flight. My first guess was that reading ahead would keep readers
+away from it. They caught up with the read-ahead instead, and then held permits while they waited for the same pages or copied cached ones. The second
+guess was the scattered bodies of old timers. Those do halve the rate, probably because they need a second pass over an older part of the log.
+The last change was not measured without the two before it.
+
+The attempt is a `preadv2` with `RWF_NOWAIT`. If a kernel starts reading the missing pages for it, each cold read thread can have 128 KiB in flight
+beyond the limit. That may be part of the gain.
+
+The last run still missed the delivery limit of 100 ms in one window, with 142 ms. That comes from the second in which the members join. The first receives all 30,000
+queues and releases most of them again, on event loops that the generator shares with the live consumers. Whether those or the followers cause the delay is unknown.
