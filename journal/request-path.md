@@ -89,3 +89,28 @@ Closed loops with a warm-up of 5 s and 4 s of measurement, before the fix below.
 The failed sends had waited from the start of the load until it stopped. The first guess was that a listener's limit of 16
 accepts in a round was too low, and raising that limit changed nothing in `AcceptQuotaTest`. Netty's epoll listener in fact accepts **one**
 connection in a round, and a round over 5,000 busy connections takes tens of milliseconds. `AcceptQuota` adds one accept for every eight ready sockets.
+With it, one run of 10,000 connections reached 108,000 messages/s without a failed send.
+
+## Results
+
+These `tuning` runs had a warm-up of 20 s and 9 s of measurement. They include the concurrent changes to commits, apply and delivery.
+
+| Load | Ack p50 / p99, ms | Node CPU | Of that, the C2 compiler | Client loops | Steal, % | Within limits |
+|---|---|---|---|---|---|---|
+| 50 clients, 29,200/s | 8.7 / 15.1 | 48.7 | 8.1 | 21.0 | 0.4 | Yes |
+| The same, with two read rounds for each commit instead of four | 9.5 / 14.9 | 42.9 | 10.1 | 17.7 | 0.0 | Yes |
+| A fleet, 29,200/s | 9.2 / 28.2 | 100.6 | 7.9 | 71.8 | 16.3 | No |
+| A fleet, 80,000/s | 8.8 / 19.3 | 41.2 | 2.3 | 39.5 | 0.3 | Yes |
+| A fleet, 130,000/s | 11.3 / 35.8 | 34.8 | 1.9 | 31.9 | 1.5 | No |
+
+- An earlier fleet run at 29,200/s, with 0.6% steal time and a profiler, cost 93.0 with 15.8 for the compiler, and had a p99 of 13.0 ms.
+  A run of 50 clients with 11% steal time and a profiler cost 93.7. A fleet at 130,000/s with 6 ms between batches had a p99 of 56 ms.
+- Two read rounds were not kept. The followers, which they do not affect, were cheaper by about as much in that run, and the median rose.
+- No run shows that the nodes' total CPU time at 29,200/s has fallen below that of [0.2.0](runs-0.2.md).
+
+| `one-sender`, sends/s in two alternating rounds of 4 s | 0.1.0 | Now |
+|---|---|---|
+| One sender | 749; 722 | 862; 696 |
+| 32 senders | 19,128; 17,610 | 17,779; 20,392 |
+
+The means are 6% and 4% higher, but the pairs range from -7% to +16%, so a loss of 5% is neither shown nor excluded.
