@@ -54,7 +54,7 @@ update_build() {
 }
 
 # Stores the classes that a node and common commands load; see journal/startup.md. The cache has no
-# machine code, which would depend on this CPU, and no profiles, which would bias the JIT compiler.
+# machine code, which would depend on this CPU, and no profiles, since this run has no load.
 create_aot_cache() (
   local directory=$build_directory/lib
   unset "${!POMELO_@}"
@@ -66,4 +66,21 @@ create_aot_cache() (
     "$JAVA_HOME/bin/java" "${jvm_options[@]}" -XX:AOTMode=create -XX:AOTCache="$directory/training.aot" &&
     mv "$directory/training.aot" "$directory/pomelo.aot" &&
     rm -f "$directory"/training.*
+)
+
+# Stores the classes and method profiles of a loaded node, in a cache that only nodes use. It takes
+# about 20 s, so a source tree gets it only from bin/train-nodes.
+create_node_cache() (
+  local directory=$build_directory/lib training_directory=$build_directory/training
+  unset "${!POMELO_@}"
+  export_class_path
+  rm -rf "$training_directory" && mkdir "$training_directory"
+  exec &>"$directory/training.log"
+  "$JAVA_HOME/bin/java" "${jvm_options[@]}" "$generator_access_option" -Xmx1g io.pomelo.cli.NodeTraining \
+    "$training_directory" &&
+    "$JAVA_HOME/bin/java" "${jvm_options[@]}" -Xmx1g -XX:+UseG1GC -XX:+UnlockDiagnosticVMOptions \
+      -XX:-AOTAdapterCaching -XX:AOTMode=create -XX:AOTConfiguration="$training_directory/node.aotconf" \
+      -XX:AOTCache="$training_directory/node.aot" &&
+    mv "$training_directory/node.aot" "$directory/node.aot" &&
+    rm -rf "$training_directory" "$directory/training.log"
 )
