@@ -11,6 +11,7 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
+import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.BacklogPolicy;
@@ -147,6 +148,42 @@ class RetentionServiceTest {
 
     assertThat(fixture.log.getEndPosition() - fixture.storage.getStartPosition())
         .isBetween(DISK_BUDGET_BYTES / 2, DISK_BUDGET_BYTES * 3 / 4);
+  }
+
+  @Test
+  void sendsFasterThanReclamationDelayOnlyTheHeavyProducer() {
+    for (int count = 1; fixture.storage.getStartPosition() == 0; count++) {
+      producer.send(TestMessage.of(orders, "a", LARGE_BODY));
+      acknowledgeUpTo("stock", count);
+      fixture.advanceMs(50);
+      fixture.publishCheckpoint();
+    }
+    TestProducer heavy = fixture.newProducer("");
+    Request request;
+    long sequence = 0;
+    do {
+      request =
+          fixture.sendRequest(
+              heavy.connection,
+              FrameType.PRODUCE,
+              heavy.encodeBatch(
+                  0, sequence + 1, sequence++, TestMessage.of(orders, "a", "x".repeat(150_000))));
+      fixture.advanceMs(5);
+      acknowledgeUpTo("stock", fixture.getBroker().getQueues().getIndexStore().getEndOffset(0));
+    } while (heavy
+        .connection
+        .takeResponse(request)
+        .filter(response -> response.errorCode() == ErrorCode.NONE)
+        .isPresent());
+
+    fixture.newProducer("").send(TestMessage.of(orders, "b", "light"));
+    for (int i = 0; i < 3; i++) {
+      fixture.advanceMs(100);
+      fixture.publishCheckpoint();
+    }
+
+    assertThat(heavy.connection.takeResponse(request).orElseThrow().errorCode())
+        .isEqualTo(ErrorCode.NONE);
   }
 
   @Test
