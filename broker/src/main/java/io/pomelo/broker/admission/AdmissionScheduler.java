@@ -6,6 +6,7 @@ import io.pomelo.broker.admission.FairQueue.WaitingBatch;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.TokenBucket;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.producer.ProduceBatch;
 import java.util.concurrent.TimeUnit;
@@ -55,8 +56,9 @@ public final class AdmissionScheduler<F extends Flow> {
   private final CommitWindow commitWindow;
   private final BacklogWindow backlogWindow;
   private final FairQueue queue;
+  private final TokenBucket reserve;
   private @Nullable String spaceShortage;
-  private long reserveCost;
+
   private long updateMs;
   private long nextExpiryMs;
 
@@ -79,6 +81,7 @@ public final class AdmissionScheduler<F extends Flow> {
     this.refusalListener = refusalListener;
     updateMs = readMonotonicMs();
     nextExpiryMs = updateMs;
+    reserve = new TokenBucket(MIN_RESERVE_COST_PER_SECOND, RESERVE_BURST_MS, updateMs);
     commitWindow = new CommitWindow(updateMs, MIN_WINDOW_COST / 2);
     backlogWindow = new BacklogWindow(updateMs, MIN_WINDOW_COST);
     queue = new FairQueue(context.options().getWaitingSendBytes(), MIN_WINDOW_COST / 2);
@@ -158,10 +161,7 @@ public final class AdmissionScheduler<F extends Flow> {
     long costPerSecond =
         Math.max(
             MIN_RESERVE_COST_PER_SECOND, commitWindow.computeCostPerSecond() / RESERVE_DIVISOR);
-    reserveCost =
-        Math.min(
-            reserveCost + costPerSecond * (nowMs - updateMs) / 1000,
-            costPerSecond * RESERVE_BURST_MS / 1000);
+    reserve.setRate(costPerSecond);
     updateMs = nowMs;
   }
 
@@ -170,13 +170,14 @@ public final class AdmissionScheduler<F extends Flow> {
       @SuppressWarnings("unchecked") // Only submitBatch adds flows.
       F flow = (F) queue.getNextFlow();
       boolean usesReserve = !hasWindowCapacity(queue.getNextCost());
-      if (usesReserve && (reserveCost < queue.getNextCost() || !queue.isBelowShare(flow))) {
+      if (usesReserve
+          && (reserve.refillTokens(updateMs) < queue.getNextCost() || !queue.isBelowShare(flow))) {
         return;
       }
       WaitingBatch batch = queue.takeBatch();
       long cost = admitBatch(flow, batch, context.clock().getMonotonicNanos());
       batch.body().release();
-      reserveCost -= usesReserve ? cost : 0;
+      reserve.removeTokens(usesReserve ? cost : 0);
       // Shares grow only while the windows admit. If the reserve used up a light flow's share, a
       // stall of the heavy ones would soon stop it too.
       queue.chargeFlow(flow, usesReserve && !flow.hasBatches() ? 0 : cost);

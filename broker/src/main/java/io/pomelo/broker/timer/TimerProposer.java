@@ -3,6 +3,7 @@ package io.pomelo.broker.timer;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.TokenBucket;
 import io.pomelo.storage.schedule.ScheduleStore;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -43,9 +44,7 @@ final class TimerProposer {
   private long lastSplitMs;
   private long unappliedTimerCount;
 
-  // A token bucket of timers.
-  private long tokenCount;
-  private long refillMs;
+  private final TokenBucket firingRate;
 
   /** Whether the latest applied command has left due timers behind. */
   private boolean isBurst;
@@ -61,7 +60,7 @@ final class TimerProposer {
     this.context = context;
     this.store = store;
     lastFireMs = monotonicMs - FIRE_INTERVAL_MS;
-    refillMs = lastFireMs;
+    firingRate = new TokenBucket(1000 * MIN_TIMERS_PER_MS, MAX_CREDITED_MS, monotonicMs);
     caughtUpMs = monotonicMs;
     lastSplitMs = monotonicMs - SPLIT_INTERVAL_MS;
   }
@@ -105,17 +104,16 @@ final class TimerProposer {
     double urgency = StrictMath.pow((double) latenessMs / MAX_RATE_LATENESS_MS, 4);
     long timersPerMs = interpolateValue(MIN_TIMERS_PER_MS, MAX_TIMERS_PER_MS, urgency);
     long windowTimers = interpolateValue(MIN_WINDOW_TIMERS, MAX_WINDOW_TIMERS, urgency * urgency);
-    tokenCount =
-        Math.min(
-            tokenCount + timersPerMs * (monotonicMs - refillMs), timersPerMs * MAX_CREDITED_MS);
-    refillMs = monotonicMs;
-    int maxCount = (int) Math.min(tokenCount, windowTimers / MIN_COMMANDS_PER_WINDOW);
+    firingRate.setRate(1000 * timersPerMs);
+    int maxCount =
+        (int)
+            Math.min(firingRate.refillTokens(monotonicMs), windowTimers / MIN_COMMANDS_PER_WINDOW);
     if (maxCount > 0 && unappliedTimerCount + maxCount <= windowTimers) {
       context
           .proposer()
           .proposeCommand(CommandType.FIRE_TIMERS, new FireCommand(majorityTimeMs, maxCount));
       unappliedTimerCount += maxCount;
-      tokenCount -= maxCount;
+      firingRate.removeTokens(maxCount);
       lastFireMs = monotonicMs;
     }
   }

@@ -1,6 +1,7 @@
 package io.pomelo.raft.repair;
 
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.TokenBucket;
 import io.pomelo.raft.message.RepairMessage;
 import io.pomelo.raft.message.RepairMessage.RepairRequest;
 import io.pomelo.raft.message.RepairMessage.RepairResponse;
@@ -10,7 +11,6 @@ import io.pomelo.raft.state.LogPositions;
 import io.pomelo.raft.state.PeerMessenger;
 import io.pomelo.raft.state.PersistentState;
 import io.pomelo.raft.state.ReplicaContext;
-import io.pomelo.raft.state.TokenBucket;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.log.CommitLog;
 import io.pomelo.storage.repair.Damage;
@@ -72,7 +72,7 @@ public final class Repairer {
     this.positions = positions;
     this.health = health;
     this.messenger = messenger;
-    rate = new TokenBucket(context.options().rebuildBytesPerSecond());
+    rate = context.createTokenBucket(context.options().rebuildBytesPerSecond());
   }
 
   /** Replaces the stores. {@code logReleaser} asks for the log to be deleted below a position. */

@@ -1,10 +1,10 @@
 package io.pomelo.raft.repair;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.TokenBucket;
 import io.pomelo.protocol.Wire;
 import io.pomelo.raft.state.PersistentState;
 import io.pomelo.raft.state.ReplicaContext;
-import io.pomelo.raft.state.TokenBucket;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.DiskFullException;
 import io.pomelo.storage.StorageExecutors;
@@ -81,8 +81,8 @@ public final class Scrubber {
     this.persistentState = persistentState;
     cursorFile =
         new ChecksummedFile(context.environment().fileSystem(), directory.resolve("scrub"), FORMAT);
-    rate = new TokenBucket(context.options().scrub().bytesPerSecond());
-    snapshotRate = new TokenBucket(context.options().rebuildBytesPerSecond());
+    rate = context.createTokenBucket(context.options().scrub().bytesPerSecond());
+    snapshotRate = context.createTokenBucket(context.options().rebuildBytesPerSecond());
     try {
       ByteBuf payload = cursorFile.read();
       while (payload != null && payload.isReadable()) {

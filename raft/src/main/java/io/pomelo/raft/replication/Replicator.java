@@ -3,6 +3,7 @@ package io.pomelo.raft.replication;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.raft.config.RaftTimeouts;
+import io.pomelo.protocol.TokenBucket;
 import io.pomelo.raft.message.AppendRequest;
 import io.pomelo.raft.message.AppendResponse;
 import io.pomelo.raft.message.MessageHeader;
@@ -12,7 +13,6 @@ import io.pomelo.raft.state.PeerMessenger;
 import io.pomelo.raft.state.ReplicaContext;
 import io.pomelo.raft.state.RoleState;
 import io.pomelo.raft.state.RoleTransitions;
-import io.pomelo.raft.state.TokenBucket;
 import io.pomelo.storage.log.CommitLog;
 import io.pomelo.storage.log.LogEntry;
 import io.pomelo.storage.log.LogPoint;
@@ -75,7 +75,7 @@ public final class Replicator {
     this.roles = roles;
     this.followerId = followerId;
     this.sequences = sequences;
-    rebuildRate = new TokenBucket(context.options().rebuildBytesPerSecond());
+    rebuildRate = context.createTokenBucket(context.options().rebuildBytesPerSecond());
     sent = log.getLast();
     windowStartPosition = sent.endPosition();
     requiredPosition = positions.getCatchUpPosition();
@@ -212,7 +212,7 @@ public final class Replicator {
 
   private void readEntries() {
     // New entries are exempt from the rate, so that a learner gains on the leader at any load.
-    rebuildRate.addTokens(log.getEndPosition() - endPositionAtLastRead);
+    rebuildRate.addTokens((double) (log.getEndPosition() - endPositionAtLastRead));
     endPositionAtLastRead = log.getEndPosition();
     if (!hasReadFailure() && rebuildRate.hasTokens(context.getTimeMs())) {
       isReading = true;

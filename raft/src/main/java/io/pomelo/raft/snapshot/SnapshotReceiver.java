@@ -1,6 +1,7 @@
 package io.pomelo.raft.snapshot;
 
 import io.netty.buffer.ByteBufUtil;
+import io.pomelo.protocol.TokenBucket;
 import io.pomelo.raft.apply.StateDirectories;
 import io.pomelo.raft.message.SnapshotMessage;
 import io.pomelo.raft.message.SnapshotMessage.Chunk;
@@ -12,7 +13,6 @@ import io.pomelo.raft.state.LogPositions;
 import io.pomelo.raft.state.PeerMessenger;
 import io.pomelo.raft.state.PersistentState;
 import io.pomelo.raft.state.ReplicaContext;
-import io.pomelo.raft.state.TokenBucket;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.WriteQueue;
 import io.pomelo.storage.log.CommitLog;
@@ -73,7 +73,7 @@ public final class SnapshotReceiver {
     this.onInstalled = onInstalled;
     executors = context.environment().executors();
     writes = new WriteQueue(executors, executors.background());
-    rate = new TokenBucket(context.options().rebuildBytesPerSecond());
+    rate = context.createTokenBucket(context.options().rebuildBytesPerSecond());
   }
 
   /**

@@ -15,18 +15,18 @@ final class Account {
   private final Set<String> secretHashes;
   private final Principal principal;
   private final ProduceFilter produceFilter;
-  private final TokenBucket messages;
-  private final TokenBucket bytes;
-  private final TokenBucket requests;
+  private final Quota messages;
+  private final Quota bytes;
+  private final Quota requests;
 
   Account(StoredCredential credential, Set<String> secretHashes, int groupId, Clock clock) {
     this.credential = credential;
     this.secretHashes = secretHashes;
     principal = new Principal(credential.name(), credential.permissions());
     produceFilter = new ProduceFilter(principal, groupId);
-    messages = new TokenBucket(clock, credential.quotas().messagesPerSecond());
-    bytes = new TokenBucket(clock, credential.quotas().bytesPerSecond());
-    requests = new TokenBucket(clock, credential.quotas().requestsPerSecond());
+    messages = new Quota(clock, credential.quotas().messagesPerSecond());
+    bytes = new Quota(clock, credential.quotas().bytesPerSecond());
+    requests = new Quota(clock, credential.quotas().requestsPerSecond());
   }
 
   StoredCredential getCredential() {
@@ -64,8 +64,8 @@ final class Account {
     requests.takeTokens(1);
   }
 
-  private void checkQuota(TokenBucket bucket, long ratePerSecond, String unit) {
-    if (bucket.isExhausted()) {
+  private void checkQuota(Quota quota, long ratePerSecond, String unit) {
+    if (quota.isExhausted()) {
       throw new PomeloException(
           ErrorCode.OVERLOADED,
           "credential '%s' exceeds its quota of %d %s per second"

@@ -77,7 +77,7 @@ class LimitsTest {
   @Test
   void bucketAllowsOneSecondOfBurstAndRepaysAnOverdraft() {
     ManualClock clock = new ManualClock();
-    TokenBucket bucket = new TokenBucket(clock, 100);
+    Quota bucket = new Quota(clock, 100);
     clock.advanceMs(60_000);
     bucket.takeTokens(99);
     assertThat(bucket.isExhausted()).isFalse();
