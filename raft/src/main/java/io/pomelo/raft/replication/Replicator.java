@@ -2,8 +2,8 @@ package io.pomelo.raft.replication;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.protocol.TokenBucket;
+import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.message.AppendRequest;
 import io.pomelo.raft.message.AppendResponse;
 import io.pomelo.raft.message.MessageHeader;

@@ -1,7 +1,7 @@
 package io.pomelo.raft.state;
 
-import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.protocol.TokenBucket;
+import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.config.ReplicaEnvironment;
 import io.pomelo.raft.config.ReplicaIdentity;
 import io.pomelo.raft.config.ReplicaOptions;

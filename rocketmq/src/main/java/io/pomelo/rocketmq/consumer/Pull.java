@@ -48,6 +48,7 @@ final class Pull extends CompletableFuture<RemotingResponse> {
   private long newestStoredAtMs;
   private long newestRecordId;
   private boolean hasAdvanced;
+  private boolean isDelayedByClient;
   private boolean isAtReservedMessage;
 
   /** The next pull that waits in the same {@link QueueTail}. */
@@ -155,6 +156,17 @@ final class Pull extends CompletableFuture<RemotingResponse> {
 
   long getNewestRecordId() {
     return newestRecordId;
+  }
+
+  /**
+   * Records a wait for the client's connection or for its SQL filter, which must slow no sender.
+   */
+  void markDelayedByClient() {
+    isDelayedByClient = true;
+  }
+
+  boolean isDelayedByClient() {
+    return isDelayedByClient;
   }
 
   int getMaxCount() {

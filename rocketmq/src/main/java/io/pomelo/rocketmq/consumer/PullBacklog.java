@@ -55,9 +55,10 @@ final class PullBacklog {
       return 0;
     }
     PullCursor cursor = cursors.computeIfAbsent(id, _ -> new PullCursor(nowNanos));
+    long serviceNanos =
+        pull.isDelayedByClient() ? 0 : nowNanos - pull.getArrivalNanos() + eventLoopLagNanos;
     cursor.recordMessage(pull.getNewestRecordId(), pull.getNewestStoredAtMs());
-    cursor.recordResponse(
-        nowNanos, nowNanos - pull.getArrivalNanos() + eventLoopLagNanos, pull.getMaxCount());
+    cursor.recordResponse(nowNanos, serviceNanos, pull.getMaxCount(), pull.getOffset());
     if (!isReporting) {
       scheduleReport();
     }

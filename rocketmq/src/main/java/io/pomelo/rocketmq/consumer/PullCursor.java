@@ -24,6 +24,7 @@ final class PullCursor {
   private long newestRecordId;
   private long newestStoredAtMs;
   private long lagMs;
+  private long highestOffset;
 
   /** The node's recent part of the time. */
   private double nodeShare = 0.5;
@@ -46,10 +47,14 @@ final class PullCursor {
     return responseNanos;
   }
 
-  void recordResponse(long nowNanos, long serviceNanos, int pullSize) {
+  void recordResponse(long nowNanos, long serviceNanos, int pullSize, long nextOffset) {
     double elapsedNanos = (double) Math.max(1, nowNanos - responseNanos);
     responseNanos = nowNanos;
-    boolean isCounted = pullSize >= DEFAULT_PULL_SIZE || serviceNanos >= CONGESTED_SERVICE_NANOS;
+    // A client that reads messages again causes its own lag.
+    boolean isCounted =
+        nextOffset > highestOffset
+            && (pullSize >= DEFAULT_PULL_SIZE || serviceNanos >= CONGESTED_SERVICE_NANOS);
+    highestOffset = Math.max(highestOffset, nextOffset);
     double share = isCounted ? Math.min(1, (double) serviceNanos / elapsedNanos) : 0;
     nodeShare += Math.min(1, elapsedNanos / SHARE_PERIOD_NANOS) * (share - nodeShare);
   }

@@ -156,8 +156,11 @@ final class PullService {
       }
       QueueTail tail = findCoveringTail(pull);
       if (tail == null || !tryReadTail(pull, tail)) {
-        ConcurrencyLimit reads =
-            pull.getFilter().conditionLength() > 0 ? conditionReads : uncachedReads;
+        boolean hasCondition = pull.getFilter().conditionLength() > 0;
+        if (hasCondition) {
+          pull.markDelayedByClient();
+        }
+        ConcurrencyLimit reads = hasCondition ? conditionReads : uncachedReads;
         var _ =
             reads
                 .submitOperation(pull.getSession(), () -> readInTurn(pull))
@@ -192,6 +195,7 @@ final class PullService {
       return true;
     }
     if (!connection.isWritable()) {
+      pull.markDelayedByClient();
       connection.runWhenWritable(() -> servePull(pull));
       return true;
     }

@@ -11,12 +11,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PullCursorTest {
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "congested node, 19, 1, 32, 0, true",
-    "busy queue at a fast node, 2, 0, 32, 0, true",
-    "small pulls at a congested node, 19, 1, 1, 0, true",
-    "small pulls at a fast node, 2, 0, 1, 0, false",
-    "slow handler at a congested node, 20, 50, 32, 0, false",
-    "replay at a congested node, 19, 1, 32, 60000, false"
+    "congested node, 19, 1, 32, 0, 1, true",
+    "busy queue at a fast node, 2, 0, 32, 0, 1, true",
+    "small pulls at a congested node, 19, 1, 1, 0, 1, true",
+    "small pulls at a fast node, 2, 0, 1, 0, 1, false",
+    "slow handler at a congested node, 20, 50, 32, 0, 1, false",
+    "repeated offset at a congested node, 19, 1, 32, 0, 0, false",
+    "replay at a congested node, 19, 1, 32, 60000, 1, false"
   })
   void growingLagCountsOnlyIfTheNodeCausesIt(
       String description,
@@ -24,6 +25,7 @@ class PullCursorTest {
       int clientMs,
       int pullSize,
       int initialLagMs,
+      int offsetsPerMs,
       boolean isCounted) {
     PullCursor events = new PullCursor(0);
     PullCursor timers = new PullCursor(0);
@@ -40,7 +42,8 @@ class PullCursorTest {
       events.recordMessage(visibleAtMs, 0);
       timers.recordMessage(0, visibleAtMs);
       for (PullCursor cursor : List.of(events, timers)) {
-        cursor.recordResponse(elapsedMs * 1_000_000, serviceMs * 1_000_000L, pullSize);
+        cursor.recordResponse(
+            elapsedMs * 1_000_000, serviceMs * 1_000_000L, pullSize, 1 + offsetsPerMs * elapsedMs);
         cursor.measureLag(elapsedMs * 1_000_000, nowMs, timeline);
       }
     }
