@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.slf4j.Logger;
@@ -49,8 +50,16 @@ final class RelayNetwork implements AutoCloseable {
     }
   }
 
+  private record Listener(ServerSocket socket, CompletableFuture<Void> acceptLoop) {
+    /** The port stays open until the thread that is blocked in {@code accept} has left it. */
+    void close() {
+      closeQuietly(socket);
+      acceptLoop.join();
+    }
+  }
+
   private final List<Relay> relays;
-  private final Map<Relay, ServerSocket> listeners = new ConcurrentHashMap<>();
+  private final Map<Relay, Listener> listeners = new ConcurrentHashMap<>();
   private final Map<Link, Gate> gates = new ConcurrentHashMap<>();
   private final Set<RelayedConnection> connections = ConcurrentHashMap.newKeySet();
 
@@ -67,14 +76,19 @@ final class RelayNetwork implements AutoCloseable {
     for (Relay relay : relays) {
       if (nodeIds.contains(relay.nodeId())) {
         ServerSocket listener = new ServerSocket();
-        listeners.put(relay, listener);
         try {
           listener.bind(relay.advertised(), ACCEPT_BACKLOG);
         } catch (IOException e) {
+          closeQuietly(listener);
           throw new IOException(
               "cannot listen on " + relay.advertised() + ": " + e.getMessage(), e);
         }
-        startThread(relay, () -> acceptConnections(relay, listener));
+        listeners.put(
+            relay,
+            new Listener(
+                listener,
+                CompletableFuture.runAsync(
+                    () -> acceptConnections(relay, listener), task -> startThread(relay, task))));
       }
     }
   }
@@ -84,7 +98,7 @@ final class RelayNetwork implements AutoCloseable {
     listeners.forEach(
         (relay, listener) -> {
           if (nodeIds.contains(relay.nodeId())) {
-            closeQuietly(listener);
+            listener.close();
           }
         });
   }
@@ -109,7 +123,7 @@ final class RelayNetwork implements AutoCloseable {
 
   @Override
   public void close() {
-    listeners.values().forEach(RelayNetwork::closeQuietly);
+    listeners.values().forEach(Listener::close);
     connections.forEach(RelayedConnection::close);
     unblockLinks();
   }
