@@ -1,5 +1,6 @@
 package io.pomelo.raft;
 
+import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.election.Candidate;
 import io.pomelo.raft.election.VoteHandler;
@@ -215,7 +216,11 @@ final class RaftNode implements RoleTransitions {
   @Override
   public void startElection(long term) {
     persistentState.setVote(term, context.identity().nodeId());
-    LOGGER.info("{} starts an election for term {}", context.name(), persistentState.getTerm());
+    LOGGER.info(
+        RecoveryEvent.ELECTION_STARTED.getMarker(),
+        "{} starts an election for term {}",
+        context.name(),
+        persistentState.getTerm());
     changeRole(
         new Candidate(
             context,
@@ -231,6 +236,7 @@ final class RaftNode implements RoleTransitions {
   @Override
   public void becomeLeader(Set<Long> verifiedRestoreIds) {
     LOGGER.info(
+        RecoveryEvent.ELECTION_WON.getMarker(),
         "{} leads term {} from position {}",
         context.name(),
         persistentState.getTerm(),

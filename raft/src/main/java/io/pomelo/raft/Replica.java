@@ -2,6 +2,7 @@ package io.pomelo.raft;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.metrics.MetricSample;
 import io.pomelo.protocol.node.CommitPoint;
@@ -263,7 +264,11 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     Path oldDirectory = generation.directory();
     replaceGeneration(directory);
     scrubber.verifySnapshot(generation.machine().listStores());
-    LOGGER.info("{} installed the checkpoint at position {}", context.name(), getAppliedPosition());
+    LOGGER.info(
+        RecoveryEvent.SNAPSHOT_INSTALLED.getMarker(),
+        "{} installed the checkpoint at position {}",
+        context.name(),
+        getAppliedPosition());
     StorageExecutors executors = context.environment().executors();
     executors.executeIo(
         executors.background(),
@@ -386,7 +391,10 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
       return false;
     }
     LOGGER.warn(
-        "{} is promoted by an operator, and changes the group to {}", context.name(), membership);
+        RecoveryEvent.MEMBERSHIP_CHANGED.getMarker(),
+        "{} is promoted by an operator, and changes the group to {}",
+        context.name(),
+        membership);
     group.setMembership(membership);
     node.startElection(persistentState.computeRestoreTerm(context.environment().clock()));
     return true;
@@ -408,7 +416,10 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
       generation.checkpointer().poll();
       catchUpThrottle.poll(generation.machine(), generation.checkpointer());
     } else if (repairer.canRepeatRecovery()) {
-      LOGGER.info("{} repeats the recovery of its repaired state", context.name());
+      LOGGER.info(
+          RecoveryEvent.DAMAGED_JOURNAL_RECOVERED.getMarker(),
+          "{} repeats the recovery of its repaired state",
+          context.name());
       replaceGeneration(generation.directory());
     }
     updateRecoveryEnd();

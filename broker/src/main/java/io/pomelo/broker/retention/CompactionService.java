@@ -2,6 +2,7 @@ package io.pomelo.broker.retention;
 
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.compaction.CompactedStore;
 import io.pomelo.storage.compaction.CompactionGoal;
@@ -215,6 +216,7 @@ public final class CompactionService implements BrokerComponent {
         deletionPassMs = Math.min(deletionPassMs, nowMs);
       }
       LOGGER.info(
+          RecoveryEvent.LOG_COMPACTED.getMarker(),
           "Compaction took {} ms; the log below position {} is reduced to {} bytes",
           passEndMs - passStartMs,
           store.getBoundary(),

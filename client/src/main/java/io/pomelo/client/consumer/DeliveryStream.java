@@ -3,6 +3,7 @@ package io.pomelo.client.consumer;
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.Callback;
 import io.pomelo.client.cluster.ConnectionPool;
+import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.protocol.consumer.CloseStreamRequest;
 import io.pomelo.protocol.consumer.OpenStreamRequest;
 import io.pomelo.protocol.consumer.StreamQueue;
@@ -146,7 +147,11 @@ final class DeliveryStream {
   /** Moves to another replica at the next poll, if the stream is on {@code failedNodeId}. */
   void abandonReplica(int failedNodeId, String reason) {
     if (failedNodeId == nodeId) {
-      LOGGER.debug("Leaving the delivery stream of node {}: {}", nodeId, reason);
+      LOGGER.debug(
+          RecoveryEvent.DELIVERY_STREAM_MOVED.getMarker(),
+          "Leaving the delivery stream of node {}: {}",
+          nodeId,
+          reason);
       replicas.reportFailure(nodeId);
       closeCurrentStream();
       nextSelection.setAfter(Duration.ZERO);

@@ -8,6 +8,7 @@ import io.pomelo.client.cluster.NodeListener;
 import io.pomelo.client.cluster.RequestException;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.protocol.consumer.AssignmentChanged;
 import io.pomelo.protocol.consumer.AssignmentUpdate;
 import io.pomelo.protocol.consumer.FetchRequest;
@@ -292,6 +293,7 @@ final class GroupMember implements MessageSource, NodeListener {
   private void discardMembership() {
     if (membership != null && state == State.RUNNING) {
       LOGGER.warn(
+          RecoveryEvent.CONSUMER_LEASE_EXPIRED.getMarker(),
           "The lease of a member of consumer group {} expired in broker group {}; joining again",
           context.options().consumerGroup(),
           queues.getGroupId());

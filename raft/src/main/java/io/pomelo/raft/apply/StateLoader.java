@@ -1,5 +1,6 @@
 package io.pomelo.raft.apply;
 
+import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.raft.config.ReplicaEnvironment;
 import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.raft.machine.StateMachine;
@@ -79,7 +80,11 @@ public final class StateLoader<M extends StateMachine> {
     if (!hasPeers) {
       throw cause;
     }
-    LOGGER.warn("Rebuilding the state in {}: {}", directory, cause.getMessage());
+    LOGGER.warn(
+        RecoveryEvent.DAMAGED_STATE_DISCARDED.getMarker(),
+        "Rebuilding the state in {}: {}",
+        directory,
+        cause.getMessage());
     Path emptyDirectory = directories.allocatePath();
     directories.makeCurrent(emptyDirectory);
     // This follows any background task of the machine whose construction has failed.

@@ -1,6 +1,7 @@
 package io.pomelo.raft.repair;
 
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.protocol.TokenBucket;
 import io.pomelo.raft.message.RepairMessage;
 import io.pomelo.raft.message.RepairMessage.RepairRequest;
@@ -183,6 +184,7 @@ public final class Repairer {
     if (context.getTimeMs() >= nextLogTimeMs) {
       nextLogTimeMs = context.getTimeMs() + RETRY_INTERVAL_MS;
       LOGGER.warn(
+          RecoveryEvent.DAMAGE_REPAIRED.getMarker(),
           "{} has completed repair {}: {}",
           context.name(),
           repairCount,
@@ -224,6 +226,7 @@ public final class Repairer {
   private void handleBlockingFailure(RepairAttempt failed, CorruptionException cause) {
     if (failed.isDiscardedBy(group.getLeaderId())) {
       LOGGER.warn(
+          RecoveryEvent.DAMAGED_STATE_REBUILT.getMarker(),
           "{} needs a snapshot, because its leader has deleted the data: {}",
           context.name(),
           cause.getMessage());

@@ -1,6 +1,7 @@
 package io.pomelo.raft.repair;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.protocol.TokenBucket;
 import io.pomelo.protocol.Wire;
 import io.pomelo.raft.state.PersistentState;
@@ -175,7 +176,11 @@ public final class Scrubber {
         .failures()
         .forEach(
             failure ->
-                LOGGER.warn("{} has found damage: {}", context.name(), failure.getMessage()));
+                LOGGER.warn(
+                    RecoveryEvent.DAMAGE_FOUND_BY_SCRUB.getMarker(),
+                    "{} has found damage: {}",
+                    context.name(),
+                    failure.getMessage()));
     if (result.isPassComplete()) {
       cursors.remove(pass.name);
       pass.hasCompleted = true;

@@ -1,5 +1,6 @@
 package io.pomelo.raft.replication;
 
+import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.raft.state.ReplicaContext;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,6 +45,7 @@ public final class ClockSkewMonitor {
       warningTimesByNodeId.put(followerId, nowMs + WARNING_INTERVAL_MS);
       skewedNodeIds.add(followerId);
       LOGGER.warn(
+          RecoveryEvent.CLOCK_SKEW_DETECTED.getMarker(),
           "{} detects clock skew: node {} is {} ms {}. A second wrong clock can make timers early or late",
           context.name(),
           followerId,

@@ -1,6 +1,7 @@
 package io.pomelo.raft.replication;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.message.AppendRequest;
 import io.pomelo.raft.message.AppendResponse;
@@ -112,6 +113,7 @@ public final class Follower implements RoleState {
 
   private void restartLog(LogPoint leaderStart) {
     LOGGER.info(
+        RecoveryEvent.LOG_RESTARTED.getMarker(),
         "{} needs a snapshot: its log ends at position {}, and the leader's starts at {}",
         context.name(),
         log.getEndPosition(),
@@ -176,7 +178,10 @@ public final class Follower implements RoleState {
   }
 
   private void completeRestore() {
-    LOGGER.info("{} has caught up after a restore, and votes again", context.name());
+    LOGGER.info(
+        RecoveryEvent.OLD_DISK_CAUGHT_UP.getMarker(),
+        "{} has caught up after a restore, and votes again",
+        context.name());
     // The directory may have forgotten a vote in this term, so it must not grant another.
     persistentState.setVote(persistentState.getTerm(), leaderId);
     persistentState.setRestored(false);

@@ -1,6 +1,7 @@
 package io.pomelo.raft.replication;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.raft.config.Membership;
 import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.message.AppendResponse;
@@ -273,7 +274,12 @@ public final class Leader implements RoleState {
   }
 
   private void stepDown(String reason) {
-    LOGGER.info("{} steps down in term {}: {}", context.name(), persistentState.getTerm(), reason);
+    LOGGER.info(
+        RecoveryEvent.LEADER_STEPPED_DOWN.getMarker(),
+        "{} steps down in term {}: {}",
+        context.name(),
+        persistentState.getTerm(),
+        reason);
     roles.becomeFollower(GroupView.NO_NODE);
   }
 
@@ -304,7 +310,11 @@ public final class Leader implements RoleState {
     if (!isMembershipCommitted()) {
       return false;
     }
-    LOGGER.info("{} changes the group to {}", context.name(), membership);
+    LOGGER.info(
+        RecoveryEvent.MEMBERSHIP_CHANGED.getMarker(),
+        "{} changes the group to {}",
+        context.name(),
+        membership);
     sealOpenEntry();
     group.setMembership(membership);
     quorum.updateReplicators();

@@ -1,5 +1,6 @@
 package io.pomelo.raft.rollback;
 
+import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.node.CommitPoint;
 import io.pomelo.raft.state.GroupView;
@@ -100,6 +101,7 @@ public final class WitnessedCommits {
     LogPoint last = persistentState.getVotingPoint(log);
     if (point.isNewerThan(toCommitPoint(last)) && !persistentState.isRestored()) {
       LOGGER.warn(
+          RecoveryEvent.OLD_DISK_REPORTED_BY_PEER.getMarker(),
           "{} has an old copy of its data: its log ends at {}, but {} saw it store {}",
           context.name(),
           toCommitPoint(last),

@@ -1,6 +1,7 @@
 package io.pomelo.raft.snapshot;
 
 import io.netty.buffer.ByteBufUtil;
+import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.protocol.TokenBucket;
 import io.pomelo.raft.apply.StateDirectories;
 import io.pomelo.raft.message.SnapshotMessage;
@@ -104,6 +105,7 @@ public final class SnapshotReceiver {
       download = new Download(senderId, manifest);
       nextRequestTimeMs = 0;
       LOGGER.info(
+          RecoveryEvent.SNAPSHOT_REQUESTED.getMarker(),
           "{} fetches the checkpoint at position {} from node {}: {} files, {} bytes",
           context.name(),
           manifest.appliedPosition(),
@@ -235,6 +237,7 @@ public final class SnapshotReceiver {
 
     private void abandonFiles() {
       LOGGER.warn(
+          RecoveryEvent.SNAPSHOT_RESTARTED.getMarker(),
           "{} restarts its snapshot transfer: node {} does not send offset {}",
           context.name(),
           senderId,

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.Wire;
 import io.pomelo.raft.config.ReplicaEnvironment;
@@ -80,7 +81,9 @@ public final class PersistentState {
     // The log is created after the vote, so a missing vote is otherwise that of a new replica.
     if (fileSystem.exists(logDirectory) && replaceLostVote(directory, fileSystem)) {
       LOGGER.warn(
-          "Neither vote file in {} is intact; the replica catches up before it votes", directory);
+          RecoveryEvent.VOTE_OR_MARKER_LOST.getMarker(),
+          "Neither vote file in {} is intact; the replica catches up before it votes",
+          directory);
     }
     LogMetadata.replaceLostMarkers(
         logDirectory, fileSystem, () -> markRestored(directory, environment));
@@ -119,6 +122,7 @@ public final class PersistentState {
     VoteState state = store.getState();
     if (state.term() > 0) {
       LOGGER.warn(
+          RecoveryEvent.VOTE_OR_MARKER_LOST.getMarker(),
           "The log in {} has no intact sync marker; the replica catches up before it votes",
           directory);
       ByteBuf attachment = Unpooled.copiedBuffer(state.attachment()).setBoolean(0, true);

@@ -25,7 +25,7 @@ public final class LogCapture extends TurboFilter {
 
   @Override
   public FilterReply decide(
-      Marker marker,
+      @Nullable Marker marker,
       Logger logger,
       Level level,
       @Nullable String template,
@@ -37,7 +37,7 @@ public final class LogCapture extends TurboFilter {
       return FilterReply.NEUTRAL;
     }
     process.recordLogStatement(
-        template, () -> MessageFormatter.arrayFormat(template, arguments).getMessage());
+        marker, template, () -> MessageFormatter.arrayFormat(template, arguments).getMessage());
     return FilterReply.DENY;
   }
 }

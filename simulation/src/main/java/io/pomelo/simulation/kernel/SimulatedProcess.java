@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Marker;
 
 /** The tasks of one process. They wait while it is paused, and are dropped once it has ended. */
 public final class SimulatedProcess {
@@ -76,11 +77,11 @@ public final class SimulatedProcess {
     }
   }
 
-  void recordLogStatement(String template, Supplier<String> message) {
+  void recordLogStatement(@Nullable Marker event, String template, Supplier<String> message) {
     kernel.getTrace().recordValue(template.hashCode());
     kernel.getTrace().printLine(name, message);
-    RecoveryPath path = RecoveryPath.findByLogTemplate(template);
-    if (path != null && isAlive) {
+    if (event != null && isAlive) {
+      RecoveryPath path = RecoveryPath.valueOf(event.getName());
       kernel.getTrace().countEvent(path);
       observer.onPathReached(path, message.get());
     }

@@ -1,5 +1,6 @@
 package io.pomelo.storage.checkpoint;
 
+import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.WriteQueue;
@@ -147,7 +148,11 @@ public final class CheckpointStore implements ScrubTarget, AutoCloseable {
         firstSequence = directory.listSequences().getFirst();
         return;
       } catch (CorruptionException e) {
-        LOGGER.warn("Discarding checkpoint {}: {}", sequence, e.getMessage());
+        LOGGER.warn(
+            RecoveryEvent.DAMAGED_CHECKPOINT_DISCARDED.getMarker(),
+            "Discarding checkpoint {}: {}",
+            sequence,
+            e.getMessage());
         directory.fileSystem().delete(directory.getFile(sequence));
         directory.sync();
       }

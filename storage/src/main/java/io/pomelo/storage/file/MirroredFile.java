@@ -2,6 +2,7 @@ package io.pomelo.storage.file;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.storage.CorruptionException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -100,7 +101,10 @@ public final class MirroredFile {
     try {
       return new ChecksummedFile(fileSystem, file, format).read();
     } catch (CorruptionException e) {
-      LOGGER.warn("Ignoring one of two copies: {}", e.getMessage());
+      LOGGER.warn(
+          RecoveryEvent.MIRRORED_COPY_IGNORED.getMarker(),
+          "Ignoring one of two copies: {}",
+          e.getMessage());
       return null;
     }
   }

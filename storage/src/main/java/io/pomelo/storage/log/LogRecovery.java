@@ -2,6 +2,7 @@ package io.pomelo.storage.log;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.FileSystem;
@@ -112,6 +113,7 @@ final class LogRecovery {
     } catch (CorruptionException e) {
       skipDamage(e, new EntryVerifier(files, allocator));
       LOGGER.warn(
+          RecoveryEvent.DAMAGED_LOG_REFETCHED.getMarker(),
           "{}; the log is kept up to position {} of {}, and what is damaged must be fetched from a peer",
           e.getMessage(),
           index.getLast().endPosition(),
@@ -206,7 +208,10 @@ final class LogRecovery {
         entry = scanner.readEntry();
       }
     } catch (CorruptionException e) {
-      LOGGER.debug("The log ends at unwritten or torn space: {}", e.getMessage());
+      LOGGER.debug(
+          RecoveryEvent.LOG_END_RECOVERED.getMarker(),
+          "The log ends at unwritten or torn space: {}",
+          e.getMessage());
     }
   }
 

@@ -1,6 +1,7 @@
 package io.pomelo.storage.log;
 
 import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.storage.DiskFullException;
 import io.pomelo.storage.StorageExecutors;
 import java.io.IOException;
@@ -288,7 +289,10 @@ final class Preallocator {
           preparedPosition);
     } else if (outcome == StepOutcome.IDLE && isDiskFull) {
       isDiskFull = false;
-      LOGGER.info("The disk of {} has space again", files.directory());
+      LOGGER.info(
+          RecoveryEvent.DISK_SPACE_REGAINED.getMarker(),
+          "The disk of {} has space again",
+          files.directory());
     }
     executors.diskSpaceWaiters().resumeAll();
   }

@@ -1,5 +1,6 @@
 package io.pomelo.storage.schedule;
 
+import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.storage.queue.QueueStore;
 import io.pomelo.storage.staging.TimerBodyStore;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +51,10 @@ final class BucketRewriter {
       return false;
     }
     if (table.purgeEvents(bucket, nextPurgeStep.getEvents(), step.droppedEvents())) {
-      LOGGER.debug("Purged the dead timers that are due from {}", bucket.getStartMs());
+      LOGGER.debug(
+          RecoveryEvent.TIMERS_PURGED.getMarker(),
+          "Purged the dead timers that are due from {}",
+          bucket.getStartMs());
       nextPurgeStep = null;
       // A second without timers never fires, so nothing else would release its copies.
       bodies.discardSeconds(bucket.getStartMs(), bucket.getEndMs());

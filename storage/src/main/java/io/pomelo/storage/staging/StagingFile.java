@@ -1,5 +1,6 @@
 package io.pomelo.storage.staging;
 
+import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.file.Blocks;
 import io.pomelo.storage.file.FileHandle;
@@ -87,7 +88,11 @@ final class StagingFile {
           "Timer bodies that precede the restart will be read from the log: {}", e.toString());
     }
     if (!slots.isEmpty()) {
-      LOGGER.info("Restored {} pages of timer bodies from {}", slots.size(), path);
+      LOGGER.info(
+          RecoveryEvent.TIMER_BODIES_RESTORED.getMarker(),
+          "Restored {} pages of timer bodies from {}",
+          slots.size(),
+          path);
     }
     fileSlotCount = table.getEndIndex();
     hasUnusedSuffix = true;

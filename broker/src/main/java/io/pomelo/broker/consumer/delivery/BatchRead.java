@@ -3,6 +3,7 @@ package io.pomelo.broker.consumer.delivery;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.broker.core.RecordIds;
+import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.log.RecordReader;
@@ -72,7 +73,10 @@ final class BatchRead implements QueueCursor.EntryVisitor {
 
   /** Logs a failed read of index entries or records, and returns the message for the client. */
   static String reportFailure(IOException failure) {
-    LOGGER.warn("Cannot read messages for a consumer: {}", failure.toString());
+    LOGGER.warn(
+        RecoveryEvent.CONSUMER_READ_FAILED.getMarker(),
+        "Cannot read messages for a consumer: {}",
+        failure.toString());
     return "the replica cannot read the messages: " + failure.getMessage();
   }
 
