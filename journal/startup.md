@@ -33,3 +33,23 @@ thing to add. The cache's effect on a node's throughput was not measured.
 - The first package had a cache from the full JDK, which its own runtime ignored. `bin/package` now checks it with `-XX:AOTMode=on`.
 - Adding a command by its class skips picocli's model transformer, so `pomelo server` lost its flags. Each is now added as a
   `CommandLine`.
+
+## Method profiles
+
+After a crash of all nodes at 140,000 messages/s, the leader's optimizing compiler used 1.5 to 1.9 of its four cores for 5 s, and the
+broker group stayed below the offered rate until second 6. The package now has a second cache, with the profiles of a leader under load.
+
+`benchmarks/run crash-at-peak --rate=140000 --warm-up=21s` with a gap of 15 s, alternating on a 32-core machine:
+
+| | Without profiles | With them |
+|---|---|---|
+| Thousands of messages acknowledged in the first 6 s | 146, 225, 212 | 308, 420, 244 |
+| Sends resume after, s | 3.7, 3.9, 3.9 | 3.8, 3.3, 3.8 |
+| Latest timer, s | 3.6, 3.1, 3.0 | 2.8, 2.8, 2.9 |
+| The backlog is gone, seconds after the majority's return | 19, 19, 11 | 14, 9, 13 |
+| Node CPU in `flash-sale-overload`, µs a message | 20.5, 20.0, 17.9 | 20.1, 20.3, 18.7 |
+
+That machine's disk allowed only about 125,000 messages/s for half of the time, so the rate was above its peak, and the fourth row depends on where such a period
+fell. The last row shows no sign that the profiles mislead the compiler. Training takes about 20 s and the cache has 43 MB, so source builds omit it.
+
+A lower priority for the compiler threads (`-XX:CompilerThreadPriority=10`) left the replica thread's wait for a core at about 25% in one run, and was dropped.
