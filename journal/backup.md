@@ -27,7 +27,18 @@ shared machine, one run each:
 |---|---|
 | None | 10.3 s |
 | The optimizing compiler | 8.7 s |
-| Also reads of 4 MiB, and hashing and writing beside the next reads | 3.6 s |
+| Also hashing and writing beside the next reads | 4.0 s, and 3.1 s in a second run |
+| Also reads of 4 MiB instead of 1 MiB | 3.6 s |
+
+Two runs of `benchmarks/disaster-recovery --rate 50000`, shortened to the backups, had the three nodes and the backup on one disk of a 32-core machine:
+
+| Version | Backup | Acknowledgement p99 of the worst 10 s |
+|---|---|---|
+| Reads of 1 MiB, writes in between | Unfinished at 58 MiB/s | 28 ms |
+| Reads of 4 MiB, overlapping writes | 4.3 GB in 43 s, and an increment of 453 MB in 5.4 s | 850 ms, against a limit of 40 ms |
+
+The second run's latency was normal during the copy's last 9 s, at about the same rate of writes. I therefore suspect the large reads from disk, and
+since they gained nothing, reads are 1 MiB again. **That combination has not been measured under this load.**
 
 ## Restore to other hosts
 

@@ -18,7 +18,8 @@ import java.util.List;
  * Serves a replica's log and checkpoint to a tool, which sets the pace. Used on the replica thread.
  */
 public final class ReplicaExport {
-  private static final int MAX_LOG_READ_BYTES = 4 << 20;
+  /** Acknowledgements were far slower beside reads of 4 MiB; see journal/backup.md. */
+  private static final int MAX_LOG_READ_BYTES = 1 << 20;
 
   private final ReplicaEnvironment environment;
   private final CommitLog log;
