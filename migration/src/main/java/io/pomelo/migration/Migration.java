@@ -42,7 +42,7 @@ final class Migration {
 
   /** Copies what has entered the source's queues, and returns the number of messages. */
   long copyMessages() {
-    ParallelTasks.runForEach(mirrorsByTopic.values(), TopicMirror::fetchSourceEnds);
+    ConcurrentRequests.runForEach(mirrorsByTopic.values(), TopicMirror::fetchSourceEnds);
     if (!isSwitched) {
       timers.readNewTimers();
     }
@@ -55,7 +55,7 @@ final class Migration {
   String switchClusters() {
     copyMessages();
     Set<String> groups = new ConcurrentSkipListSet<>();
-    ParallelTasks.runForEach(
+    ConcurrentRequests.runForEach(
         mirrorsByTopic.values(), mirror -> groups.addAll(mirror.transferOffsets()));
     for (String group : groups) {
       queuesByBrokerName.keySet().forEach(brokerName -> transferDueRetries(group, brokerName));

@@ -134,7 +134,7 @@ final class PendingTimers {
                       + system.queue
                       + " has expired");
             }
-            ParallelTasks.runForEach(
+            ConcurrentRequests.runForEach(
                 timers, timer -> sender.accept(timer, system.getDueTimeMs(timer)));
           }
         });

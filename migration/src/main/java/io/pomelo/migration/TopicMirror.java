@@ -87,7 +87,7 @@ final class TopicMirror {
   /** Returns the number of copied messages. */
   long copyMessages(PendingTimers timers) {
     LongAdder copiedCount = new LongAdder();
-    ParallelTasks.runForEach(
+    ConcurrentRequests.runForEach(
         indexes,
         index -> {
           MessageQueue queue = sourceQueues.get(index);
@@ -143,7 +143,7 @@ final class TopicMirror {
                                   + "' has moved back in topic '"
                                   + topic
                                   + "' since the copy began"));
-          ParallelTasks.runForEach(
+          ConcurrentRequests.runForEach(
               indexes,
               index -> {
                 long endOffset = marks.getLast().targetOffsets().get(index);
@@ -169,7 +169,7 @@ final class TopicMirror {
         .keySet()
         .forEach(
             group ->
-                ParallelTasks.runForEach(
+                ConcurrentRequests.runForEach(
                     targetQueues, queue -> target.commitOffset(group, queue, 0)));
   }
 

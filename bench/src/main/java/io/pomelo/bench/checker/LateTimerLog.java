@@ -33,7 +33,7 @@ final class LateTimerLog {
   }
 
   /** Marks the buckets that match {@code filter} as excused, and returns whether any changed. */
-  boolean excuseBuckets(Predicate<LateTimers> filter) {
+  boolean markExcused(Predicate<LateTimers> filter) {
     Predicate<LateTimers> isNewlyExcused = timers -> !timers.excused() && filter.test(timers);
     List<LateTimers> excused =
         buckets.values().stream().filter(isNewlyExcused).map(LateTimers::toExcused).toList();

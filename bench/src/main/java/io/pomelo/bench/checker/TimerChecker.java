@@ -46,7 +46,7 @@ final class TimerChecker {
   synchronized void declareOutage(OutageInterval interval) {
     outages.add(new Outage(clock, interval));
     // A bucket remains a violation as a whole unless its last arrival is excused at both ends.
-    if (lateTimers.excuseBuckets(
+    if (lateTimers.markExcused(
         timers ->
             timers.lastReceivedAtMs()
                 <= Math.min(

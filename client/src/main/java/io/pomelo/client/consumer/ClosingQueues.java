@@ -12,8 +12,8 @@ import java.util.stream.Stream;
 final class ClosingQueues {
   private final HandlerPool handlerPool;
   private final OwnedQueues queues;
-  private final Dispatcher dispatcher;
-  private final DeliveryStream stream;
+  private final HandlerDispatcher dispatcher;
+  private final StreamReceiver stream;
   private final QueueReleaser releaser;
 
   private boolean isStopped;
@@ -21,8 +21,8 @@ final class ClosingQueues {
   ClosingQueues(
       HandlerPool handlerPool,
       OwnedQueues queues,
-      Dispatcher dispatcher,
-      DeliveryStream stream,
+      HandlerDispatcher dispatcher,
+      StreamReceiver stream,
       QueueReleaser releaser) {
     this.handlerPool = handlerPool;
     this.queues = queues;

@@ -50,7 +50,7 @@ final class GroupMember implements MessageSource, NodeListener {
   private final ReplicaSelector replicas;
   private final Deadline lease;
   private final Deadline nextRequest;
-  private final Dispatcher dispatcher;
+  private final HandlerDispatcher dispatcher;
   private final TopicSet topics;
   private @Nullable GroupMembership membership;
   private State state = State.RUNNING;
@@ -78,7 +78,8 @@ final class GroupMember implements MessageSource, NodeListener {
     this.lease = new Deadline(context.getClock());
     this.nextRequest = new Deadline(context.getClock());
     this.dispatcher =
-        new Dispatcher(context, queues, lease, replicas, this::getMembershipId, this::returnCredit);
+        new HandlerDispatcher(
+            context, queues, lease, replicas, this::getMembershipId, this::returnCredit);
     this.topics = new TopicSet(context.cluster(), queues, dispatcher);
     context.cluster().getConnections().addListener(this);
   }

@@ -27,9 +27,9 @@ final class GroupMembership {
   private final SourceSet sourceSet;
   private final TopicSet topics;
   private final OwnedQueues queues;
-  private final Dispatcher dispatcher;
+  private final HandlerDispatcher dispatcher;
   private final long membershipId;
-  private final DeliveryStream stream;
+  private final StreamReceiver stream;
   private final ProgressCommitter committer;
   private final QueueReleaser releaser;
   private final MembershipHandovers handovers;
@@ -43,7 +43,7 @@ final class GroupMembership {
       SourceSet sourceSet,
       TopicSet topics,
       OwnedQueues queues,
-      Dispatcher dispatcher,
+      HandlerDispatcher dispatcher,
       ReplicaSelector replicas,
       long membershipId) {
     this.context = context;
@@ -52,7 +52,7 @@ final class GroupMembership {
     this.dispatcher = dispatcher;
     this.membershipId = membershipId;
     this.stream =
-        new DeliveryStream(context, replicas, queues, dispatcher.getBudget(), membershipId);
+        new StreamReceiver(context, replicas, queues, dispatcher.getBudget(), membershipId);
     this.committer = new ProgressCommitter(context, leader, queues, membershipId);
     this.releaser = new QueueReleaser(context, queues, dispatcher, committer);
     this.topics = topics;
@@ -66,7 +66,7 @@ final class GroupMembership {
     return membershipId;
   }
 
-  DeliveryStream getStream() {
+  StreamReceiver getStream() {
     return stream;
   }
 

@@ -22,7 +22,7 @@ final class HandlerTask implements HandlerWorker.Work {
   private static final AtomicIntegerFieldUpdater<HandlerTask> CALL_INDEX =
       AtomicIntegerFieldUpdater.newUpdater(HandlerTask.class, "callIndex");
 
-  private final Dispatcher dispatcher;
+  private final HandlerDispatcher dispatcher;
   private final KeyFifo fifo;
   private final BufferedMessage firstMessage;
   private final int messageCount;
@@ -53,7 +53,7 @@ final class HandlerTask implements HandlerWorker.Work {
   private boolean isFinished;
   private boolean isInterrupted;
 
-  HandlerTask(Dispatcher dispatcher, KeyFifo fifo) {
+  HandlerTask(HandlerDispatcher dispatcher, KeyFifo fifo) {
     this.dispatcher = dispatcher;
     this.fifo = fifo;
     this.firstMessage = fifo.getFirstMessage();
@@ -62,7 +62,7 @@ final class HandlerTask implements HandlerWorker.Work {
     this.haltVersion = dispatcher.getHaltVersion();
   }
 
-  Dispatcher getDispatcher() {
+  HandlerDispatcher getDispatcher() {
     return dispatcher;
   }
 

@@ -41,7 +41,7 @@ final class Handover {
 
   private final OwnedQueue queue;
   private final Ordering ordering;
-  private final Dispatcher dispatcher;
+  private final HandlerDispatcher dispatcher;
   private final Listener listener;
 
   /** The indexes of the predecessors whose keys are not known yet. */
@@ -55,7 +55,7 @@ final class Handover {
       OwnedQueue queue,
       List<QueueMetadata> predecessors,
       Ordering ordering,
-      Dispatcher dispatcher,
+      HandlerDispatcher dispatcher,
       Listener listener) {
     this.queue = queue;
     this.ordering = ordering;

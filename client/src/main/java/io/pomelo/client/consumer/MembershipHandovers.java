@@ -22,7 +22,7 @@ final class MembershipHandovers implements Handover.Listener {
   private final ClusterClient cluster;
   private final OwnedQueues queues;
   private final TopicSet topics;
-  private final DeliveryStream stream;
+  private final StreamReceiver stream;
   private final ProgressCommitter committer;
   private final Deadline nextSealedCommit;
   private final List<OwnedQueue> openedQueues = new ArrayList<>();
@@ -32,7 +32,7 @@ final class MembershipHandovers implements Handover.Listener {
       ConsumerContext context,
       OwnedQueues queues,
       TopicSet topics,
-      DeliveryStream stream,
+      StreamReceiver stream,
       ProgressCommitter committer) {
     this.cluster = context.cluster();
     this.queues = queues;

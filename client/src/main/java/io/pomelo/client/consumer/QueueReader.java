@@ -37,7 +37,7 @@ final class QueueReader implements MessageSource {
   private final SourceSet sourceSet;
   private final OwnedQueues queues;
   private final ReplicaSelector replicas;
-  private final Dispatcher dispatcher;
+  private final HandlerDispatcher dispatcher;
   private final TopicSet topics;
   private final Deadline nextDescribe;
 
@@ -62,7 +62,7 @@ final class QueueReader implements MessageSource {
     this.queues = new OwnedQueues(context, groupId);
     this.replicas = new ReplicaSelector(context, groupId);
     this.dispatcher =
-        new Dispatcher(
+        new HandlerDispatcher(
             context, queues, lease, replicas, () -> FetchRequest.NO_MEMBERSHIP, this::sendFetches);
     this.topics = new TopicSet(context.cluster(), queues, dispatcher);
     this.nextDescribe = new Deadline(context.getClock());

@@ -9,14 +9,14 @@ import java.util.Map;
 final class QueueReleaser {
   private final ConsumerContext context;
   private final OwnedQueues queues;
-  private final Dispatcher dispatcher;
+  private final HandlerDispatcher dispatcher;
   private final ProgressCommitter committer;
   private final List<Revocation> revocations = new ArrayList<>();
 
   QueueReleaser(
       ConsumerContext context,
       OwnedQueues queues,
-      Dispatcher dispatcher,
+      HandlerDispatcher dispatcher,
       ProgressCommitter committer) {
     this.context = context;
     this.queues = queues;

@@ -19,12 +19,15 @@ final class SlowCallMonitor {
   private final ConsumerContext context;
   private final OwnedQueues queues;
   private final MessageBuffer messages;
-  private final Dispatcher dispatcher;
+  private final HandlerDispatcher dispatcher;
   private final Deadline nextCheck;
   private final Deadline nextLogLine;
 
   SlowCallMonitor(
-      ConsumerContext context, OwnedQueues queues, MessageBuffer messages, Dispatcher dispatcher) {
+      ConsumerContext context,
+      OwnedQueues queues,
+      MessageBuffer messages,
+      HandlerDispatcher dispatcher) {
     this.context = context;
     this.queues = queues;
     this.messages = messages;

@@ -82,7 +82,7 @@ final class SourceSet {
   }
 
   /** Makes {@code queue} wait for its predecessors, if it has any and the consumer is ordered. */
-  void beginHandover(OwnedQueue queue, Dispatcher dispatcher, Handover.Listener listener) {
+  void beginHandover(OwnedQueue queue, HandlerDispatcher dispatcher, Handover.Listener listener) {
     Ordering ordering = context.options().ordering();
     List<QueueMetadata> predecessors =
         queue.getTopic().metadata().listPredecessors(queue.getMetadata());

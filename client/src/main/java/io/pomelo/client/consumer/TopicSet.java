@@ -20,11 +20,11 @@ final class TopicSet {
 
   private final ClusterClient cluster;
   private final OwnedQueues queues;
-  private final Dispatcher dispatcher;
+  private final HandlerDispatcher dispatcher;
   private QueueIdSet sealedQueueIds = QueueIdSet.EMPTY;
   private boolean hasApplicationTopics;
 
-  TopicSet(ClusterClient cluster, OwnedQueues queues, Dispatcher dispatcher) {
+  TopicSet(ClusterClient cluster, OwnedQueues queues, HandlerDispatcher dispatcher) {
 
     this.cluster = cluster;
     this.queues = queues;

@@ -2,8 +2,9 @@
  * The implementation of consumers and readers; not public API.
  *
  * <p>A {@code DefaultConsumer} has one {@code MessageSource} per broker group. Each source feeds a
- * {@code Dispatcher}, which orders messages and passes {@code HandlerTask}s to the consumer's one
- * {@code HandlerPool}. All state belongs to the client's event loop unless a class says otherwise.
+ * {@code HandlerDispatcher}, which orders messages and passes {@code HandlerTask}s to the
+ * consumer's one {@code HandlerPool}. All state belongs to the client's event loop unless a class
+ * says otherwise.
  */
 @NullMarked
 package io.pomelo.client.consumer;

@@ -7,9 +7,9 @@ import java.util.function.IntToLongFunction;
 /**
  * The open cursors of each queue: at most one per consumer group.
  *
- * <p>A queue whose few cursors all take every new message has a {@link Route} too. Its cursors are
- * then not touched, which saves a cache miss for each, and their offsets are stale until the route
- * is removed.
+ * <p>A queue whose few cursors all take every new message has a {@link StreamRoute} too. Its
+ * cursors are then not touched, which saves a cache miss for each, and their offsets are stale
+ * until the route is removed.
  */
 final class CursorIndex {
   private static final StreamCursor[] NO_CURSORS = {};
@@ -65,7 +65,7 @@ final class CursorIndex {
   /** Returns the route of the queue's row, which may belong to an earlier queue. */
   long getRoute(int queueId) {
     int row = QueueIds.getRow(queueId);
-    return row < routesByRow.length ? routesByRow[row] : Route.NONE;
+    return row < routesByRow.length ? routesByRow[row] : StreamRoute.NONE;
   }
 
   /** A caller that removes a route must set the offsets of the cursors. */
@@ -74,8 +74,8 @@ final class CursorIndex {
   }
 
   private void removeRoute(int row) {
-    if (routesByRow[row] != Route.NONE) {
-      routesByRow[row] = Route.NONE;
+    if (routesByRow[row] != StreamRoute.NONE) {
+      routesByRow[row] = StreamRoute.NONE;
       for (StreamCursor cursor : cursorsByRow[row]) {
         cursor.setOffset(endOffsets.applyAsLong(cursor.getQueueId()));
       }

@@ -146,7 +146,7 @@ final class DeliveryStream {
     requestTurn();
   }
 
-  /** Asks for a call of {@link #runTurn}, which a stream without credit does not need. */
+  /** Asks for a call of {@link #serveReadyQueues}, which a stream without credit does not need. */
   private void requestTurn() {
     if (output.getCreditBytes() > 0) {
       enqueueTurn();
@@ -173,7 +173,7 @@ final class DeliveryStream {
     newRecordBytes = 0;
   }
 
-  void runTurn(CachedReader cachedReader) {
+  void serveReadyQueues(CachedReader cachedReader) {
     isTurnRequested = false;
     // Cold cursors go first too, or ready ones could take all credit from them at every turn.
     coldReader.submitReads();

@@ -17,12 +17,13 @@ final class LiveDelivery {
 
   void deliverRecord(int queueId, long offset, long position, int size, int tagHash) {
     long route = cursorIndex.getRoute(queueId);
-    if (route == Route.NONE || !Route.belongsToQueue(route, queueId)) {
+    if (route == StreamRoute.NONE || !StreamRoute.belongsToQueue(route, queueId)) {
       deliverToCursors(queueId, offset, position, size, tagHash);
       return;
     }
-    for (int index = 0; Route.getSlot(route, index) != StreamSlots.NO_SLOT; index++) {
-      if (!tryAddRecord(slots.getStream(Route.getSlot(route, index)), offset, position, size)) {
+    for (int index = 0; StreamRoute.getSlot(route, index) != StreamSlots.NO_SLOT; index++) {
+      if (!tryAddRecord(
+          slots.getStream(StreamRoute.getSlot(route, index)), offset, position, size)) {
         removeRoute(queueId, offset, index);
         deliverToCursors(queueId, offset, position, size, tagHash);
         return;
@@ -32,7 +33,7 @@ final class LiveDelivery {
 
   /** The first {@code servedCount} cursors have received the record at {@code offset}. */
   private void removeRoute(int queueId, long offset, int servedCount) {
-    cursorIndex.setRoute(queueId, Route.NONE);
+    cursorIndex.setRoute(queueId, StreamRoute.NONE);
     StreamCursor[] cursors = cursorIndex.getCursors(queueId);
     for (int index = 0; index < cursors.length; index++) {
       cursors[index].setOffset(index < servedCount ? offset + 1 : offset);
@@ -58,7 +59,7 @@ final class LiveDelivery {
       }
     }
     if (servedCount > 0 && servedCount == cursors.length) {
-      cursorIndex.setRoute(queueId, Route.createRoute(queueId, cursors));
+      cursorIndex.setRoute(queueId, StreamRoute.createRoute(queueId, cursors));
     }
   }
 

@@ -114,7 +114,7 @@ public final class StreamService implements AssignmentListener {
 
   public void poll() {
     long nowNanos = context.clock().getMonotonicNanos();
-    if (streams.runTurns(cachedReader, context.log().getApplyLagBytes(), nowNanos)) {
+    if (streams.serveStreams(cachedReader, context.log().getApplyLagBytes(), nowNanos)) {
       context.requestPoll();
     }
     locator.releaseBuffers();

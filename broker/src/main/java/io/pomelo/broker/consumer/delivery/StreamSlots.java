@@ -5,7 +5,9 @@ import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Numbers the open streams densely from 1, so that a {@link Route} can name them in few bits. */
+/**
+ * Numbers the open streams densely from 1, so that a {@link StreamRoute} can name them in few bits.
+ */
 final class StreamSlots {
   static final int NO_SLOT = 0;
 
@@ -15,7 +17,7 @@ final class StreamSlots {
   /** Returns {@link #NO_SLOT} if all are in use. */
   int allocateSlot(DeliveryStream stream) {
     int slot = usedSlots.nextClearBit(1);
-    if (slot > Route.MAX_SLOT) {
+    if (slot > StreamRoute.MAX_SLOT) {
       return NO_SLOT;
     }
     if (slot >= streamsBySlot.length) {

@@ -111,7 +111,7 @@ final class StreamTable {
   }
 
   /** Runs turns up to the limit for one poll, and returns whether it stopped at that limit. */
-  boolean runTurns(CachedReader cachedReader, long applyLagBytes, long nowNanos) {
+  boolean serveStreams(CachedReader cachedReader, long applyLagBytes, long nowNanos) {
     if (!isRoundUnfinished && !pacer.tryStartRound(runnableStreams.size(), nowNanos)) {
       return false;
     }
@@ -137,7 +137,7 @@ final class StreamTable {
         runnableStreams.add(stream);
         consecutiveBlockedCount++;
       } else {
-        stream.runTurn(cachedReader);
+        stream.serveReadyQueues(cachedReader);
         consecutiveBlockedCount = 0;
       }
     }

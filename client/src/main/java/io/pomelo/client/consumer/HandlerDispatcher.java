@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * progress for each FIFO. That invariant is the ordering guarantee: a key's acknowledged messages
  * are always a prefix of its messages.
  */
-final class Dispatcher {
+final class HandlerDispatcher {
   /**
    * A larger failed message is dropped like its successors, and this much of the prefetch budget is
    * reserved instead. A few large failures then cannot stop delivery, and the number of blocked
@@ -40,7 +40,7 @@ final class Dispatcher {
   private boolean isResumeDue;
 
   /** {@code budgetListener} runs after handled or dropped messages have left the budget. */
-  Dispatcher(
+  HandlerDispatcher(
       ConsumerContext context,
       OwnedQueues queues,
       Deadline lease,

@@ -6,7 +6,7 @@ import io.pomelo.protocol.metadata.QueueIds;
  * Packs a queue's generation and the {@linkplain StreamSlots slots} of up to four streams into a
  * {@code long}. The routes of 30,000 queues fit into a processor's second-level cache.
  */
-final class Route {
+final class StreamRoute {
   static final long NONE = 0;
 
   private static final int SLOT_BITS = 13;
@@ -14,7 +14,7 @@ final class Route {
 
   static final int MAX_SLOT = (1 << SLOT_BITS) - 1;
 
-  private Route() {}
+  private StreamRoute() {}
 
   /**
    * Returns the route to the streams of {@code cursors}, in their order, or NONE if none can hold

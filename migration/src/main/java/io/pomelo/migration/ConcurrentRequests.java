@@ -5,10 +5,10 @@ import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 
 /** Overlaps blocking requests. */
-final class ParallelTasks {
+final class ConcurrentRequests {
   private static final int CONCURRENCY = 128;
 
-  private ParallelTasks() {}
+  private ConcurrentRequests() {}
 
   /** Runs {@code task} for all items, and throws the first failure. */
   static <T> void runForEach(Collection<T> items, Consumer<T> task) {

@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
  * <p>A stream is opened without queues or credit, and replaces the current one only once the
  * replica has accepted it. Trying a preferred replica that is still down thus interrupts nothing.
  */
-final class DeliveryStream {
-  private static final Logger LOGGER = LoggerFactory.getLogger(DeliveryStream.class);
+final class StreamReceiver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StreamReceiver.class);
 
   /** Silence is counted in polls, so that a pause of this process is not blamed on the replica. */
   private static final long MAX_SILENT_POLLS =
@@ -67,7 +67,7 @@ final class DeliveryStream {
   private int silentStreamCount;
   private boolean closed;
 
-  DeliveryStream(
+  StreamReceiver(
       ConsumerContext context,
       ReplicaSelector replicas,
       OwnedQueues queues,
