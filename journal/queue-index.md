@@ -74,11 +74,11 @@ over half of the time in dependent cache misses: array, tail object, chunk table
 | The same with `sync_file_range` after each write | 385 to 653 | 187 to 329 |
 | The same with the syncs on 8 threads | 252 to 488 | 207 to 328 |
 
-The last three are faster still. They are not used yet, because their effect on the log's sync latency is unmeasured.
+The last three are faster still. The last is now used; see [Concurrent syncs](#concurrent-syncs).
 
 **Rejected: collecting 128 stores and executing them in one loop**, so that their cache misses overlap. Three alternating
 runs gave 446, 469 and 431 ns per append without it, and 360, 414 and 416 ns with it. Recovery was 0.85 to 1.6 s against
-0.68 to 1.4 s. That gain did not justify a second buffer that every read must flush.
+0.68 to 1.4 s. That gain did not justify a second buffer that every read must flush. In a cluster it did; see [apply-cost.md](apply-cost.md).
 
 ## Journaled or rewritten tails
 
@@ -99,6 +99,25 @@ Once the budget is full, a queue is written about once for every 1.5 budgets of 
 therefore about `queues × rate × 32 B / (1.5 × budget)`: 1,200 for 30,000 queues at 1,000,000/s with 512 MiB, and 3,800 at
 200,000/s with 32 MiB, which this disk did not sustain. Files shared by many queues would remove the queue count from that
 formula, at the price of a block directory and of merging.
+
+## Concurrent syncs
+
+That formula became the limit of `plain --body-size=128B --saturate`: 30,000 queues reached half the rate of 64, with the replica thread
+40% busy. The background thread synced one file after another, and the journal waited behind them.
+
+These are single runs of 6 s after 9 s, on three four-core nodes that share a disk, with a `disk-budget` of 6 GiB. The last row also has
+the log's change from zeros to `fallocate`, so it does not show the gain of grouping alone.
+
+| Syncs | 30,000 queues, messages/s | 64 queues | Mean log sync, ms |
+|---|---|---|---|
+| Serial | 582,000 | 1,190,000 | 1.73 |
+| On up to 8 threads | 921,000 | | 1.81 |
+| The same, after one `syncfs` | 1,040,000 | | 2.09 |
+| On up to 8 threads, with waiting journal and queue writes in one group (current) | 1,378,000 | 1,084,000 | |
+
+`syncfs` was rejected although it gained, because it also waits for the unwritten data of every other program on the file system.
+The runs with 64 queues did not saturate the nodes, whose deliveries lagged by up to 1 s, so they do not show that queues are free:
+a message takes 4.1 µs of the nodes' CPU time with 30,000 queues, and 3.3 µs with 64.
 
 ## Tests
 
