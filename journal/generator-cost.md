@@ -63,6 +63,19 @@ takes a slow path while the heap has forwarded objects, and the generator suspen
 ZGC's heap is shared memory, for which these kernels have huge pages disabled. `benchmarks/with-huge-heap` mounts a private tmpfs that has them.
 Over whole runs, the process used 376 s of CPU time with it and 423 s without, but the latter run was longer and had a throttled disk.
 
+## Result
+
+`benchmarks/run flash-sale --body-size=256B --drain-timeout=2s` on 98d91e26, once each. The generator costs less than half of what it did on
+fe53309, and misses the 20 µs that were sought.
+
+| Rate, measured period | Generator, µs | Of that, event loops | Acknowledgement p99, ms | Mean log sync, ms | Steal |
+|---|---|---|---|---|---|
+| 250,000/s, 10 s | 24.9 | 6.4 | 15.4 | 0.84 | 0.6% |
+| 500,000/s, 20 s | 24.8 | 6.1 | 1,418 | 2.47 | 4.4% |
+
+The second run ended its warm-up 1.7 s behind its schedule, and caught up at only 517,000/s. The workload allows 10,000 calls in progress, so at
+500,000/s a backlog shrinks only while the mean latency of a call is below 20 ms. That limit was not raised.
+
 ## What remains
 
 About half of the handlers' time is the checker, nearly all of it cache misses on a message that one core wrote and four others read. These
