@@ -44,7 +44,8 @@ whole one. If the commit, the apply and the round trip to the producer together 
 
 No fixed interval suits all loads. The first fix derived it from the message rate, which ignores the size of the messages and the speed of
 the disks. In these rows, the p99 is about two intervals plus a term that grows with the latency of an entry. `PacingInterval` measures that
-latency, and gives the interval what a budget of 15 ms leaves, between 1.5 and 6 ms.
+latency, and gives the interval what a budget of 15 ms leaves, between 1.5 and 6 ms. That alone aims at 15 ms even where waiting
+saves nothing: at 500,000/s, 1.4 ms cost 3% more CPU time than 2 ms. So the interval also ends when 512 messages are expected.
 
 This spends latency on CPU time by design: at 29,200/s the median is higher than with 4 ms, and over four times that of release 0.1.
 

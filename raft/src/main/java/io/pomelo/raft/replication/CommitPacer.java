@@ -70,6 +70,10 @@ public final class CommitPacer {
     return isPaced == (phase == Phase.STEADY) ? pacedIntervalNanos : 0;
   }
 
+  double getMessagesPerSecond() {
+    return previousPeriodRate;
+  }
+
   /** Returns how long the next entry must still wait; 0 or less if it may be written. */
   long getRemainingNanos(long nowNanos) {
     return entryNanos + getIntervalNanos() - nowNanos;

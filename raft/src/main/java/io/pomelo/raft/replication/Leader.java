@@ -142,7 +142,7 @@ public final class Leader implements RoleState {
       openEntry.clear();
       long nowNanos = readMonotonicNanos();
       pacingInterval.recordEntry(log.getEndPosition(), nowNanos);
-      pacer.recordEntry(nowNanos, pacingInterval.computeNanos());
+      pacer.recordEntry(nowNanos, pacingInterval.computeNanos(pacer.getMessagesPerSecond()));
     }
   }
 

@@ -17,6 +17,9 @@ final class PacingInterval {
   /** Requests and responses take about half as long again as the stages that are measured here. */
   private static final double ROUND_TRIP_FACTOR = 1.5;
 
+  /** With this many messages in an entry, a longer wait would save little CPU time. */
+  private static final double ENOUGH_MESSAGES = 512;
+
   private static final double SAMPLE_WEIGHT = 1.0 / 64;
 
   private boolean isSamplePending;
@@ -45,9 +48,11 @@ final class PacingInterval {
     }
   }
 
-  long computeNanos() {
+  long computeNanos(double messagesPerSecond) {
     // TCP's retransmission timer estimates a slow round trip in the same way.
     double slowNanos = ROUND_TRIP_FACTOR * (meanNanos + 4 * deviationNanos);
-    return Math.clamp((LATENCY_BUDGET_NANOS - (long) slowNanos) / 2, MIN_NANOS, MAX_NANOS);
+    double affordableNanos = ((double) LATENCY_BUDGET_NANOS - slowNanos) / 2;
+    double usefulNanos = ENOUGH_MESSAGES * 1e9 / messagesPerSecond;
+    return Math.clamp((long) Math.min(affordableNanos, usefulNanos), MIN_NANOS, MAX_NANOS);
   }
 }

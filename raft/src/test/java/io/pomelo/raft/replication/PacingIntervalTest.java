@@ -20,7 +20,13 @@ class PacingIntervalTest {
       commitEntry(secondMs);
     }
 
-    assertThat(interval.computeNanos() / 1e6).isCloseTo(expectedMs, within(0.1));
+    assertThat(interval.computeNanos(30_000) / 1e6).isCloseTo(expectedMs, within(0.1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 6", "128000, 4", "500000, 1.5"})
+  void highRateShortensTheInterval(int messagesPerSecond, double expectedMs) {
+    assertThat(interval.computeNanos(messagesPerSecond) / 1e6).isEqualTo(expectedMs);
   }
 
   @Test
@@ -30,7 +36,7 @@ class PacingIntervalTest {
       commitEntry(1);
     }
 
-    assertThat(interval.computeNanos()).isGreaterThan(5_000_000);
+    assertThat(interval.computeNanos(30_000)).isGreaterThan(5_000_000);
   }
 
   private void commitEntry(int latencyMs) {
