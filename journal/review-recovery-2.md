@@ -11,6 +11,8 @@ A flipped bit on the source passed `verify-backup`, since a chunk's hash is comp
 then wrote it to all three replicas, so no peer could repair it. `StateFileVerifier` now checks each copied file, and the copy moves to
 another node. `BackupRestoreTest.damagedFileOfTheSourceIsCopiedFromAnotherNode` failed before that change. The cost of the check was not measured.
 
+After repeated failures, a copy alternated between the two followers. It now tries the leader too.
+
 Snapshots and exports each put a checkpoint's files into their transfer order. `Checkpointer` now does that once.
 
 ## Checked by reading, without a finding
@@ -22,6 +24,4 @@ Snapshots and exports each put a checkpoint's files into their transfer order. `
 
 ## Left open, by reading
 
-- After repeated failures, a copy alternates between the two followers and never tries the leader. If both have a damaged file, the
-  backup fails with a file's name until a read or the scrub has repaired one.
 - `--rotate-authority switch` does not sync its rename. After a power loss the old key may be in use again, while both authorities are still trusted.

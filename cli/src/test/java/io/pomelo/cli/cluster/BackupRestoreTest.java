@@ -159,9 +159,11 @@ class BackupRestoreTest {
             LocalCluster.builder(source).memoryBudget(256L << 20).diskBudget(512L << 20).start();
         PomeloClient client = openClient(cluster)) {
       client.newAdminClient().createTopic("orders");
-      Path stateDirectory =
-          cluster.getDataDirectory(cluster.awaitLeader(0) == 0 ? 1 : 0).resolve("broker/state-0");
-      await().atMost(TIMEOUT).ignoreExceptions().until(() -> tryDamageCheckpoints(stateDirectory));
+      int leaderId = cluster.awaitLeader(0);
+      for (int followerId : List.of((leaderId + 1) % 3, (leaderId + 2) % 3)) {
+        Path state = cluster.getDataDirectory(followerId).resolve("broker/state-0");
+        await().atMost(TIMEOUT).ignoreExceptions().until(() -> tryDamageCheckpoints(state));
+      }
 
       runClusterCommand(source, "backup", "--to", backups).parseJson();
     }

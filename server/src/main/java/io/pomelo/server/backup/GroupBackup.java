@@ -12,7 +12,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
@@ -141,9 +143,9 @@ final class GroupBackup {
 
   /** A repetition keeps what has been copied. It changes the source after two failures. */
   private void runTransfer(Transfer transfer) throws IOException {
-    int avoidedNodeId = -1;
+    Map<Integer, Integer> failureCountsByNodeId = new HashMap<>();
     for (int attempt = 1; ; attempt++) {
-      try (RemoteReplica source = openSource(avoidedNodeId)) {
+      try (RemoteReplica source = openSource(failureCountsByNodeId)) {
         transfer.run(source);
         return;
       } catch (IOException e) {
@@ -151,14 +153,14 @@ final class GroupBackup {
           throw new IOException(
               "cannot copy " + ClusterView.describeGroup(groupId) + ": " + e.getMessage(), e);
         }
-        avoidedNodeId = attempt % 2 == 0 ? sourceNodeId : avoidedNodeId;
+        failureCountsByNodeId.merge(sourceNodeId, 1, Integer::sum);
         LockSupport.parkNanos(RETRY_DELAY.toNanos());
       }
     }
   }
 
   /** Prefers a follower, and among those the last source, whose files need no second copy. */
-  private RemoteReplica openSource(int avoidedNodeId) throws IOException {
+  private RemoteReplica openSource(Map<Integer, Integer> failureCountsByNodeId) throws IOException {
     ClusterView view = cluster.fetchGroup(groupId);
     NodeMetadata source =
         view.listMembers(groupId).stream()
@@ -167,7 +169,9 @@ final class GroupBackup {
                     EnumSet.of(NodeRole.FOLLOWER, NodeRole.LEADER)
                         .contains(view.getRole(groupId, node)))
             .min(
-                Comparator.comparing((NodeMetadata node) -> node.nodeId() == avoidedNodeId)
+                Comparator.comparingInt(
+                        (NodeMetadata node) ->
+                            failureCountsByNodeId.getOrDefault(node.nodeId(), 0) / 2)
                     .thenComparing(node -> view.getRole(groupId, node) == NodeRole.LEADER)
                     .thenComparing(node -> node.nodeId() != sourceNodeId))
             .orElseThrow(() -> new IOException("no node of it is a follower or the leader"));
