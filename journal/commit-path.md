@@ -49,6 +49,17 @@ saves nothing: at 500,000/s, 1.4 ms cost 3% more CPU time than 2 ms. So the inte
 
 This spends latency on CPU time by design: at 29,200/s the median is higher than with 4 ms, and over four times that of release 0.1.
 
+| Load | Policy | Commits/s | p50, ms | p99, ms | CPU |
+|---|---|---|---|---|---|
+| 29,200/s | The budget | 194 | 8.7 | 13 to 18 | 43.0 |
+| 130,000/s | The budget | 236 | 8.4 | 14 to 19 | 16.3 |
+| 500,000/s of 256 B, 1 to 2% steal time | The budget; two of its seconds had a backlog | 457 | 8.7 | 15 to 852 | 7.5 |
+| | The budget and 512 messages (kept) | 591 | 6.5 | 12 to 39 | 8.0 |
+| | 1 ms | 824 | 6.1 | 10 to 82 | 8.6 |
+
+The first row costs more than the earlier run with 4 ms, despite fewer commits. The log writer also needed a quarter more time for each commit,
+which suggests a slower host, but no run compared the two builds.
+
 ## Changes that were kept
 
 | Change | Case | Before | After |
