@@ -143,7 +143,7 @@ public final class LocalFileSystem implements FileSystem {
 
   @Override
   public void syncFiles(List<FileHandle> handles) throws IOException {
-    ConcurrentSyncs.syncFiles(handles);
+    LocalFileSyncs.syncFiles(handles);
   }
 
   @Override

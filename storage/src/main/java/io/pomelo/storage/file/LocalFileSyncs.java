@@ -14,7 +14,7 @@ import java.util.concurrent.Executors;
  * Syncs many files at once. A sync waits for three device requests in turn, and concurrent syncs
  * share the last, which is a cache flush. See journal/queue-index.md.
  */
-final class ConcurrentSyncs {
+final class LocalFileSyncs {
   private static final int MAX_THREAD_COUNT = 8;
 
   /** A few files are synced by the caller alone, which saves wake-ups. */
@@ -23,7 +23,7 @@ final class ConcurrentSyncs {
   private static final Executor THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("file-sync-", 0).daemon().factory());
 
-  private ConcurrentSyncs() {}
+  private LocalFileSyncs() {}
 
   /** Returns or throws only after all syncs have ended. */
   static void syncFiles(List<FileHandle> handles) throws IOException {

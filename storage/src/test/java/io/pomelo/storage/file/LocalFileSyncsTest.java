@@ -16,13 +16,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class ConcurrentSyncsTest {
+class LocalFileSyncsTest {
   private final Queue<Integer> syncedIndexes = new ConcurrentLinkedQueue<>();
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 5, 32})
   void everyFileIsSyncedOnceBeforeTheCallReturns(int fileCount) throws IOException {
-    ConcurrentSyncs.syncFiles(createHandles(fileCount, Map.of()));
+    LocalFileSyncs.syncFiles(createHandles(fileCount, Map.of()));
 
     assertThat(syncedIndexes)
         .containsExactlyInAnyOrderElementsOf(IntStream.range(0, fileCount).boxed().toList());
@@ -34,7 +34,7 @@ class ConcurrentSyncsTest {
     IOException diskFull = new DiskFullException(Path.of("index"), new IOException("no space"));
     List<FileHandle> handles = createHandles(32, Map.of(0, diskFull, 31, fatalFailure));
 
-    assertThatThrownBy(() -> ConcurrentSyncs.syncFiles(handles)).isSameAs(fatalFailure);
+    assertThatThrownBy(() -> LocalFileSyncs.syncFiles(handles)).isSameAs(fatalFailure);
     assertThat(syncedIndexes).hasSize(32);
   }
 
