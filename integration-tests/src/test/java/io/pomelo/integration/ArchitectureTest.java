@@ -81,6 +81,12 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
+  /** Counts subpackages toward their parent, which {@link #packagesHaveNoCycle} does not. */
+  @Test
+  void brokerComponentsHaveNoCycle() {
+    slices().matching("io.pomelo.broker.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
   /** The entry point of the client's API creates the implementations of that API. */
   @Test
   void packagesHaveNoCycle() {
