@@ -43,9 +43,10 @@ The two scenarios ran at d648d8c3 and were not kept. A first serial run of 100 s
 | A cached leader response gives one RocketMQ group the watermark of another | It is reused only below the queue's end and after the restore check, where the watermark is not read |
 | `READ_LOG` at a position inside an entry records damage | The failure starts a verification from an entry boundary, and only that records damage |
 
-One candidate was neither run nor ruled out. With three or more groups, a leader asks a group outside its ring position only in full
-rounds. If that group is restored between two rounds, the leader's sequence is ahead of it, and one round can confirm without its newest
-subscriptions. The ring still delivers them, so this needs an expiry within the seconds after both a restore and a new subscription.
+One candidate was not run, and depends on timing. With three or more groups, a leader asks some of them only in full rounds. If such a
+group is restored between two rounds, the leader's sequence is ahead of it, and a round could confirm without its newest subscriptions.
+The ring reports the outage that precedes a restore, though, and the leader then asks that group periodically and lowers its sequence.
+The outage would have to be shorter than that report takes, which is about 0.5 s for each group in between.
 
 ## Changed tests
 
