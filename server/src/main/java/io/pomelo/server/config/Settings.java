@@ -1,10 +1,10 @@
 package io.pomelo.server.config;
 
+import io.pomelo.server.support.DurableFiles;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -118,7 +118,7 @@ public final class Settings {
         StandardOpenOption.CREATE,
         StandardOpenOption.TRUNCATE_EXISTING,
         StandardOpenOption.DSYNC);
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.renameFile(temporaryFile, file);
   }
 
   /** Sets a value as its command-line flag does. */

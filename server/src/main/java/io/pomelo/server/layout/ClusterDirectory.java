@@ -3,10 +3,10 @@ package io.pomelo.server.layout;
 import io.pomelo.server.config.ConfigurationException;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.config.Settings;
+import io.pomelo.server.support.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -45,7 +45,7 @@ public record ClusterDirectory(Path path) {
     }
     Path temporaryDirectory = Files.createDirectories(path.resolve("node-" + nodeId + ".tmp"));
     settings.writeFile(temporaryDirectory.resolve(getConfigFile(nodeId).getFileName()));
-    Files.move(temporaryDirectory, getNodeDirectory(nodeId), StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.renameFile(temporaryDirectory, getNodeDirectory(nodeId));
   }
 
   /**

@@ -5,6 +5,7 @@ import io.pomelo.client.runtime.ConnectionSecurity;
 import io.pomelo.server.config.ConfigurationException;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.config.TextFiles;
+import io.pomelo.server.support.DurableFiles;
 import io.pomelo.storage.file.LocalFileSystem;
 import java.io.IOException;
 import java.io.StringReader;
@@ -12,7 +13,6 @@ import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -130,10 +130,7 @@ final class CertificateAuthority {
       }
       case SWITCH -> {
         if (existsIn(nextDirectory) && current.isTrusted(readFiles(nextDirectory))) {
-          Files.move(
-              nextDirectory.resolve(KEY_FILE),
-              directory.resolve(KEY_FILE),
-              StandardCopyOption.ATOMIC_MOVE);
+          DurableFiles.renameFile(nextDirectory.resolve(KEY_FILE), directory.resolve(KEY_FILE));
         } else if (existsIn(nextDirectory) || Files.notExists(nextDirectory)) {
           throw new ConfigurationException(
               "there is no next authority; run --rotate-authority add first");

@@ -1,5 +1,6 @@
 package io.pomelo.server.security;
 
+import io.pomelo.server.support.DurableFiles;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -8,7 +9,6 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.slf4j.Logger;
@@ -75,7 +75,7 @@ public final class PrivateFiles {
 
   /** Atomically creates or replaces {@code file}, with mode 600. */
   public static void replaceFile(Path file, String text) throws IOException {
-    Files.move(writeTemporaryFile(file, text), file, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.renameFile(writeTemporaryFile(file, text), file);
   }
 
   /**
