@@ -110,6 +110,8 @@ class GrpcRequestLimitsTest {
     // Two million empty messages.
     assertThat(sendBytes("\n\0".repeat(2 << 20).getBytes(UTF_8))).isEqualTo(Code.PAYLOAD_TOO_LARGE);
     assertThat(sendMessage(buildCompressedMessage(new byte[10]))).isEqualTo(Code.MESSAGE_CORRUPTED);
+    assertThat(sendMessage(buildMessage(new byte[1]).putUserProperties("WAIT", "1")))
+        .isEqualTo(Code.ILLEGAL_MESSAGE_PROPERTY_KEY);
     Message.Builder distant = buildMessage(new byte[1]);
     distant.getSystemPropertiesBuilder().getDeliveryTimestampBuilder().setSeconds(Long.MAX_VALUE);
     assertThat(sendMessage(distant)).isEqualTo(Code.BAD_REQUEST);

@@ -47,6 +47,7 @@ public final class ProtobufMessages {
           MessageProperties.ORIGIN_MESSAGE_ID,
           TRACE_CONTEXT);
 
+  private static final String INTERNAL_PREFIX = "rocketmq.";
   private static final Pattern KEY_SEPARATOR = Pattern.compile(" ");
   private static final HexFormat HEX = HexFormat.of().withUpperCase();
 
@@ -65,7 +66,9 @@ public final class ProtobufMessages {
     }
     Map<String, String> properties = new LinkedHashMap<>(message.getUserPropertiesMap());
     for (String name : properties.keySet()) {
-      if (SYSTEM_NAMES.contains(name)) {
+      if (SYSTEM_NAMES.contains(name)
+          || MessageProperties.isUnstored(name)
+          || name.startsWith(INTERNAL_PREFIX)) {
         throw new CallException(
             Code.ILLEGAL_MESSAGE_PROPERTY_KEY, "property name '" + name + "' is reserved");
       }

@@ -44,6 +44,11 @@ public final class MessageProperties {
 
   private MessageProperties() {}
 
+  /** Returns whether the property only steers a Remoting send. */
+  public static boolean isUnstored(String name) {
+    return name.equals(WAIT_FOR_STORE) || name.equals(DELAY_LEVEL);
+  }
+
   /**
    * Prepends what a RocketMQ broker adds to each message, if it fits. Later entries override it.
    */
