@@ -27,12 +27,14 @@ final class PurgeCrashTest {
   @Test
   void exactlyTheLiveTimersSurvive() throws IOException {
     long purgedCount = 0;
-    for (long seed = 0; seed < Long.getLong("pomelo.seedCount", 20); seed++) {
+    // A few seeds account for most purges, so the mean of a small sample varies widely.
+    long seedCount = Long.getLong("pomelo.seedCount", 120);
+    for (long seed = 0; seed < seedCount; seed++) {
       PurgeSimulation simulation = new PurgeSimulation(seed);
       simulation.run();
       purgedCount += simulation.purgedCount;
     }
-    assertThat(purgedCount).isGreaterThan(10_000);
+    assertThat(purgedCount).isGreaterThan(500 * seedCount);
   }
 
   private record Timer(long dueMs, long position) {}
