@@ -39,7 +39,7 @@ public final class HostsFile {
             location
                 + ": "
                 + e.getMessage()
-                + "; expected a host and an optional zone on each line, without a port, and optionally its zone",
+                + "; expected a host and an optional zone on each line, without a port",
             e);
       }
     }
