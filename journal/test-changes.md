@@ -155,3 +155,8 @@ reader: `CarrierLimiterTest` and one test of `PlotTest` were deleted with the cl
 After the order of index syncs changed, its 20 seeds purged 4,383 timers, and the guard asks for 10,000. No correctness assertion failed. Over 120
 seeds, the code before and after purged 112,741 and 114,887, and blocks of 20 seeds ranged from 8,118 to 32,928 before. The guard was thus measuring
 chance. The test now runs those 120 seeds, which include the first 20, and asks for the same 500 timers a seed.
+
+## Tests that start their own cluster
+
+`UnreachableLeaderTest` failed twice on a loaded machine, both times before its partition: the consumer's first route query timed out or failed.
+It and `BroadcastSequenceTest` now run alone, as `StoppedBroadcastTest` does. Their steps, limits and assertions are unchanged.

@@ -14,8 +14,10 @@ import org.apache.rocketmq.client.producer.DefaultMQProducer;
 import org.apache.rocketmq.common.message.MessageExt;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** Stock clients that cannot reach the RocketMQ port of a leader which its peers still reach. */
+@Isolated
 class UnreachableLeaderTest extends Scenario {
   private final List<PortProxy> proxies = new ArrayList<>();
   private final List<String> addresses = new ArrayList<>();

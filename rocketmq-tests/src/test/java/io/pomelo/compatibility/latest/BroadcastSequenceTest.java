@@ -21,8 +21,10 @@ import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** The requests of a restarted broadcast consumer, after its topic has gained a broker group. */
+@Isolated
 class BroadcastSequenceTest extends Scenario {
   private LocalCluster cluster;
   private PomeloClient client;

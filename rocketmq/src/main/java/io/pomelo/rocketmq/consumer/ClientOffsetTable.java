@@ -1,6 +1,8 @@
 package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.rocketmq.cluster.MessageQueue;
+import io.pomelo.rocketmq.remoting.RemotingHeader;
+import io.pomelo.rocketmq.remoting.ResponseCode;
 import io.pomelo.rocketmq.session.ClientSession;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
@@ -19,12 +21,22 @@ final class ClientOffsetTable {
 
   private ClientOffsetTable() {}
 
-  /** The result is empty if the client does not answer, or does not support the request. */
+  /**
+   * The result is empty if the client does not support the request. One that is known to support it
+   * is disconnected after a timeout, so that it repeats its pulls.
+   */
   static CompletableFuture<Set<MessageQueue>> fetchQueues(
       ClientSession session, String group, String topic) {
     return session
         .getConnection()
         .sendRequest(GET_CONSUMER_STATUS_FROM_CLIENT, Map.of("topic", topic, "group", group))
+        .whenComplete(
+            (response, _) -> {
+              if (response.code() == ResponseCode.SERVICE_NOT_AVAILABLE
+                  && session.getVersion() >= RemotingHeader.VERSION_4_9_3) {
+                session.getConnection().close();
+              }
+            })
         .thenApply(
             response ->
                 response.bodyParts().stream()
