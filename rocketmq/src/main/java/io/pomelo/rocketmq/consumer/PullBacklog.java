@@ -55,8 +55,9 @@ final class PullBacklog {
       return 0;
     }
     PullCursor cursor = cursors.computeIfAbsent(id, _ -> new PullCursor(nowNanos));
-    long serviceNanos =
-        pull.isDelayedByClient() ? 0 : nowNanos - pull.getArrivalNanos() + eventLoopLagNanos;
+    // A client that would not wait for new messages is reading old ones, as tools do.
+    boolean isCounted = pull.isLongPoll() && !pull.isDelayedByClient();
+    long serviceNanos = isCounted ? nowNanos - pull.getArrivalNanos() + eventLoopLagNanos : 0;
     cursor.recordMessage(pull.getNewestRecordId(), pull.getNewestStoredAtMs());
     cursor.recordResponse(nowNanos, serviceNanos, pull.getMaxCount(), pull.getOffset());
     if (!isReporting) {
