@@ -48,6 +48,8 @@ public final class CatchUpThrottle {
       pausePosition = durablePosition;
       pauseDeadlineMs = context.getTimeMs() + MAX_PAUSE_MS;
     }
+    // After a truncation, the old position can be inside an entry of the new leader.
+    pausePosition = Math.min(pausePosition, durablePosition);
     wasPauseNeeded = isPauseNeeded;
     isPaused = isPaused && isPauseNeeded && mayContinuePause(checkpointer);
     positions.setMaxReportedPosition(isPaused ? pausePosition : Long.MAX_VALUE);
