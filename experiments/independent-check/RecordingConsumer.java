@@ -2,6 +2,8 @@ import io.pomelo.client.Consumer;
 import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.ReceivedMessage;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
 import java.time.Duration;
 import java.util.List;
 
@@ -21,9 +23,20 @@ final class RecordingConsumer {
       case "dead" -> builder.topics("%DLQ%unordered");
       default -> throw new IllegalArgumentException("unknown consumer group: " + group);
     }
-    Consumer consumer = group.equals("batched")
-        ? builder.startBatch(messages -> handleMessages(history, group, messages))
-        : builder.start(message -> handleMessages(history, group, List.of(message)));
+    Consumer consumer = null;
+    while (consumer == null) {
+      try {
+        consumer = group.equals("batched")
+            ? builder.startBatch(messages -> handleMessages(history, group, messages))
+            : builder.start(message -> handleMessages(history, group, List.of(message)));
+      } catch (PomeloException e) {
+        // An outage can outlast the request timeout.
+        if (e.getErrorCode() != ErrorCode.TIMEOUT) {
+          throw e;
+        }
+        e.printStackTrace();
+      }
+    }
     consumer.getTermination().join();
   }
 
