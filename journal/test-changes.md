@@ -130,7 +130,7 @@ nothing checked before.
 
 ## Second reading of the changes since 0728fbfe
 
-The same model read every change to an existing test or to the simulator that removes or alters a line, up to commit 57c7cd25. It ran none
+The same model read every change to an existing test or to the simulator that removes or alters a line, up to commit 7fd651f9. It ran none
 of them. Changes that only follow a new name or signature are not listed. It wrote the changes in `bench` itself, so those have had no second
 reader: `CarrierLimiterTest` and one test of `PlotTest` were deleted with the classes that they tested.
 
@@ -148,6 +148,8 @@ reader: `CarrierLimiterTest` and one test of `PlotTest` were deleted with the cl
 | `OverloadScenarioTest` | Allows the light client 100 ms instead of 300 | Stricter |
 | `ArchitectureTest` | Refuses cycles among all packages, except through `PomeloClient` | Stricter |
 | `FieldParityTest` | Accepts any cluster name, and lists fewer differences | Stricter |
+| Simulator: recovery paths | Recognized by log markers instead of text | As strict: each statement that marked a repair has its marker |
+| `PurgeCrashTest`: coverage guard | See the next section | As strict: the same bound for each seed, on six times as many seeds |
 | `RawClient` | Skips the node's probes of silent clients | As strict: every other request is still returned |
 
 ## The coverage guard of `PurgeCrashTest`
