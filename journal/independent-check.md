@@ -149,8 +149,15 @@ were killed or paused at random throughout. "The leader" is that of group 0, unl
 | 83cf0789 | A+ | 20 | 40 | 454,870; 20,587; 3,217 | 79,694; 36; 4,158 | 46.7; 33.4; 1.9 | 57,646 | 1,830 ms | 3 `call_order`: finding 6 |
 | 00ca0003 | A+ | 20 | 40 | 462,232; 19,280; 2,169 | 82,012; 30; 3,851 | 45.6; 36.8; 2.1 | 59,523 | 1,827 ms | None |
 | 6416f03c | A+ | 20 | 40 | 462,350; 19,530; 3,226 | 83,100; 30; 4,182 | 48.6; 33.5; 1.7 | 60,074 | 2,144 ms | 16 `failed_with_majority`: finding 7 |
+| d648d8c3 | C | 24 | 45 | 524,257; 29,050; 2,665 | 69,193; 51; 4,802 | 26.8; 40.2; 3.4 | 54,979 | 1,785 ms | 1,243 `late_for_grpc`, 227 `late_for_rocketmq`: finding 9 |
+| 1166b73a | C | 24 | 45 | 515,511; 26,529; 3,279 | 67,829; 32; 5,618 | 21.3; 46.5; 3.7 | 54,057 | 2,436 ms | 1,892 `late_for_grpc`, 265 `late_for_rocketmq` |
+| 1166b73a | C, secured | 24 | 45 | 510,292; 31,636; 3,213 | 54,623; 71; 5,654 | 24.7; 46.1; 3.5 | 47,892 | 2,230 ms | 1,660 `late_for_grpc`, 45 `late_for_rocketmq`; 5 `due_time_order`: finding 10 |
 
-The bulk counts of the first run were read directly, not by `checker.py`.
+The bulk counts of the first run were read directly, not by `checker.py`. The maximum lateness is that of native consumers.
+
+Each run of schedule C also had over 30,000 acknowledged gRPC sends. The secured run on d648d8c3 ended after 475 s, because a recording consumer
+did not retry a start that timed out while all nodes were down. Schedule C's runs had about half as many acknowledged bulk sends as those of A+. They
+ran on other machines and with more consumers, so whether the product's goodput under overload has fallen is not known.
 
 Finding 6 was not fixed until e858174d, so an earlier run without it did not hit its race. Schedule B ran only on a81cb43.
 
@@ -166,8 +173,11 @@ On 6416f03c, these were the worst results from the start of a fault until 5 s af
 | The leader is killed, paused, cut off or loses power, also in overload | 0 | 1,491 ms | 1,564 ms | Up to 5 |
 | No majority | Up to 2,553 | The timeout | 2,143 ms after its return | Up to 1,620 |
 
-In all these runs, a restarted majority answered 2.6 to 5.3 s after its processes were launched, and had a leader after 3.4 to 7.0 s. Counted
+In the runs up to 6416f03c, a restarted majority answered 2.6 to 5.3 s after its processes were launched, and had a leader after 3.4 to 7.0 s. Counted
 from the launch, timers were therefore more than 5 s late. Without a fault, node clocks differed from the clients' by up to 174 ms.
+
+In schedule C, a restarted majority answered after 3.9 to 7.8 s, and **after 14 to 17 s on disks at 300 IOPS**. The nodes whose logs were read wrote
+their first line only after 14 s, so it is not known how much of that was the JVM's start and how much was recovery.
 
 ## Findings
 
@@ -222,7 +232,17 @@ had about 100, fell 140 s behind, and exceeded the topic's backlog quota. That c
 buffered before all nodes were killed, after newer ones of their keys, which caused 8 `skipped`. Both the consumer and its rule were new in that run, and
 their author changed both without a second reader: it now reads a sixteenth of the busiest topic, through an SQL filter, and a stale copy is not a rewind.
 
-**9. Stock consumers get timers more than 5 s after a majority's return (open).** FINDING9
+**9. Stock consumers get timers more than 5 s after a majority's return (open).** This violates P4, and every run with these consumers on separate
+machines has shown it since schedule C. It follows a crash of all nodes, and for gRPC also a pause of two. Timers reached the gRPC push consumer up to
+8.0 s after the return, and more in one interval that the per-fault figures do not cover. They reached the Remoting one after up to 6.2 s. Native consumers
+got the same timers within 2.5 s, so the timers were in their queues in time. In the outages that were inspected, the gRPC consumer resumed 3 s after the native
+one, and the Remoting consumer 4 s after the election. The likely causes are the leases of the failed nodes' members, and the stock client's delay of 3 s
+after a failed pull; neither was confirmed. The rules are unchanged, so the check exits with 1.
+
+**10. `due_time_order` compared two clocks (fixed in the checker).** On 1166b73a, a timer was sent when it was already due, and acknowledged 19 ms later.
+All five ordered consumer groups got it after a timer that was due 21 ms later. The broker group's clocks were about 20 ms ahead of the clients', so
+that other timer fell due while the send was in progress, and [either order is allowed](../docs/guarantees.md). The rule now adds the measured
+clock offset to the confirmation's time, as `early` does to a delivery's.
 
 A wrong guess: `TIMER_NOT_FOUND` for a valid handle looked like a lost timer. The cancellation had lost a race with the rollback of its
 transaction, which is documented. The rule `timer_lost` accepts only that case.

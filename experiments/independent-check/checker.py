@@ -97,6 +97,7 @@ class History:
         self.faults = [event for path in directory.glob("faults*") for event in read_events(path)]
         self.growth_intervals = self.get_intervals("growth")
         self.clock_offsets = estimate_clock_offsets(directory)
+        self.majority_clock_offsets = self.list_majority_clock_offsets()
         self.bulk_counts = [BulkCount(*fields[:2], int(fields[2]), fields[3] == "true", int(fields[4]))
                             for path in directory.glob("bulk*") for _, fields in read_events(path)]
         self.deliveries = {
@@ -294,7 +295,9 @@ def check_first_delivery_order(history, sends):
         if send.due_time:
             if earliest_firing < send.due_time:
                 yield "due_time_order", send
-            earliest_firing = min(earliest_firing, max(send.due_time, history.get_confirmation_time(send)))
+            # Due times pass on the broker group's clocks, and the confirmation has the clients' clock.
+            clock_offset = history.majority_clock_offsets.get(history.get_broker_group(send), 0)
+            earliest_firing = min(earliest_firing, max(send.due_time, history.get_confirmation_time(send) + clock_offset))
             continue
         if send.topic == COMMIT_ORDER_TOPIC and send.transaction_number:
             if earliest_acknowledgement < history.get_earliest_commit_position(send):
