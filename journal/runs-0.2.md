@@ -1,5 +1,83 @@
 # Release 0.2 against 0.1
 
+## Second series
+
+`42b14f0d` ("New") against `fe53309` (0.1). **It shows no target as met, and the new commit held the limits only at 29,200/s.** Every run is listed.
+
+- **At 130,000/s of 1 KiB and at 300,000 to 400,000/s of 256 B, the new commit has unexplained stalls without steal.** It carries the rate
+  with a p50 of 10 to 14 ms, but 11 of 13 windows have a p99 of 126 to 1,445 ms. At 300,000/s without steal, its p99 was 272 ms and 0.1's
+  was 58 and 17 ms, although 0.1 wrote 60% more. A regression is not ruled out.
+- T16 saturated at 448,000/s and T1 at 161,000/s, with 518 and 570 MiB/s written and at most 1.5 of a node's 4 cores in use. Some hosts limit
+  a disk to about 500 MiB/s after a burst, which would fit. This disk's rate was **not measured**, so the cause is not established.
+- At 29,200/s, node CPU time fell from 133 to 134 µs to 51 µs in the new commit's only round without steal, and was 39 µs after a warm-up of
+  60 s (target: 30). The loops fell to a quarter (target: a third), and the p50 rose from 2 to 8 ms. At 130,000/s, the nodes used 20 µs (target: 13).
+- The new commit's alternating cases in round 2, and all of its round 3, had 10% to 37% steal. Only round 1 is a fair pair.
+
+The machine was a new AMD EPYC virtual machine with 32 cores, 125 GiB, Linux 6.18 and one ext4 disk. [Method](#method) describes the layout and the units.
+
+```sh
+# Both commits, in each of three rounds:
+benchmarks/run flash-sale --warm-up=24s --duration=10s --drain-timeout=2s --rate=29200
+benchmarks/run flash-sale --warm-up=24s --duration=10s --drain-timeout=2s --body-size=256B --rate=300000
+# The new commit, once each, after those:
+run_flash_sale() { benchmarks/run flash-sale --drain-timeout=3s "$@"; }
+run_flash_sale --warm-up=30s --duration=300s --body-size=256B --rate=500000
+run_flash_sale --warm-up=30s --duration=60s --body-size=256B --rate=400000
+run_flash_sale --warm-up=30s --duration=60s --rate=130000
+run_flash_sale --warm-up=60s --duration=90s --rate=29200
+run_flash_sale --warm-up=30s --duration=60s --rate=200000
+DISK_BUDGET=4GiB benchmarks/disaster-recovery --rate 50000
+run_flash_sale --warm-up=30s --duration=20s --clients=1000 --members=64
+run_flash_sale --warm-up=30s --duration=20s --clients=1000 --members=64 --rate=130000
+benchmarks/run plain --rate=500000 --queues=30000 --duration=20s --drain-timeout=3s
+```
+
+T17 at 256 B, T5 and `benchmarks/disk-rate` were skipped for lack of time. "Worst" is the highest acknowledgement p99 of a 10 s window, and "Outside"
+counts the windows above a latency limit. Failed sends include the warm-up. A rate above the offered one includes a backlog from the warm-up.
+
+| Case | Commit | Round | Messages/s | Ack p50 / p99 / p99.9 | Worst | Outside | Delivery p99 | Failed sends | Node CPU | Generator | Loops | Steal, % | Disk | Within limits |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 29,200/s | 0.1 | 1 | 29,035 | 2.1 / 25.4 / 34.7 | 25.4 | 1 of 1 | 28.2 | 0 | 133.5 | 220.3 | 87.8 | 0.1 | 240 | No |
+| | 0.1 | 2 | 29,039 | 1.98 / 7.1 / 11.6 | 7.1 | 0 of 1 | 7.6 | 0 | 133.9 | 217.5 | 89.0 | 0.1 | 242 | Yes |
+| | 0.1 | 3 | 29,036 | 2.2 / 7.2 / 10.9 | 7.2 | 0 of 1 | 8.0 | 0 | 132.9 | 225.1 | 89.5 | 0.8 | 240 | Yes |
+| | New | 1 | 29,042 | 8.2 / 19.0 / 29.6 | 19.0 | 0 of 1 | 29.3 | 0 | 51.0 | 45.5 | 21.6 | 0.0 | 207 | Yes |
+| | New | 2 | 29,026 | 10.1 / 27.2 / 36.7 | 27.2 | 1 of 1 | 35.8 | 0 | 80.1 | 74.4 | 39.5 | 10.2 | 215 | No |
+| | New | 3 | 23,999 | 7,762 / 9,732 / 9,806 | 9,732 | 1 of 1 | 9,724 | 102,652 | 86.9 | 70.6 | 31.8 | 26.6 | 88 | No |
+| 300,000/s of 256 B | 0.1 | 1 | 298,471 | 19.4 / 58.3 / 69.8 | 58.3 | 1 of 1 | 67.7 | 0 | 12.8 | 44.9 | 8.9 | 0.1 | 611 | No |
+| | 0.1 | 2 | 298,224 | 5.7 / 16.8 / 28.3 | 16.8 | 0 of 1 | 31.5 | 0 | 16.4 | 50.9 | 12.2 | 0.1 | 635 | Yes |
+| | 0.1 | 3 | 294,964 | 5,296 / 5,784 / 5,833 | 5,784 | 1 of 1 | 11,600 | 904,377 | 14.5 | 46.2 | 7.5 | 19.8 | 594 | No; 11,382 `LATE` violations |
+| | New | 1 | 299,826 | 13.9 / 272 / 296 | 272 | 1 of 1 | 277 | 0 | 12.0 | 26.3 | 7.4 | 0.2 | 384 | No |
+| | New | 2 | 281,740 | 29.0 / 1,040 / 1,139 | 1,040 | 1 of 1 | 1,042 | 0 | 13.4 | 29.8 | 8.5 | 16.7 | 391 | No |
+| | New | 3 | 330,927 | 8,692 / 9,110 / 9,150 | 9,110 | 1 of 1 | 9,110 | 2,420,073 | 13.7 | 29.1 | 8.2 | 24.0 | 374 | No |
+| T16, 300 s | New | 1 | 447,526 | 8,995 / 10,035 / 10,052 | 10,060 | 30 of 30 | 10,043 | 15,018,680 | 8.5 | 24.4 | 6.6 | 0.1 | 518 | No |
+| 400,000/s of 256 B | New | 1 | 406,517 | 9.5 / 1,236 / 1,487 | 1,445 | 5 of 6 | 1,232 | 0 | 9.1 | 23.5 | 6.5 | 0.1 | 504 | No |
+| 130,000/s | New | 2 | 130,411 | 11.2 / 428 / 526 | 502 | 5 of 6 | 423 | 0 | 19.9 | 32.2 | 11.8 | 0.0 | 470 | No |
+| 29,200/s, 90 s | New | 2 | 29,220 | 8.8 / 15.2 / 19.7 | 16.3 | 0 of 9 | 28.1 | 0 | 39.4 | 45.3 | 21.0 | 0.1 | 113 | Yes |
+| T1, 60 s | New | 2 | 161,444 | 8,241 / 10,166 / 10,232 | 10,215 | 6 of 6 | 10,166 | 3,981,119 | 20.4 | 32.6 | 10.5 | 1.4 | 570 | No |
+| Backups, unpinned | New | 2 | 49,941 | 8.7 / 62.0 / 113 | 92.9 | 4 of 7 | 62.8 | 0 | | | | | | No |
+| Fleet, 29,200/s | New | 3 | 10,495 | 10,166 / 16,876 / 20,169 | 17,007 | 2 of 2 | 16,876 | 449,898 | 187.8 | 212.6 | 136.7 | 36.6 | 55 | No |
+| T17, 1 KiB | New | 3 | 7,084 | 10,158 / 17,416 / 19,841 | 17,957 | 2 of 2 | 17,383 | 6,018,272 | 319.2 | 322.8 | 198.0 | 37.2 | 51 | No |
+| T2 | New | 3 | 318,853 | 10,576 / 12,018 / 12,091 | 12,042 | 2 of 2 | 12,018 | 6,294,736 | 11.8 | 14.5 | 4.5 | 12.9 | 564 | No |
+
+No run of the new commit had a violation.
+
+| Case | Ack p99 by window | Log sync mean | Log sync p99, at most |
+|---|---|---|---|
+| T16 | 4,039 in the first, then 5,968 to 10,060 | 2.52 | 15 |
+| 400,000/s of 256 B | 734, 210, 972, 1,445, 11, 153 | 1.28 | 15 |
+| 130,000/s | 442, 189, 502, 362, 16, 126 | 1.96 | 20 |
+| T1 | 8,757 in the first, then 10,019 to 10,215 | 7.23 | 50 |
+| Backups | 15, 21, 25, 17, 91, 93, 17 | | |
+
+The first backup began 16 s into the measurement and copied 3.8 GB in 39 s. The second began at 57 s and copied 497 MB in 6.2 s. Two windows exceeded
+the doubled limit of 40 ms. That script does not sample steal. The promotion took 11 s and the restore 113 s, and all checks of their data passed.
+These commands lacked the optimizing compiler, which `c496c006` gave them. A timeout of 290 s ended the script after its last check, so the three
+idle restored nodes may have been running during round 3.
+
+## First series
+
+All remaining sections describe this series.
+
 **These are short runs, with 6 to 15 s of measurement (about 75 s through a crash), not the five minutes that the targets ask for.**
 "Within limits" below covers one or two 10 s windows. Every run is listed.
 
