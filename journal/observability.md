@@ -67,3 +67,17 @@ rounds of back-to-back console queries.
   and have the node restarted. The least recently used idle connection is now closed instead.
 - The benchmark's observer asked for the consumer group `stock`, but the generator prefixes its names. The most expensive page returned
   404, and would have been missing from the cost. The observer now looks the name up, and the summary line counts failed requests.
+
+## Cost on d648d8c3
+
+`benchmarks/run flash-sale --body-size=256B --rate=50000 --warm-up=60s --duration=30s --drain-timeout=2s`, alternating on three 8-core machines that the
+nodes shared with the generator. The disks received 67 to 74 MiB/s. Each cell has the nodes' µs a message, and the steal time in percent.
+
+| Machine | Plain | `OBSERVE=1` | `--secure` |
+|---|---|---|---|
+| 1 | 27.4 (10), 28.9 (14), 31.8 (17) | 32.4 (17), 26.5 (3), 29.0 (7) | 37.0 (16), 35.5 (30), 28.8 (9) |
+| 2 | 32.0 (32), 29.9 (7), 28.9 (7) | 32.7 (34), 30.2 (5), 26.3 (2) | 34.3 (8), 33.5 (6), 28.7 (3) |
+| 3 | 22.1 (1), 25.3 (7), 29.8 (24) | 26.7 (28), 31.5 (13), 29.2 (16) | 27.0 (9), 29.7 (9), 31.0 (13) |
+| Mean | 28.5 | 29.4 | 31.7 |
+
+Most runs of all three kinds missed the latency limits. The CPU time follows the steal time more than the observer.

@@ -1,19 +1,28 @@
 # Open problems
 
-The state of release 0.2.0, whose product code is commit 6416f03c. "By reading" marks what no run has confirmed.
+The state of release 0.2.0, whose product code is commit b645bcc9. "By reading" marks what no run has confirmed.
 
-## Ways to lose, skip or misorder a message
+## Failing checks
 
 | Problem | Evidence |
 |---|---|
-| A consumer group starts at the earliest while one broker group is down. The others go down, that group returns, and a member starts there at the latest. It receives 5 to 9, then 0 to 9 | Confirmed; `PartialSubscriptionScenarioTest` asserts today's behavior. [review-second.md](review-second.md) has the options |
-| **A restarted RocketMQ push broadcast consumer received 19 of the 40 messages that were sent while it was stopped, after a broker group was added.** That is about one group's share, so it probably started the new queues at their ends. Not diagnosed. One guess: `BroadcastStarts.scheduleProof` marks a consumer as new after 1 s, even if it has pulled no older queue yet | `StoppedBroadcastTest.pushConsumerSkipsNothingInANewBrokerGroup`, once, on two contended cores |
-| A RocketMQ broadcast consumer whose connection breaks between its end query and its first pull starts a new queue at its end. So can one that was stopped across a move of several steps | [review-rocketmq.md](review-rocketmq.md); the second by reading |
-| **A stock RocketMQ producer's timed-out send can be stored after its retry and later messages: 1, 2, 1, 3.** It needs a majority outage that ends during a send. The likely cause is the client's own second attempt, which has a new born time but under 3 s left. Candidates: drop a repeated `UNIQ_KEY` on the leader, or answer a send that has waited long with a code that the client does not retry | The [independent check](independent-check.md) found it in several runs. Fix this first |
-| A RocketMQ client that cannot reach a healthy broker group chooses its start there later, and skips what came in between | By reading |
-| A message that expires within about 0.5 s a group of a new subscription is not protected by it | By reading |
-| A volume rollback is unnoticed if no witness is newer than the snapshot, or if the group repeats the lost term and passes the witnessed position first. A surviving consumer can skip messages until a late witness arrives, which raises no health issue | [review-raft.md](review-raft.md) |
-| RocketMQ consumers must be restarted after a restore. Unique ids assume that clocks at a restore are later than the lost period | [docs/restore.md](../docs/restore.md) |
+| **Stalls at high rates, which may be a regression.** Without steal time, 11 of 13 windows at 130,000/s of 1 KiB and at 300,000 to 400,000/s of 256 B had a p99 of 126 to 1,445 ms. At 300,000/s, 0.1.0 had 58 and 17 ms, and 0.2.0 had 272. Another run saturated `plain` at 668,000/s, half of 0.1.0's figure. Untested suspects: the disk's sustained rate, segments without zero fill, and concurrent index syncs. Investigate this first | [runs-0.2.md](runs-0.2.md), [peers-0.2.md](peers-0.2.md) |
+| **The independent check fails P4 for stock consumers after a majority outage:** up to 8.0 s late through gRPC, and 6.2 s through Remoting. Native consumers got the same timers within 2.5 s | [independent-check.md](independent-check.md) |
+| **Simulator seeds 81796 and 91867** deliver a timer 5,195 and 5,087 ms late. In the first, one node was down and the only follower compacted continuously. The second was not examined | `bin/simulate --first-seed SEED --seed-count 1 --trace` |
+| On 1166b73a, 96,301 of 96,304 seeds passed; seeds 44,448 to 48,151 did not finish. The third failure, seed 28233, committed up to the middle of an entry, because `CatchUpThrottle` reported a position from before a truncation. It passes on b645bcc9, but no unit test covers that fix | |
+| On a loaded machine, sends of `rocketmq-tests` timed out in admission in three full runs. Two causes are fixed, but the second was never shown to be that of the failures. By reading, one waiting 4 MiB batch fills the queue of a 256 MiB node. All RocketMQ producers of a node share one flow of the fair queue, so a heavy one can starve a light one. The tests can fail again | `RequestSequenceTest`; [rocketmq-overload.md](rocketmq-overload.md) |
+
+## Ways to lose, skip, duplicate or misorder a message
+
+| Problem | Evidence |
+|---|---|
+| A stock RocketMQ send can be stored behind its retry if its attempt had under 2.5 s left, and its batch is then delayed between two nodes | By reading; [rocketmq-adapter-faults.md](rocketmq-adapter-faults.md) |
+| A volume rollback is unnoticed if no witness is newer than the snapshot. Ids can repeat if no witness survives and the clocks repeat the lost period | [rollback-witnesses.md](rollback-witnesses.md) says why neither can be detected |
+| After a restore, a RocketMQ consumer without stored offsets skips messages if the queue reaches its old offset before its first pull | The same |
+| A client that misses all 1,023 generations of a queue id can use a later queue with that id. Wrap-around has unit tests only | By reading |
+| With three or more broker groups, a leader can miss a subscription of a group that was restored after a very short outage | By reading; [review-third.md](review-third.md) |
+| A RocketMQ client's start does not wait for a round to all broker groups, as a native one does. A broadcast client older than 4.9.3 that does not report its offsets after a reconnection starts a new queue at its end | By reading |
+| A gRPC client's retry after an unknown outcome can store a second copy. Its acknowledgements are durable after up to 100 ms | [docs/grpc.md](../docs/grpc.md) |
 | Both copies of a replica's newest marker and its last entry are damaged; or the third disk fails while a rebuilt node verifies its copy | Unchanged since 0.1.0 |
 | RocketMQ clients get RocketMQ's filter results, so `amount > 100` skips 150.5 for them. `KEYS` of messages from before format version 2 are found by sampling only | Deliberate; the second is a limit |
 | Clients and the command line of 0.1.0 keep their own faults, and so does a group at format version 1 | By design |
@@ -22,76 +31,62 @@ The state of release 0.2.0, whose product code is commit 6416f03c. "By reading" 
 
 | Problem | Evidence |
 |---|---|
-| Two runs broke P4 without a fault: delivery 4 to 8 s behind on separate machines, and 7.9 s late in an idle drain. Two candidate causes are fixed, but neither is proven, and neither run recurred by itself. A consumer machine with a capped link still gets its timers late. With all three links capped, goodput fell from 42,100 to 36,200/s, which is unexplained. A stall of all three disks logs nothing | [late-timers.md](late-timers.md) |
-| Four runs at 300,000/s of 256 B, beside other heavy load, had timers up to 20 s late. In the two that were inspected, only the group with the 2 ms handler was late, which suggests a starved consumer. Not repeated on a quiet machine | [pacing.md](pacing.md) |
-| Stock RocketMQ clients and 0.1.0 clients are not relayed. If only its peers reach the leader, their sends fail and their timers wait: 15 s in a 15 s partition | [independent-check.md](independent-check.md) |
-| The backlog of RocketMQ consumers never throttles sends | [docs/overload.md](../docs/overload.md) |
-| A handler call that hangs just before a close idles its queue for up to 10 s. A revoked queue whose calls take T can pause for 2T | [hung-handlers.md](hung-handlers.md) |
-| With all three simulated disks at 40 operations/s, a timer was late in 1 of 25 seeds. `SlowDiskScenarioTest` can turn red when the interleaving changes | [gray-leader.md](gray-leader.md) |
-| While a broker group has no leader, the topics that it shares do not expire in the other groups. A long outage fills their disks, and `subscriptions_not_copied` has no alert rule | [subscription-copies.md](subscription-copies.md) |
-| No command accepts the loss of two disks, or of a rolled-back volume beside a dead node | Not built |
-| A group has 1,023 generations of queue ids, and then refuses new topics. Splits and moves need a leader in each group that gains queues | [docs/memory.md](../docs/memory.md) |
+| Two earlier runs broke P4 without a fault: delivery 4 to 8 s behind, and 7.9 s late in an idle drain. Three candidate causes are fixed, but none is proven. A consumer machine with a capped link still gets its timers late. With all three links capped, goodput fell from 42,100 to 36,200/s, which is unexplained | [late-timers.md](late-timers.md) |
+| An overloaded RocketMQ consumer on cold one-core nodes got a timer 6.6 s late in one of three runs | [rocketmq-overload.md](rocketmq-overload.md) |
+| If only its peers reach the leader, a stock client's send in flight fails. Sends resume after 3.2 s, or after up to 30 s with default client settings. Native clients of 0.1.0 are not relayed | The same |
+| One hot queue that a RocketMQ consumer's pulls cannot drain throttles its whole broker group | [docs/overload.md](../docs/overload.md) |
+| If a handler or an error closes a consumer, a hung call idles its queue for up to 10 s. A revoked queue whose calls take T can pause for 2T | [hung-handlers.md](hung-handlers.md) |
+| While a broker group has no leader, the topics that it shares do not expire, so the busiest reach their quota. A new `startAtLatest()` consumer receives nothing meanwhile. The rounds between leaders were not run on 24 or 333 groups | [subscription-copies.md](subscription-copies.md) |
+| Splits and moves need a leader in each group that gains queues. A restart at 300 operations/s with a cold cache takes 15 s | [docs/memory.md](../docs/memory.md), [independent-check.md](independent-check.md) |
+| On a journaling file system, allocation without zeros doubled a bare commit's latency until segments were recycled | [commit-path.md](commit-path.md) |
 
 ## Targets
 
-Figures are from short runs unless stated, and T1 to T12 were **not measured again** on 0.2.0. [runs-0.2.md](runs-0.2.md) has the runs of T14, T16 and T18.
-
-**Latency has regressed.** At 130,000 and 250,000/s, the acknowledgement p99 rose from 13 to 15 ms to 18 to 20 ms, and once to 47 ms. 0.2.0 missed the
-limit in two of six runs without steal time, and 0.1.0 in none of four. T1 and T2 are probably worse than below. The suspect is the
-[pacing](pacing.md) interval: first try a shorter one at high rates, where batches are large anyway.
+Figures are from short or single runs unless stated. [runs-0.2.md](runs-0.2.md) has the last series, on 42b14f0d, of which only one round was free of steal time.
 
 | Target | State | Figure and limit |
 |---|---|---|
-| T1 | Missed on 0.1.0 | 200,000/s had one to three windows above the delivery limit; 130,000/s passed |
-| T2 | Met on 0.1.0 | 500,000/s for five minutes |
-| T3, T4 | Missed on 0.1.0 | 59% of the disk roofline and 0.9 times Kafka; 19 to 20% |
-| T5 | Met on one of two machines, on 0.1.0 | 0.62 and 1.03 ms |
-| T6, T7 | Met in shortened runs on 0.1.0 | |
-| T8, T9 | Partly shown on 0.1.0 | A kill at 200,000/s takes 523 ms; pauses and isolation ran only at 10,000/s. A restart takes 2.3 to 3.1 s |
-| T10 | Partly missed on 0.1.0 | Cold replay and rebuild missed; the ramp was not measured |
-| T11, T12 | Missed on 0.1.0 | p99 of 60 to 112 ms; 68% of linear |
-| T13 | Partly met | No violation, goodput 102 to 113%, acknowledgement to handler at most 303 ms. The light client's p99 is 81 to 88 ms on one-core nodes, but 112 to 1,098 ms on four cores and 277 to 297 ms with halved disks. No setup was within limits 5 s afterward. The runs used a 2 s send timeout and peaks that were not searched. [admission.md](admission.md) |
-| T14 | Half met | Timers are at most 2.2 to 4.1 s late, except for one of the two unexplained runs above: 7.2 s. No run was within limits 10 s after the return. [timer-restart.md](timer-restart.md) |
-| T15 | Met at 36,000/s, not run at peak | Sends resume within 0.45 s with a slow disk and 1.7 s behind a relay, with no failed send. Native clients of 0.2.0 only. [gray-leader.md](gray-leader.md) |
-| T16 | Missed | 300,000/s of 256 B has a p99 of 21 ms, and 250,000/s passes in two of three runs. Nodes use at most 1.5 of 4 cores there. One run at 19% steal time had 432,090 failed sends |
-| T17 | Not measured | |
-| T18 | Missed | 49 to 50 µs at 29,200/s (target 30), 77 to 85 from a fleet (50), 22 to 24 at 130,000/s (13). The client library reaches a third only at 29,200/s. The 5% limit for 32 closed-loop senders is undecided |
+| T1 | Missed | Saturated at 161,000/s, with 570 MiB/s written. No rate above 29,200/s passed in the last series. RocketMQ passed 7,142/s in another |
+| T2 | Met on 0.1.0; not shown on 0.2.0 | 319,000/s at 13% steal time |
+| T3, T4 | Not shown | 668,000/s beside Kafka's 1,365,000/s, and 1,378,000/s on another machine. 30,000 queues cost 4.1 µs a message, and 64 cost 3.3 |
+| T5 | Missed | 1.05 ms |
+| T6, T7 | Met in shortened runs on 0.1.0 | Not measured again |
+| T8, T9 | Partly missed | A kill takes 0.9 to 2.2 s, and a pause or isolation at most 1.8 s. A restart takes 3.3 to 3.9 s, and up to 6.7 s above peak or on slow disks |
+| T10 | Missed | Cold replay has one window with a delivery p99 of 142 ms. A backup has two of seven windows at about 92 ms. The ramp missed on machines with much steal time |
+| T11, T12 | Missed on 0.1.0 | p99 of 60 to 112 ms; 68% of linear. Not measured again |
+| T13 | Partly met | No violation. The light client's p99 is 69 to 85 ms in runs that were overloaded about half of the time, 252 ms in a heavier one, and 69 to 132 ms with halved disks, once with failed sends. [overload-runs.md](overload-runs.md) |
+| T14 | Half met | Timers are at most 4.9 s late. At 140,000/s, the backlog is gone 9 to 14 s after the return |
+| T15 | Met once at 120,000/s | 0.6 and 1.5 s, for native clients. Up to 2.7 s, once with failed sends, on machines above their peak |
+| T16 | Missed | 448,000/s for five minutes, saturated, with 15 million failed sends, at 518 MiB/s and at most 1.5 cores a node. The disk's limit was not measured in that run |
+| T17 | Missed | 80,000/s of 1 KiB passes, and 130,000/s has a p99 of 36 ms. A request costs the leader 13 to 15 µs, 80% of it in the kernel. [request-path.md](request-path.md) |
+| T18 | Missed | 39 µs at 29,200/s (target 30), 93 to 101 from a fleet in disturbed runs (50; it was 80), and 20 at 130,000/s (13). The client library falls to a quarter at 29,200/s, and to about a half for a fleet |
+| Twice RocketMQ through its own client | Partly shown | Remoting at 64 queues: 85,714/s passes, where RocketMQ misses 42,857. At 30,000 queues, no passing rate was found for either. gRPC: 6,000/s against 1,100 |
+
+`pomelo consume` ran at 400,000 lines/s on 30,000 queues, and `produce` at 524,000. 0.1.0 had 638,000 and 958,000 on another machine. They were not compared on one.
+Apply is still serial: [both alternatives](core-scaling.md) were no faster on two and four cores, and the disk spoiled the runs on eight.
 
 ## Checks that are missing
 
-- The [independent check](independent-check.md) has no clean pass on the last code. On 6416f03c it reported 16 `failed_with_majority`, each a
-  `PREDECESSOR_REJECTED` within 130 ms of an election, behind a send that had timed out. The docs allow that, but the rule is unchanged until it has a
-  second reader. It counts lateness from when two nodes answer HTTP; counted from their launch, timers were more than 5 s late. It did not cover `DrainingIoUringHandler`.
-  **A repeat is due:** the broker has changed since, by the extraction of `Clock.getMonotonicMs`.
-- The change from 0.1.0, about 40,000 lines, has had no complete reading for duplication and complexity. Only `broker.admission`, `CommitPacer` and most
-  of `server.transport` had one. It left these:
-  - `FairQueue.addBatch` removes a flow whose batches have expired from its `PriorityQueue` in linear time. With thousands of refused producers that is
-    quadratic, on the replica thread and under overload. Not measured.
-  - `AdmissionScheduler.admitBatch` can read the clock twice.
-  - `ForwardingIoHandler` is in `server.spin`, although two of its three subclasses are in `server.transport`.
 - Many regression tests of 0.2.0 use new APIs, and were not run on 0.1.0. For those, the "before" is a reproducer's result or the code
   just before the fix. [reproducers.md](reproducers.md) has the results on 0.2.0.
-- The last review pass found no lost message, but it was narrower than the first ones. Nobody reread `server.cluster`, the RocketMQ
-  `remoting` and `admin` packages, the compacted-file encoding, or the commits after 6eb64fc1 and 45c66347 itself.
-- Seeds 0 to 99,999 ran on 00ca0003, and 5,000 with growth. Seed 46636 failed: `storage verify` could not replay a log whose last entry was,
-  by inference, only in the sync marker. It now warns instead, and the seed passes, but no unit test covers that. Seeds 40,000 to 54,999 pass on 6416f03c.
-- These changed tests have had no second reader: `TimerCheckTest`, `PurgeCrashTest`, `MessageCommandTest`, `ConsoleOutageTest`, `DueTimesTest`.
-- `OverloadScenarioTest` allows the light client 300 ms, where T13 allows 100. The simulator's CPU limit is used by scenarios only.
-- The run with real 30-minute timers passed once, on an earlier commit, with a log that had been compacted.
-- A producer needs a `tcp_wmem` of 16 MiB for 100,000 messages/s over a real 250 ms link; the default allows 73,000/s.
-- That a slow consumer slows no one else is shown by unit and simulator tests only. Sync latency under paced compaction was not measured.
-- `ExtremeOperationsTest` counts 20 MiB of heap and 24 MiB of disk above the start as idle.
-- On two cores, `server`, `simulation`, `cli` and `integration-tests` without `ReleasedDataTest` pass. `rocketmq-tests` passes 69 of 70, with
-  the broadcast failure above. The other modules were not run on two cores. `bin/package`, arm64, the systemd unit and the Grafana dashboard were not run.
-- The costs of TLS, metrics and the RocketMQ adapter, idle CPU and the peers were not measured again.
+- The last review pass found no lost message, but did not cover every module. [review-third.md](review-third.md) lists what it omitted.
+  The change from 0.1.0 has had no complete reading for duplication and complexity.
+- [test-changes.md](test-changes.md) lists four cases that changed tests no longer cover. Two changed cases of `AdmissionSchedulerTest`, and the isolation of
+  `UnreachableLeaderTest`, have had no second reader. One case of `OverloadScenarioTest` measures 95 ms against its limit of 100.
+- Backup and promotion are not in the simulator. A restore's deliveries are checked on a numbered stream beside `flash-sale`, and that workload's own data only by `storage verify`.
+- The migration ran from one source broker group, without TLS or ACL, and cannot be resumed.
+- The container image was never built, and no pod was run. arm64, the systemd unit and the Grafana dashboard were not run.
+- The gRPC clients for Go, Python, Rust, C++ and C# are untested. RocketMQ's proxy was mostly untuned in [the comparison](peers-0.2.md).
+- The runs with real 30-minute timers and with a 250 ms round trip were not repeated. That a stopped consumer slows no one has one real run; the
+  `slow-consumers` case in its present form has never passed. Sync latency under compaction is inconclusive.
+- The test suite was not run on two cores since 6416f03c. Idle CPU and the `baseline` commit were not measured again.
+- Metrics and an open console cost 3% of node CPU in the mean, which is within the noise, so the limit of 3% is undecided. [observability.md](observability.md) has the runs.
 
 ## Not built
 
-- **Speed:** index appends and delivery on several threads, and several groups in one process; io_uring with buffer rings; less padding and
-  no zero fill (the disks receive 2.1 KB for a message of 256 B); a decision on `Prefetch`. A client still downloads every topic. Consumers
-  wake as often as before. The generator is a third cheaper, not half.
-- **Recovery:** `cluster backup` and `restore`, the promotion of a survivor, and zones.
-- **Java applications:** isolation from the application's Netty, a smaller public API, a Spring Boot starter and Micrometer metrics.
-- **RocketMQ:** the gRPC protocol, the field-by-field comparison and the migration guide.
-- **Operations:** a container image, a Kubernetes example, and rotation of the authority.
-- **Structure and docs:** the package cycles, the split of `RaftNode`, the plain-language rewrite and the glossary; a data fixture of 0.2.0.
+- **Speed:** followers that accept producers, which is the remaining option for a fleet; io_uring for the log; fewer than six syncs a commit.
+- **Java API:** about 20 value types of the API are still in `io.pomelo.protocol`; see [application-artifacts.md](application-artifacts.md).
+- **Operations:** RocketMQ clients need a restart to trust a new authority.
+- **Structure:** one handover gate instead of two; directories that group the test and measurement modules; libraries for the console's charts and for `YamlMapping`.
+  `PomeloClient` is exempt from the check for package cycles. The report's field `excused` keeps its name, because it is documented.
+- **Docs:** the pages on consumers, the command line, monitoring and RocketMQ are still terse. The plots in docs/performance.md are from 0.1.0.

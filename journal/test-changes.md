@@ -162,3 +162,6 @@ chance. The test now runs those 120 seeds, which include the first 20, and asks 
 
 `UnreachableLeaderTest` failed twice on a loaded machine, both times before its partition: the consumer's first route query timed out or failed.
 It and `BroadcastSequenceTest` now run alone, as `StoppedBroadcastTest` does. Their steps, limits and assertions are unchanged.
+
+The test of `LateQueueTest` was first a part of `SubscriptionChangeTest`. It was isolated because it saturates the shared cluster, on the guess that this had made other
+tests' sends time out. The guess was wrong: they timed out again, and [rocketmq-overload.md](rocketmq-overload.md) has one real cause.
