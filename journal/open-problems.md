@@ -8,6 +8,7 @@ The state of release 0.2.0, whose product code is commit b645bcc9. "By reading" 
 |---|---|
 | **Stalls at high rates, which may be a regression.** Without steal time, 11 of 13 windows at 130,000/s of 1 KiB and at 300,000 to 400,000/s of 256 B had a p99 of 126 to 1,445 ms. At 300,000/s, 0.1.0 had 58 and 17 ms, and 0.2.0 had 272. Another run saturated `plain` at 668,000/s, half of 0.1.0's figure. Untested suspects: the disk's sustained rate, segments without zero fill, and concurrent index syncs. Investigate this first | [runs-0.2.md](runs-0.2.md), [peers-0.2.md](peers-0.2.md) |
 | **The independent check fails P4 for stock consumers after a majority outage:** up to 8.0 s late through gRPC, and 6.2 s through Remoting. Native consumers got the same timers within 2.5 s | [independent-check.md](independent-check.md) |
+| A gRPC FIFO consumer handled 10 to 30 messages/s of one key, fell 140 s behind, and after a crash handled buffered copies behind newer messages. The check then gave it a sixteenth of the load and allowed such copies. That is **less strict**, so its later results do not cover this | [independent-check.md](independent-check.md), finding 8 |
 | **Simulator seeds 81796 and 91867** deliver a timer 5,195 and 5,087 ms late. In the first, one node was down and the only follower compacted continuously. The second was not examined | `bin/simulate --first-seed SEED --seed-count 1 --trace` |
 | On 1166b73a, 96,301 of 96,304 seeds passed; seeds 44,448 to 48,151 did not finish. The third failure, seed 28233, committed up to the middle of an entry, because `CatchUpThrottle` reported a position from before a truncation. It passes on b645bcc9, but no unit test covers that fix | |
 | On a loaded machine, sends of `rocketmq-tests` timed out in admission in three full runs. Two causes are fixed, but the second was never shown to be that of the failures. By reading, one waiting 4 MiB batch fills the queue of a 256 MiB node. All RocketMQ producers of a node share one flow of the fair queue, so a heavy one can starve a light one. The tests can fail again | `RequestSequenceTest`; [rocketmq-overload.md](rocketmq-overload.md) |
@@ -57,7 +58,7 @@ Figures are from short or single runs unless stated. [runs-0.2.md](runs-0.2.md) 
 | T13 | Partly met | No violation. The light client's p99 is 69 to 85 ms in runs that were overloaded about half of the time, 252 ms in a heavier one, and 69 to 132 ms with halved disks, once with failed sends. [overload-runs.md](overload-runs.md) |
 | T14 | Half met | Timers are at most 4.9 s late. At 140,000/s, the backlog is gone 9 to 14 s after the return |
 | T15 | Met once at 120,000/s | 0.6 and 1.5 s, for native clients. Up to 2.7 s, once with failed sends, on machines above their peak |
-| T16 | Missed | 448,000/s for five minutes, saturated, with 15 million failed sends, at 518 MiB/s and at most 1.5 cores a node. The disk's limit was not measured in that run |
+| T16 | Missed | 448,000/s for five minutes, saturated, with 15 million failed sends, at 518 MiB/s and at most 1.5 cores a node. The disk's limit was not measured in that run. One 12 s run on another machine held 500,000/s with a p99 of 19.1 ms |
 | T17 | Missed | 80,000/s of 1 KiB passes, and 130,000/s has a p99 of 36 ms. A request costs the leader 13 to 15 µs, 80% of it in the kernel. [request-path.md](request-path.md) |
 | T18 | Missed | 39 µs at 29,200/s (target 30), 93 to 101 from a fleet in disturbed runs (50; it was 80), and 20 at 130,000/s (13). The client library falls to a quarter at 29,200/s, and to about a half for a fleet |
 | Twice RocketMQ through its own client | Partly shown | Remoting at 64 queues: 85,714/s passes, where RocketMQ misses 42,857. At 30,000 queues, no passing rate was found for either. gRPC: 6,000/s against 1,100 |
