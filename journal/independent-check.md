@@ -152,11 +152,16 @@ were killed or paused at random throughout. "The leader" is that of group 0, unl
 | d648d8c3 | C | 24 | 45 | 524,257; 29,050; 2,665 | 69,193; 51; 4,802 | 26.8; 40.2; 3.4 | 54,979 | 1,785 ms | 1,243 `late_for_grpc`, 227 `late_for_rocketmq`: finding 9 |
 | 1166b73a | C | 24 | 45 | 515,511; 26,529; 3,279 | 67,829; 32; 5,618 | 21.3; 46.5; 3.7 | 54,057 | 2,436 ms | 1,892 `late_for_grpc`, 265 `late_for_rocketmq` |
 | 1166b73a | C, secured | 24 | 45 | 510,292; 31,636; 3,213 | 54,623; 71; 5,654 | 24.7; 46.1; 3.5 | 47,892 | 2,230 ms | 1,660 `late_for_grpc`, 45 `late_for_rocketmq`; 5 `due_time_order`: finding 10 |
+| b645bcc9 | C | 24 | 45 | 484,095; 26,051; 2,874 | 64,419; 43; 4,996 | 29.9; 42.7; 3.3 | 48,393 | 2,428 ms | 875 `late_for_grpc` |
+| b645bcc9 | C, secured | 24 | 45 | 517,588; 31,007; 2,831 | 56,672; 55; 6,152 | 25.4; 45.9; 3.5 | 49,975 | 1,640 ms | 1,927 `late_for_grpc` |
+
+**The check does not pass on b645bcc9**, the last commit that it ran on: gRPC push consumers got timers up to 12.6 s after a majority's return
+(finding 9). No other rule reported anything. Its gRPC FIFO consumer had an eased load and a weaker rule (finding 8).
 
 The bulk counts of the first run were read directly, not by `checker.py`. The maximum lateness is that of native consumers.
 
 Each run of schedule C also had over 30,000 acknowledged gRPC sends. The secured run on d648d8c3 ended after 475 s, because a recording consumer
-did not retry a start that timed out while all nodes were down. Schedule C's runs had about half as many acknowledged bulk sends as those of A+. They
+did not retry a start that timed out while all nodes were down. Schedule C's runs had 44 to 66% as many acknowledged bulk sends as those of A+. They
 ran on other machines and with more consumers, so whether the product's goodput under overload has fallen is not known.
 
 Finding 6 was not fixed until e858174d, so an earlier run without it did not hit its race. Schedule B ran only on a81cb43.
@@ -227,14 +232,15 @@ that has the retry assumes 3 s from the new born time. No deadline from the born
 an election were refused with `PREDECESSOR_REJECTED`. Each had an earlier, still pending send of its key and producer, which had waited through the outage
 for over 9 s and was then refused with `TIMEOUT`. [test-changes.md](test-changes.md) has the second reader's verdict and the new rule.
 
-**8. A gRPC FIFO consumer is slow on one key, and handles stale copies (documented).** On 75f11afa, it handled 10 to 30 messages a second of a key that
+**8. A gRPC FIFO consumer is slow on one key, and handles stale copies (open).** On 75f11afa, it handled 10 to 30 messages a second of a key that
 had about 100, fell 140 s behind, and exceeded the topic's backlog quota. That caused 43,914 `failed_with_majority`. It also handled messages that it had
 buffered before all nodes were killed, after newer ones of their keys, which caused 8 `skipped`. Both the consumer and its rule were new in that run, and
-their author changed both without a second reader: it now reads a sixteenth of the busiest topic, through an SQL filter, and a stale copy is not a rewind.
+their author changed both: it now reads a sixteenth of the busiest topic, through an SQL filter, and a stale copy is not a rewind.
+A second reader found that **not as strict**: the load is eased, and stale copies are tolerated. Later runs therefore do not show that this fault is gone.
 
-**9. Stock consumers get timers more than 5 s after a majority's return (open).** This violates P4, and every run with these consumers on separate
-machines has shown it since schedule C. It follows a crash of all nodes, and for gRPC also a pause of two. Timers reached the gRPC push consumer up to
-8.0 s after the return, and more in one interval that the per-fault figures do not cover. They reached the Remoting one after up to 6.2 s. Native consumers
+**9. Stock consumers get timers more than 5 s after a majority's return (open).** This violates P4, and every run of schedule C has
+shown it. It follows a crash of all nodes, and for gRPC also a pause of two. Timers reached the gRPC push consumer up to
+12.6 s after the return. They reached the Remoting one after up to 6.2 s, in three of five runs; nothing was changed to prevent that. Native consumers
 got the same timers within 2.5 s, so the timers were in their queues in time. In the outages that were inspected, the gRPC consumer resumed 3 s after the native
 one, and the Remoting consumer 4 s after the election. The likely causes are the leases of the failed nodes' members, and the stock client's delay of 3 s
 after a failed pull; neither was confirmed. The rules are unchanged, so the check exits with 1.
@@ -242,7 +248,8 @@ after a failed pull; neither was confirmed. The rules are unchanged, so the chec
 **10. `due_time_order` compared two clocks (fixed in the checker).** On 1166b73a, a timer was sent when it was already due, and acknowledged 19 ms later.
 All five ordered consumer groups got it after a timer that was due 21 ms later. The broker group's clocks were about 20 ms ahead of the clients', so
 that other timer fell due while the send was in progress, and [either order is allowed](../docs/guarantees.md). The rule now adds the measured
-clock offset to the confirmation's time, as `early` does to a delivery's.
+clock offset to the confirmation's time, as `early` does to a delivery's. A second reader found that as strict. It clears that history, and
+also the secured one of b645bcc9, for which the old rule reports 10 violations that were not inspected.
 
 A wrong guess: `TIMER_NOT_FOUND` for a valid handle looked like a lost timer. The cancellation had lost a race with the rollback of its
 transaction, which is documented. The rule `timer_lost` accepts only that case.
