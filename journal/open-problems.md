@@ -7,7 +7,7 @@ The state of release 0.2.0, whose product code is commit b645bcc9. "By reading" 
 | Problem | Evidence |
 |---|---|
 | **Stalls at high rates, which may be a regression.** Without steal time, 11 of 13 windows at 130,000/s of 1 KiB and at 300,000 to 400,000/s of 256 B had a p99 of 126 to 1,445 ms. At 300,000/s, 0.1.0 had 58 and 17 ms, and 0.2.0 had 272. Another run saturated `plain` at 668,000/s, half of 0.1.0's figure. Untested suspects: the disk's sustained rate, segments without zero fill, and concurrent index syncs. Investigate this first | [runs-0.2.md](runs-0.2.md), [peers-0.2.md](peers-0.2.md) |
-| **The independent check fails P4 for stock consumers after a majority outage:** up to 8.0 s late through gRPC, and 6.2 s through Remoting. Native consumers got the same timers within 2.5 s | [independent-check.md](independent-check.md) |
+| **The independent check fails P4 for stock consumers after a majority outage:** up to 12.6 s late through gRPC on b645bcc9, and 6.2 s through Remoting in three earlier runs. Native consumers got the same timers within 2.5 s. Nothing was lost or early. Timer order passes only with a rule that was corrected for clock offsets; the old one reports 10 pairs, which were not inspected. Bulk goodput was 44 to 66% of that in earlier checks, on other machines | [independent-check.md](independent-check.md) |
 | A gRPC FIFO consumer handled 10 to 30 messages/s of one key, fell 140 s behind, and after a crash handled buffered copies behind newer messages. The check then gave it a sixteenth of the load and allowed such copies. That is **less strict**, so its later results do not cover this | [independent-check.md](independent-check.md), finding 8 |
 | **Simulator seeds 81796 and 91867** deliver a timer 5,195 and 5,087 ms late. In the first, one node was down and the only follower compacted continuously. The second was not examined | `bin/simulate --first-seed SEED --seed-count 1 --trace` |
 | On 1166b73a, 96,301 of 96,304 seeds passed; seeds 44,448 to 48,151 did not finish. The third failure, seed 28233, committed up to the middle of an entry, because `CatchUpThrottle` reported a position from before a truncation. It passes on b645bcc9, but no unit test covers that fix | |
@@ -38,7 +38,7 @@ The state of release 0.2.0, whose product code is commit b645bcc9. "By reading" 
 | One hot queue that a RocketMQ consumer's pulls cannot drain throttles its whole broker group | [docs/overload.md](../docs/overload.md) |
 | If a handler or an error closes a consumer, a hung call idles its queue for up to 10 s. A revoked queue whose calls take T can pause for 2T | [hung-handlers.md](hung-handlers.md) |
 | While a broker group has no leader, the topics that it shares do not expire, so the busiest reach their quota. A new `startAtLatest()` consumer receives nothing meanwhile. The rounds between leaders were not run on 24 or 333 groups | [subscription-copies.md](subscription-copies.md) |
-| Splits and moves need a leader in each group that gains queues. A restart at 300 operations/s with a cold cache takes 15 s | [docs/memory.md](../docs/memory.md), [independent-check.md](independent-check.md) |
+| Splits and moves need a leader in each group that gains queues. A restart at 300 operations/s with a cold cache takes 14 to 17 s, where earlier checks saw 5.3 s | [docs/memory.md](../docs/memory.md), [independent-check.md](independent-check.md) |
 | On a journaling file system, allocation without zeros doubled a bare commit's latency until segments were recycled | [commit-path.md](commit-path.md) |
 
 ## Targets
@@ -74,6 +74,8 @@ Apply is still serial: [both alternatives](core-scaling.md) were no faster on tw
   The change from 0.1.0 has had no complete reading for duplication and complexity.
 - [test-changes.md](test-changes.md) lists four cases that changed tests no longer cover. Two changed cases of `AdmissionSchedulerTest`, and the isolation of
   `UnreachableLeaderTest`, have had no second reader. One case of `OverloadScenarioTest` measures 95 ms against its limit of 100.
+- The generator changed in two ways that may ease the workload, and that need a second reader: a member's handlers share one carrier thread, and at high
+  rates an order's steps use a subset of the clients. See [generator-cost.md](generator-cost.md). The changed tests of `bench` have had none either.
 - Backup and promotion are not in the simulator. A restore's deliveries are checked on a numbered stream beside `flash-sale`, and that workload's own data only by `storage verify`.
 - The migration ran from one source broker group, without TLS or ACL, and cannot be resumed.
 - The container image was never built, and no pod was run. arm64, the systemd unit and the Grafana dashboard were not run.
