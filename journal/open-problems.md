@@ -6,6 +6,7 @@ The state of release 0.2.0, whose product code is commit b645bcc9. "By reading" 
 
 | Problem | Evidence |
 |---|---|
+| `grpc-tests` hung for over 10 minutes in `.ci/run` on b645bcc9, after taking 86 s on 1166b73a. Not diagnosed. A thread dump showed: io.pomelo.grpctests.StockClients.close(StockClients.java:128) io.pomelo.grpctests.GrpcScenario.closeClients(GrpcScenario.java:52) | One run |
 | **Stalls at high rates, which may be a regression.** Without steal time, 11 of 13 windows at 130,000/s of 1 KiB and at 300,000 to 400,000/s of 256 B had a p99 of 126 to 1,445 ms. At 300,000/s, 0.1.0 had 58 and 17 ms, and 0.2.0 had 272. Another run saturated `plain` at 668,000/s, half of 0.1.0's figure. Untested suspects: the disk's sustained rate, segments without zero fill, and concurrent index syncs. Investigate this first | [runs-0.2.md](runs-0.2.md), [peers-0.2.md](peers-0.2.md) |
 | **The independent check fails P4 for stock consumers after a majority outage:** up to 12.6 s late through gRPC on b645bcc9, and 6.2 s through Remoting in three earlier runs. Native consumers got the same timers within 2.5 s. Nothing was lost or early. Timer order passes only with a rule that was corrected for clock offsets; the old one reports 10 pairs, which were not inspected. Bulk goodput was 44 to 66% of that in earlier checks, on other machines | [independent-check.md](independent-check.md) |
 | A gRPC FIFO consumer handled 10 to 30 messages/s of one key, fell 140 s behind, and after a crash handled buffered copies behind newer messages. The check then gave it a sixteenth of the load and allowed such copies. That is **less strict**, so its later results do not cover this | [independent-check.md](independent-check.md), finding 8 |
@@ -77,7 +78,7 @@ Apply is still serial: [both alternatives](core-scaling.md) were no faster on tw
 - The generator changed in two ways that may ease the workload, and that need a second reader: a member's handlers share one carrier thread, and at high
   rates an order's steps use a subset of the clients. See [generator-cost.md](generator-cost.md). The changed tests of `bench` have had none either.
 - Backup and promotion are not in the simulator. A restore's deliveries are checked on a numbered stream beside `flash-sale`, and that workload's own data only by `storage verify`.
-- The migration ran from one source broker group, without TLS or ACL, and cannot be resumed.
+- The migration was not repeated on b645bcc9. It ran from one source broker group, without TLS or ACL, and cannot be resumed.
 - The container image was never built, and no pod was run. arm64, the systemd unit and the Grafana dashboard were not run.
 - The gRPC clients for Go, Python, Rust, C++ and C# are untested. RocketMQ's proxy was mostly untuned in [the comparison](peers-0.2.md).
 - The runs with real 30-minute timers and with a 250 ms round trip were not repeated. That a stopped consumer slows no one has one real run; the
@@ -90,6 +91,7 @@ Apply is still serial: [both alternatives](core-scaling.md) were no faster on tw
 - **Speed:** followers that accept producers, which is the remaining option for a fleet; io_uring for the log; fewer than six syncs a commit.
 - **Java API:** about 20 value types of the API are still in `io.pomelo.protocol`; see [application-artifacts.md](application-artifacts.md).
 - **Operations:** RocketMQ clients need a restart to trust a new authority.
-- **Structure:** one handover gate instead of two; directories that group the test and measurement modules; libraries for the console's charts and for `YamlMapping`.
+- **Structure:** a split of `Replica`, which has 699 lines; one copy of the start logic of `EmbeddedBroker` and `InProcessBroker`, of the
+  constants of `RecoveryEvent` and `RecoveryPath`, and of `ParallelTasks` and `ConcurrentRequests`; one handover gate instead of two; directories that group the test and measurement modules; libraries for the console's charts and for `YamlMapping`.
   `PomeloClient` is exempt from the check for package cycles. The report's field `excused` keeps its name, because it is documented.
 - **Docs:** the pages on consumers, the command line, monitoring and RocketMQ are still terse. The plots in docs/performance.md are from 0.1.0.
