@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.pomelo</groupId>
   <artifactId>pomelo-parent</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <description>Pomelo Broker: a replicated message broker for order traffic</description>
 
@@ -42,6 +42,7 @@
     <!-- That of the oldest supported Spring Boot: later versions add overloads. -->
     <micrometer.version>1.15.12</micrometer.version>
     <prometheus.version>1.10.0</prometheus.version>
+    <test.jvmTimeoutSeconds>2100</test.jvmTimeoutSeconds>
   </properties>
 
   <dependencyManagement>
@@ -295,9 +296,12 @@
           <version>3.6.1</version>
           <configuration>
             <argLine>-Xmx2g --enable-native-access=ALL-UNNAMED --add-opens java.base/jdk.internal.misc=ALL-UNNAMED --add-opens java.base/java.lang=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+            <!-- Ends a test JVM that ignores the interrupt of JUnit's timeout. -->
+            <forkedProcessTimeoutInSeconds>${test.jvmTimeoutSeconds}</forkedProcessTimeoutInSeconds>
             <systemPropertyVariables>
               <logback.configurationFile>${maven.multiModuleProjectDirectory}/.mvn/logback-test.xml</logback.configurationFile>
               <junit.jupiter.execution.timeout.default>5m</junit.jupiter.execution.timeout.default>
+              <junit.jupiter.execution.timeout.threaddump.enabled>true</junit.jupiter.execution.timeout.threaddump.enabled>
             </systemPropertyVariables>
           </configuration>
         </plugin>

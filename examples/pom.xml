@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.pomelo</groupId>
     <artifactId>pomelo-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>pomelo-examples</artifactId>
   <description>Order, payment and stock services</description>
@@ -23,6 +23,12 @@
       <groupId>com.h2database</groupId>
       <artifactId>h2</artifactId>
       <version>2.5.252</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.pomelo</groupId>
+      <artifactId>pomelo-protocol</artifactId>
+      <type>test-jar</type>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.pomelo</groupId>
     <artifactId>pomelo-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>pomelo-grpc-tests</artifactId>
   <description>Scenarios with RocketMQ's gRPC clients for Java and Node.js</description>
@@ -31,6 +31,12 @@
       <groupId>io.pomelo</groupId>
       <artifactId>pomelo-peers</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.pomelo</groupId>
+      <artifactId>pomelo-protocol</artifactId>
+      <type>test-jar</type>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.pomelo</groupId>
     <artifactId>pomelo-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>pomelo-integration-tests</artifactId>
   <description>Tests on real processes, and module rules</description>
@@ -30,6 +30,12 @@
       <groupId>org.commonmark</groupId>
       <artifactId>commonmark-ext-heading-anchor</artifactId>
       <version>0.33.0</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.pomelo</groupId>
+      <artifactId>pomelo-protocol</artifactId>
+      <type>test-jar</type>
       <scope>test</scope>
     </dependency>
   </dependencies>

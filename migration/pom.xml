@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.pomelo</groupId>
     <artifactId>pomelo-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>pomelo-migration</artifactId>
   <description>Moves topics, offsets and pending timers from RocketMQ</description>
@@ -37,6 +37,12 @@
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.pomelo</groupId>
+      <artifactId>pomelo-protocol</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 

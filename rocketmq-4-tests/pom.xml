@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.pomelo</groupId>
     <artifactId>pomelo-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>pomelo-rocketmq-4-tests</artifactId>
   <description>The scenarios of rocketmq-tests with the RocketMQ 4.9.8 client</description>
@@ -47,6 +47,12 @@
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.pomelo</groupId>
+      <artifactId>pomelo-protocol</artifactId>
+      <type>test-jar</type>
       <scope>test</scope>
     </dependency>
   </dependencies>
