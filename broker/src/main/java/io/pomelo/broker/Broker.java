@@ -253,8 +253,8 @@ public final class Broker implements StateMachine, RequestHandler {
   }
 
   @Override
-  public void onFormatVersionRaised() {
-    components.forEach(BrokerComponent::onFormatVersionRaised);
+  public void onFormatVersionRaised(int formatVersion) {
+    components.forEach(component -> component.onFormatVersionRaised(formatVersion));
   }
 
   @Override

@@ -10,10 +10,13 @@ public final class FormatVersion {
   /** Release 0.1.0, whose nodes report no version. Every log starts at this version. */
   public static final int V1 = 1;
 
+  /** Release 0.2.0. */
   public static final int V2 = 2;
 
+  public static final int V3 = 3;
+
   /** The highest version that this build supports. */
-  public static final int CURRENT = V2;
+  public static final int CURRENT = V3;
 
   private FormatVersion() {}
 

@@ -49,13 +49,13 @@ class VersionNegotiationTest {
     SimulatedNode<CheckedMachine> leader = group.awaitLeader();
     group.runUntil(
         "the log prefix is deleted", 30_000, () -> leader.getStatus().startPosition() > 0);
-    nodes.forEach(node -> restartAt(node, FormatVersion.V2));
-    assertVersion(FormatVersion.V2);
+    nodes.forEach(node -> restartAt(node, FormatVersion.CURRENT));
+    assertVersion(FormatVersion.CURRENT);
     nodes.get(0).stop();
     nodes.get(0).eraseDisk();
     nodes.get(0).start();
     fixture.assertConvergence();
-    assertVersion(FormatVersion.V2);
+    assertVersion(FormatVersion.CURRENT);
   }
 
   private static void restartAt(SimulatedNode<CheckedMachine> node, int maxFormatVersion) {

@@ -165,10 +165,13 @@ public final class Simulation {
     faults.startHealthChecks();
   }
 
-  /** Nodes begin at the first format version, and support the current one after a later restart. */
+  /**
+   * Nodes begin at a released format version, and support the current one after a later restart.
+   */
   private void scheduleUpgrade() {
     List<Machine> machines = cluster.getMachines();
-    machines.forEach(machine -> machine.setMaxFormatVersion(FormatVersion.V1));
+    int releasedVersion = kernel.getRandom().nextInt(FormatVersion.V1, FormatVersion.CURRENT);
+    machines.forEach(machine -> machine.setMaxFormatVersion(releasedVersion));
     kernel.scheduleEvent(FAULT_PHASE_NANOS, faults::restartOutdatedNodes);
     kernel.scheduleEvent(
         kernel.getRandom().nextLong(FAULT_PHASE_NANOS / 2),
@@ -179,7 +182,7 @@ public final class Simulation {
           if (machines
               .getFirst()
               .findReplicas()
-              .filter(replicas -> replicas.getBrokerReplica().getFormatVersion() > FormatVersion.V1)
+              .filter(replicas -> replicas.getBrokerReplica().getFormatVersion() > releasedVersion)
               .isPresent()) {
             kernel.getTrace().countEvent(RecoveryPath.UPGRADED_DURING_FAULTS);
           }

@@ -142,8 +142,8 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   }
 
   @Override
-  public void onFormatVersionRaised() {
-    groups.onFormatVersionRaised();
+  public void onFormatVersionRaised(int formatVersion) {
+    groups.onFormatVersionRaised(formatVersion);
   }
 
   @Override

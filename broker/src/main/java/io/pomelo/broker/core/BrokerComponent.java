@@ -11,8 +11,11 @@ public interface BrokerComponent {
   /** Adds the component's replicated state; its constructor restores that state. */
   default void captureCheckpoint(CheckpointBuilder builder) {}
 
-  /** Migrates the component's state, at the same log position on all replicas. */
-  default void onFormatVersionRaised() {}
+  /**
+   * Migrates the component's state from the version before {@code formatVersion}, at the same log
+   * position on all replicas.
+   */
+  default void onFormatVersionRaised(int formatVersion) {}
 
   /** Does a bounded amount of pending work, in constant time when there is none. */
   default void poll() {}

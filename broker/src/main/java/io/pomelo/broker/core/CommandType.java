@@ -4,7 +4,8 @@ import io.pomelo.protocol.FormatVersion;
 
 /**
  * The id of every broker command. Ids are stored in the log, so none may change or be reused. Ids
- * from 96 need {@link FormatVersion#V2}; 255 belongs to the replica.
+ * from 96 need {@link FormatVersion#V2}, and ids from 210 {@link FormatVersion#V3}; 255 belongs to
+ * the replica.
  */
 public final class CommandType {
   public static final int UPDATE_METADATA = 0;
@@ -72,11 +73,15 @@ public final class CommandType {
   public static final int BEGIN_LEAVE = 208;
 
   private static final int FIRST_V2_TYPE = 96;
+  private static final int FIRST_V3_TYPE = 210;
 
   private CommandType() {}
 
   /** Returns the lowest format version whose replicas can apply {@code commandType}. */
   public static int getRequiredVersion(int commandType) {
+    if (commandType >= FIRST_V3_TYPE) {
+      return FormatVersion.V3;
+    }
     return commandType < FIRST_V2_TYPE ? FormatVersion.V1 : FormatVersion.V2;
   }
 }

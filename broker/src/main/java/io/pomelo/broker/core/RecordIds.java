@@ -140,8 +140,8 @@ public final class RecordIds implements BrokerComponent {
   }
 
   @Override
-  public void onFormatVersionRaised() {
-    if (log.isLeader()) {
+  public void onFormatVersionRaised(int formatVersion) {
+    if (formatVersion == FormatVersion.V2 && log.isLeader()) {
       onLeadershipGained();
     }
   }

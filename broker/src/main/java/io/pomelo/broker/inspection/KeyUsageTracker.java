@@ -59,8 +59,10 @@ public final class KeyUsageTracker implements BrokerComponent {
   }
 
   @Override
-  public void onFormatVersionRaised() {
-    queues.getMetadata().listTopics().forEach(topic -> untrackedTopicIds.add(topic.topicId()));
+  public void onFormatVersionRaised(int formatVersion) {
+    if (formatVersion == FormatVersion.V2) {
+      queues.getMetadata().listTopics().forEach(topic -> untrackedTopicIds.add(topic.topicId()));
+    }
   }
 
   @Override

@@ -74,8 +74,10 @@ public final class MemoryBudgets implements BrokerComponent {
   }
 
   @Override
-  public void onFormatVersionRaised() {
-    proposeOwnBudget();
+  public void onFormatVersionRaised(int formatVersion) {
+    if (formatVersion == FormatVersion.V2) {
+      proposeOwnBudget();
+    }
   }
 
   @Override

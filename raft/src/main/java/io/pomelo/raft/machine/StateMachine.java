@@ -20,8 +20,10 @@ public interface StateMachine {
    */
   boolean apply(int commandType, ByteBuf body, long position, long timestampMs);
 
-  /** Called between two commands, at the same log position on all replicas. */
-  default void onFormatVersionRaised() {}
+  /**
+   * Called once for each version, between two commands, at the same log position on all replicas.
+   */
+  default void onFormatVersionRaised(int formatVersion) {}
 
   /** Does a bounded amount of pending work. Called after apply and before proposals are sealed. */
   void poll();

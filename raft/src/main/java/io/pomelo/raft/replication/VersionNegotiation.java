@@ -68,8 +68,11 @@ final class VersionNegotiation {
     if (groupVersion < commonVersion) {
       LOGGER.info("{} raises the group's format version to {}", context.name(), commonVersion);
       proposedVersion = commonVersion;
-      proposalPosition =
-          leader.proposeCommand(EntryPayload.RAISE_FORMAT_VERSION, Unpooled.copyInt(commonVersion));
+      // One command for each version, so that a state machine migrates in single steps.
+      for (int version = groupVersion + 1; version <= commonVersion; version++) {
+        proposalPosition =
+            leader.proposeCommand(EntryPayload.RAISE_FORMAT_VERSION, Unpooled.copyInt(version));
+      }
     }
   }
 }

@@ -56,8 +56,9 @@ public final class EntryPayload {
       int bodyLength = buffer.getInt(commandOffset + 1);
       int commandType = buffer.getUnsignedByte(commandOffset);
       if (commandType == RAISE_FORMAT_VERSION) {
-        setFormatVersion.accept(checkSupported(buffer.getInt(bodyOffset)));
-        machine.onFormatVersionRaised();
+        int formatVersion = checkSupported(buffer.getInt(bodyOffset));
+        setFormatVersion.accept(formatVersion);
+        machine.onFormatVersionRaised(formatVersion);
       } else if (!machine.apply(
           commandType,
           buffer.slice(bodyOffset, bodyLength),

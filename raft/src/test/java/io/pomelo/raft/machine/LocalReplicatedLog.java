@@ -198,7 +198,8 @@ public final class LocalReplicatedLog implements ReplicatedLog {
 
   /** Moves to the current version after the last applied command, and notifies {@code machine}. */
   public void raiseFormatVersion(StateMachine machine) {
-    formatVersion = FormatVersion.CURRENT;
-    machine.onFormatVersionRaised();
+    while (formatVersion < FormatVersion.CURRENT) {
+      machine.onFormatVersionRaised(++formatVersion);
+    }
   }
 }

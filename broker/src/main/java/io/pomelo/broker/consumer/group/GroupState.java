@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.BeginLeaveRequest;
 import io.pomelo.protocol.consumer.CommitProgressRequest;
@@ -82,7 +83,10 @@ public final class GroupState {
     }
   }
 
-  public void onFormatVersionRaised() {
+  public void onFormatVersionRaised(int formatVersion) {
+    if (formatVersion != FormatVersion.V2) {
+      return;
+    }
     // A replica that has restarted lacks the earlier versions.
     directory.getVersionsByTopicId().clear();
     directory
