@@ -1,10 +1,12 @@
 package io.pomelo.grpctests;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.Credentials;
 import io.pomelo.client.PomeloClient;
+import io.pomelo.peers.rocketmq.RocketMqClients;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.security.Permission;
 import io.pomelo.protocol.security.Privilege;
@@ -14,12 +16,15 @@ import io.pomelo.rocketmq.settings.GroupSettings;
 import io.pomelo.server.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.rocketmq.client.apis.StaticSessionCredentialsProvider;
 import org.apache.rocketmq.client.apis.consumer.SimpleConsumer;
 import org.apache.rocketmq.client.apis.producer.Producer;
+import org.apache.rocketmq.client.apis.producer.TransactionResolution;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -109,6 +114,27 @@ class SecuredClusterTest {
     SimpleConsumer member = clients.startSimpleConsumer();
     assertThatThrownBy(() -> member.receive(1, StockClients.TIMEOUT))
         .hasMessageContaining("lacks the permission " + consume);
+  }
+
+  @Test
+  void deletedCredentialReceivesNoLaterHalfMessage() throws Exception {
+    String name = useCredential(produce, decide).get("ACCESS_KEY");
+    AtomicInteger checkCount = new AtomicInteger();
+    clients.startProducer(
+        _ -> {
+          checkCount.incrementAndGet();
+          return TransactionResolution.UNKNOWN;
+        });
+    admin.getCredentials().deleteCredential(name);
+
+    useCredential(produce, decide);
+    Producer producer = clients.startProducer();
+    producer.send(clients.buildMessage("secret").build(), producer.beginTransaction());
+    RocketMqClients.closeWithTimeout(producer);
+
+    // The first check is due after 6 s.
+    Thread.sleep(Duration.ofSeconds(10));
+    assertThat(checkCount).hasValue(0);
   }
 
   /** Gives later Java clients a new credential, and returns it as the environment of a script. */

@@ -3,6 +3,7 @@ package io.pomelo.grpctests;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pomelo.peers.rocketmq.RocketMqClients;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -125,7 +126,7 @@ public final class StockClients implements AutoCloseable {
   @Override
   public void close() throws IOException {
     for (java.io.Closeable client : clients) {
-      client.close();
+      RocketMqClients.closeWithTimeout(client);
     }
   }
 }

@@ -117,7 +117,7 @@ final class GrpcProducer implements DriverProducer {
 
   @Override
   public void close() {
-    RocketMqClients.runUnchecked("close a producer", producer::close);
+    RocketMqClients.closeWithTimeout(producer);
   }
 
   private ReportedCancellation recallMessage(String topic, String handle) {

@@ -147,7 +147,7 @@ public final class ChannelLogin implements ConnectionLogin {
   /** Refuses further requests at once, because closing a TLS connection takes time. */
   void revokeAccess() {
     isRevoked = true;
-    var _ = channel.close();
+    ChannelCloser.closeChannel(channel);
   }
 
   private Account getValidAccount() {

@@ -61,7 +61,7 @@ public final class ConnectionLimits {
 
     void closeIfIdle(Channel channel) {
       if (!active) {
-        var _ = channel.close();
+        ChannelCloser.closeChannel(channel);
       }
       active = false;
     }

@@ -28,6 +28,6 @@ final class RefusalLog {
 
   void refuseChannel(Channel channel, String reason) {
     logRefusal(channel, reason);
-    var _ = channel.close();
+    ChannelCloser.closeChannel(channel);
   }
 }
