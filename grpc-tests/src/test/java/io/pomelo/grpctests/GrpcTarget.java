@@ -55,6 +55,11 @@ public final class GrpcTarget implements AutoCloseable {
     return cluster;
   }
 
+  /** Returns one node's address, or skips the calling test on a real RocketMQ. */
+  public String getEndpoint(int nodeId) {
+    return getCluster().getConfigs().get(nodeId).rocketMqAddress().toString();
+  }
+
   public String getNameServers() {
     return isPomelo() ? listAddresses(cluster) : REAL_NAME_SERVERS;
   }

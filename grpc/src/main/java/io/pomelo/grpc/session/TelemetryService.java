@@ -7,21 +7,25 @@ import apache.rocketmq.v2.NotifyClientTerminationResponse;
 import apache.rocketmq.v2.Resource;
 import apache.rocketmq.v2.Settings;
 import apache.rocketmq.v2.TelemetryCommand;
+import io.pomelo.client.runtime.PeriodicTask;
 import io.pomelo.grpc.transport.CallDispatcher;
 import io.pomelo.grpc.transport.CallException;
 import io.pomelo.grpc.transport.GrpcCall;
+import io.pomelo.grpc.transport.GrpcClient;
 import io.pomelo.grpc.transport.Statuses;
 import io.pomelo.protocol.Limits;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.settings.GroupSettings;
-import java.util.HashSet;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Answers the settings on each client's telemetry stream, which also carries its transaction
- * checks. A client's connections show whether it is alive, so heartbeats change nothing.
+ * checks. It ends the streams of a client that has ended, because the Java client's close() can
+ * reopen a stream, and then waits for it without a timeout.
  */
 public final class TelemetryService {
   /** Follows the telemetry streams of producers. */
@@ -33,14 +37,18 @@ public final class TelemetryService {
   }
 
   private static final int MAX_SETTINGS_BYTES = 256 << 10;
+  private static final Duration STREAM_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private final Gateway gateway;
   private final ProducerListener producers;
-  private final Set<GrpcCall<TelemetryCommand>> streams = new HashSet<>();
+  private final Map<GrpcCall<TelemetryCommand>, GrpcClient> clientsByStream = new HashMap<>();
+  private final PeriodicTask streamCheck;
 
   public TelemetryService(Gateway gateway, ProducerListener producers) {
     this.gateway = gateway;
     this.producers = producers;
+    streamCheck =
+        new PeriodicTask(gateway.getRuntime(), STREAM_CHECK_INTERVAL, this::closeAbandonedStreams);
   }
 
   public void registerHandlers(CallDispatcher dispatcher) {
@@ -53,14 +61,25 @@ public final class TelemetryService {
                 HeartbeatResponse.newBuilder().setStatus(Statuses.OK).build()));
     dispatcher.registerHandler(
         MessagingServiceGrpc.getNotifyClientTerminationMethod(),
-        (_, _) ->
-            CompletableFuture.completedFuture(
-                NotifyClientTerminationResponse.newBuilder().setStatus(Statuses.OK).build()));
+        (call, _) -> {
+          call.getClient().markTerminated();
+          return CompletableFuture.completedFuture(
+              NotifyClientTerminationResponse.newBuilder().setStatus(Statuses.OK).build());
+        });
   }
 
   /** Makes clients open new streams. */
   public void closeStreams() {
-    List.copyOf(streams).forEach(GrpcCall::finishCall);
+    List.copyOf(clientsByStream.keySet()).forEach(GrpcCall::finishCall);
+  }
+
+  private boolean closeAbandonedStreams() {
+    clientsByStream.entrySet().stream()
+        .filter(entry -> entry.getValue().hasEnded())
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(GrpcCall::finishCall);
+    return !clientsByStream.isEmpty();
   }
 
   private CompletableFuture<?> handleCommand(
@@ -77,10 +96,11 @@ public final class TelemetryService {
       throw new CallException(
           Code.TOO_MANY_REQUESTS, "the client has not read its earlier responses");
     }
-    if (streams.add(stream)) {
+    if (clientsByStream.put(stream, stream.getClient()) == null) {
+      streamCheck.ensureScheduled();
       stream.setEndListener(
           () -> {
-            streams.remove(stream);
+            clientsByStream.remove(stream);
             producers.removeProducer(stream);
           });
     }

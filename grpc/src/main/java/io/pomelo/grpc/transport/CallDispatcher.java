@@ -95,7 +95,7 @@ public final class CallDispatcher {
           Status.UNAVAILABLE.withDescription("the connection is closed"), new Metadata());
       return new ServerCall.Listener<>() {};
     }
-    GrpcCall<R> call = new GrpcCall<>(serverCall, connection, headers);
+    GrpcCall<R> call = new GrpcCall<>(serverCall, connection, connections.getClients(), headers);
     RequestBytesTracer.setListener(
         byteCount -> call.runStep(() -> call.addPartialRequestBytes(byteCount)));
     call.runStep(

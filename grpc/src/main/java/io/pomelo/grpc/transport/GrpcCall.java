@@ -28,6 +28,7 @@ public final class GrpcCall<R extends Message> {
 
   private final ServerCall<byte[], R> call;
   private final GrpcConnection connection;
+  private final GrpcClients clients;
   private final Metadata headers;
   private final long startNanos;
   private final long timeoutNanos;
@@ -42,7 +43,12 @@ public final class GrpcCall<R extends Message> {
   private boolean hasSentHeaders;
   private boolean hasEnded;
 
-  GrpcCall(ServerCall<byte[], R> call, GrpcConnection connection, Metadata headers) {
+  GrpcCall(
+      ServerCall<byte[], R> call,
+      GrpcConnection connection,
+      GrpcClients clients,
+      Metadata headers) {
+    this.clients = clients;
     this.call = call;
     this.connection = connection;
     this.headers = headers;
@@ -64,6 +70,10 @@ public final class GrpcCall<R extends Message> {
 
   public Principal getPrincipal() {
     return Objects.requireNonNull(principal);
+  }
+
+  public GrpcClient getClient() {
+    return clients.getOrCreateClient(this);
   }
 
   public String getClientId() {
@@ -171,6 +181,10 @@ public final class GrpcCall<R extends Message> {
     connection.addCall(this);
     connection.addRequestBytes(OVERHEAD_BYTES);
     principal = connection.authenticateCall(headers);
+    // A closed Java client can still reopen its telemetry stream.
+    if (call.getMethodDescriptor().getType().clientSendsOneMessage()) {
+      clients.recordCall(this);
+    }
     reserveBytes(0);
   }
 

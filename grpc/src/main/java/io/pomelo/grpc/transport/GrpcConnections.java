@@ -23,6 +23,7 @@ public final class GrpcConnections {
   private record AddressPair(@Nullable SocketAddress remote, @Nullable SocketAddress local) {}
 
   private final Map<AddressPair, GrpcConnection> connections = new HashMap<>();
+  private final GrpcClients clients = new GrpcClients();
   private final Clock clock;
   private final PauseDetector pauses;
   private final ByteBudget requestBudget;
@@ -40,6 +41,10 @@ public final class GrpcConnections {
 
   public boolean isEmpty() {
     return connections.isEmpty();
+  }
+
+  GrpcClients getClients() {
+    return clients;
   }
 
   void addChannel(Channel channel, @Nullable ConnectionLogin login) {
@@ -61,6 +66,7 @@ public final class GrpcConnections {
 
   private boolean endStalledCalls() {
     List.copyOf(connections.values()).forEach(GrpcConnection::endStalledCalls);
+    clients.removeSilentClients();
     return !isEmpty();
   }
 }
