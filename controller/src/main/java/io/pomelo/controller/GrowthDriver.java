@@ -91,7 +91,7 @@ final class GrowthDriver {
     this.proposer = proposer;
     this.clock = clock;
     reports = new GroupReports(clock);
-    recovery = new MetadataRecovery(catalog, log, proposer);
+    recovery = new MetadataRecovery(catalog, log, proposer, clock);
     gate = new LayoutGate(catalog, clock);
     nextCheckNanos = clock.getMonotonicNanos();
     nextRemovalNanos = nextCheckNanos;

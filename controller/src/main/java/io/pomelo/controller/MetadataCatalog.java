@@ -123,6 +123,10 @@ final class MetadataCatalog implements Encodable {
         : metadata;
   }
 
+  boolean isGroupRemoved(int groupId) {
+    return topologyEditor.isGroupRemoved(groupId);
+  }
+
   GroupBudgets getBudgets() {
     return placer.getBudgets();
   }

@@ -1,6 +1,7 @@
 package io.pomelo.controller;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.RestoreGeneration;
@@ -9,15 +10,18 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.NodeRequestSender;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GetMetadataRequest;
-import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.MetadataUpdate;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.raft.machine.Proposer;
 import io.pomelo.raft.machine.ReplicatedLog;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,21 +36,40 @@ final class MetadataRecovery {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataRecovery.class);
 
+  /** A group that no topology lists is awaited for this long after its last report. */
+  private static final long UNKNOWN_GROUP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private record ReportedVersion(long version, long receivedNanos) {}
+
   private final MetadataCatalog catalog;
   private final ReplicatedLog log;
   private final Proposer proposer;
-  private final Map<Integer, Long> versionsByGroupId = new TreeMap<>();
+  private final Clock clock;
+  private final ClusterMetadata initialMetadata;
+  private final Map<Integer, ReportedVersion> versionsByGroupId = new TreeMap<>();
+
+  /** The nodes of {@link #initialMetadata} whose own group knows their addresses better. */
+  private final Set<NodeMetadata> outdatedNodes = new HashSet<>();
+
+  private Topology plannedTopology = ClusterMetadata.EMPTY.getTopology();
   private long proposalPosition = -1;
   private int requestCount;
 
-  MetadataRecovery(MetadataCatalog catalog, ReplicatedLog log, Proposer proposer) {
+  MetadataRecovery(MetadataCatalog catalog, ReplicatedLog log, Proposer proposer, Clock clock) {
+    this.clock = clock;
+    initialMetadata = catalog.getMetadata();
     this.catalog = catalog;
     this.log = log;
     this.proposer = proposer;
   }
 
   void recordVersion(int groupId, long appliedVersion) {
-    versionsByGroupId.put(groupId, appliedVersion);
+    ReportedVersion previous =
+        versionsByGroupId.put(
+            groupId, new ReportedVersion(appliedVersion, clock.getMonotonicNanos()));
+    if (previous == null && appliedVersion > initialMetadata.getVersion()) {
+      outdatedNodes.addAll(initialMetadata.listGroupNodes(groupId));
+    }
   }
 
   /** Returns whether a change could reuse a version that some group has with other content. */
@@ -60,14 +83,28 @@ final class MetadataRecovery {
    * Returns the groups that have not reported, or that have a version which the controller lacks.
    */
   List<Integer> listAwaitedGroupIds() {
-    return catalog.getMetadata().getGroups().stream()
-        .map(GroupMetadata::groupId)
+    Topology published = catalog.getMetadata().getTopology();
+    Set<Integer> groupIds = new TreeSet<>();
+    published.groups().forEach(group -> groupIds.add(group.groupId()));
+    // The lost versions may have added groups.
+    if (plannedTopology.version() > published.version()) {
+      plannedTopology.groups().forEach(group -> groupIds.add(group.groupId()));
+    }
+    versionsByGroupId.forEach(
+        (groupId, reported) -> {
+          if (clock.getMonotonicNanos() - reported.receivedNanos() < UNKNOWN_GROUP_TIMEOUT_NANOS) {
+            groupIds.add(groupId);
+          }
+        });
+    return groupIds.stream()
+        .filter(groupId -> !catalog.isGroupRemoved(groupId))
         .filter(groupId -> !versionsByGroupId.containsKey(groupId) || isAhead(groupId))
         .toList();
   }
 
   /** {@code topology} is the newest that the node has from any source. */
   void poll(NodeRequestSender sender, Topology topology) {
+    plannedTopology = topology;
     if (log.getFormatVersion() < FormatVersion.V2 || isProposalPending()) {
       return;
     }
@@ -99,7 +136,9 @@ final class MetadataRecovery {
               Relocation.COMMAND_TYPE,
               new Relocation(
                   Math.max(topology.version(), RestoreGeneration.getFirstValue(generation)),
-                  topology.nodes()));
+                  topology.nodes().stream()
+                      .filter(node -> !isPending() || !outdatedNodes.contains(node))
+                      .toList()));
     } else if (isPending()) {
       proposalPosition =
           proposer.proposeCommand(
@@ -144,7 +183,8 @@ final class MetadataRecovery {
   }
 
   private boolean isAhead(int groupId) {
-    return versionsByGroupId.getOrDefault(groupId, 0L)
-        > catalog.getMetadataForGroup(groupId).getVersion();
+    ReportedVersion reported = versionsByGroupId.get(groupId);
+    return reported != null
+        && reported.version() > catalog.getMetadataForGroup(groupId).getVersion();
   }
 }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.controller.MetadataSynchronizer.ResponseCallback;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.NodeRequestSender;
@@ -15,7 +16,10 @@ import io.pomelo.protocol.metadata.MetadataUpdate;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.metadata.WatchMetadataRequest;
+import io.pomelo.protocol.node.BootstrapPlan;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -25,18 +29,22 @@ import java.util.function.Supplier;
 public final class MetadataRequests implements MetadataSynchronizer.RequestSender {
   private final int groupId;
   private final NodeRequestSender transport;
-  private final Supplier<Topology> topology;
+  private final Supplier<BootstrapPlan> plan;
   private final Supplier<GroupReport> report;
+
+  /** The controller nodes that have been sent the plan, and have known no leader since. */
+  private final Set<Integer> informedNodeIds = new HashSet<>();
+
   private long groupRequestCount;
 
   public MetadataRequests(
       int groupId,
       NodeRequestSender transport,
-      Supplier<Topology> topology,
+      Supplier<BootstrapPlan> plan,
       Supplier<GroupReport> report) {
     this.groupId = groupId;
     this.transport = transport;
-    this.topology = topology;
+    this.plan = plan;
     this.report = report;
   }
 
@@ -47,7 +55,40 @@ public final class MetadataRequests implements MetadataSynchronizer.RequestSende
         nodeId,
         FrameType.SYNCHRONIZE_GROUP,
         new SynchronizeGroupRequest(request, report.get()),
-        callback);
+        new ResponseCallback() {
+          @Override
+          public void onUpdate(MetadataUpdate update) {
+            informedNodeIds.clear();
+            long planVersion = plan.get().topology().version();
+            // Only a restore or a promotion creates a first value, and the controller exceeds it.
+            if (planVersion > update.version() || RestoreGeneration.isFirstValue(planVersion)) {
+              sendPlan(nodeId);
+            }
+            callback.onUpdate(update);
+          }
+
+          @Override
+          public void onFailure(int leaderId) {
+            callback.onFailure(leaderId);
+          }
+        });
+  }
+
+  /**
+   * A controller node without a leader may be promoted next, and must then know every group whose
+   * metadata it has to await.
+   */
+  private void handleWatchFailure(int nodeId, ErrorCode errorCode, int leaderId) {
+    if (errorCode != ErrorCode.NOT_LEADER || leaderId != ErrorResponse.NO_LEADER) {
+      informedNodeIds.remove(nodeId);
+    } else if (informedNodeIds.add(nodeId)) {
+      sendPlan(nodeId);
+    }
+  }
+
+  private void sendPlan(int nodeId) {
+    transport.sendRequest(
+        nodeId, FrameType.BOOTSTRAP, plan.get(), NodeRequestSender.IGNORE_OUTCOME);
   }
 
   /**
@@ -56,7 +97,7 @@ public final class MetadataRequests implements MetadataSynchronizer.RequestSende
    */
   @Override
   public void queryOtherGroup(long knownVersion, ResponseCallback callback) {
-    Topology current = topology.get();
+    Topology current = plan.get().topology();
     List<Integer> groupIds = current.groups().stream().map(GroupMetadata::groupId).toList();
     int distanceCount = Integer.SIZE - Integer.numberOfLeadingZeros(groupIds.size() - 1);
     if (distanceCount > 0) {
@@ -85,6 +126,9 @@ public final class MetadataRequests implements MetadataSynchronizer.RequestSende
 
           @Override
           public void onFailure(ErrorCode errorCode, ErrorResponse error) {
+            if (type == FrameType.SYNCHRONIZE_GROUP) {
+              handleWatchFailure(nodeId, errorCode, error.leaderId());
+            }
             callback.onFailure(error.leaderId());
           }
         });

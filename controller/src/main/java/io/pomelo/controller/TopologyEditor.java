@@ -58,6 +58,10 @@ final class TopologyEditor implements Encodable {
     return rebalanceVersion;
   }
 
+  boolean isGroupRemoved(int groupId) {
+    return removedGroupIds.contains(groupId);
+  }
+
   /** Infers the effect of the lost changes between two topologies. */
   void adoptTopology(Topology older, Topology newer) {
     for (NodeMetadata node : older.nodes()) {

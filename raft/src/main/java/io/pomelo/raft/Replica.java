@@ -18,6 +18,7 @@ import io.pomelo.raft.config.ReplicaEnvironment;
 import io.pomelo.raft.config.ReplicaIdentity;
 import io.pomelo.raft.config.ReplicaOptions;
 import io.pomelo.raft.election.LeadershipTransfer;
+import io.pomelo.raft.export.ApplyPause;
 import io.pomelo.raft.export.LogDescription;
 import io.pomelo.raft.export.ReplicaExport;
 import io.pomelo.raft.machine.ReplicatedLog;
@@ -96,6 +97,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   private final Repairer repairer;
   private final Scrubber scrubber;
   private final PollSchedule pollSchedule;
+  private final ApplyPause applyPause;
   private Generation<M> generation;
 
   /** The leadership that the state machine was told about. */
@@ -144,6 +146,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     catchUpThrottle = new CatchUpThrottle(context, log, positions);
     repairer = new Repairer(context, log, persistentState, group, positions, health, messenger);
     pollSchedule = new PollSchedule(context, log, node);
+    applyPause = new ApplyPause(this, persistentState, context.environment().clock());
     scrubber = new Scrubber(context, log, persistentState, directory);
     scrubber.addMetadataTask(stateLoader.getDirectories()::repairPointer);
     generation = startGeneration(state);
@@ -374,6 +377,10 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
             : "");
   }
 
+  public ApplyPause getApplyPause() {
+    return applyPause;
+  }
+
   /** The result must not be kept, since installing a snapshot replaces it. */
   public ReplicaExport getExport() {
     return generation.export();
@@ -412,7 +419,9 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
       log.setRecyclableBytes(0, /* isReuseExpected= */ false);
       snapshotReceiver.poll(generation.machine().getHeadroomBytes());
     } else if (repairer.isRecovered()) {
-      generation.applier().applyEntries();
+      if (!applyPause.isActive()) {
+        generation.applier().applyEntries();
+      }
       generation.checkpointer().poll();
       catchUpThrottle.poll(generation.machine(), generation.checkpointer());
     } else if (repairer.canRepeatRecovery()) {

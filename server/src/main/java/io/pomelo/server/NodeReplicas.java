@@ -3,6 +3,7 @@ package io.pomelo.server;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.Broker;
 import io.pomelo.controller.Controller;
+import io.pomelo.controller.GroupRemovalGuard;
 import io.pomelo.controller.MetadataRequests;
 import io.pomelo.controller.MetadataSynchronizer;
 import io.pomelo.protocol.Clock;
@@ -12,6 +13,7 @@ import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.metrics.Metric;
 import io.pomelo.protocol.metrics.MetricSample;
+import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.protocol.node.NodeRole;
 import io.pomelo.protocol.node.ReplicaSummary;
@@ -51,7 +53,7 @@ public final class NodeReplicas {
       Replica<Broker> broker,
       ControllerHost controllerHost,
       Clock clock,
-      Supplier<Topology> topology,
+      Supplier<BootstrapPlan> plan,
       NodeRequestSender requestSender,
       NodeWitnesses witnesses,
       LogWritePriority logWritePriority) {
@@ -65,6 +67,7 @@ public final class NodeReplicas {
     Optional.ofNullable(controllerHost.getOpenReplica())
         .ifPresent(controller -> addReplica(SignedCommit.CONTROLLER, controller));
 
+    Supplier<Topology> topology = () -> plan.get().topology();
     balancer = new LeaderBalancer(broker, groupId, topology, clock);
     synchronizer =
         new MetadataSynchronizer(
@@ -72,9 +75,11 @@ public final class NodeReplicas {
             broker::isLeader,
             () -> getBroker().getMetadata(),
             () -> topology.get().controllerNodeIds(),
-            new MetadataRequests(
-                groupId, requestSender, topology, () -> getBroker().createReport()),
-            update -> getBroker().proposeMetadataUpdate(update));
+            new MetadataRequests(groupId, requestSender, plan, () -> getBroker().createReport()),
+            new GroupRemovalGuard(
+                groupId,
+                () -> getBroker().getMetadata(),
+                update -> getBroker().proposeMetadataUpdate(update)));
   }
 
   private void addReplica(int groupId, Replica<?> replica) {

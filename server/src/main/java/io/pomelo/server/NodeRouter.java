@@ -111,7 +111,7 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
   public void startReplicas(BootstrapPlan storedPlan) {
     plan = storedPlan;
     try {
-      replicas = replicaFactory.openReplicas(storedPlan, this::getTopology);
+      replicas = replicaFactory.openReplicas(storedPlan, () -> Objects.requireNonNull(getPlan()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -175,7 +175,13 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
         clientHosts = request.decodeBody(body, ClientHosts::decode);
         request.sendResponse(Encodable.EMPTY);
       }
-      case DESCRIBE_LOG, READ_LOG, DESCRIBE_CHECKPOINT, READ_CHECKPOINT, FORCE_MEMBERSHIP ->
+      case DESCRIBE_LOG,
+          READ_LOG,
+          DESCRIBE_CHECKPOINT,
+          READ_CHECKPOINT,
+          FORCE_MEMBERSHIP,
+          PAUSE_APPLY,
+          RESUME_APPLY ->
           RecoveryRequests.handleRequest(request, body, requireReplicas());
       case BOOTSTRAP -> {
         acceptPlan(request.decodeBody(body, BootstrapPlan::decode));

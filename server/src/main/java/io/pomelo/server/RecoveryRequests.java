@@ -39,10 +39,34 @@ final class RecoveryRequests {
       case READ_CHECKPOINT ->
           export.readCheckpoint(
               request.decodeBody(body, ReadCheckpointRequest::decode), new Responder(request));
+      case PAUSE_APPLY -> {
+        replica
+            .getApplyPause()
+            .beginPause(
+                request.decodeBody(body, ByteBuf::readLong),
+                request.decodeBody(body, ByteBuf::readInt));
+        long commitPosition = replica.getStatus().commitPosition();
+        request.sendResponse(target -> target.writeLong(commitPosition));
+      }
+      case RESUME_APPLY ->
+          resumeApply(request, replica, request.decodeBody(body, ByteBuf::readLong));
       case FORCE_MEMBERSHIP ->
           forceMembership(request, replica, request.decodeBody(body, Membership::decode));
       default -> throw new IllegalArgumentException(request.type() + " is no recovery request");
     }
+  }
+
+  private static void resumeApply(Request request, Replica<?> replica, long pauseId) {
+    replica.getApplyPause().endPause(pauseId);
+    // A successor would have acknowledged requests during the pause.
+    replica.confirmLeadership(
+        isConfirmed -> {
+          if (isConfirmed) {
+            request.sendResponse(Encodable.EMPTY);
+          } else {
+            request.sendError(ErrorCode.NOT_LEADER, "the node lost leadership during the pause");
+          }
+        });
   }
 
   private static void forceMembership(Request request, Replica<?> replica, Membership membership) {

@@ -45,7 +45,9 @@ public final class ReplicaFactory {
     this.environment = logWritePriority.getEnvironment();
   }
 
-  NodeReplicas openReplicas(BootstrapPlan plan, Supplier<Topology> topology) throws IOException {
+  NodeReplicas openReplicas(BootstrapPlan plan, Supplier<BootstrapPlan> newestPlan)
+      throws IOException {
+    Supplier<Topology> topology = () -> newestPlan.get().topology();
     ClusterMetadata initialMetadata = plan.createInitialMetadata();
     Replica<Broker> broker = openBroker(plan, initialMetadata);
     Replica<Controller> existingController =
@@ -71,7 +73,7 @@ public final class ReplicaFactory {
         broker,
         controller,
         environment.clock(),
-        topology,
+        newestPlan,
         environment.requestSender(),
         new NodeWitnesses(
             plan.clusterId(),

@@ -269,7 +269,8 @@ public final class LocalCluster implements AutoCloseable {
       throws IOException {
     Topology topology =
         connector
-            .fetchPlan(listAddresses(List.of(controllerLeaderId)), NodeClient.BOOTSTRAP_TIMEOUT)
+            .createClient(configs.get(controllerLeaderId).clientAddress())
+            .fetchPlan(NodeClient.BOOTSTRAP_TIMEOUT)
             .topology();
     for (NodeStatus status : statuses) {
       if (status.clusterId() != null && topology.findNode(status.node().nodeId()) == null) {

@@ -5,8 +5,10 @@ import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.NodeHealth;
 import io.pomelo.protocol.node.NodeRole;
+import io.pomelo.protocol.node.NodeVersion;
 import io.pomelo.protocol.node.ReplicaSummary;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.support.ConcurrentTasks;
@@ -15,6 +17,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -88,6 +91,19 @@ public record ClusterView(
     return listMembers(groupId).stream()
         .flatMap(member -> findReplica(groupId, member).stream())
         .anyMatch(replica -> replica.leaderId() >= 0);
+  }
+
+  /** Returns whether {@code member} does not lead, and reports a diverged log of any replica. */
+  public boolean isDiverged(int groupId, NodeMetadata member) {
+    NodeHealth report = reports.get(member.nodeId());
+    return report != null
+        && getRole(groupId, member) != NodeRole.LEADER
+        && report.issues().stream().anyMatch(issue -> issue.cause() == HealthCause.LOG_DIVERGED);
+  }
+
+  /** Returns the version of a node that has answered. */
+  public NodeVersion getVersion(NodeMetadata node) {
+    return Objects.requireNonNull(reports.get(node.nodeId())).status().version();
   }
 
   public NodeMetadata getNode(int nodeId) {

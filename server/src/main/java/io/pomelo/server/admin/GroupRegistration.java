@@ -64,7 +64,7 @@ final class GroupRegistration {
   }
 
   private static BootstrapPlan fetchPlan(NodeClient node) throws IOException {
-    return node.connector().fetchPlan(List.of(node.address()), NodeClient.STATUS_TIMEOUT);
+    return node.fetchPlan(NodeClient.STATUS_TIMEOUT);
   }
 
   private static Collection<List<NodeDescriptor>> groupUnknownNodes(

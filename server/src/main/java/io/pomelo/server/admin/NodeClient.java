@@ -30,6 +30,16 @@ public record NodeClient(NodeConnector connector, HostPort address) {
         sendRequest(FrameType.GET_NODE_STATUS, new NodeStatusRequest(includePlan), timeout));
   }
 
+  /** Returns this node's plan, whose topology may be outdated. */
+  public BootstrapPlan fetchPlan(Duration timeout) throws IOException {
+    BootstrapPlan plan = fetchStatus(true, timeout).plan();
+    if (plan == null) {
+      throw new IOException(
+          address + ": the node is not bootstrapped; run 'pomelo cluster bootstrap'");
+    }
+    return plan;
+  }
+
   NodeHealth fetchHealth() throws IOException {
     return fetchHealth(STATUS_TIMEOUT);
   }

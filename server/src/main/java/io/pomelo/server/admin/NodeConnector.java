@@ -15,11 +15,14 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
@@ -67,22 +70,44 @@ public final class NodeConnector {
     return statuses;
   }
 
-  /** Returns the plan of the first node that has one. */
+  /**
+   * Returns the newest plan of the first cluster in {@code addresses}. A node that was stopped,
+   * replaced or removed has an outdated topology, so the nodes of the best plan are asked too.
+   */
   public BootstrapPlan fetchPlan(Collection<HostPort> addresses, Duration timeout)
       throws IOException {
-    List<String> failures = new ArrayList<>();
-    for (HostPort address : addresses) {
-      try {
-        BootstrapPlan plan = createClient(address).fetchStatus(true, timeout).plan();
-        if (plan != null) {
-          return plan;
+    Map<HostPort, BootstrapPlan> plans = new ConcurrentHashMap<>();
+    ConcurrentTasks.Task<HostPort> query =
+        address -> plans.put(address, createClient(address).fetchPlan(timeout));
+    List<Exception> failures = ConcurrentTasks.tryForEach(addresses, query);
+    BootstrapPlan newest =
+        addresses.stream()
+            .map(plans::get)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new IOException(
+                        failures.stream()
+                            .map(failure -> String.valueOf(failure.getMessage()))
+                            .sorted()
+                            .collect(Collectors.joining("; "))));
+    Set<HostPort> queriedAddresses = new HashSet<>(addresses);
+    while (!plans.isEmpty()) {
+      for (BootstrapPlan plan : plans.values()) {
+        if (newest.hasSameOrigin(plan)) {
+          newest = newest.mergeTopology(plan.topology());
         }
-        failures.add(address + ": the node is not bootstrapped; run 'pomelo cluster bootstrap'");
-      } catch (IOException e) {
-        failures.add(String.valueOf(e.getMessage()));
       }
+      plans.clear();
+      ConcurrentTasks.tryForEach(
+          newest.topology().nodes().stream()
+              .map(node -> HostPort.parse(node.clientAddress()))
+              .filter(queriedAddresses::add)
+              .toList(),
+          query);
     }
-    throw new IOException(String.join("; ", failures));
+    return newest;
   }
 
   @Nullable AuthenticateRequest getAuthentication() {

@@ -45,6 +45,18 @@ public final class RemoteReplica implements Closeable {
     return sendRequest(FrameType.READ_CHECKPOINT, request);
   }
 
+  /** Returns the leader's commit position; see {@link io.pomelo.raft.export.ApplyPause}. */
+  public long pauseApply(long pauseId, int timeoutMs) throws IOException {
+    return sendRequest(
+            FrameType.PAUSE_APPLY, target -> target.writeLong(pauseId).writeInt(timeoutMs))
+        .readLong();
+  }
+
+  /** Throws unless the pause has lasted until now, and the replica still leads. */
+  public void resumeApply(long pauseId) throws IOException {
+    sendRequest(FrameType.RESUME_APPLY, target -> target.writeLong(pauseId));
+  }
+
   void forceMembership(Membership membership) throws IOException {
     sendRequest(FrameType.FORCE_MEMBERSHIP, membership);
   }

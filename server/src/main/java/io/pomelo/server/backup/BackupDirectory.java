@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.pomelo.server.security.PrivateFiles;
+import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.file.ChecksummedFile;
 import io.pomelo.storage.file.FileFormat;
 import io.pomelo.storage.file.FileHandle;
@@ -141,6 +142,15 @@ record BackupDirectory(Path path) {
       if (!usedChunks.contains(name) && name.matches("\\p{XDigit}{64}-.*")) {
         Files.delete(getChunkDirectory().resolve(name));
       }
+    }
+  }
+
+  /** Deletes the files of failed backups, unless a damaged manifest hides which ones it uses. */
+  void deleteLeftovers() throws IOException {
+    try {
+      pruneBackups(Integer.MAX_VALUE);
+    } catch (CorruptionException _) {
+      // That manifest must not prevent a new backup, and verify-backup names it.
     }
   }
 

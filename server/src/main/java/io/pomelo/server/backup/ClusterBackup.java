@@ -4,7 +4,6 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.node.BootstrapPlan;
-import io.pomelo.protocol.node.ReplicaSummary;
 import io.pomelo.server.admin.ClusterView;
 import io.pomelo.server.backup.BackupManifest.GroupCopy;
 import io.pomelo.server.support.ConcurrentTasks;
@@ -25,13 +24,14 @@ import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Takes one backup of a running cluster. Once every group's bulk is copied, it reads all commit
- * positions between two equal readings of the controller's, and ends each log there. The groups are
- * thus as consistent with each other as after a power loss.
+ * positions between two equal readings of the controller's, and ends each log there. Those of the
+ * broker groups form a {@link ConsistentCut}.
  */
 public final class ClusterBackup {
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
 
   private final ClusterView cluster;
+  private final ConsistentCut cut;
   private final BackupDirectory directory;
   private final long bytesPerSecond;
   private final LongAdder copiedBytes = new LongAdder();
@@ -42,6 +42,7 @@ public final class ClusterBackup {
   /** {@code bytesPerSecond} is how much faster than its log grows each group is read. */
   public ClusterBackup(ClusterView cluster, Path directory, long bytesPerSecond) {
     this.cluster = cluster;
+    cut = new ConsistentCut(cluster);
     this.directory = new BackupDirectory(directory.toAbsolutePath());
     this.bytesPerSecond = bytesPerSecond;
     plan = cluster.plan();
@@ -58,29 +59,44 @@ public final class ClusterBackup {
       cluster.getLeader(groupId);
     }
     try (Closeable _ = directory.lockForWriting()) {
-      List<Integer> numbers = directory.listNumbers();
-      List<GroupBackup> groups =
-          prepareGroups(
-              numbers.isEmpty()
-                  ? Optional.empty()
-                  : Optional.of(directory.readManifest(numbers.getLast())));
-      copyStates(groups);
-      Retries.runWithRetries(LEADER_TIMEOUT, this::readEndPositions);
-      Map<Integer, GroupCopy> copies = new ConcurrentSkipListMap<>();
-      ConcurrentTasks.runForEach(
-          groups,
-          group ->
-              copies.put(
-                  group.getGroupId(),
-                  group.finishCopy(
-                      Objects.requireNonNull(endPositionsByGroupId.get(group.getGroupId())))));
-      BackupManifest manifest =
-          new BackupManifest(timeMs, BackupManifest.encodePlan(plan), List.copyOf(copies.values()));
-      int number = numbers.isEmpty() ? 1 : numbers.getLast() + 1;
-      directory.writeManifest(number, manifest);
-      directory.pruneBackups(keptCount);
-      return BackupSummary.summarizeManifest(number, manifest);
+      directory.deleteLeftovers();
+      try {
+        BackupSummary summary = writeBackup();
+        directory.pruneBackups(keptCount);
+        return summary;
+      } catch (IOException | RuntimeException e) {
+        try {
+          directory.deleteLeftovers();
+        } catch (IOException deletionFailure) {
+          e.addSuppressed(deletionFailure);
+        }
+        throw e;
+      }
     }
+  }
+
+  private BackupSummary writeBackup() throws IOException {
+    List<Integer> numbers = directory.listNumbers();
+    List<GroupBackup> groups =
+        prepareGroups(
+            numbers.isEmpty()
+                ? Optional.empty()
+                : Optional.of(directory.readManifest(numbers.getLast())));
+    copyStates(groups);
+    Retries.runWithRetries(LEADER_TIMEOUT, this::readEndPositions);
+    Map<Integer, GroupCopy> copies = new ConcurrentSkipListMap<>();
+    ConcurrentTasks.runForEach(
+        groups,
+        group ->
+            copies.put(
+                group.getGroupId(),
+                group.finishCopy(
+                    Objects.requireNonNull(endPositionsByGroupId.get(group.getGroupId())))));
+    BackupManifest manifest =
+        new BackupManifest(timeMs, BackupManifest.encodePlan(plan), List.copyOf(copies.values()));
+    int number = numbers.isEmpty() ? 1 : numbers.getLast() + 1;
+    directory.writeManifest(number, manifest);
+    return BackupSummary.summarizeManifest(number, manifest);
   }
 
   private List<GroupBackup> prepareGroups(Optional<BackupManifest> earlier) throws IOException {
@@ -122,14 +138,13 @@ public final class ClusterBackup {
 
   private void readEndPositions() throws IOException {
     timeMs = System.currentTimeMillis();
-    long controllerPosition = readCommitPosition(ClusterView.CONTROLLER);
-    ConcurrentTasks.runForEach(
-        cluster.listRaftGroupIds(),
-        groupId -> endPositionsByGroupId.put(groupId, readCommitPosition(groupId)));
+    long controllerPosition = cut.readCommitPosition(ClusterView.CONTROLLER);
+    endPositionsByGroupId.put(ClusterView.CONTROLLER, controllerPosition);
+    endPositionsByGroupId.putAll(cut.readPositions());
     NodeMetadata leader =
         cluster.fetchGroup(ClusterView.CONTROLLER).getLeader(ClusterView.CONTROLLER);
     plan = Objects.requireNonNull(cluster.createClient(leader).fetchStatus(true).plan());
-    if (readCommitPosition(ClusterView.CONTROLLER) != controllerPosition) {
+    if (cut.readCommitPosition(ClusterView.CONTROLLER) != controllerPosition) {
       throw new IOException("topics, groups or credentials change without a pause");
     }
     if (!new ClusterView(cluster.connector(), plan, Map.of())
@@ -139,21 +154,5 @@ public final class ClusterBackup {
           ErrorCode.METADATA_STALE,
           "a group was added or removed during the backup; repeat the command");
     }
-  }
-
-  /** A leader that a majority still follows has committed everything that was acknowledged. */
-  private long readCommitPosition(int groupId) throws IOException {
-    ClusterView view = cluster.fetchGroup(groupId);
-    ReplicaSummary leader = view.findReplica(groupId, view.getLeader(groupId)).orElseThrow();
-    List<NodeMetadata> members = view.listMembers(groupId);
-    long agreeingCount =
-        members.stream()
-            .flatMap(member -> view.findReplica(groupId, member).stream())
-            .filter(replica -> replica.term() == leader.term())
-            .count();
-    if (2 * agreeingCount <= members.size()) {
-      throw new IOException("no majority of " + ClusterView.describeGroup(groupId) + " answers");
-    }
-    return leader.commitPosition();
   }
 }

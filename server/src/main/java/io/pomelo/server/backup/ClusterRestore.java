@@ -86,7 +86,8 @@ public final class ClusterRestore {
     List<NodeConfig> configs = cluster.readConfigs();
     List<NodeMetadata> nodes =
         oldPlan.topology().nodes().stream().map(node -> findNewAddresses(node, configs)).toList();
-    BootstrapPlan plan = oldPlan.relocateNodes(nodes, nowMs);
+    // With the current time, the plan of a node that is restored late would override newer ones.
+    BootstrapPlan plan = oldPlan.relocateNodes(nodes, manifest.timeMs());
     List<NodeConfig> selected =
         configs.stream()
             .filter(config -> plan.topology().findNode(config.nodeId()) != null)

@@ -13,6 +13,9 @@ final class CopyPacer {
   private final LongAdder copiedBytes;
   private long nextReadNanos = System.nanoTime();
 
+  /** The growth of the log that no read has used yet. */
+  private long growthBytes;
+
   CopyPacer(long bytesPerSecond, LongAdder copiedBytes) {
     nanosPerByte = 1e9 / bytesPerSecond;
     this.copiedBytes = copiedBytes;
@@ -20,17 +23,19 @@ final class CopyPacer {
 
   /** Allows for bytes that the log has gained. Without that, a copy might never reach its end. */
   void addGrowth(long byteCount) {
-    nextReadNanos -= (long) (byteCount * nanosPerByte);
+    growthBytes += byteCount;
   }
 
   /** Records a read, and waits until the next one is allowed. */
   void paceRead(int byteCount) {
     copiedBytes.add(byteCount);
+    long exemptBytes = Math.min(byteCount, growthBytes);
+    growthBytes -= exemptBytes;
     long nowNanos = System.nanoTime();
     nextReadNanos =
         nowNanos
             + Math.max(nextReadNanos - nowNanos, -MAX_CREDIT_NANOS)
-            + (long) (byteCount * nanosPerByte);
+            + (long) ((byteCount - exemptBytes) * nanosPerByte);
     LockSupport.parkNanos(nextReadNanos - nowNanos);
   }
 }

@@ -25,6 +25,10 @@ import java.util.function.BooleanSupplier;
 final class GroupBackup {
   private static final long CAUGHT_UP_BYTES = 4 << 20;
   private static final int MAX_ATTEMPTS = 10;
+
+  /** The copy must gain on the log within this many reads. */
+  private static final int PROGRESS_CHECK_BATCH_COUNT = 4096;
+
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final Duration IDLE_DELAY = Duration.ofMillis(20);
   private static final Duration LAG_TIMEOUT = Duration.ofSeconds(30);
@@ -59,6 +63,7 @@ final class GroupBackup {
   void copyState() throws IOException {
     runTransfer(
         source -> {
+          log.setRestartAllowed(true);
           LogDescription description = source.describeLog();
           // The group may have been restored since the earlier backup.
           if (!log.mayBePrefixOf(description.last())) {
@@ -73,8 +78,13 @@ final class GroupBackup {
           }
           files = checkpointCopy.copyFiles(source, checkpoint, () -> copyRecentEntries(source));
           checkpointNodeId = sourceNodeId;
+          // The log must include the checkpoint's last entry before another node may continue it.
+          long commitPosition = source.describeLog().commitPosition();
+          copyEntriesUpTo(source, commitPosition);
+          log.checkPrefixOf(source);
           checkLogStart();
         });
+    log.setRestartAllowed(false);
   }
 
   /**
@@ -95,16 +105,10 @@ final class GroupBackup {
   GroupCopy finishCopy(long endPosition) throws IOException {
     runTransfer(
         source -> {
-          long progressNanos = System.nanoTime();
-          while (log.getEndPosition() < endPosition) {
-            if (log.copyBatch(source, endPosition) > 0) {
-              progressNanos = System.nanoTime();
-            } else if (System.nanoTime() - progressNanos > LAG_TIMEOUT.toNanos()) {
-              throw new IOException(
-                  "node " + sourceNodeId + " does not reach position " + endPosition);
-            } else {
-              LockSupport.parkNanos(IDLE_DELAY.toNanos());
-            }
+          copyEntriesUpTo(source, endPosition);
+          ClusterView view = cluster.fetchGroup(groupId);
+          try (RemoteReplica leader = new RemoteReplica(view, groupId, view.getLeader(groupId))) {
+            log.checkPrefixOf(leader);
           }
         });
     checkLogStart();
@@ -116,29 +120,43 @@ final class GroupBackup {
         log.finishCopy(checkpoint.retainedPosition()));
   }
 
+  private void copyEntriesUpTo(RemoteReplica source, long endPosition) throws IOException {
+    long progressNanos = System.nanoTime();
+    while (log.getEndPosition() < endPosition) {
+      if (log.copyBatch(source, endPosition) > 0) {
+        progressNanos = System.nanoTime();
+      } else if (System.nanoTime() - progressNanos > LAG_TIMEOUT.toNanos()) {
+        throw new IOException("node " + sourceNodeId + " does not reach position " + endPosition);
+      } else {
+        LockSupport.parkNanos(IDLE_DELAY.toNanos());
+      }
+    }
+  }
+
   private void copyRecentEntries(RemoteReplica source) throws IOException {
+    int batchCount = 0;
+    long checkedRemainingBytes = Long.MAX_VALUE;
     int restartCount = 0;
     long remainingBytes;
     do {
       long startPosition = log.getStartPosition();
       remainingBytes = log.copyBatch(source, Long.MAX_VALUE);
       if (log.getStartPosition() != startPosition && ++restartCount > MAX_ATTEMPTS) {
-        throw newSlowCopyException();
+        throw LogCopy.newSlowCopyException();
+      }
+      if (++batchCount % PROGRESS_CHECK_BATCH_COUNT == 0) {
+        if (remainingBytes >= checkedRemainingBytes) {
+          throw LogCopy.newSlowCopyException();
+        }
+        checkedRemainingBytes = remainingBytes;
       }
     } while (remainingBytes > CAUGHT_UP_BYTES);
   }
 
   private void checkLogStart() throws IOException {
     if (checkpoint.retainedPosition() < log.getStartPosition()) {
-      throw newSlowCopyException();
+      throw LogCopy.newSlowCopyException();
     }
-  }
-
-  private IOException newSlowCopyException() {
-    return new IOException(
-        "node "
-            + sourceNodeId
-            + " deletes its log faster than it is copied; raise --rate, or use a faster disk or network");
   }
 
   /** A repetition keeps what has been copied. It changes the source after two failures. */
@@ -168,6 +186,7 @@ final class GroupBackup {
                 node ->
                     EnumSet.of(NodeRole.FOLLOWER, NodeRole.LEADER)
                         .contains(view.getRole(groupId, node)))
+            .filter(node -> !view.isDiverged(groupId, node))
             .min(
                 Comparator.comparingInt(
                         (NodeMetadata node) ->

@@ -16,8 +16,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 
 /**
- * A contiguous range of one group's committed entries. Those are the same on all replicas, so the
- * copy can continue from any of them.
+ * A contiguous range of one group's committed entries. The copy can continue from any replica that
+ * has its last entry.
  */
 final class LogCopy {
   private static final int MAX_RUNNING_WRITES = 2;
@@ -36,6 +36,7 @@ final class LogCopy {
   private LogPoint stored;
   private LogPoint last;
   private long knownCommitPosition = Long.MAX_VALUE;
+  private boolean isRestartAllowed = true;
 
   /** Continues an earlier backup's {@code chunks}, as far back as their files exist. */
   LogCopy(BackupDirectory directory, CopyPacer pacer, List<LogChunk> earlierChunks) {
@@ -69,6 +70,36 @@ final class LogCopy {
     return last.endPosition() < end.endPosition() || last.equals(end);
   }
 
+  /** A checkpoint is valid only with the log that it was copied with. */
+  void setRestartAllowed(boolean isRestartAllowed) {
+    this.isRestartAllowed = isRestartAllowed;
+  }
+
+  /** Throws unless {@code source} has the last entry, whose checksum covers all earlier ones. */
+  void checkPrefixOf(RemoteReplica source) throws IOException {
+    if (!last.equals(source.describeLog().last()) && !isContinuedBy(source.readLog(last))) {
+      throw newDiscontinuityException(source);
+    }
+  }
+
+  private boolean isContinuedBy(ByteBuf entries) {
+    return entries.isReadable() && LogEntry.isSuccessor(entries, 0, last);
+  }
+
+  private IOException newDiscontinuityException(RemoteReplica source) throws IOException {
+    return last.endPosition() < source.describeLog().start().endPosition()
+        ? newSlowCopyException()
+        : new IOException(
+            "the logs of its nodes have diverged before position "
+                + last.endPosition()
+                + "; see 'pomelo cluster health'");
+  }
+
+  static IOException newSlowCopyException() {
+    return new IOException(
+        "its log grows or is deleted faster than it is copied; raise --rate, or use a faster disk or network");
+  }
+
   void restartAt(LogPoint start) {
     chunks.clear();
     buffer.clear();
@@ -79,7 +110,7 @@ final class LogCopy {
   /**
    * Copies one batch of the entries up to {@code maxPosition}, and returns how many committed bytes
    * of them remain. If the source cannot continue the copy, it restarts at the source's first
-   * entry.
+   * entry, if that is allowed.
    */
   long copyBatch(RemoteReplica source, long maxPosition) throws IOException {
     LogDescription log = source.describeLog();
@@ -88,10 +119,12 @@ final class LogCopy {
     long endPosition = Math.min(maxPosition, log.commitPosition());
     if (last.endPosition() < endPosition) {
       ByteBuf entries = source.readLog(last);
-      if (entries.isReadable() && LogEntry.isSuccessor(entries, 0, last)) {
+      if (isContinuedBy(entries)) {
         pacer.paceRead(appendEntries(entries, endPosition));
-      } else {
+      } else if (isRestartAllowed) {
         restartAt(log.start());
+      } else {
+        throw newDiscontinuityException(source);
       }
     }
     return Math.max(0, endPosition - last.endPosition());

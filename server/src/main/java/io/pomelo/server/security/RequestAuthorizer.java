@@ -117,7 +117,13 @@ public final class RequestAuthorizer {
           SET_GROUP_STATUS,
           LIST_CREDENTIALS ->
           () -> principal.checkPermission(ADMIN);
-      case DESCRIBE_LOG, READ_LOG, DESCRIBE_CHECKPOINT, READ_CHECKPOINT, FORCE_MEMBERSHIP ->
+      case DESCRIBE_LOG,
+          READ_LOG,
+          DESCRIBE_CHECKPOINT,
+          READ_CHECKPOINT,
+          FORCE_MEMBERSHIP,
+          PAUSE_APPLY,
+          RESUME_APPLY ->
           () -> principal.checkPermission(ADMIN);
       case CHANGE_CREDENTIAL ->
           checkBody(ChangeCredentialRequest::decode, this::checkCredentialChange);

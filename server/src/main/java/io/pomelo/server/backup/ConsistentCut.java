@@ -1,0 +1,112 @@
+package io.pomelo.server.backup;
+
+import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.metadata.GroupMetadata;
+import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.node.ReplicaSummary;
+import io.pomelo.raft.export.ApplyPause;
+import io.pomelo.server.admin.ClusterView;
+import io.pomelo.server.admin.RemoteReplica;
+import io.pomelo.server.support.ConcurrentTasks;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+
+/**
+ * Reads commit positions of all broker groups such that, at one moment, no leader had acknowledged
+ * anything beyond its own. A request within these positions then follows no acknowledgement of one
+ * outside them: a consumer's progress, for example, never lacks the retry copy that preceded it.
+ */
+final class ConsistentCut {
+  private static final int MIN_PAUSE_TIMEOUT_MS = 250;
+
+  private final ClusterView cluster;
+  private int pauseTimeoutMs = MIN_PAUSE_TIMEOUT_MS;
+
+  ConsistentCut(ClusterView cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Returns the positions by group id. After a failure, the caller may repeat it. */
+  Map<Integer, Long> readPositions() throws IOException {
+    List<Integer> groupIds =
+        cluster.plan().topology().groups().stream().map(GroupMetadata::groupId).toList();
+    if (groupIds.size() == 1) {
+      return Map.of(groupIds.getFirst(), readCommitPosition(groupIds.getFirst()));
+    }
+    List<GroupLeader> leaders = new CopyOnWriteArrayList<>();
+    try {
+      // No group is paused while another one's connection is being opened.
+      ConcurrentTasks.runForEach(groupIds, groupId -> leaders.add(new GroupLeader(groupId)));
+      ConcurrentTasks.runForEach(leaders, leader -> leader.replica.describeLog());
+      List<Exception> failures =
+          new ArrayList<>(ConcurrentTasks.tryForEach(leaders, GroupLeader::readPosition));
+      failures.addAll(ConcurrentTasks.tryForEach(leaders, GroupLeader::confirmPosition));
+      if (!failures.isEmpty()) {
+        // The groups work off their backlog before the next pause.
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(2L * pauseTimeoutMs));
+        pauseTimeoutMs = Math.min(2 * pauseTimeoutMs, ApplyPause.MAX_TIMEOUT_MS);
+        throw new IOException(failures.getFirst().getMessage(), failures.getFirst());
+      }
+      return leaders.stream()
+          .collect(Collectors.toMap(leader -> leader.groupId, leader -> leader.position));
+    } finally {
+      ConcurrentTasks.tryForEach(leaders, leader -> leader.replica.close());
+    }
+  }
+
+  /** A leader that a majority still follows has committed everything that was acknowledged. */
+  long readCommitPosition(int groupId) throws IOException {
+    ClusterView view = cluster.fetchGroup(groupId);
+    ReplicaSummary leader = view.findReplica(groupId, view.getLeader(groupId)).orElseThrow();
+    List<NodeMetadata> members = view.listMembers(groupId);
+    long agreeingCount =
+        members.stream()
+            .flatMap(member -> view.findReplica(groupId, member).stream())
+            .filter(replica -> replica.term() == leader.term())
+            .count();
+    if (2 * agreeingCount <= members.size()) {
+      throw new IOException("no majority of " + ClusterView.describeGroup(groupId) + " answers");
+    }
+    return leader.commitPosition();
+  }
+
+  private final class GroupLeader {
+    private final int groupId;
+    private final RemoteReplica replica;
+    private final boolean supportsPause;
+    private final long pauseId = ThreadLocalRandom.current().nextLong();
+    private long position;
+
+    GroupLeader(int groupId) throws IOException {
+      this.groupId = groupId;
+      ClusterView view = cluster.fetchGroup(groupId);
+      NodeMetadata node = view.getLeader(groupId);
+      supportsPause = view.getVersion(node).maxFormatVersion() >= FormatVersion.V3;
+      replica = new RemoteReplica(view, groupId, node);
+    }
+
+    void readPosition() throws IOException {
+      position =
+          supportsPause ? replica.pauseApply(pauseId, pauseTimeoutMs) : readCommitPosition(groupId);
+    }
+
+    /** Throws unless the group has acknowledged nothing since {@link #readPosition}. */
+    void confirmPosition() throws IOException {
+      if (supportsPause) {
+        replica.resumeApply(pauseId);
+      } else if (readCommitPosition(groupId) != position) {
+        throw new IOException(
+            "the leader of group "
+                + groupId
+                + " lacks format version 3, so the backup of several groups is consistent only without traffic; upgrade its nodes, or stop the clients");
+      }
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package io.pomelo.server.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.protocol.RestoreGeneration;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.server.config.HostPort;
+import java.io.IOException;
+import java.util.List;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class TopologyRecoveryTest {
+  private final InProcessCluster cluster = new InProcessCluster();
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void promotionKeepsGroupThatTheSurvivorHasMissed() throws IOException {
+    cluster.startCluster(1);
+    cluster.stopNode(2);
+    addGroup();
+    cluster.eraseNodes(0, 1);
+    cluster.startNode(2);
+
+    SurvivorPromotion.preparePromotion(
+            ClusterView.fetchView(NodeConnector.UNSECURED, cluster.listAddresses()),
+            List.of(0, ClusterView.CONTROLLER),
+            List.of())
+        .promoteSurvivors(InProcessCluster.TIMEOUT);
+
+    assertThat(awaitRestoredMetadata(2).getGroups()).hasSize(2);
+  }
+
+  @Test
+  void promotionKeepsAddressThatTheSurvivorHasMissed() throws IOException {
+    cluster.startCluster(2);
+    cluster.stopNode(2);
+    HostPort address = cluster.moveNode(4);
+    InProcessCluster.awaitAssertion(
+        () ->
+            NodeReplacement.prepareReplacement(cluster.fetchView(3), 4, address)
+                .replaceNode(InProcessCluster.TIMEOUT));
+    cluster.stopNode(0);
+    HostPort replacement = cluster.moveNode(1);
+    cluster.startNode(2);
+    InProcessCluster.awaitAssertion(
+        () -> assertThat(cluster.fetchView(2).isLeaderKnown(ClusterView.CONTROLLER)).isFalse());
+
+    SurvivorPromotion.preparePromotion(
+            cluster.fetchView(2), List.of(0, ClusterView.CONTROLLER), List.of(replacement))
+        .promoteSurvivors(InProcessCluster.TIMEOUT);
+
+    assertThat(awaitRestoredMetadata(3).getNodes())
+        .extracting(node -> HostPort.parse(node.clientAddress()))
+        .isEqualTo(cluster.listAddresses());
+  }
+
+  @Test
+  void controllerExceedsPlanThatOnlyAGroupWithoutControllerNodesHas() throws IOException {
+    cluster.startCluster(1);
+    addGroup();
+    BootstrapPlan plan =
+        cluster.fetchView(0).plan().relocateNodes(List.of(), System.currentTimeMillis());
+
+    for (int nodeId : List.of(3, 4, 5)) {
+      cluster.getNode(nodeId).client.sendPlan(plan);
+    }
+
+    assertThat(awaitRestoredMetadata(3).getTopology().version())
+        .isGreaterThan(plan.topology().version());
+  }
+
+  private void addGroup() throws IOException {
+    cluster.addGroup();
+    InProcessCluster.awaitAssertion(
+        () -> assertThat(cluster.getNode(3).fetchMetadata().getGroups()).hasSize(2));
+  }
+
+  private ClusterMetadata awaitRestoredMetadata(int nodeId) {
+    return Awaitility.await()
+        .atMost(InProcessCluster.TIMEOUT)
+        .ignoreExceptions()
+        .until(
+            cluster.getNode(nodeId)::fetchMetadata,
+            metadata -> RestoreGeneration.getGeneration(metadata.getVersion()) > 0);
+  }
+}
