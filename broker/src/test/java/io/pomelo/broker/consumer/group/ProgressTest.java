@@ -11,6 +11,7 @@ import io.pomelo.broker.TestProducer;
 import io.pomelo.broker.consumer.ConsumerService;
 import io.pomelo.broker.consumer.TestMember;
 import io.pomelo.broker.consumer.TestStream;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.consumer.AssignmentUpdate;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
 import io.pomelo.protocol.consumer.OffsetRange;
@@ -18,6 +19,12 @@ import io.pomelo.protocol.consumer.QueueCommit;
 import io.pomelo.protocol.consumer.QueueGrant;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.consumer.StartPosition;
+import io.pomelo.protocol.inspection.Cursor;
+import io.pomelo.protocol.inspection.SubscriptionStatus;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.HashRange;
+import io.pomelo.protocol.metadata.QueueRange;
+import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.storage.checkpoint.MemoryCheckpointBuilder;
 import java.util.List;
@@ -159,6 +166,24 @@ class ProgressTest {
     table.mergeProgress(0, 2, List.of(), 0);
     assertThat(table.getWatermark(0)).isEqualTo(3);
     assertThat(table.getRangeCount()).isZero();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "growth-deleted-subscription-stays", message = "Expect")
+  void joinCreatesNoSubscriptionToATopicWithoutLocalQueues() {
+    QueueRange range = new QueueRange(BrokerFixture.GROUP_ID + 1, 0, 1, HashRange.ALL);
+    ClusterMetadata metadata =
+        fixture
+            .getBroker()
+            .getMetadata()
+            .createTopic(99, "moved", TopicConfig.DEFAULT, List.of(range));
+    fixture.updateMetadata(metadata);
+
+    joinGroup(fixture, "stock", 1, orders, metadata.getTopic("moved"));
+
+    assertThat(getConsumers().listSubscriptions(Cursor.START).items())
+        .map(SubscriptionStatus::topicId)
+        .containsExactly(orders.topicId());
   }
 
   private ConsumerService getConsumers() {

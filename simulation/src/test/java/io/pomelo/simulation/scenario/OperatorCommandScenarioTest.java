@@ -1,0 +1,113 @@
+package io.pomelo.simulation.scenario;
+
+import static io.pomelo.simulation.scenario.SplitTopic.NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.pomelo.client.Consumer;
+import io.pomelo.client.ConsumerBuilder;
+import io.pomelo.client.DeadLetterAdmin.Resolution;
+import io.pomelo.client.Message;
+import io.pomelo.client.MessageAdmin;
+import io.pomelo.client.MessageDetails;
+import io.pomelo.client.MessageQuery;
+import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.protocol.consumer.QueueProgress;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Dead letters, searches and deletions at the limits of a subscription and of its layout. */
+class OperatorCommandScenarioTest {
+  private final SplitTopic split = new SplitTopic(2);
+  private final Scenario scenario = split.scenario;
+
+  @Test
+  @ExpectedFailure(
+      bug = "growth-dead-letter-add-stores-copy-and-fails",
+      message = "Expecting empty")
+  void refusedDeadLetterStoresNoCopy() {
+    split.failingBodies.add("invalid");
+    List<Message> messages = new ArrayList<>();
+    for (int index = 0; index < QueueProgress.MAX_RANGE_COUNT + 10; index++) {
+      messages.add(split.topic.buildMessage("valid").key("healthy").build());
+      messages.add(split.topic.buildMessage("invalid").build());
+    }
+    String messageId = split.topic.sendMessages(messages).getLast().getMessageId();
+    split.startConsumer(ConsumerBuilder::ordered);
+    scenario.runForMs(3000);
+
+    assertThatThrownBy(() -> split.addDeadLetter(messageId)).hasMessageContaining("no space");
+
+    assertThat(
+            scenario.awaitResult(
+                split.admin.getDeadLetters().listDeadLettersAsync(NAME, MessageQuery.ALL, 10)))
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "broker-redelivered-letter-lost-after-filter-change", message = "Expect")
+  void letterThatIsNewerThanTheFilterIsRedelivered() {
+    split.createSubscription();
+    scenario.awaitResult(startFilteredConsumer().closeAsync());
+    String letterId =
+        split.addDeadLetter(scenario.awaitResult(split.topic.startSend("old")).getMessageId());
+    startFilteredConsumer();
+
+    scenario.awaitResult(
+        split
+            .admin
+            .getDeadLetters()
+            .resolveDeadLettersAsync(NAME, List.of(letterId), Resolution.REDELIVER));
+
+    assertThat(split.collectBodies()).containsExactly("old");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "growth-dead-letter-add-stalls-healthy-group", message = "Expect")
+  void deadLetterLeavesTheHandoverComplete() {
+    split.failingBodies.add("invalid");
+    Consumer consumer = split.startConsumer(ConsumerBuilder::ordered);
+    split.sendBodies("before");
+    split.sealQueue(true);
+    String messageId = scenario.awaitResult(split.topic.startSend("invalid")).getMessageId();
+    scenario.runForMs(2000);
+    split.addDeadLetter(messageId);
+    scenario.runForMs(2000);
+    scenario.awaitResult(consumer.closeAsync());
+
+    scenario.beginMajorityOutage();
+    scenario
+        .cluster
+        .getBrokerGroups()
+        .get(split.sourceGroupId)
+        .getMachines()
+        .forEach(Scenario::stopNode);
+    split.sendBodies("after");
+    split.startConsumer(ConsumerBuilder::ordered);
+
+    assertThat(split.collectBodies()).containsExactly("before", "after");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "growth-find-misses-overdue-timer", message = "Expect")
+  void overdueTimerIsFoundByItsSendTimeAndById() {
+    long nowMs = scenario.kernel.getWallTimeMs();
+    String messageId =
+        split.topic.sendTimers(List.of("overdue"), nowMs - 600_000, 0).getFirst().getMessageId();
+    scenario.runForMs(2000);
+    MessageAdmin messages = split.admin.getMessages();
+    MessageQuery query =
+        MessageQuery.ALL.withTopic(NAME).withTimeRange(nowMs - 60_000, nowMs + 60_000);
+
+    assertThat(scenario.awaitResult(messages.findMessages(query).readPageAsync(10)))
+        .map(MessageDetails::messageId)
+        .containsExactly(messageId);
+    assertThat(scenario.awaitResult(messages.getMessageAsync(messageId)).getTimeMs())
+        .isBetween(query.fromMs(), query.toMs());
+  }
+
+  private Consumer startFilteredConsumer() {
+    return split.startHandler(split.newConsumer().filteredTopic(NAME, "TAGS = 'new'"));
+  }
+}

@@ -1,0 +1,81 @@
+package io.pomelo.simulation.scenario;
+
+import static io.pomelo.simulation.scenario.SplitTopic.NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.client.ConsumerBuilder;
+import io.pomelo.client.Message;
+import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.growth.DescribeHandoverRequest;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Several generations of queues in one broker group, whose hash ranges are not nested. */
+class RepeatedSplitScenarioTest {
+  private final SplitTopic split = new SplitTopic(1);
+  private final Scenario scenario = split.scenario;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedFailure(bug = "growth-open-transaction-stalls-other-keys", message = "Expect")
+  void queueOpensAlthoughItsPredecessorDefersKeysOfAnotherHashRange(boolean isReader) {
+    split.raiseQueueCount(2);
+    split.prepareMessages(createKeyedMessages(0, 16));
+    split.raiseQueueCount(3);
+    split.topic.sendMessages(createKeyedMessages(0, 16));
+    split.raiseQueueCount(5);
+    split.topic.sendMessages(createKeyedMessages(16, 66));
+
+    ConsumerBuilder builder =
+        isReader ? split.topic.sender.client.newReader() : split.newConsumer();
+    split.startHandler(builder.topics(NAME).orderedByQueue());
+
+    assertThat(split.collectBodies())
+        .containsExactlyInAnyOrderElementsOf(ScriptedTopic.listBodies(16, 66));
+  }
+
+  /**
+   * Simulated time does not show a blocked event loop, so this counts the queues of the first poll.
+   */
+  @Test
+  @ExpectedFailure(bug = "growth-repeated-splits-livelock-consumer", message = "first poll")
+  void handoversOfManyGenerationsBeginOverSeveralPolls() {
+    int generationCount = 30;
+    int queueCount = 150;
+    for (int generation = 0; generation < generationCount; generation++) {
+      split.topic.sendBodies(ScriptedTopic.listBodies(generation, generation + 1));
+      split.raiseQueueCount(queueCount + generation);
+    }
+    NavigableMap<Long, Integer> queueCountsByTimeMs = new TreeMap<>();
+    scenario.observeRequests(
+        FrameType.DESCRIBE_HANDOVER,
+        body ->
+            queueCountsByTimeMs.merge(
+                scenario.kernel.getWallTimeMs(),
+                DescribeHandoverRequest.decode(body.slice()).queueIds().size(),
+                Integer::sum));
+
+    split.startConsumer(ConsumerBuilder::orderedByQueue);
+
+    scenario.runUntil(
+        "all messages have arrived", () -> split.handledBodies.size() >= generationCount);
+    assertThat(split.handledBodies).isEqualTo(ScriptedTopic.listBodies(0, generationCount));
+    assertThat(
+            queueCountsByTimeMs.headMap(queueCountsByTimeMs.firstKey() + 15).values().stream()
+                .mapToInt(count -> count)
+                .sum())
+        .as("sealed queues of the first poll")
+        .isLessThan(generationCount * queueCount * 2 / 3);
+  }
+
+  private List<Message> createKeyedMessages(int start, int end) {
+    return ScriptedTopic.listBodies(start, end).stream()
+        .map(body -> split.topic.buildMessage(body).key(body).build())
+        .toList();
+  }
+}

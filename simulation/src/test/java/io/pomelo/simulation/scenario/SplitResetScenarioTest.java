@@ -1,0 +1,210 @@
+package io.pomelo.simulation.scenario;
+
+import static io.pomelo.simulation.scenario.SplitTopic.NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.pomelo.client.ConsumerBuilder;
+import io.pomelo.client.DeadLetterAdmin.Resolution;
+import io.pomelo.client.ResetPlan;
+import io.pomelo.client.ResetTarget;
+import io.pomelo.client.Transaction;
+import io.pomelo.protocol.ExpectedFailure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Resets and starts of a subscription whose keys continue from a sealed queue in a successor. */
+class SplitResetScenarioTest {
+  private final SplitTopic split = new SplitTopic(2);
+  private final Scenario scenario = split.scenario;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedFailure(bug = "growth-reset-runs-key-concurrently", message = "Expect")
+  void replayWaitsForTheRunningCallInTheSuccessor(boolean isMove) {
+    split.sendBodies("1");
+    split.sealQueue(isMove);
+    split.sendBodies("2");
+    split.createSubscription();
+    ResetPlan plan = split.planReset(ResetTarget.toEarliest());
+
+    assertThat(runDuringCall(3000, () -> split.admin.getConsumerGroups().applyResetAsync(plan)))
+        .isCompleted();
+
+    assertThat(split.handledBodies).containsExactly("1", "2", "1", "2");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "growth-reset-runs-key-concurrently", message = "Expect")
+  void resetChangesNothingIfACallDoesNotReturn() {
+    split.sendBodies("1");
+    split.raiseQueueCount(2);
+    split.sendBodies("2", "3");
+    split.createSubscription();
+    ResetPlan plan = split.planReset(ResetTarget.toEarliest());
+
+    CompletableFuture<Void> reset =
+        runDuringCall(35_000, () -> split.admin.getConsumerGroups().applyResetAsync(plan));
+
+    assertThatThrownBy(() -> scenario.awaitResult(reset)).hasMessageContaining("has not released");
+    assertThat(split.handledBodies).containsExactly("1", "2", "3");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "growth-reset-runs-key-concurrently", message = "Expect")
+  void redeliveredOriginalWaitsForTheRunningCallInTheSuccessor() {
+    split.createSubscription();
+    String letterId =
+        split.addDeadLetter(scenario.awaitResult(split.topic.startSend("1")).getMessageId());
+    split.raiseQueueCount(2);
+    split.sendBodies("2");
+
+    assertThat(
+            runDuringCall(
+                3000,
+                () ->
+                    split
+                        .admin
+                        .getDeadLetters()
+                        .resolveDeadLettersAsync(NAME, List.of(letterId), Resolution.REDELIVER)))
+        .isCompleted();
+
+    assertThat(split.handledBodies).containsExactly("2", "1");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "growth-reset-runs-key-concurrently", message = "Expect")
+  void successorWaitsAfterAResetOfOnlyItsPredecessor() {
+    split.sendBodies("1");
+    split.raiseQueueCount(2);
+    split.startConsumer(ConsumerBuilder::ordered);
+    assertThat(split.collectBodies()).containsExactly("1");
+
+    split.failingBodies.add("1");
+    split.applyReset(split.planReset(ResetTarget.toEarliest()).selectQueues(Set.of(0)));
+    split.sendBodies("2");
+
+    assertThat(split.collectBodies()).isEmpty();
+    split.failingBodies.clear();
+    assertThat(split.collectBodies()).containsExactly("1", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedFailure(bug = "growth-reset-to-time-skips-waiting-message", message = "Expect")
+  void resetToTimeReplaysTheMessagesBehindALateCommit(boolean isMove) {
+    split.createSubscription();
+    Transaction transaction = sendBehindSealedTransaction(isMove);
+    long commitMs = scenario.kernel.getWallTimeMs();
+    scenario.awaitResult(transaction.commitAsync());
+    split.sendBodies("shipped");
+
+    split.applyReset(split.planReset(new ResetTarget.Time(commitMs)));
+
+    split.startConsumer(ConsumerBuilder::ordered);
+    assertThat(split.collectBodies()).containsExactly("created", "paid", "shipped");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedFailure(bug = "growth-latest-start-skips-waiting-message", message = "Expect")
+  void resetToLatestKeepsTheMessagesBehindATransaction(boolean commitsAfterPlanning) {
+    split.createSubscription();
+    Transaction transaction = sendBehindSealedTransaction(true);
+    ResetPlan plan = split.planReset(ResetTarget.toLatest());
+    if (commitsAfterPlanning) {
+      scenario.awaitResult(transaction.commitAsync());
+    }
+
+    split.applyReset(plan);
+
+    split.startConsumer(ConsumerBuilder::ordered);
+    assertKeyIsCompleteAfterCommit(transaction);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedFailure(bug = "growth-latest-start-skips-waiting-message", message = "Expect")
+  void subscriptionAtLatestKeepsTheMessagesBehindATransaction(boolean isMove) {
+    Transaction transaction = sendBehindSealedTransaction(isMove);
+
+    split.startConsumer(ConsumerBuilder::startAtLatest);
+
+    assertThat(split.collectBodies()).isEmpty();
+    assertKeyIsCompleteAfterCommit(transaction);
+    scenario.checkPromises();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "growth-latest-reader-skips-waiting-message", message = "Expect")
+  void readerAtLatestReceivesTheMessagesBehindATransaction() {
+    Transaction transaction = sendBehindSealedTransaction(false);
+
+    split.startHandler(split.topic.sender.client.newReader().topics(NAME).startAtLatest());
+
+    assertThat(split.collectBodies()).isEmpty();
+    assertKeyIsCompleteAfterCommit(transaction);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 17_000})
+  @ExpectedFailure(bug = "growth-reset-to-offset-skips-successor-messages", message = "[Ee]xpect")
+  void resetToOffsetLeavesNoGapBetweenGenerations(int sealedCount) {
+    split.createSubscription();
+    split.topic.sendBodies(ScriptedTopic.listBodies(0, sealedCount));
+    split.raiseQueueCount(2);
+    split.topic.sendBodies(ScriptedTopic.listBodies(sealedCount, sealedCount + 10));
+    split.raiseQueueCount(3);
+    split.topic.sendBodies(ScriptedTopic.listBodies(sealedCount + 10, sealedCount + 20));
+
+    split.applyReset(split.planReset(new ResetTarget.Offset(5)));
+
+    split.startConsumer(ConsumerBuilder::ordered);
+    assertThat(split.collectBodies().size()).isEqualTo(sealedCount + 15);
+    assertThat(split.handledBodies).isEqualTo(ScriptedTopic.listBodies(5, sealedCount + 20));
+  }
+
+  /** Leaves "paid" in the successor, between two messages of other keys. */
+  private Transaction sendBehindSealedTransaction(boolean isMove) {
+    Transaction transaction = split.prepareTransaction("created");
+    split.sealQueue(isMove);
+    split.topic.sendBodies("first", List.of("skipped"));
+    split.sendBodies("paid");
+    split.topic.sendBodies("last", List.of("skipped"));
+    scenario.runForMs(3000);
+    return transaction;
+  }
+
+  private void assertKeyIsCompleteAfterCommit(Transaction transaction) {
+    scenario.awaitResult(transaction.commitAsync());
+    split.sendBodies("shipped");
+    assertThat(split.collectBodies()).containsExactly("created", "paid", "shipped");
+  }
+
+  /** Starts {@code operation} inside the first handler call for "2", which lasts {@code callMs}. */
+  private CompletableFuture<Void> runDuringCall(
+      long callMs, Supplier<CompletableFuture<Void>> operation) {
+    List<CompletableFuture<Void>> results = new ArrayList<>();
+    var _ =
+        split
+            .newConsumer()
+            .topics(NAME)
+            .startAsync(
+                message -> {
+                  if (message.getBodyAsString().equals("2") && results.isEmpty()) {
+                    results.add(operation.get());
+                    scenario.runForMs(callMs);
+                  }
+                  split.handledBodies.add(message.getBodyAsString());
+                });
+    // This run must outlast the one inside the handler, or the simulated time would step back.
+    scenario.runForMs(callMs + 4000);
+    return results.getFirst();
+  }
+}

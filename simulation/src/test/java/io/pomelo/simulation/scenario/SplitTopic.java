@@ -1,0 +1,129 @@
+package io.pomelo.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.client.AdminClient;
+import io.pomelo.client.Consumer;
+import io.pomelo.client.ConsumerBuilder;
+import io.pomelo.client.Message;
+import io.pomelo.client.ReceivedMessage;
+import io.pomelo.client.ResetPlan;
+import io.pomelo.client.ResetTarget;
+import io.pomelo.client.Transaction;
+import io.pomelo.client.TransactionProducer;
+import io.pomelo.client.TransactionState;
+import io.pomelo.protocol.metadata.GroupStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
+/** A topic that starts with one queue, its consumer group, and an operator who seals its queues. */
+final class SplitTopic {
+  /** The name of the topic and of its consumer group. */
+  static final String NAME = "split";
+
+  final Scenario scenario;
+  final ScriptedTopic topic;
+  final int sourceGroupId;
+  final AdminClient admin;
+  final List<String> handledBodies = new ArrayList<>();
+  final Set<String> failingBodies = new HashSet<>();
+
+  private final TransactionProducer transactionProducer;
+
+  /** With several broker groups, the first split also moves some of the new queues. */
+  SplitTopic(int groupCount) {
+    scenario = new Scenario(groupCount);
+    topic = new ScriptedTopic(scenario, NAME, 1);
+    sourceGroupId = topic.metadata.queueRanges().getFirst().groupId();
+    admin = topic.sender.client.newAdminClient();
+    transactionProducer = topic.sender.newTransactionProducer(_ -> TransactionState.UNKNOWN);
+    scenario.workload.getChecker().expectSealedQueues();
+  }
+
+  void raiseQueueCount(int queueCount) {
+    scenario.awaitResult(admin.getGrowth().raiseQueueCountAsync(NAME, queueCount));
+    scenario.runForMs(500);
+  }
+
+  /** Replaces the first queue by one in the other broker group, or splits it. */
+  void sealQueue(boolean isMove) {
+    if (isMove) {
+      scenario.awaitResult(
+          admin.getGrowth().setGroupStatusAsync(sourceGroupId, GroupStatus.DRAINING_BY_RETENTION));
+      scenario.runForMs(3000);
+    } else {
+      raiseQueueCount(2);
+    }
+    assertThat(scenario.awaitResult(admin.describeTopicAsync(NAME)).sealedRanges()).isNotEmpty();
+  }
+
+  void sendBodies(String... bodies) {
+    topic.sendBodies(List.of(bodies));
+  }
+
+  void sendTimer(String body) {
+    topic.sendMessages(List.of(topic.buildMessage(body).delay(Duration.ofMillis(100)).build()));
+    scenario.runForMs(2000);
+  }
+
+  Transaction prepareTransaction(String... bodies) {
+    return prepareMessages(
+        Arrays.stream(bodies).map(body -> topic.buildMessage(body).build()).toList());
+  }
+
+  Transaction prepareMessages(List<Message> messages) {
+    return scenario.awaitResult(transactionProducer.prepareAsync(messages));
+  }
+
+  ResetPlan planReset(ResetTarget target) {
+    return scenario.awaitResult(admin.getConsumerGroups().planResetAsync(NAME, NAME, target));
+  }
+
+  /** Also clears {@link #handledBodies}. */
+  void applyReset(ResetPlan plan) {
+    handledBodies.clear();
+    scenario.awaitResult(admin.getConsumerGroups().applyResetAsync(plan));
+  }
+
+  String addDeadLetter(String messageId) {
+    return scenario.awaitResult(admin.getDeadLetters().addDeadLetterAsync(NAME, messageId));
+  }
+
+  void createSubscription() {
+    scenario.awaitResult(startConsumer(ConsumerBuilder::ordered).closeAsync());
+  }
+
+  Consumer startConsumer(UnaryOperator<ConsumerBuilder> configuration) {
+    return startHandler(configuration.apply(newConsumer().topics(NAME)));
+  }
+
+  ConsumerBuilder newConsumer() {
+    return new ScriptedClient(scenario).client.newConsumer(NAME);
+  }
+
+  Consumer startHandler(ConsumerBuilder builder) {
+    Duration backoff = Duration.ofMillis(100);
+    return scenario.awaitResult(
+        builder.retryBackoff(backoff, backoff).startAsync(this::handleMessage));
+  }
+
+  /** Returns {@link #handledBodies} after the consumers have had 3 s. */
+  List<String> collectBodies() {
+    scenario.runForMs(3000);
+    return handledBodies;
+  }
+
+  private void handleMessage(ReceivedMessage message) throws IOException {
+    String body = message.getBodyAsString();
+    if (failingBodies.contains(body)) {
+      throw new IOException("injected failure for " + body);
+    }
+    handledBodies.add(body);
+  }
+}
