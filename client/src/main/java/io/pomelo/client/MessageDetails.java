@@ -1,8 +1,8 @@
 package io.pomelo.client;
 
 import io.pomelo.protocol.inspection.GroupDelivery;
+import io.pomelo.protocol.inspection.MessageFilter;
 import io.pomelo.protocol.inspection.MessageState;
-import io.pomelo.protocol.record.MessageRecord;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +36,8 @@ public record MessageDetails(
     int bodySize,
     byte[] body) {
 
-  /** Returns the due time of a delayed message, or else the send time. */
+  /** Returns the send time, or the due time of a delayed message if that is later. */
   public long getTimeMs() {
-    return deliverAtMs == MessageRecord.NOT_DELAYED ? createdAtMs : deliverAtMs;
+    return MessageFilter.computeTimeMs(createdAtMs, deliverAtMs);
   }
 }

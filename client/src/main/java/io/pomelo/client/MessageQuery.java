@@ -3,8 +3,8 @@ package io.pomelo.client;
 import java.time.Instant;
 
 /**
- * The conditions of a search. Start from {@link #ALL}. A message's <em>time</em> is its due time if
- * it is delayed, and otherwise its send time.
+ * The conditions of a search. Start from {@link #ALL}. A message's <em>time</em> is its send time,
+ * or its due time if that is later.
  *
  * @param topic empty for all topics
  * @param key an order key or an entry of RocketMQ's property {@code KEYS}; empty for all keys

@@ -147,7 +147,9 @@ final class ResultPage {
       if (messages.size() == getMaxCount() || deliveryBytes >= MAX_BYTES) {
         return new Page<>(messages, candidate.cursor());
       }
-      if (latePositions.contains(candidate.position())
+      // The time range of a search by position only selects the timer bucket.
+      if (find.filter().position() != MessageFilter.ANY
+          || latePositions.contains(candidate.position())
           || find.filter().matchesTime(MessageFilter.getTimeMs(records, index))) {
         messages.add(describeMessage(candidate, records, index));
         deliveryBytes += messages.getLast().deliveries().size() * ESTIMATED_DELIVERY_BYTES;

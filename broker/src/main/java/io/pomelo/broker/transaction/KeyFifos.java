@@ -73,11 +73,27 @@ final class KeyFifos implements Encodable {
     return fifos.getInt(findFifo(getOrderKey(message)), HEAD);
   }
 
-  /** Returns the number of messages behind {@code message} if it heads a FIFO, and otherwise 0. */
+  /**
+   * Returns how many messages wait for the half message {@code message} if it heads a FIFO, and
+   * otherwise 0. Rolled-back messages and those of its own transaction do not wait.
+   */
   int countSuccessors(int message) {
-    return messages.isInFifo(message) && getHead(message) == message
-        ? getLength(getOrderKey(message)) - 1
-        : 0;
+    if (!messages.isInFifo(message) || getHead(message) != message) {
+      return 0;
+    }
+    int count = 0;
+    for (int next = messages.getNextInFifo(message);
+        next != NO_ROW;
+        next = messages.getNextInFifo(next)) {
+      State state = messages.getState(next);
+      if (state == State.DELIVERABLE
+          || (state == State.UNDECIDED
+              && messages.getTransactionPosition(next)
+                  != messages.getTransactionPosition(message))) {
+        count++;
+      }
+    }
+    return count;
   }
 
   /** Appends a message. A decided message may only join an existing FIFO. */

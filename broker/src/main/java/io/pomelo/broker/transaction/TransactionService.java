@@ -355,13 +355,14 @@ public final class TransactionService implements BrokerComponent {
   private void addWithBlockedKey(TransactionDescriber.Batch batch, int transaction) {
     int blocking = transactions.getFirstMessage(transaction);
     int waitingCount = 0;
+    int maxCount = -1;
     for (int message = blocking;
         message != NO_ROW;
         message = messages.getNextInTransaction(message)) {
-      waitingCount += fifos.countSuccessors(message);
-      if (messages.isInFifo(message)
-          && (!messages.isInFifo(blocking)
-              || fifos.countSuccessors(message) > fifos.countSuccessors(blocking))) {
+      int count = fifos.countSuccessors(message);
+      waitingCount += count;
+      if (messages.isInFifo(message) && count > maxCount) {
+        maxCount = count;
         blocking = message;
       }
     }

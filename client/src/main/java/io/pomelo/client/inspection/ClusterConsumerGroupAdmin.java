@@ -168,8 +168,7 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
                           new SubscriptionId(plan.consumerGroup(), plan.topic().topicId()),
                           /* createsSubscription= */ true,
                           ChangeProgressRequest.Action.RESET,
-                          offsets,
-                          ChangeProgressRequest.ALWAYS_ACCEPTED),
+                          offsets),
                       "only some queues may have been reset, so repeat the reset"));
     }
     return result;

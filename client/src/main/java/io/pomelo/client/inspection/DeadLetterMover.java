@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -66,7 +67,7 @@ final class DeadLetterMover {
         .thenCompose(
             original -> {
               Message copy = DeadLetters.createDeadLetter(consumerGroup, original);
-              return checkProgressAccess(consumerGroup, original)
+              return checkAcknowledgement(consumerGroup, List.of(original))
                   .thenCompose(
                       checked -> FailureTopics.createMissingTopic(cluster, copy.getTopic()))
                   .thenCompose(created -> producer.sendAsync(copy))
@@ -124,7 +125,7 @@ final class DeadLetterMover {
   private CompletableFuture<Void> resolveBatch(
       List<MessageDetails> copies, Function<List<DeadLetter>, CompletableFuture<?>> delivery) {
     copies.forEach(copy -> DeadLetters.checkDeadLetter(consumerGroup, copy));
-    return checkProgressAccess(RESOLVING_GROUP, copies.get(0))
+    return checkAcknowledgement(RESOLVING_GROUP, copies)
         .thenCompose(
             checked -> delivery.apply(copies.stream().map(DeadLetters::toDeadLetter).toList()))
         .thenCompose(delivered -> acknowledgeMessages(RESOLVING_GROUP, copies));
@@ -159,11 +160,9 @@ final class DeadLetterMover {
 
   /** An original can expire until it is unacknowledged, so it is looked up again afterward. */
   private CompletableFuture<Void> unacknowledgeOriginals(List<DeadLetter> letters) {
-    long acceptedAtMs =
-        letters.stream().mapToLong(letter -> letter.copy().createdAtMs()).min().orElseThrow();
+
     return LeaderRequests.mapEach(letters, letter -> readOriginal(letter, 0))
-        .thenCompose(
-            originals -> changeProgress(consumerGroup, Action.REDELIVER, originals, acceptedAtMs))
+        .thenCompose(originals -> runForEachTopic(originals, this::unacknowledgeOffsets))
         .thenCompose(
             changed -> LeaderRequests.runForEach(letters, letter -> readOriginal(letter, 0)));
   }
@@ -289,21 +288,40 @@ final class DeadLetterMover {
   }
 
   /** Keeps an operation that would be refused at its last step from taking its first. */
-  private CompletableFuture<?> checkProgressAccess(String subscriber, MessageDetails target) {
-    TopicMetadata topic = view.getMetadata().getTopic(target.topic());
-    return requests.checkProgressAccess(
-        MetadataLookup.getQueueByIndex(topic.listQueues(), target.queue()).groupId(),
-        new SubscriptionId(subscriber, topic.topicId()));
+  private CompletableFuture<Void> checkAcknowledgement(
+      String subscriber, List<MessageDetails> targets) {
+    return runForEachTopic(
+        targets,
+        (topic, offsets) ->
+            requests.checkAcknowledgement(
+                new SubscriptionId(subscriber, topic.topicId()),
+                /* createsSubscription= */ subscriber.equals(RESOLVING_GROUP),
+                offsets));
   }
 
   private CompletableFuture<Void> acknowledgeMessages(
       String subscriber, List<MessageDetails> targets) {
-    return changeProgress(
-        subscriber, Action.ACKNOWLEDGE, targets, ChangeProgressRequest.ALWAYS_ACCEPTED);
+    return runForEachTopic(
+        targets,
+        (topic, offsets) ->
+            requests.changeProgress(
+                new SubscriptionId(subscriber, topic.topicId()),
+                /* createsSubscription= */ subscriber.equals(RESOLVING_GROUP),
+                Action.ACKNOWLEDGE,
+                offsets));
   }
 
-  private CompletableFuture<Void> changeProgress(
-      String subscriber, Action action, List<MessageDetails> targets, long acceptedAtMs) {
+  private CompletableFuture<Void> unacknowledgeOffsets(
+      TopicMetadata topic, List<Map.Entry<QueueMetadata, Long>> offsets) {
+    return requests.changeProgress(
+        new SubscriptionId(consumerGroup, topic.topicId()), Action.REDELIVER, offsets);
+  }
+
+  /** Passes the offsets of {@code targets} in each topic to {@code operation}. */
+  private CompletableFuture<Void> runForEachTopic(
+      List<MessageDetails> targets,
+      BiFunction<TopicMetadata, List<Map.Entry<QueueMetadata, Long>>, CompletableFuture<Void>>
+          operation) {
     targets.forEach(DeadLetters::checkVisible);
     return LeaderRequests.runForEach(
         List.copyOf(
@@ -311,18 +329,15 @@ final class DeadLetterMover {
         entry -> {
           TopicMetadata topic = view.getMetadata().getTopic(entry.getKey());
           List<QueueMetadata> queues = topic.listQueues();
-          return requests.changeProgress(
-              new SubscriptionId(subscriber, topic.topicId()),
-              /* createsSubscription= */ subscriber.equals(RESOLVING_GROUP),
-              action,
+          return operation.apply(
+              topic,
               entry.getValue().stream()
                   .map(
                       message ->
                           Map.entry(
                               MetadataLookup.getQueueByIndex(queues, message.queue()),
                               Objects.requireNonNull(message.offset())))
-                  .toList(),
-              acceptedAtMs);
+                  .toList());
         });
   }
 }

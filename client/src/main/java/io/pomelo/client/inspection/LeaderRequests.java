@@ -1,7 +1,6 @@
 package io.pomelo.client.inspection;
 
 import io.netty.buffer.ByteBuf;
-import io.pomelo.client.DeadLetterAdmin;
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.cluster.MetadataCache;
@@ -130,36 +129,34 @@ public final class LeaderRequests {
   /** Applies {@code action} at the given offsets, in as many requests as their number needs. */
   public CompletableFuture<Void> changeProgress(
       SubscriptionId subscription, Action action, List<Map.Entry<QueueMetadata, Long>> offsets) {
-    return changeProgress(
-        subscription,
-        /* createsSubscription= */ false,
-        action,
-        offsets,
-        ChangeProgressRequest.ALWAYS_ACCEPTED);
+    return changeProgress(subscription, /* createsSubscription= */ false, action, offsets);
   }
 
-  /**
-   * Fails as a change of the subscription in broker group {@code groupId} would, and moves no
-   * offset.
-   */
-  CompletableFuture<?> checkProgressAccess(int groupId, SubscriptionId subscription) {
-    return sendRequest(
-        groupId,
-        Call.withEmptyResponse(
-            FrameType.CHANGE_PROGRESS,
+  /** Fails as an acknowledgement of {@code offsets} would, and moves no offset. */
+  CompletableFuture<Void> checkAcknowledgement(
+      SubscriptionId subscription,
+      boolean createsSubscription,
+      List<Map.Entry<QueueMetadata, Long>> offsets) {
+    return sendChanges(
+        offsets,
+        part ->
             new ChangeProgressRequest(
-                subscription,
-                subscription.consumerGroup().equals(DeadLetterAdmin.RESOLVING_GROUP),
-                Action.ACKNOWLEDGE,
-                List.of())));
+                subscription, createsSubscription, Action.ACKNOWLEDGE, List.of(), part));
   }
 
   CompletableFuture<Void> changeProgress(
       SubscriptionId subscription,
       boolean createsSubscription,
       Action action,
+      List<Map.Entry<QueueMetadata, Long>> offsets) {
+    return sendChanges(
+        offsets,
+        part -> new ChangeProgressRequest(subscription, createsSubscription, action, part));
+  }
+
+  private CompletableFuture<Void> sendChanges(
       List<Map.Entry<QueueMetadata, Long>> offsets,
-      long acceptedAtMs) {
+      Function<List<QueueOffset>, ChangeProgressRequest> requestFactory) {
     Map<Integer, List<QueueOffset>> offsetsByGroupId = new TreeMap<>();
     offsets.forEach(
         entry ->
@@ -176,9 +173,7 @@ public final class LeaderRequests {
                     sendRequest(
                         group.getKey(),
                         Call.withEmptyResponse(
-                            FrameType.CHANGE_PROGRESS,
-                            new ChangeProgressRequest(
-                                subscription, createsSubscription, action, part, acceptedAtMs)))));
+                            FrameType.CHANGE_PROGRESS, requestFactory.apply(part)))));
   }
 
   /**

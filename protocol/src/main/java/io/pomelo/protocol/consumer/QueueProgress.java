@@ -47,6 +47,45 @@ public record QueueProgress(long watermark, List<OffsetRange> ranges) implements
     return new QueueProgress(mergedWatermark, merged);
   }
 
+  /**
+   * Returns all of this progress, the watermark of {@code commit}, and the longest prefix of its
+   * ranges for which the result has at most {@code maxRangeCount} ranges. Both parts contain a
+   * prefix of each key's messages, so their union does too.
+   *
+   * @param maxRangeCount from the range count of this progress to {@link #MAX_RANGE_COUNT}
+   */
+  public QueueProgress mergePrefixOf(QueueProgress commit, int maxRangeCount) {
+    QueueProgress base = mergeWith(new QueueProgress(commit.watermark, List.of()));
+    List<OffsetRange> baseRanges = new ArrayList<>(base.ranges);
+    baseRanges.add(0, new OffsetRange(0, base.watermark));
+    int rangeCount = base.ranges.size();
+    int prefixLength = 0;
+    int firstIndex = 0;
+    int endIndex = 0;
+    for (int index = 0; index < commit.ranges.size(); index++) {
+      OffsetRange added = commit.ranges.get(index);
+      while (endIndex < baseRanges.size()
+          && baseRanges.get(endIndex).startOffset() <= added.endOffset()) {
+        endIndex++;
+      }
+      while (firstIndex < endIndex
+          && baseRanges.get(firstIndex).endOffset() < added.startOffset()) {
+        firstIndex++;
+      }
+      // The added range joins the base ranges that it touches into one.
+      rangeCount += 1 - (endIndex - firstIndex);
+      if (rangeCount <= maxRangeCount) {
+        prefixLength = index + 1;
+      }
+    }
+    return base.mergeWith(new QueueProgress(0, commit.ranges.subList(0, prefixLength)));
+  }
+
+  /** Returns the offset from which none is acknowledged. */
+  public long getEndOffset() {
+    return ranges.isEmpty() ? watermark : ranges.get(ranges.size() - 1).endOffset();
+  }
+
   /** Returns whether {@code offset} is acknowledged. */
   public boolean containsOffset(long offset) {
     int index =

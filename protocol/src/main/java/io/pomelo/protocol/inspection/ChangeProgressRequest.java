@@ -12,18 +12,23 @@ import java.util.List;
  *
  * @param createsSubscription whether a missing subscription is first created, at the earliest
  *     offsets
- * @param acceptedAtMs for a redelivery, a time at which the subscription's SQL filter accepted the
- *     messages, or {@link #ALWAYS_ACCEPTED}
+ * @param checkedOffsets offsets that stay unchanged, but for which the leader refuses the request
+ *     if it would refuse {@code action}. A broker before version 0.3 ignores them
  */
 public record ChangeProgressRequest(
     SubscriptionId subscription,
     boolean createsSubscription,
     Action action,
     List<QueueOffset> offsets,
-    long acceptedAtMs)
+    List<QueueOffset> checkedOffsets)
     implements Encodable {
   public static final int MAX_OFFSETS = 512;
-  public static final long ALWAYS_ACCEPTED = Long.MAX_VALUE;
+
+  /**
+   * This {@code accepted_at_ms} makes a broker of version 0.2 assume that any SQL filter has
+   * changed.
+   */
+  private static final long NEVER_ACCEPTED = -1;
 
   /** What happens at each offset. */
   public enum Action {
@@ -53,7 +58,7 @@ public record ChangeProgressRequest(
       boolean createsSubscription,
       Action action,
       List<QueueOffset> offsets) {
-    this(subscription, createsSubscription, action, offsets, ALWAYS_ACCEPTED);
+    this(subscription, createsSubscription, action, offsets, List.of());
   }
 
   public static ChangeProgressRequest decode(ByteBuf source) {
@@ -62,7 +67,9 @@ public record ChangeProgressRequest(
         source.readBoolean(),
         EnumCodec.readConstant(source, Action.class),
         Wire.readList(source, MAX_OFFSETS, QueueOffset::decode),
-        source.isReadable() ? source.readLong() : ALWAYS_ACCEPTED);
+        source.readableBytes() > Long.BYTES
+            ? Wire.readList(source.skipBytes(Long.BYTES), MAX_OFFSETS, QueueOffset::decode)
+            : List.of());
   }
 
   @Override
@@ -71,8 +78,11 @@ public record ChangeProgressRequest(
     target.writeBoolean(createsSubscription);
     EnumCodec.writeConstant(target, action);
     Wire.writeList(target, offsets);
-    if (acceptedAtMs != ALWAYS_ACCEPTED) {
-      target.writeLong(acceptedAtMs);
+    if (action == Action.REDELIVER || !checkedOffsets.isEmpty()) {
+      target.writeLong(NEVER_ACCEPTED);
+    }
+    if (!checkedOffsets.isEmpty()) {
+      Wire.writeList(target, checkedOffsets);
     }
   }
 }

@@ -31,15 +31,18 @@ public record MessageFilter(int topicId, long keyHash, long position, long fromM
     }
   }
 
-  /**
-   * Returns the due time of the record at {@code index} if it is delayed, or else its creation
-   * time.
-   */
+  /** Returns the time of the record at {@code index}; see {@link #computeTimeMs}. */
   public static long getTimeMs(ByteBuf buffer, int index) {
-    long deliverAtMs = MessageRecord.getDeliverAtMs(buffer, index);
-    return deliverAtMs == MessageRecord.NOT_DELAYED
-        ? Math.max(0, MessageRecord.getCreatedAtMs(buffer, index))
-        : deliverAtMs;
+    return computeTimeMs(
+        MessageRecord.getCreatedAtMs(buffer, index), MessageRecord.getDeliverAtMs(buffer, index));
+  }
+
+  /**
+   * Returns the later of a message's creation time and its due time, which is 0 unless it is
+   * delayed. A search relies on no record being stored long after its time.
+   */
+  public static long computeTimeMs(long createdAtMs, long deliverAtMs) {
+    return Math.max(0, Math.max(createdAtMs, deliverAtMs));
   }
 
   public MessageFilter withPosition(long newPosition) {

@@ -11,7 +11,6 @@ import io.pomelo.client.Message;
 import io.pomelo.client.MessageAdmin;
 import io.pomelo.client.MessageDetails;
 import io.pomelo.client.MessageQuery;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.consumer.QueueProgress;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,9 +22,6 @@ class OperatorCommandScenarioTest {
   private final Scenario scenario = split.scenario;
 
   @Test
-  @ExpectedFailure(
-      bug = "growth-dead-letter-add-stores-copy-and-fails",
-      message = "Expecting empty")
   void refusedDeadLetterStoresNoCopy() {
     split.failingBodies.add("invalid");
     List<Message> messages = new ArrayList<>();
@@ -46,7 +42,6 @@ class OperatorCommandScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "broker-redelivered-letter-lost-after-filter-change", message = "Expect")
   void letterThatIsNewerThanTheFilterIsRedelivered() {
     split.createSubscription();
     scenario.awaitResult(startFilteredConsumer().closeAsync());
@@ -64,7 +59,6 @@ class OperatorCommandScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "growth-dead-letter-add-stalls-healthy-group", message = "Expect")
   void deadLetterLeavesTheHandoverComplete() {
     split.failingBodies.add("invalid");
     Consumer consumer = split.startConsumer(ConsumerBuilder::ordered);
@@ -90,7 +84,6 @@ class OperatorCommandScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "growth-find-misses-overdue-timer", message = "Expect")
   void overdueTimerIsFoundByItsSendTimeAndById() {
     long nowMs = scenario.kernel.getWallTimeMs();
     String messageId =

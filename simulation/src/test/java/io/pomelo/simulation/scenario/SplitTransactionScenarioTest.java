@@ -108,7 +108,6 @@ class SplitTransactionScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "broker-transaction-list-wrong-waiting-count", message = "Expect")
   void waitingCountOmitsOwnAndRolledBackMessages() {
     split.prepareTransaction("created", "paid");
     scenario.awaitResult(split.prepareTransaction("cancelled").rollbackAsync());

@@ -21,6 +21,7 @@ import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.protocol.security.Privilege;
+import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.index.QueueIndexStore;
@@ -44,6 +45,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupState {
 
+  private final int brokerGroupId;
+  private final ReplicatedLog log;
   private final SubscriptionRegistry registry;
   private final QueueTable queueTable;
   private final QueueIndexStore indexStore;
@@ -53,7 +56,8 @@ public final class GroupState {
   private final List<AssignmentListener> listeners = new ArrayList<>();
 
   public GroupState(BrokerContext context, Checkpoint checkpoint, QueueTable queueTable) {
-    int brokerGroupId = context.groupId();
+    brokerGroupId = context.groupId();
+    log = context.log();
     registry = new SubscriptionRegistry(context, checkpoint);
 
     assigner =
@@ -84,6 +88,10 @@ public final class GroupState {
   }
 
   public void onFormatVersionRaised(int formatVersion) {
+    if (formatVersion == FormatVersion.V3) {
+      // Earlier versions let a join with an old layout create these, and no deletion reached them.
+      List.copyOf(directory.listTopicsFrom(0)).forEach(this::removeTopicWithoutQueues);
+    }
     if (formatVersion != FormatVersion.V2) {
       return;
     }
@@ -239,16 +247,34 @@ public final class GroupState {
       subscription.getMembers().forEach(assigner::markChanged);
       assigner.rebalanceQueues(subscription);
     }
-    if (topic.getSlotCount() == 0) {
-      directory.removeTopic(metadata.topicId());
-      registry.removeTopic(metadata.topicId());
-    }
+    removeTopicWithoutQueues(topic);
     publishChanges();
+  }
+
+  private void removeTopicWithoutQueues(TopicQueues topic) {
+    if (topic.getSlotCount() == 0) {
+      directory.removeTopic(topic.getTopicId());
+      registry.removeTopic(topic.getTopicId());
+    }
+  }
+
+  /**
+   * Returns whether no subscription may be created, because the topic has no queue in this group.
+   */
+  private boolean lacksLocalQueues(int topicId) {
+    TopicMetadata topic = queueTable.findTopicById(topicId);
+    return getFormatVersion() >= FormatVersion.V3
+        && topic != null
+        && topic.listRanges(brokerGroupId).isEmpty();
   }
 
   /** Returns the name of a topic that has a subscription. */
   String getTopicName(int topicId) {
     return Objects.requireNonNull(queueTable.findTopicById(topicId)).name();
+  }
+
+  int getFormatVersion() {
+    return log.getFormatVersion();
   }
 
   long getMetadataVersion() {
@@ -330,6 +356,12 @@ public final class GroupState {
    */
   Subscription addSubscription(SubscriptionId id, Start start) {
     checkCreation(id);
+    if (lacksLocalQueues(id.topicId())) {
+      throw new PomeloException(
+          ErrorCode.METADATA_STALE,
+          "the topic with id %d has no queue in broker group %d"
+              .formatted(id.topicId(), brokerGroupId));
+    }
     registry.recordCreation(id, start);
     return createSubscription(id, StartPosition.EARLIEST);
   }
@@ -406,6 +438,10 @@ public final class GroupState {
       assigner.markChanged(member);
     }
     for (TopicSubscription topic : request.topics()) {
+      if (lacksLocalQueues(topic.topicId())) {
+        // The member's layout is old. The response's metadata version makes it load the new one.
+        continue;
+      }
       SubscriptionId id = new SubscriptionId(group.getName(), topic.topicId());
       Subscription subscription = group.findSubscription(topic.topicId());
       if (subscription == null) {
@@ -478,7 +514,7 @@ public final class GroupState {
             return;
           }
           int slot = directory.getSlot(queueId);
-          subscription.mergeProgress(slot, watermark, ranges);
+          subscription.mergeProgress(slot, watermark, ranges, getFormatVersion());
           mergedRows.set(QueueIds.getRow(queueId));
           if (release && subscription.getOwnership().isRevoked(slot)) {
             endGrant(subscription, slot);

@@ -110,9 +110,27 @@ final class ProgressTable implements Encodable {
 
   /**
    * Adds acknowledged offsets. If the range count would grow by more than {@code maxAddedRanges},
-   * the highest ranges are dropped, which can cause redelivery but not reordering.
+   * the highest of {@code ranges} are dropped. No stored range is, because a successor queue or an
+   * operator may already rely on it.
    */
   void mergeProgress(int slot, long watermark, List<OffsetRange> ranges, int maxAddedRanges) {
+    if (ranges.isEmpty()) {
+      // A watermark alone adds no range, and so evicts none.
+      mergeAndEvictRanges(slot, watermark, ranges, 0);
+      return;
+    }
+    QueueProgress stored = getProgress(slot);
+    QueueProgress merged =
+        stored.mergePrefixOf(
+            new QueueProgress(watermark, ranges),
+            Math.min(QueueProgress.MAX_RANGE_COUNT, stored.ranges().size() + maxAddedRanges));
+    setProgress(slot, merged.watermark(), merged.ranges());
+  }
+
+  /**
+   * The merge of format versions 1 and 2, which drops the highest ranges even if they are stored.
+   */
+  void mergeAndEvictRanges(int slot, long watermark, List<OffsetRange> ranges, int maxAddedRanges) {
     if (ranges.isEmpty() && (rangeCount == 0 || !rangesBySlot.containsKey(slot))) {
       watermarks[slot] = Math.max(watermarks[slot], watermark);
       return;

@@ -244,7 +244,7 @@ public final class SelfAssignmentService {
         subscription.setProgress(slot, new QueueProgress(commit.offset(), List.of()));
         directory.incrementSubscriptionVersion(subscription.getQueues().getTopicId());
       } else {
-        subscription.mergeProgress(slot, commit.offset(), List.of());
+        subscription.raiseWatermark(slot, commit.offset());
       }
     }
     return new CommitOffsetsResponse(resetCommits);

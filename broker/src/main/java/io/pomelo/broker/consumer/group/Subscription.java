@@ -1,5 +1,6 @@
 package io.pomelo.broker.consumer.group;
 
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.memory.MemoryUse;
@@ -125,14 +126,28 @@ final class Subscription {
   void setProgress(int slot, QueueProgress replacement) {
     // A reset may have moved the queue's predecessors back too.
     progress.setHandoverComplete(slot, false);
+    replaceOffsets(slot, replacement);
+  }
+
+  /** Like {@link #setProgress}, for a change that leaves the queue's predecessors finished. */
+  void replaceOffsets(int slot, QueueProgress replacement) {
     group.addRangeCount(replacement.ranges().size() - progress.getProgress(slot).ranges().size());
     progress.setProgress(slot, replacement.watermark(), replacement.ranges());
   }
 
-  void mergeProgress(int slot, long watermark, List<OffsetRange> ranges) {
+  /** Has the same effect in every format version. */
+  void raiseWatermark(int slot, long watermark) {
+    mergeProgress(slot, watermark, List.of(), FormatVersion.CURRENT);
+  }
+
+  void mergeProgress(int slot, long watermark, List<OffsetRange> ranges, int formatVersion) {
     int previousRangeCount = progress.getRangeCount();
-    progress.mergeProgress(
-        slot, watermark, ranges, ranges.isEmpty() ? 0 : group.getAllowedRangeCount());
+    int maxAddedRanges = ranges.isEmpty() ? 0 : group.getAllowedRangeCount();
+    if (formatVersion >= FormatVersion.V3) {
+      progress.mergeProgress(slot, watermark, ranges, maxAddedRanges);
+    } else {
+      progress.mergeAndEvictRanges(slot, watermark, ranges, maxAddedRanges);
+    }
     group.addRangeCount(progress.getRangeCount() - previousRangeCount);
   }
 

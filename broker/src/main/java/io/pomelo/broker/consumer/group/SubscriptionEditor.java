@@ -5,6 +5,7 @@ import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.QueueProgress;
@@ -58,17 +59,20 @@ final class SubscriptionEditor {
       return;
     }
     Subscription subscription = directory.findSubscription(change.subscription());
+    if (subscription != null) {
+      computeChanges(subscription, change.action(), change.checkedOffsets(), FormatVersion.CURRENT);
+      // Below format version 3, applying the command would accept an eviction.
+      computeChanges(subscription, change.action(), change.offsets(), FormatVersion.CURRENT);
+    }
     if (change.action() != Action.REDELIVER || subscription == null) {
       proposeChange(request, change);
       return;
     }
-    change.offsets().forEach(target -> checkOffset(subscription, change.action(), target));
-    if (subscription.getConditionHash() != KeyHash.NO_KEY
-        && state.getRegistry().getEntry(change.subscription()).conditionChangedMs()
-            > change.acceptedAtMs()) {
+    // The broker has only the filter's hash, and no record of the filter that accepted a message.
+    if (subscription.getConditionHash() != KeyHash.NO_KEY) {
       throw new PomeloException(
           ErrorCode.SUBSCRIPTION_CONFLICT,
-          "consumer group '%s' has changed its SQL filter since it received the message, and may skip it"
+          "consumer group '%s' has an SQL filter, which may skip the message"
               .formatted(change.subscription().consumerGroup()));
     }
     new RedeliveryCheck(
@@ -110,25 +114,19 @@ final class SubscriptionEditor {
     boolean renewsGrants = command.body().readBoolean();
     ChangeProgressRequest change = ChangeProgressRequest.decode(command.body());
     Subscription subscription;
-    Map<Integer, QueueProgress> progressBySlot = new LinkedHashMap<>();
+    Map<Integer, QueueProgress> progressBySlot;
     try {
       subscription = getSubscription(change);
-      Map<Integer, NavigableSet<Long>> offsetsBySlot = new TreeMap<>();
-      for (QueueOffset target : change.offsets()) {
-        checkOffset(subscription, change.action(), target);
-        offsetsBySlot
-            .computeIfAbsent(directory.getSlot(target.queueId()), _ -> new TreeSet<>())
-            .add(target.offset());
-      }
-      offsetsBySlot.forEach(
-          (slot, offsets) ->
-              progressBySlot.put(
-                  slot, computeProgress(subscription, slot, change.action(), offsets)));
+      progressBySlot =
+          computeChanges(subscription, change.action(), change.offsets(), state.getFormatVersion());
     } catch (PomeloException refusal) {
       command.sendError(refusal.getErrorCode(), refusal.getMessage());
       return true;
     }
-    progressBySlot.forEach(subscription::setProgress);
+    boolean keepsHandovers =
+        change.action() != Action.RESET && state.getFormatVersion() >= FormatVersion.V3;
+    progressBySlot.forEach(
+        keepsHandovers ? subscription::replaceOffsets : subscription::setProgress);
     change
         .offsets()
         .forEach(target -> subscription.getSelfAssignment().markReset(target.queueId()));
@@ -180,8 +178,30 @@ final class SubscriptionEditor {
     }
   }
 
+  /** Returns the new progress by slot, or throws the {@link PomeloException} that refuses it. */
+  private Map<Integer, QueueProgress> computeChanges(
+      Subscription subscription, Action action, List<QueueOffset> targets, int formatVersion) {
+    Map<Integer, NavigableSet<Long>> offsetsBySlot = new TreeMap<>();
+    for (QueueOffset target : targets) {
+      checkOffset(subscription, action, target);
+      offsetsBySlot
+          .computeIfAbsent(directory.getSlot(target.queueId()), _ -> new TreeSet<>())
+          .add(target.offset());
+    }
+    Map<Integer, QueueProgress> progressBySlot = new LinkedHashMap<>();
+    offsetsBySlot.forEach(
+        (slot, offsets) ->
+            progressBySlot.put(
+                slot, computeProgress(subscription, slot, action, offsets, formatVersion)));
+    return progressBySlot;
+  }
+
   private static QueueProgress computeProgress(
-      Subscription subscription, int slot, Action action, NavigableSet<Long> offsets) {
+      Subscription subscription,
+      int slot,
+      Action action,
+      NavigableSet<Long> offsets,
+      int formatVersion) {
     if (action == Action.RESET) {
       return new QueueProgress(offsets.first(), List.of());
     }
@@ -192,6 +212,8 @@ final class SubscriptionEditor {
     boolean fitsQueue =
         action == Action.ACKNOWLEDGE
             ? changed.containsOffset(offsets.last())
+                && (formatVersion < FormatVersion.V3
+                    || changed.getEndOffset() >= stored.getEndOffset())
             : changed.ranges().size() < QueueProgress.MAX_RANGE_COUNT;
     boolean fitsGroup =
         changed.ranges().size() <= stored.ranges().size()

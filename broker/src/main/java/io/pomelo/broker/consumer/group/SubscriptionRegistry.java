@@ -45,7 +45,8 @@ final class SubscriptionRegistry {
    *
    * @param startPosition the visible position below which the subscription has skipped messages by
    *     starting at the latest; 0 if it has not, or if it was reset or confirmed since
-   * @param conditionChangedMs when the members' SQL condition last changed, or 0
+   * @param conditionChangedMs when the members' SQL condition last changed, or 0. Only a leader of
+   *     version 0.2 uses it
    */
   record Entry(
       long sequence, SubscriptionHistory history, long startPosition, long conditionChangedMs)

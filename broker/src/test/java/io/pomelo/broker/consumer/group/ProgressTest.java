@@ -11,7 +11,6 @@ import io.pomelo.broker.TestProducer;
 import io.pomelo.broker.consumer.ConsumerService;
 import io.pomelo.broker.consumer.TestMember;
 import io.pomelo.broker.consumer.TestStream;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.consumer.AssignmentUpdate;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
 import io.pomelo.protocol.consumer.OffsetRange;
@@ -169,7 +168,6 @@ class ProgressTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "growth-deleted-subscription-stays", message = "Expect")
   void joinCreatesNoSubscriptionToATopicWithoutLocalQueues() {
     QueueRange range = new QueueRange(BrokerFixture.GROUP_ID + 1, 0, 1, HashRange.ALL);
     ClusterMetadata metadata =

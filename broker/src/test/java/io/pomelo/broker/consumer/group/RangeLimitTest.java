@@ -7,7 +7,6 @@ import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.broker.consumer.TestMember;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.frame.FrameType;
@@ -44,7 +43,6 @@ class RangeLimitTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "broker-commit-evicts-dead-letter-acknowledgement", message = "Expect")
   void commitAddsOnlyThePrefixThatFits() {
     member.commitProgress(0, 5, createRange(10), createRange(20), createRange(30), createRange(99));
 
@@ -65,7 +63,6 @@ class RangeLimitTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "growth-discarded-dead-letters-return", message = "LIMIT_EXCEEDED")
   void acknowledgementThatWouldEvictARangeIsRefused() {
     ChangeProgressRequest change =
         new ChangeProgressRequest(
