@@ -1,18 +1,28 @@
 package io.pomelo.migration;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Properties;
-import java.util.TreeSet;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.math.NumberUtils;
 import org.apache.rocketmq.common.message.MessageConst;
 import org.apache.rocketmq.common.message.MessageExt;
 import org.apache.rocketmq.common.message.MessageQueue;
@@ -32,45 +42,96 @@ final class PendingTimers {
   /** RocketMQ fires a timer early by up to its precision, and by its clock error. */
   private static final Duration MAX_FIRING_LEAD = Duration.ofMinutes(1);
 
-  private record TimerId(String topic, String messageId, int attempt) {}
+  /** Bounds the bodies in memory. */
+  private static final int TRANSFER_BATCH_SIZE = 256;
 
-  private record Location(SystemQueue queue, long offset) {}
+  /** RocketMQ's default limit for the messages of one pull. */
+  private static final int PULL_SIZE = 32;
+
+  /**
+   * What a timer's records and its arrival have in common. The message id does not suffice, because
+   * a client keeps it when it sends a message again. Even these values can be equal.
+   */
+  private record TimerId(SlotId slot, int attempt, long bornTimeMs, int bodyHash) {
+    TimerId(String topic, MessageExt message) {
+      this(
+          new SlotId(topic, message.getMsgId(), getSlotTimeMs(message)),
+          message.getReconsumeTimes(),
+          message.getBornTimestamp(),
+          Arrays.hashCode(message.getBody()));
+    }
+  }
+
+  /** The timers that one recall cancels. */
+  private record SlotId(String topic, String messageId, long slotTimeMs) {}
+
+  /**
+   * RocketMQ rolls a distant timer: it appends it again, in no particular order. {@code sendTimeMs}
+   * and {@code firstOffset} are therefore those of the oldest record that it retains.
+   */
+  private record Timer(
+      SystemQueue queue,
+      long offset,
+      long rollCount,
+      long dueTimeMs,
+      long sendTimeMs,
+      long firstOffset) {
+    static final Comparator<Timer> DELIVERY_ORDER =
+        Comparator.comparingLong(Timer::dueTimeMs)
+            .thenComparingLong(Timer::sendTimeMs)
+            .thenComparingLong(Timer::firstOffset);
+
+    /** An arrival names its slot, but not its delay level. */
+    boolean mayHaveFiredAs(MessageExt arrival) {
+      return queue.isWheel() || dueTimeMs <= arrival.getStoreTimestamp();
+    }
+  }
 
   /** A queue of timers, or of the messages with one delay level. */
   private static final class SystemQueue {
     final MessageQueue queue;
-    final Duration levelDelay;
+
+    /** The width of the wheel's slots, or the level's delay. */
+    final Duration interval;
+
     long nextOffset;
 
-    SystemQueue(MessageQueue queue, Duration levelDelay) {
+    SystemQueue(MessageQueue queue, Duration interval) {
       this.queue = queue;
-      this.levelDelay = levelDelay;
+      this.interval = interval;
+    }
+
+    boolean isWheel() {
+      return queue.getTopic().equals(TIMER_TOPIC);
     }
 
     long getDueTimeMs(MessageExt message) {
-      if (!queue.getTopic().equals(TIMER_TOPIC)) {
-        return message.getStoreTimestamp() + levelDelay.toMillis();
+      if (!isWheel()) {
+        return message.getStoreTimestamp() + interval.toMillis();
       }
-      // The broker's own value is rounded down.
-      String requested = message.getProperty(MessageConst.PROPERTY_TIMER_DELIVER_MS);
-      return Math.max(
-          requested == null ? 0 : Long.parseLong(requested),
-          Long.parseLong(message.getProperty(MessageConst.PROPERTY_TIMER_OUT_MS)));
+      // Of a relative delay, the broker keeps only the start of the slot in which it ends.
+      boolean isRelative =
+          message.getProperty(MessageConst.PROPERTY_TIMER_DELAY_SEC) != null
+              || message.getProperty(MessageConst.PROPERTY_TIMER_DELAY_MS) != null;
+      return isRelative
+          ? getSlotTimeMs(message) + interval.toMillis()
+          : Math.max(getSlotTimeMs(message), message.getDeliverTimeMs());
     }
   }
 
-  private final RemoteCluster source;
+  private final BrokerReader source;
   private final Predicate<MessageExt> filter;
   private final List<SystemQueue> systemQueues = new ArrayList<>();
-  private final Map<TimerId, Location> locations = new ConcurrentHashMap<>();
+  private final Map<TimerId, List<Timer>> timersById = new HashMap<>();
+  private final Set<SlotId> recalledSlots = new HashSet<>();
   private long horizonMs = System.currentTimeMillis() - MAX_FIRING_DELAY.toMillis();
-  private volatile boolean isTransferred;
+  private boolean isTransferred;
 
   /**
    * {@code brokerQueues} has any one queue of each broker, and {@code filter} selects the timers.
    */
   PendingTimers(
-      RemoteCluster source, Collection<MessageQueue> brokerQueues, Predicate<MessageExt> filter) {
+      BrokerReader source, Collection<MessageQueue> brokerQueues, Predicate<MessageExt> filter) {
     this.source = source;
     this.filter = filter;
     brokerQueues.forEach(queue -> addBroker(queue.getBrokerName(), source.describeBroker(queue)));
@@ -97,48 +158,93 @@ final class PendingTimers {
   }
 
   /** Records a message of a queue. Returns false if the target already has it as a timer. */
-  boolean recordArrival(MessageExt message) {
-    TimerId id = new TimerId(message.getTopic(), message.getMsgId(), message.getReconsumeTimes());
-    if (isTransferred) {
-      return !locations.containsKey(id);
+  synchronized boolean recordArrival(MessageExt message) {
+    TimerId id = new TimerId(message.getTopic(), message);
+    List<Timer> candidates = timersById.getOrDefault(id, List.of());
+    Optional<Timer> fired =
+        candidates.stream()
+            .filter(timer -> timer.mayHaveFiredAs(message))
+            .min(Timer.DELIVERY_ORDER);
+    fired.ifPresent(candidates::remove);
+    if (candidates.isEmpty()) {
+      timersById.remove(id);
     }
-    locations.remove(id);
-    return true;
+    return !isTransferred || fired.isEmpty();
   }
 
   /**
-   * Passes each timer and its due time to {@code sender}, concurrently, and returns their count.
+   * Passes each timer and its due time to {@code sender}, and returns their count. The calls for
+   * one sharding key or queue are serial and in delivery order, because the target fires an overdue
+   * timer at once, and orders equal due times by arrival.
    */
   int transferTimers(ObjLongConsumer<MessageExt> sender) {
     isTransferred = true;
-    Map<SystemQueue, NavigableSet<Long>> offsetsByQueue = new HashMap<>();
-    locations
-        .values()
+    timersById.keySet().removeIf(id -> recalledSlots.contains(id.slot()));
+    List<Timer> timers =
+        timersById.values().stream().flatMap(List::stream).sorted(Timer.DELIVERY_ORDER).toList();
+    timers.stream()
+        .gather(Gatherers.windowFixed(TRANSFER_BATCH_SIZE))
         .forEach(
-            location ->
-                offsetsByQueue
-                    .computeIfAbsent(location.queue(), _ -> new TreeSet<>())
-                    .add(location.offset()));
-    offsetsByQueue.forEach(
-        (system, offsets) -> {
-          while (!offsets.isEmpty()) {
-            List<MessageExt> timers =
-                source.readMessages(system.queue, offsets.first(), offsets.last() + 1).stream()
-                    .filter(message -> offsets.remove(message.getQueueOffset()))
-                    .toList();
-            if (timers.isEmpty()) {
-              throw new MigrationException(
-                  "the timer at offset "
-                      + offsets.first()
-                      + " of "
-                      + system.queue
-                      + " has expired");
-            }
-            ConcurrentRequests.runForEach(
-                timers, timer -> sender.accept(timer, system.getDueTimeMs(timer)));
-          }
-        });
-    return locations.size();
+            batch ->
+                ConcurrentRequests.runForEach(
+                    loadTimers(batch).collect(groupingBy(PendingTimers::getOrderKey)).values(),
+                    sequence ->
+                        sequence.forEach(
+                            timer -> sender.accept(timer.message(), timer.dueTimeMs()))));
+    return timers.size();
+  }
+
+  private record LoadedTimer(MessageExt message, long dueTimeMs) {}
+
+  private Stream<LoadedTimer> loadTimers(List<Timer> batch) {
+    Map<Timer, MessageExt> messages = new ConcurrentHashMap<>();
+    ConcurrentRequests.runForEach(
+        batch.stream()
+            .collect(groupingBy(timer -> Map.entry(timer.queue(), timer.offset() / PULL_SIZE)))
+            .values(),
+        neighbors -> readTimers(neighbors, messages));
+    return batch.stream()
+        .map(
+            timer -> {
+              MessageExt message = messages.get(timer);
+              if (message == null) {
+                throw new MigrationException(
+                    "the timer at offset "
+                        + timer.offset()
+                        + " of "
+                        + timer.queue().queue
+                        + " has expired");
+              }
+              return new LoadedTimer(message, timer.dueTimeMs());
+            });
+  }
+
+  private void readTimers(List<Timer> neighbors, Map<Timer, MessageExt> target) {
+    NavigableMap<Long, Timer> byOffset = new TreeMap<>();
+    neighbors.forEach(timer -> byOffset.put(timer.offset(), timer));
+    source
+        .streamBatches(
+            neighbors.getFirst().queue().queue, byOffset.firstKey(), byOffset.lastKey() + 1)
+        .flatMap(List::stream)
+        .forEach(
+            message -> {
+              Timer timer = byOffset.get(message.getQueueOffset());
+              if (timer != null) {
+                target.put(timer, message);
+              }
+            });
+  }
+
+  private static List<String> getOrderKey(LoadedTimer timer) {
+    MessageExt message = timer.message();
+    String topic = message.getProperty(MessageConst.PROPERTY_REAL_TOPIC);
+    String shardingKey = message.getProperty(MessageConst.PROPERTY_SHARDING_KEY);
+    return shardingKey != null
+        ? List.of(topic, shardingKey)
+        : List.of(
+            topic,
+            message.getBrokerName(),
+            message.getProperty(MessageConst.PROPERTY_REAL_QUEUE_ID));
   }
 
   private void addBroker(String name, Properties settings) {
@@ -146,7 +252,9 @@ final class PendingTimers {
         TimeUnit.SECONDS.toMillis(
             Math.max(0, Long.parseLong(settings.getProperty("timerReadBehind", "0"))));
     if (Boolean.parseBoolean(settings.getProperty("timerWheelEnable"))) {
-      systemQueues.add(new SystemQueue(new MessageQueue(TIMER_TOPIC, name, 0), Duration.ZERO));
+      Duration precision =
+          Duration.ofMillis(Long.parseLong(settings.getProperty("timerPrecisionMs")));
+      systemQueues.add(new SystemQueue(new MessageQueue(TIMER_TOPIC, name, 0), precision));
     }
     String[] levels = settings.getProperty("messageDelayLevel").strip().split(" +", -1);
     for (int index = 0; index < levels.length; index++) {
@@ -162,11 +270,39 @@ final class PendingTimers {
     String recalledKey = message.getProperty(MessageConst.PROPERTY_TIMER_DEL_UNIQKEY);
     if (recalledKey != null) {
       // Depending on a broker setting, the topic and a plus sign precede the message id.
-      locations.remove(new TimerId(topic, recalledKey.substring(recalledKey.indexOf('+') + 1), 0));
+      String messageId = recalledKey.substring(recalledKey.indexOf('+') + 1);
+      if (getSlotTimeMs(message) > getHorizonMs()) {
+        recalledSlots.add(new SlotId(topic, messageId, getSlotTimeMs(message)));
+      }
     } else if (system.getDueTimeMs(message) > horizonMs) {
-      locations.put(
-          new TimerId(topic, message.getMsgId(), message.getReconsumeTimes()),
-          new Location(system, message.getQueueOffset()));
+      addTimer(
+          timersById.computeIfAbsent(new TimerId(topic, message), _ -> new ArrayList<>(1)),
+          system,
+          message);
     }
+  }
+
+  private static void addTimer(List<Timer> siblings, SystemQueue system, MessageExt message) {
+    long offset = message.getQueueOffset();
+    long dueTimeMs = system.getDueTimeMs(message);
+    long rollCount =
+        NumberUtils.toLong(message.getProperty(MessageConst.PROPERTY_TIMER_ROLL_TIMES));
+    for (int index = 0; index < siblings.size(); index++) {
+      Timer earlier = siblings.get(index);
+      if (earlier.rollCount() < rollCount) {
+        siblings.set(
+            index,
+            new Timer(
+                system, offset, rollCount, dueTimeMs, earlier.sendTimeMs(), earlier.firstOffset()));
+        return;
+      }
+    }
+    long sendTimeMs = rollCount == 0 ? message.getStoreTimestamp() : message.getBornTimestamp();
+    siblings.add(new Timer(system, offset, rollCount, dueTimeMs, sendTimeMs, offset));
+  }
+
+  /** Returns 0 for a message that has not been in the wheel. */
+  private static long getSlotTimeMs(MessageExt message) {
+    return NumberUtils.toLong(message.getProperty(MessageConst.PROPERTY_TIMER_OUT_MS));
   }
 }

@@ -10,7 +10,6 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 import org.apache.rocketmq.acl.common.AclClientRPCHook;
 import org.apache.rocketmq.acl.common.SessionCredentials;
 import org.apache.rocketmq.client.ClientConfig;
@@ -32,7 +31,7 @@ import org.apache.rocketmq.remoting.protocol.header.UpdateConsumerOffsetRequestH
 
 /** One of the two clusters, through RocketMQ's protocol. Thread-safe. */
 @SuppressWarnings("deprecation") // Only the pull consumer reads a given offset of a system topic.
-final class RemoteCluster implements AutoCloseable {
+final class RemoteCluster implements BrokerReader, AutoCloseable {
   private static final int TIMEOUT_MS = 30_000;
   private static final int PULL_BATCH_SIZE = 256;
   private static final int MAX_BATCH_BYTES = 1 << 20;
@@ -87,7 +86,8 @@ final class RemoteCluster implements AutoCloseable {
     }
   }
 
-  long fetchEndOffset(MessageQueue queue) {
+  @Override
+  public long fetchEndOffset(MessageQueue queue) {
     return retryCall(() -> consumer.maxOffset(queue));
   }
 
@@ -95,10 +95,8 @@ final class RemoteCluster implements AutoCloseable {
     return retryCall(() -> consumer.searchOffset(queue, timeMs));
   }
 
-  /**
-   * Returns some messages from {@code offset} on, or none if there is none below {@code endOffset}.
-   */
-  List<MessageExt> readMessages(MessageQueue queue, long offset, long endOffset) {
+  @Override
+  public List<MessageExt> readMessages(MessageQueue queue, long offset, long endOffset) {
     long nextOffset = offset;
     while (nextOffset < endOffset) {
       long pullOffset = nextOffset;
@@ -119,16 +117,6 @@ final class RemoteCluster implements AutoCloseable {
       nextOffset = result.getNextBeginOffset();
     }
     return List.of();
-  }
-
-  /**
-   * Returns the messages of an offset range in batches, which are read as the stream is consumed.
-   */
-  Stream<List<MessageExt>> streamBatches(MessageQueue queue, long offset, long endOffset) {
-    return Stream.iterate(
-        readMessages(queue, offset, endOffset),
-        batch -> !batch.isEmpty(),
-        batch -> readMessages(queue, batch.getLast().getQueueOffset() + 1, endOffset));
   }
 
   Set<String> listConsumerGroups(MessageQueue queue) {
@@ -173,8 +161,8 @@ final class RemoteCluster implements AutoCloseable {
         });
   }
 
-  /** Returns the settings and the runtime figures of the broker of {@code queue}. */
-  Properties describeBroker(MessageQueue queue) {
+  @Override
+  public Properties describeBroker(MessageQueue queue) {
     Properties properties = retryCall(() -> getApi().getBrokerConfig(getMaster(queue), TIMEOUT_MS));
     retryCall(() -> getApi().getBrokerRuntimeInfo(getMaster(queue), TIMEOUT_MS))
         .getTable()
