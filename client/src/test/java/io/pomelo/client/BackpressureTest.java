@@ -64,14 +64,18 @@ class BackpressureTest {
   }
 
   @Test
-  void interruptRefusesBlockedSend() throws InterruptedException {
+  void blockedSendContinuesAfterAnInterruptAndKeepsItsStatus() throws InterruptedException {
     fillBuffer(OPTIONS);
     CompletableFuture<SendResult> send = startBlockedSend();
 
     blockedThread.interrupt();
+    await().until(() -> send.isDone() || !blockedThread.isInterrupted());
+    cluster.groups.get(0).electLeader(0);
+    cluster.awaitResult(largeSend);
     blockedThread.join();
 
-    cluster.awaitRefusal(send, ErrorCode.OVERLOADED);
+    cluster.awaitResult(send);
+    assertThat(blockedThread.isInterrupted()).isTrue();
   }
 
   @Test

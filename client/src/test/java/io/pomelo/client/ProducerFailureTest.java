@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,6 +121,56 @@ class ProducerFailureTest {
     firstLeader.resume();
     group.electLeader(1);
     assertThat(cluster.awaitCompletion(send)).isLessThanOrEqualTo(1100);
+  }
+
+  @Test
+  void failedSendFailsItsSuccessorAfterTheApplicationHasCompletedItsFuture() {
+    group.electLeader(FakeCluster.NO_LEADER);
+    CompletableFuture<SendResult> first = sendInOwnBatch(KEY, "first");
+    cluster.runtime.advanceMs(8000);
+    CompletableFuture<SendResult> second = sendInOwnBatch(KEY, "second");
+
+    first.completeExceptionally(new TimeoutException());
+    cluster.runtime.advanceMs(2500);
+    group.electLeader(1);
+
+    cluster.awaitRefusal(second, ErrorCode.PREDECESSOR_REJECTED);
+    assertThat(group.listBodies()).isEmpty();
+  }
+
+  @Test
+  void flushAndCloseWaitForASendWhoseFutureIsCancelled() {
+    firstLeader.pause();
+    sendInOwnBatch(KEY, "first").cancel(false);
+
+    CompletableFuture<Void> flush = producer.flushAsync();
+    CompletableFuture<Void> close = producer.closeAsync();
+    cluster.runtime.advanceMs(500);
+    assertThat(List.of(flush, close)).noneMatch(CompletableFuture::isDone);
+    firstLeader.resume();
+
+    cluster.awaitCompletion(CompletableFuture.allOf(flush, close));
+    assertThat(group.listBodies()).containsExactly("first");
+  }
+
+  @Test
+  void keylessSendsAvoidAGroupFromATimeoutUntilItAnswersAgain() {
+    group.electLeader(FakeCluster.NO_LEADER);
+    cluster.awaitRefusal(sendInOwnBatch(KEY, "times out"), ErrorCode.NOT_LEADER);
+
+    sendKeylessMessages();
+    assertThat(group.records).isEmpty();
+
+    group.electLeader(1);
+    sendKeylessMessages();
+    assertThat(group.records).isNotEmpty();
+  }
+
+  private void sendKeylessMessages() {
+    for (int i = 0; i < 20; i++) {
+      cluster.runtime.advanceMs(500);
+      cluster.awaitResult(sendInOwnBatch("", "keyless"));
+    }
   }
 
   @Test

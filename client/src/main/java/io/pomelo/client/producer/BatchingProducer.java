@@ -160,7 +160,9 @@ public sealed class BatchingProducer implements Producer permits BatchingTransac
     List<PendingSend> sends = new ArrayList<>();
     sessions.values().forEach(session -> session.collectSends(sends));
     buffer.collectSends(sends);
-    var unused = ClientFuture.afterAll(runtime, sends).thenRun(() -> runtime.execute(task));
+    var unused =
+        ClientFuture.afterAll(runtime, sends.stream().map(PendingSend::getOutcomeReport).toList())
+            .thenRun(() -> runtime.execute(task));
   }
 
   private void closeSessions() {

@@ -54,7 +54,7 @@ final class FailureSet {
   @Nullable PomeloException findRefusal(PendingSend send) {
     for (Message message : send.getMessages()) {
       PendingSend predecessor = firstFailures.get(new OrderKey(message));
-      if (predecessor != null && !predecessor.isDone()) {
+      if (predecessor != null && !predecessor.isFailureReported()) {
         return refusalsByCause.computeIfAbsent(
             Objects.requireNonNull(predecessor.getFailure()), FailureSet::createRefusal);
       }

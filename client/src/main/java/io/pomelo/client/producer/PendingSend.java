@@ -15,12 +15,16 @@ import io.pomelo.protocol.record.MessageRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One message or one transaction, from its send call to its outcome. It is its own future, which
  * saves an allocation per message, and succeeds with the result of its first message.
+ *
+ * <p>The application can complete that future early, as {@code cancel} and {@code orTimeout} do, so
+ * {@code isDone} does not show that the send has an outcome.
  */
 final class PendingSend extends ClientFuture<SendResult> {
   /** The heap objects of one incomplete message, so that tiny messages also fill the buffer. */
@@ -40,6 +44,11 @@ final class PendingSend extends ClientFuture<SendResult> {
 
   /** Set before the future fails, while the key's later sends are being removed. */
   private @Nullable PomeloException failure;
+
+  private volatile boolean isOutcomeReported;
+
+  /** Null until a flush or a close waits for the send. Owned by the event loop. */
+  private @Nullable CompletableFuture<Void> outcomeReport;
 
   PendingSend(
       ClientRuntime runtime, List<Message> messages, boolean transactional, long timeoutNanos) {
@@ -127,6 +136,7 @@ final class PendingSend extends ClientFuture<SendResult> {
 
   void reportStored(MessageId firstMessageId) {
     complete(new StoredMessage(firstMessageId, getDeliverAtMs(0)));
+    finishReport();
   }
 
   /** Returns the results of all messages, given the result of this future. */
@@ -161,6 +171,33 @@ final class PendingSend extends ClientFuture<SendResult> {
 
   void reportFailure() {
     completeExceptionally(Objects.requireNonNull(failure));
+    finishReport();
+  }
+
+  /**
+   * Returns whether the application can have seen the failure, also in a callback that is running.
+   */
+  boolean isFailureReported() {
+    return isOutcomeReported
+        || (isDone() && handle((result, cause) -> Objects.equals(cause, failure)).join());
+  }
+
+  /**
+   * Returns a future that completes once the outcome is reported. Only the event loop calls this.
+   */
+  CompletableFuture<Void> getOutcomeReport() {
+    if (outcomeReport == null) {
+      outcomeReport =
+          isOutcomeReported ? CompletableFuture.completedFuture(null) : new CompletableFuture<>();
+    }
+    return outcomeReport;
+  }
+
+  private void finishReport() {
+    isOutcomeReported = true;
+    if (outcomeReport != null) {
+      outcomeReport.complete(null);
+    }
   }
 
   private long getDeliverAtMs(int messageIndex) {

@@ -50,6 +50,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ProducerSession {
   private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofMillis(25);
+  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
 
   /**
    * A session that has been idle for this long is confirmed before its next batch. If it has
@@ -91,6 +92,7 @@ final class ProducerSession {
   private final BooleanSupplier leaderChecksDeadlines;
   private final LeaderChannel leader;
   private final PeriodicTask timeoutCheck;
+  private final PeriodicTask groupProbe;
   private final BatchPacer batchPacer;
   private final ArrayDeque<SequencedBatch> window = new ArrayDeque<>();
   private final SendWindow windowLimit = new SendWindow();
@@ -111,6 +113,11 @@ final class ProducerSession {
   private @Nullable RequestException lastFailure;
 
   private int retryCount;
+
+  /** Set from a failure until the group answers. Messages without a key avoid it meanwhile. */
+  private boolean groupFailing;
+
+  private boolean closed;
 
   /** Set while rejected sends wait for the metadata that names their queues' successors. */
   private boolean loadingSuccessors;
@@ -135,6 +142,7 @@ final class ProducerSession {
     leader = cluster.getGroupLeader(groupId);
     batchPacer = new BatchPacer(runtime, this::sendBatches);
     timeoutCheck = new PeriodicTask(runtime, TIMEOUT_CHECK_INTERVAL, this::checkTimeouts);
+    groupProbe = new PeriodicTask(runtime, PROBE_INTERVAL, this::probeGroup);
   }
 
   /** Transmits whatever the session's state allows. */
@@ -229,6 +237,7 @@ final class ProducerSession {
 
   /** Frees the broker's session, which would otherwise expire. No send may be incomplete. */
   void close() {
+    closed = true;
     if (sessionId != OpenSessionRequest.NEW_SESSION) {
       cluster
           .getConnections()
@@ -253,6 +262,7 @@ final class ProducerSession {
           // The cause of the outage is still known here.
           refuseExpiredSends(lastActiveNanos + sendTimeout.toNanos() / 10);
           resetRetries();
+          setGroupFailing(false);
         },
         failure -> {
           if (isSessionLost(failure)) {
@@ -341,6 +351,7 @@ final class ProducerSession {
       windowLimit.recordSuccess();
       if (!retryPending) {
         resetRetries();
+        setGroupFailing(false);
       }
     }
     reportFailures();
@@ -408,7 +419,7 @@ final class ProducerSession {
 
   private void scheduleRetry() {
     int retryEpoch = epoch;
-    buffer.setGroupFailing(groupId, true);
+    setGroupFailing(true);
     leader.scheduleRetry(
         Objects.requireNonNull(lastFailure).getRetryDelay(retryCount++, runtime.getRandom()),
         sendTimeout,
@@ -422,10 +433,28 @@ final class ProducerSession {
 
   private void resetRetries() {
     lastFailure = null;
-    if (retryCount > 0) {
-      retryCount = 0;
-      buffer.setGroupFailing(groupId, false);
+    retryCount = 0;
+  }
+
+  private void setGroupFailing(boolean failing) {
+    if (groupFailing != failing) {
+      groupFailing = failing;
+      buffer.setGroupFailing(groupId, failing);
     }
+  }
+
+  /** Confirms the session of an avoided group, which may get no other request. */
+  private boolean probeGroup() {
+    if (!groupFailing
+        || closed
+        || cluster.getMetadataCache().getMetadata().listGroupNodes(groupId).isEmpty()) {
+      return false;
+    }
+    if (!retryPending && requestsInFlight == 0 && window.isEmpty()) {
+      epochConfirmed = false;
+      openSession();
+    }
+    return true;
   }
 
   private boolean checkTimeouts() {
@@ -439,6 +468,7 @@ final class ProducerSession {
       return true;
     }
     if (!window.isEmpty()) {
+      setGroupFailing(true);
       returnUnstoredBatches();
       abandonWindow(getTimeoutCode(), describeTimeout());
     }
@@ -448,6 +478,9 @@ final class ProducerSession {
       return true;
     }
     resetRetries();
+    if (groupFailing) {
+      groupProbe.ensureScheduled();
+    }
     return false;
   }
 

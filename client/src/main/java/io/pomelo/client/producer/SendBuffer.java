@@ -285,21 +285,14 @@ final class SendBuffer {
       return true;
     }
     long remainingNanos = send.getDeadlineNanos() - runtime.getClock().getMonotonicNanos();
-    if (remainingNanos <= 0
-        || !options.blockWhenFull()
-        || runtime.isEventLoopThread()
-        || Thread.currentThread().isInterrupted()) {
+    if (remainingNanos <= 0 || !options.blockWhenFull() || runtime.isEventLoopThread()) {
       throw new PomeloException(
           ErrorCode.OVERLOADED,
           "the producer's buffer for this message has reached its limit of "
               + limitBytes
               + " bytes");
     }
-    try {
-      queue.awaitChange(send, remainingNanos);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+    queue.awaitChange(send, remainingNanos);
     return false;
   }
 

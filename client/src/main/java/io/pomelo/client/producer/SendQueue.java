@@ -29,14 +29,23 @@ abstract class SendQueue {
     return usedBytes < limitBytes;
   }
 
-  /** Waits, without the lock, until the caller has reason to try {@code send} again. */
-  final void awaitChange(PendingSend send, long timeoutNanos) throws InterruptedException {
+  /**
+   * Waits, without the lock, until the caller has reason to try {@code send} again. The thread
+   * keeps its interrupt status, which does not prevent the wait.
+   */
+  final void awaitChange(PendingSend send, long timeoutNanos) {
+    boolean isInterrupted = Thread.interrupted();
     blockedSends.add(send);
     try {
       @SuppressWarnings("WaitNotInLoop") // The caller loops.
       var unused = stateChanged.awaitNanos(timeoutNanos);
+    } catch (InterruptedException e) {
+      isInterrupted = true;
     } finally {
       blockedSends.remove(send);
+      if (isInterrupted) {
+        Thread.currentThread().interrupt();
+      }
     }
   }
 

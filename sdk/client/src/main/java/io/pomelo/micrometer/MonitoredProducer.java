@@ -30,7 +30,7 @@ class MonitoredProducer implements Producer {
 
   @Override
   public CompletableFuture<SendResult> sendAsync(Message message) {
-    return timeCall(sends, List.of(message), () -> producer.sendAsync(message));
+    return timeAsyncCall(sends, List.of(message), () -> producer.sendAsync(message));
   }
 
   @Override
@@ -63,7 +63,6 @@ class MonitoredProducer implements Producer {
     return producer.closeAsync();
   }
 
-  /** A call that returns a future ends when that completes. */
   static <T> T timeCall(TopicTimers timers, List<Message> messages, Supplier<T> call) {
     long startNanos = timers.getMonotonicNanos();
     T result;
@@ -73,13 +72,29 @@ class MonitoredProducer implements Producer {
       recordOutcome(timers, messages, startNanos, e);
       throw e;
     }
-    if (result instanceof CompletableFuture<?> future) {
-      var unused =
-          future.whenComplete(
-              (value, failure) -> recordOutcome(timers, messages, startNanos, failure));
-    } else {
-      recordOutcome(timers, messages, startNanos, null);
-    }
+    recordOutcome(timers, messages, startNanos, null);
+    return result;
+  }
+
+  /** Returns a future of its own, so that cancelling it does not change the recorded outcome. */
+  static <T> CompletableFuture<T> timeAsyncCall(
+      TopicTimers timers, List<Message> messages, Supplier<CompletableFuture<T>> call) {
+    long startNanos = timers.getMonotonicNanos();
+    CompletableFuture<T> outcome = call.get();
+    CompletableFuture<T> result = outcome.newIncompleteFuture();
+    var unused =
+        outcome.whenComplete(
+            (value, failure) -> {
+              try {
+                recordOutcome(timers, messages, startNanos, failure);
+              } finally {
+                if (failure == null) {
+                  result.complete(value);
+                } else {
+                  result.completeExceptionally(failure);
+                }
+              }
+            });
     return result;
   }
 

@@ -26,6 +26,7 @@ final class MonitoredTransactionProducer extends MonitoredProducer implements Tr
 
   @Override
   public CompletableFuture<Transaction> prepareAsync(List<Message> messages) {
-    return timeCall(preparations, List.copyOf(messages), () -> producer.prepareAsync(messages));
+    return timeAsyncCall(
+        preparations, List.copyOf(messages), () -> producer.prepareAsync(messages));
   }
 }
