@@ -3,24 +3,35 @@ package com.example.shop;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.zaxxer.hikari.HikariDataSource;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.pomelo.client.Message;
 import io.pomelo.client.Producer;
 import io.pomelo.client.ProducerOptions;
+import io.pomelo.client.Transaction;
 import io.pomelo.client.TransactionProducer;
 import io.pomelo.client.TransactionState;
 import io.pomelo.server.embedded.EmbeddedBroker;
 import io.pomelo.spring.PomeloTransactions;
 import java.time.Duration;
+import javax.sql.DataSource;
+import org.aopalliance.intercept.MethodInterceptor;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.Test;
+import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.boot.test.context.SpringBootTest;
+import org.springframework.dao.DuplicateKeyException;
 import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.jdbc.datasource.DriverManagerDataSource;
+import org.springframework.jdbc.support.JdbcTransactionManager;
 import org.springframework.test.context.DynamicPropertyRegistry;
 import org.springframework.test.context.DynamicPropertySource;
 import org.springframework.transaction.IllegalTransactionStateException;
+import org.springframework.transaction.UnexpectedRollbackException;
+import org.springframework.transaction.support.TransactionSynchronization;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
 import org.springframework.transaction.support.TransactionTemplate;
 
 @SpringBootTest(
@@ -33,7 +44,7 @@ import org.springframework.transaction.support.TransactionTemplate;
 class OrderFlowTest {
   private static final Duration LONG_TIMEOUT = Duration.ofMinutes(30);
   private static final EmbeddedBroker BROKER =
-      EmbeddedBroker.start("orders", "payments", "timeouts");
+      EmbeddedBroker.start("orders", "payments", "timeouts", "clicks");
 
   @Autowired private Shop shop;
   @Autowired private Producer producer;
@@ -88,6 +99,21 @@ class OrderFlowTest {
   }
 
   @Test
+  void sendWithACancelledFutureIsMeasuredAsStored(@Autowired MeterRegistry registry) {
+    producer.sendAsync(Message.builder("clicks").body("x").build()).cancel(false);
+
+    awaitAssertion(
+        () ->
+            assertThat(
+                    registry
+                        .get("pomelo.send")
+                        .tags("topic", "clicks", "outcome", "stored")
+                        .timer()
+                        .count())
+                .isOne());
+  }
+
+  @Test
   void orderWithADeclinedPaymentIsCancelled() {
     shop.createOrder("unpaid", Duration.ofSeconds(1));
     producer.send(Message.builder("payments").key("unpaid").tag("declined").body("x").build());
@@ -135,6 +161,102 @@ class OrderFlowTest {
   void sendOutsideATransactionIsRefused(@Autowired PomeloTransactions transactions) {
     assertThatThrownBy(() -> transactions.send(createEvent("outside", "CREATED")))
         .isInstanceOf(IllegalTransactionStateException.class);
+  }
+
+  /**
+   * PostgreSQL answers the COMMIT of a transaction with a failed statement by a silent rollback.
+   */
+  @Test
+  void silentRollbackAtTheCommitSendsNothing(@Autowired JdbcTemplate database) {
+    databaseTransactions.executeWithoutResult(
+        status -> {
+          shop.createOrder("aborted", LONG_TIMEOUT);
+          TransactionSynchronizationManager.registerSynchronization(
+              new TransactionSynchronization() {
+                @Override
+                public void beforeCommit(boolean readOnly) {
+                  database.execute("ROLLBACK");
+                }
+              });
+        });
+
+    producer.send(createEvent("aborted", "END"));
+    awaitHistory("aborted", "END");
+  }
+
+  @Test
+  void commitOfAnotherDatabaseInsideTheTransactionSendsNothing() {
+    databaseTransactions.executeWithoutResult(
+        status -> {
+          runInOtherDatabase(() -> shop.createOrder("enclosed", LONG_TIMEOUT));
+          status.setRollbackOnly();
+        });
+
+    producer.send(createEvent("enclosed", "END"));
+    awaitHistory("enclosed", "END");
+  }
+
+  @Test
+  void transactionCannotCommitAfterACheckHasRolledItsMessagesBack(
+      @Autowired DataSource source, @Autowired JdbcTemplate database) {
+    MethodInterceptor checkAfterPrepare =
+        call -> {
+          Object result = call.proceed();
+          if (result instanceof Transaction prepared) {
+            database.update("INSERT INTO transaction_outcomes VALUES (?, FALSE)", prepared.getId());
+          }
+          return result;
+        };
+    try (PomeloTransactions transactions = createTransactions(source, checkAfterPrepare)) {
+      Runnable ignoreFailedSend =
+          () -> {
+            database.update("INSERT INTO orders VALUES ('checked', 'CREATED')");
+            assertThatThrownBy(() -> transactions.send(createEvent("checked", "CREATED")))
+                .isNotInstanceOf(DuplicateKeyException.class);
+          };
+
+      assertThatThrownBy(
+              () -> databaseTransactions.executeWithoutResult(status -> ignoreFailedSend.run()))
+          .isInstanceOf(UnexpectedRollbackException.class);
+    }
+    assertThat(database.queryForList("SELECT * FROM orders WHERE order_id = 'checked'")).isEmpty();
+  }
+
+  @Test
+  void sendInATransactionOfAnotherDatabaseIsRefusedWithoutAutoCommit(
+      @Autowired HikariDataSource source) {
+    try (HikariDataSource manualSource = new HikariDataSource();
+        PomeloTransactions transactions =
+            createTransactions(manualSource, call -> call.proceed())) {
+      manualSource.setJdbcUrl(source.getJdbcUrl());
+      manualSource.setUsername(source.getUsername());
+      manualSource.setAutoCommit(false);
+
+      runInOtherDatabase(
+          () -> {
+            // This binds a connection, which nothing commits, to the other transaction.
+            new JdbcTemplate(manualSource).execute("SELECT 1");
+            assertThatThrownBy(() -> transactions.send(createEvent("foreign", "CREATED")))
+                .isInstanceOf(IllegalTransactionStateException.class);
+          });
+    }
+  }
+
+  private static void runInOtherDatabase(Runnable action) {
+    new TransactionTemplate(new JdbcTransactionManager(new DriverManagerDataSource("jdbc:h2:mem:")))
+        .executeWithoutResult(status -> action.run());
+  }
+
+  private static PomeloTransactions createTransactions(
+      DataSource source, MethodInterceptor producerInterceptor) {
+    return new PomeloTransactions(
+        source,
+        checker -> {
+          ProxyFactory proxy =
+              new ProxyFactory(BROKER.getClient().newTransactionProducer("other", checker));
+          proxy.addAdvice(producerInterceptor);
+          return (TransactionProducer) proxy.getProxy();
+        });
   }
 
   private void createAndRollBack(TransactionTemplate template, String orderId) {

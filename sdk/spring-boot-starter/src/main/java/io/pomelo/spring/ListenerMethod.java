@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.springframework.aop.support.AopUtils;
 import org.springframework.core.ResolvableType;
 import org.springframework.core.annotation.AnnotatedElementUtils;
@@ -22,10 +23,11 @@ final class ListenerMethod {
           String.class, ReceivedMessage::getBodyAsString,
           byte[].class, ReceivedMessage::getBody);
 
-  private final Object bean;
+  private final Supplier<Object> proxy;
   private final Method method;
 
-  ListenerMethod(Object bean, Method method) {
+  /** {@code proxy} returns the final form of {@code bean}, which may still be in creation. */
+  ListenerMethod(Object bean, Method method, Supplier<Object> proxy) {
     if (method.getParameterCount() != 1
         || !(takesBatch(method) || CONVERTERS.containsKey(method.getParameterTypes()[0]))) {
       throw new IllegalStateException(
@@ -37,7 +39,7 @@ final class ListenerMethod {
       throw new IllegalStateException(
           method + " must return void and must not be @Async, because returning acknowledges");
     }
-    this.bean = bean;
+    this.proxy = proxy;
     this.method = AopUtils.selectInvocableMethod(method, bean.getClass());
     ReflectionUtils.makeAccessible(this.method);
   }
@@ -55,7 +57,7 @@ final class ListenerMethod {
 
   void invokeWith(Object argument) throws Exception {
     try {
-      method.invoke(bean, argument);
+      method.invoke(proxy.get(), argument);
     } catch (InvocationTargetException e) {
       ReflectionUtils.rethrowException(e.getTargetException());
     }

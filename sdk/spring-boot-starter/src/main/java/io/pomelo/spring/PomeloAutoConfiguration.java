@@ -16,6 +16,7 @@ import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
 import org.springframework.boot.context.properties.EnableConfigurationProperties;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
+import org.springframework.context.annotation.Lazy;
 
 /** Creates a client, a producer, the consumers of {@link PomeloListener} methods, and metrics. */
 @AutoConfiguration(
@@ -67,7 +68,9 @@ public final class PomeloAutoConfiguration {
   @Configuration(proxyBeanMethods = false)
   @ConditionalOnProperty("pomelo.producer-group")
   static final class TransactionConfiguration {
+    /** Never lazy, because it answers the checks of transactions that other instances left open. */
     @Bean
+    @Lazy(false)
     @ConditionalOnMissingBean
     PomeloTransactions pomeloTransactions(
         PomeloClient client,

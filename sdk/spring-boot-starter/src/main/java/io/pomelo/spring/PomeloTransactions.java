@@ -5,23 +5,20 @@ import io.pomelo.client.SendResult;
 import io.pomelo.client.Transaction;
 import io.pomelo.client.TransactionChecker;
 import io.pomelo.client.TransactionProducer;
-import io.pomelo.client.TransactionState;
-import java.sql.Connection;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.Objects;
 import java.util.function.Function;
 import javax.sql.DataSource;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.springframework.dao.ConcurrencyFailureException;
 import org.springframework.dao.DuplicateKeyException;
-import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.jdbc.datasource.ConnectionHolder;
 import org.springframework.jdbc.support.JdbcTransactionManager;
 import org.springframework.transaction.IllegalTransactionStateException;
+import org.springframework.transaction.TransactionDefinition;
+import org.springframework.transaction.UnexpectedRollbackException;
+import org.springframework.transaction.support.DefaultTransactionDefinition;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
-import org.springframework.transaction.support.TransactionTemplate;
 
 /**
  * Sends messages if and only if the current database transaction commits.
@@ -30,22 +27,21 @@ import org.springframework.transaction.support.TransactionTemplate;
  * {@code transaction_outcomes}, and its primary key lets only the first succeed.
  */
 public final class PomeloTransactions implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(PomeloTransactions.class);
+  private static final TransactionDefinition EXISTING_TRANSACTION =
+      new DefaultTransactionDefinition(TransactionDefinition.PROPAGATION_MANDATORY);
 
-  private final JdbcTemplate database;
-  private final TransactionTemplate checkTransactions;
+  private final JdbcTransactionManager transactionManager;
+  private final OutcomeTable outcomes;
+  private final DecisionSender decisions;
   private final TransactionProducer producer;
-
-  /** A completing transaction still holds its connection, so it must not wait for a second one. */
-  private final ExecutorService decisionExecutor =
-      Executors.newSingleThreadExecutor(task -> new Thread(task, "pomelo-decisions"));
 
   /** {@code producerFactory} creates the producer with the given checker. */
   public PomeloTransactions(
       DataSource dataSource, Function<TransactionChecker, TransactionProducer> producerFactory) {
-    database = new JdbcTemplate(dataSource);
-    checkTransactions = new TransactionTemplate(new JdbcTransactionManager(dataSource));
-    producer = producerFactory.apply(check -> resolveState(check.transactionId()));
+    transactionManager = new JdbcTransactionManager(dataSource);
+    outcomes = new OutcomeTable(dataSource);
+    decisions = new DecisionSender(outcomes);
+    producer = producerFactory.apply(check -> outcomes.resolveState(check.transactionId()));
   }
 
   /**
@@ -53,97 +49,82 @@ public final class PomeloTransactions implements AutoCloseable {
    * key's messages are delivered in the order of these calls, so write the key's row first: its
    * lock then orders the calls.
    *
-   * @throws IllegalTransactionStateException if the data source is in no transaction
+   * @throws IllegalTransactionStateException if no transaction manager has begun a transaction on
+   *     the data source
+   * @throws ConcurrencyFailureException if the broker's check has already rolled the messages back.
+   *     The database transaction can then only roll back.
    */
   public List<SendResult> send(Message... messages) {
-    if (!TransactionSynchronizationManager.isActualTransactionActive()
-        || Boolean.TRUE.equals(database.execute(Connection::getAutoCommit))) {
-      throw new IllegalTransactionStateException(
-          "PomeloTransactions.send requires a transaction on its data source");
-    }
+    ConnectionHolder connection = getTransactionConnection();
     Transaction transaction = producer.prepare(messages);
-    TransactionSynchronizationManager.registerSynchronization(new Decision(transaction));
-    insertOutcome(transaction.getId(), true);
+    TransactionSynchronizationManager.registerSynchronization(
+        new Decision(transaction, connection));
+    try {
+      outcomes.insertOutcome(transaction.getId(), true);
+    } catch (RuntimeException e) {
+      connection.setRollbackOnly();
+      // An application takes a DuplicateKeyException to mean that its work was done before.
+      throw e instanceof DuplicateKeyException
+          ? new ConcurrencyFailureException(
+              "the broker's check has rolled back "
+                  + transaction
+                  + "; repeat the database transaction")
+          : e;
+    }
     return transaction.getSendResults();
   }
 
   @Override
   public void close() {
-    decisionExecutor.shutdown();
+    decisions.close();
     producer.close();
   }
 
-  /** The insert waits for a database transaction that is still running. */
-  private TransactionState resolveState(String transactionId) {
+  private ConnectionHolder getTransactionConnection() {
+    // JPA's manager binds an unsynchronized connection. A synchronized one is either that of a JDBC
+    // manager, or one that JdbcTemplate has bound to another database's transaction.
+    if (TransactionSynchronizationManager.isActualTransactionActive()
+        && TransactionSynchronizationManager.isSynchronizationActive()
+        && TransactionSynchronizationManager.getResource(
+                Objects.requireNonNull(transactionManager.getDataSource()))
+            instanceof ConnectionHolder connection
+        && (!connection.isSynchronizedWithTransaction() || hasJdbcTransaction())) {
+      return connection;
+    }
+    throw new IllegalTransactionStateException(
+        "PomeloTransactions.send requires a transaction on its data source");
+  }
+
+  private boolean hasJdbcTransaction() {
     try {
-      checkTransactions.executeWithoutResult(status -> insertOutcome(transactionId, false));
-      return TransactionState.ROLLED_BACK;
-    } catch (DuplicateKeyException e) {
-      return readOutcome(transactionId);
+      transactionManager.commit(transactionManager.getTransaction(EXISTING_TRANSACTION));
+      return true;
+    } catch (IllegalTransactionStateException e) {
+      return false;
     }
   }
 
-  private void insertOutcome(String transactionId, boolean isCommitted) {
-    database.update(
-        "INSERT INTO transaction_outcomes (transaction_id, committed) VALUES (?, ?)",
-        transactionId,
-        isCommitted);
-  }
-
-  private TransactionState readOutcome(String transactionId) {
-    return database
-        .queryForList(
-            "SELECT committed FROM transaction_outcomes WHERE transaction_id = ?",
-            Boolean.class,
-            transactionId)
-        .stream()
-        .map(isCommitted -> isCommitted ? TransactionState.COMMITTED : TransactionState.ROLLED_BACK)
-        .findFirst()
-        .orElse(TransactionState.UNKNOWN);
-  }
-
-  /** Tells the broker the outcome, so that the key's later messages need not wait for a check. */
   private final class Decision implements TransactionSynchronization {
     private final Transaction transaction;
-    private boolean hasOutcomeRow;
+    private final ConnectionHolder connection;
 
-    Decision(Transaction transaction) {
+    Decision(Transaction transaction, ConnectionHolder connection) {
       this.transaction = transaction;
+      this.connection = connection;
     }
 
-    /** A rollback to a savepoint may have removed the row. */
+    /** JPA's transaction manager does not read the connection's flag. */
     @Override
     public void beforeCommit(boolean readOnly) {
-      hasOutcomeRow = readOutcome(transaction.getId()) == TransactionState.COMMITTED;
+      if (connection.isRollbackOnly()) {
+        throw new UnexpectedRollbackException(
+            "the database transaction of " + transaction + " is marked as rollback-only");
+      }
     }
 
     @Override
     public void afterCompletion(int status) {
-      if (hasOutcomeRow && status == STATUS_COMMITTED) {
-        logFailure(transaction.commitAsync());
-      } else {
-        // Spring also reports a rollback after a commit whose response was lost.
-        logFailure(CompletableFuture.runAsync(this::decideFromDatabase, decisionExecutor));
-      }
-    }
-
-    private void decideFromDatabase() {
-      switch (resolveState(transaction.getId())) {
-        case COMMITTED -> logFailure(transaction.commitAsync());
-        case ROLLED_BACK -> logFailure(transaction.rollbackAsync());
-        case UNKNOWN -> {}
-      }
-    }
-
-    private void logFailure(CompletableFuture<Void> decision) {
-      var unused =
-          decision.whenComplete(
-              (result, failure) -> {
-                if (failure != null) {
-                  LOGGER.warn(
-                      "Transaction {} is left to the broker's check", transaction.getId(), failure);
-                }
-              });
+      decisions.submitTransaction(transaction);
     }
   }
 }
