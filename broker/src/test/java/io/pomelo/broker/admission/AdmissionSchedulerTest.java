@@ -9,6 +9,7 @@ import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.frame.Request;
@@ -19,6 +20,8 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionSchedulerTest {
   private static final int LARGE_BYTES = 200_000;
@@ -214,6 +217,26 @@ class AdmissionSchedulerTest {
     fixture.advanceMs(50);
 
     assertThat(fixture.readBodies("orders")).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40})
+  @ExpectedFailure(bug = "broker-overload-starves-large-send", message = "large send")
+  void largeBatchOfLightClientOvertakesHeavyClient(int excessBatchCount) {
+    blockHeavyClient();
+    heavy.startSends(excessBatchCount, "h", LARGE_BYTES);
+    light.startSends(1, "l", 2 << 20);
+    Client small = new Client();
+    small.startSends(1, "s", 1);
+    fixture.log.setFollowerBacklogDelayMs(0);
+    fixture.advanceMs(200);
+
+    assertThat(light.takeResults()).as("large send").containsExactly(ErrorCode.NONE);
+    assertThat(small.takeResults()).containsExactly(ErrorCode.NONE);
+    assertThat(
+            fixture.readBodies("orders").stream().map(body -> body.charAt(0)).toList().indexOf('l'))
+        .as("index of the large send")
+        .isLessThan(6);
   }
 
   /** Leaves five batches waiting behind three that the followers do not deliver. */

@@ -9,6 +9,7 @@ import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
@@ -148,6 +149,17 @@ class ProducerServiceTest {
     assertThatThrownBy(() -> producer.send(newMessage("a", "expired")))
         .hasMessageContaining("has expired");
     active.send(newMessage("a", "2"));
+    assertThat(fixture.readBodies("orders")).containsExactly("1", "2");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "broker-clock-step-expires-sessions", message = "has expired")
+  void forwardClockStepExpiresNoSession() {
+    producer.send(newMessage("a", "1"));
+    fixture.clock.stepWallTimeMs(2 * SessionTable.IDLE_TIMEOUT_MS);
+    fixture.newProducer("");
+
+    producer.send(newMessage("a", "2"));
     assertThat(fixture.readBodies("orders")).containsExactly("1", "2");
   }
 

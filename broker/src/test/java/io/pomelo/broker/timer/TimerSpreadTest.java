@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pomelo.broker.BrokerFixture;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.core.BrokerOptions;
+import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.timer.CancelTimersRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,6 +17,9 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Due times in many distinct seconds must not cost a bucket each. */
 final class TimerSpreadTest {
@@ -103,6 +109,35 @@ final class TimerSpreadTest {
     assertThat(getService().countTimers(timers.startMs + burstDelayMs, Long.MAX_VALUE, 9))
         .singleElement()
         .matches(range -> range.endMs() - range.startMs() == 1_000_000 && range.count() == 260_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1000, 300_000})
+  @Timeout(120)
+  @ExpectedFailure(
+      bug = "broker-sparse-timers-late-after-long-outage",
+      message = "after the outage")
+  void sparseTimersShareBucketsAfterLongOutage(long intervalMs) {
+    long firstDelayMs = Duration.ofHours(2).toMillis();
+    for (long first = 0; first < 80_000; first += 20_000) {
+      long firstIndex = first;
+      timers.sendDelayed(20_000, index -> firstDelayMs + (firstIndex + index) * intervalMs);
+    }
+    node.executeRequest(
+        timers.producer.connection,
+        FrameType.CANCEL_TIMERS,
+        new CancelTimersRequest(
+            List.of(timers.sendDelayed("cancelled", firstDelayMs + 70_000 * intervalMs))));
+    node.clock.advanceMs(YEAR_MS);
+
+    for (int poll = 0; poll < 500; poll++) {
+      node.advanceMs(10);
+      assertThat(getService().getPendingSecondCount())
+          .as("buckets after the outage")
+          .isLessThan(300);
+    }
+
+    assertThat(timers.readBodies().stream().map(Long::valueOf).toList()).hasSize(80_000).isSorted();
   }
 
   private TimerService getService() {

@@ -46,6 +46,7 @@ public final class SimulatedNode<M extends StateMachine> implements Clock {
   private long clockOffsetMs;
   private int maxDiskDelayMs;
   private long diskResumeTimeMs;
+  private long syncEndTimeMs;
 
   SimulatedNode(SimulatedGroup<M> group, int nodeId, RandomGenerator random) {
     this.group = group;
@@ -112,6 +113,18 @@ public final class SimulatedNode<M extends StateMachine> implements Clock {
   /** Makes each storage task and each completion wait for up to {@code maxDiskDelayMs}. */
   public void setMaxDiskDelayMs(int maxDiskDelayMs) {
     this.maxDiskDelayMs = maxDiskDelayMs;
+  }
+
+  /**
+   * Makes each sync occupy the disk for {@code syncDelayMs}, until the process or the faults end.
+   */
+  public void setSyncDelayMs(int syncDelayMs) {
+    fileSystem.setFaultInjector(
+        (operation, _) -> {
+          if (operation == MemoryFileSystem.Operation.SYNC) {
+            syncEndTimeMs = Math.max(syncEndTimeMs, group.getTimeMs()) + syncDelayMs;
+          }
+        });
   }
 
   @Override
@@ -236,7 +249,7 @@ public final class SimulatedNode<M extends StateMachine> implements Clock {
 
   private void runTasks(Replica<M> process) {
     process.poll();
-    while (group.getTimeMs() >= diskResumeTimeMs
+    while (group.getTimeMs() >= Math.max(diskResumeTimeMs, syncEndTimeMs)
         && random.nextInt(16) != 0
         && executors.runRandomTask(random)
         && !hasCrashed()) {

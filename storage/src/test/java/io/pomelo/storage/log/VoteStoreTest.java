@@ -3,6 +3,7 @@ package io.pomelo.storage.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.ManualExecutors;
 import io.pomelo.storage.file.CrashInjector;
@@ -12,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +104,21 @@ class VoteStoreTest {
     saveVotes(store, 5);
 
     assertThat(durableTerm).isEqualTo(5);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "storage-slow-fsync-election-livelock", message = "sync count")
+  void waitingSavesShareOneWrite() throws IOException {
+    VoteStore store = openStore();
+    AtomicInteger syncCount = new AtomicInteger();
+    fileSystem.setFaultInjector(
+        (operation, _) ->
+            syncCount.addAndGet(operation == MemoryFileSystem.Operation.SYNC ? 1 : 0));
+
+    saveVotes(store, 10);
+
+    assertThat(syncCount).as("sync count").hasValue(2);
+    assertThat(durableTerm).isEqualTo(10);
   }
 
   private VoteStore openStore() throws IOException {
