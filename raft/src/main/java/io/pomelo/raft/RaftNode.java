@@ -1,5 +1,6 @@
 package io.pomelo.raft;
 
+import io.pomelo.raft.election.ElectionBackoff;
 import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.election.Candidate;
@@ -50,7 +51,8 @@ final class RaftNode implements RoleTransitions {
   private final DivergenceDetector divergenceDetector;
   private final VoteHandler voteHandler;
   private final RestoreDetector restoreDetector;
-  private RoleState role;
+  private final ElectionBackoff electionBackoff = new ElectionBackoff();
+private RoleState role;
 
   /** The latest time at which the node knew a leader. */
   private long leaderKnownTimeMs;
@@ -156,6 +158,7 @@ final class RaftNode implements RoleTransitions {
     context.activeClock().advanceTime();
     if (role.getLeaderId() != GroupView.NO_NODE) {
       leaderKnownTimeMs = context.getTimeMs();
+electionBackoff.resetTimeouts();
     }
     if (role instanceof Leader leader) {
       leader.advanceCommitPosition();
@@ -210,7 +213,8 @@ final class RaftNode implements RoleTransitions {
             messenger,
             this,
             witnessedCommits,
-            /* isPreVote= */ true));
+            electionBackoff,
+/* isPreVote= */ true));
   }
 
   @Override
@@ -230,7 +234,8 @@ final class RaftNode implements RoleTransitions {
             messenger,
             this,
             witnessedCommits,
-            /* isPreVote= */ false));
+            electionBackoff,
+/* isPreVote= */ false));
   }
 
   @Override

@@ -12,8 +12,7 @@ class SlowSyncElectionTest extends ThreeNodeTestBase {
 
   @ParameterizedTest
   @ValueSource(ints = {350, 700, 2000})
-  @ExpectedFailure(bug = "storage-slow-fsync-election-livelock", message = "another node leads")
-  void voterWithSlowSyncsElectsLeader(int syncDelayMs) {
+    void voterWithSlowSyncsElectsLeader(int syncDelayMs) {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       startGroup(seed);
       follower.setSyncDelayMs(syncDelayMs);
@@ -25,8 +24,7 @@ class SlowSyncElectionTest extends ThreeNodeTestBase {
 
   @ParameterizedTest
   @ValueSource(ints = {600, 900})
-  @ExpectedFailure(bug = "storage-slow-fsync-election-livelock", message = "a node leads")
-  void groupWithOnlySlowSyncsElectsLeader(int syncDelayMs) {
+    void groupWithOnlySlowSyncsElectsLeader(int syncDelayMs) {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       startGroup(seed);
       fixture.setLoadEnabled(false);

@@ -31,13 +31,15 @@ public final class Candidate implements RoleState {
   private final PeerMessenger messenger;
   private final RoleTransitions roles;
   private final WitnessedCommits witnessedCommits;
-  private final boolean isPreVote;
+  private final ElectionBackoff backoff;
+private final boolean isPreVote;
 
   /** The voters that have granted their vote, each with its restore id. */
   private final Map<Voter, Long> grants = new HashMap<>();
 
   private long deadlineMs;
   private long nextRequestTimeMs;
+private boolean wasRefused;
 
   public Candidate(
       ReplicaContext context,
@@ -47,7 +49,7 @@ public final class Candidate implements RoleState {
       PeerMessenger messenger,
       RoleTransitions roles,
       WitnessedCommits witnessedCommits,
-      boolean isPreVote) {
+      ElectionBackoff backoff, boolean isPreVote) {
     this.context = context;
     this.log = log;
     this.persistentState = persistentState;
@@ -55,12 +57,17 @@ public final class Candidate implements RoleState {
     this.messenger = messenger;
     this.roles = roles;
     this.witnessedCommits = witnessedCommits;
-    this.isPreVote = isPreVote;
-    deadlineMs = context.getTimeMs() + RaftTimeouts.drawElectionMs(context.environment().random());
+    this.backoff = backoff;
+this.isPreVote = isPreVote;
+deadlineMs = computeDeadlineMs(RaftTimeouts.drawElectionMs(context.environment().random()));
     grants.put(context.identity().toVoter(), persistentState.getRestoreId());
   }
 
-  boolean isPreVote() {
+  private long computeDeadlineMs(long timeoutMs) {
+return context.getTimeMs() + (isPreVote ? timeoutMs : backoff.scaleRoundMs(timeoutMs));
+}
+
+boolean isPreVote() {
     return isPreVote;
   }
 
@@ -72,9 +79,9 @@ public final class Candidate implements RoleState {
       grants.put(new Voter(sender.nodeId(), sender.directoryId()), sender.restoreId());
     } else if (!isPreVote) {
       // The vote is probably split, and waiting for the full timeout would prolong the outage.
-      long retryTimeMs =
-          context.getTimeMs() + 2 * RaftTimeouts.drawRetryMs(context.environment().random());
-      deadlineMs = Math.min(deadlineMs, retryTimeMs);
+      long retryMs = 2 * RaftTimeouts.drawRetryMs(context.environment().random());
+deadlineMs = Math.min(deadlineMs, context.getTimeMs() + backoff.scaleRefusalMs(retryMs));
+wasRefused = true;
     }
   }
 
@@ -82,17 +89,22 @@ public final class Candidate implements RoleState {
   public void poll() {
     if (!persistentState.isVoteDurable()) {
       // The round begins when the node's own vote is durable, however slow its disk is.
-      deadlineMs = Math.max(deadlineMs, context.getTimeMs() + RaftTimeouts.MIN_ELECTION_MS);
+      deadlineMs = Math.max(deadlineMs, computeDeadlineMs(RaftTimeouts.MIN_ELECTION_MS));
     } else if (isUnanimous() || hasMajority()) {
       winRound();
     } else if (context.getTimeMs() >= deadlineMs) {
-      roles.becomeFollower(GroupView.NO_NODE);
+      abandonRound();
     } else if (context.getTimeMs() >= nextRequestTimeMs) {
       sendRequests();
     }
   }
 
-  /** An election that only unanimity wins may follow a loss, so it begins a restore generation. */
+  private void abandonRound() {
+if (!isPreVote) { backoff.recordTimeout(wasRefused); }
+roles.becomeFollower(GroupView.NO_NODE);
+}
+
+/** An election that only unanimity wins may follow a loss, so it begins a restore generation. */
   private void winRound() {
     if (!hasMajority()
         && (isPreVote || !RestoreGeneration.isFirstValue(persistentState.getTerm()))) {

@@ -222,7 +222,10 @@ public final class Follower implements RoleState {
   @Override
   public void poll() {
     replicateLog();
-    if (context.getTimeMs() >= electionDeadlineMs) {
+    if (leaderId == GroupView.NO_NODE && persistentState.getVotedFor() != GroupView.NO_NODE && !persistentState.isVoteDurable()) {
+// A campaign that began together with the delayed vote would depose the node that it elects.
+electionDeadlineMs = Math.max(electionDeadlineMs, context.getTimeMs() + RaftTimeouts.MIN_ELECTION_MS);
+} else if (context.getTimeMs() >= electionDeadlineMs) {
       if (roles.canCampaign()) {
         roles.startPreVote();
       } else {

@@ -1,5 +1,6 @@
 package io.pomelo.storage.log;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.StorageExecutors;
@@ -17,7 +18,13 @@ public final class VoteStore {
 
   private final MirroredFile file;
   private final WriteQueue writes;
-  private VoteState state;
+  private volatile VoteState state;
+
+/** The number of calls of {@link #save}. It is raised after {@link #state} is set. */
+private final AtomicLong saveCount = new AtomicLong();
+
+/** How many of those the files include. Belongs to the writing thread. */
+private long durableSaveCount;
 
   private VoteStore(MirroredFile file, StorageExecutors executors, VoteState state) {
     this.file = file;
@@ -68,11 +75,20 @@ public final class VoteStore {
     return state;
   }
 
-  /** Writes {@code newState}, then runs {@code onDurable} on the replica thread, in call order. */
+  /** Writes {@code newState} or a later state, then runs {@code onDurable} on the replica thread, in call order. Waiting saves share one write, so a slow disk builds no queue of them. */
   public void save(VoteState newState, Runnable onDurable) {
     state = newState;
-    writes.submitTask(() -> file.write(newState), onDurable);
-  }
+    long saveNumber = saveCount.incrementAndGet();
+writes.submitTask(() -> writeNewestState(saveNumber), onDurable);
+}
+
+private void writeNewestState(long saveNumber) throws IOException {
+if (saveNumber > durableSaveCount) {
+long includedCount = saveCount.get();
+file.write(state);
+durableSaveCount = includedCount;
+}
+}
 
   /** As {@link #save}, for recovery, while no other write is running. */
   public void saveBlocking(VoteState newState) throws IOException {

@@ -107,8 +107,7 @@ class VoteStoreTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "storage-slow-fsync-election-livelock", message = "sync count")
-  void waitingSavesShareOneWrite() throws IOException {
+    void waitingSavesShareOneWrite() throws IOException {
     VoteStore store = openStore();
     AtomicInteger syncCount = new AtomicInteger();
     fileSystem.setFaultInjector(
