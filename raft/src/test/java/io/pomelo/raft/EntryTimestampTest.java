@@ -14,8 +14,7 @@ class EntryTimestampTest extends ThreeNodeTestBase {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  @ExpectedFailure(bug = "broker-slow-clock-expires-new-data", message = "age of the timestamp")
-  void slowClockStampsNoEntryWhileThirdNodeIsDown(boolean isLeaderSlow) {
+    void slowClockStampsNoEntryWhileThirdNodeIsDown(boolean isLeaderSlow) {
     (isLeaderSlow ? leader : follower).setClockOffsetMs(-SKEW_MS);
     otherFollower.kill();
     group.runFor(3000);
@@ -33,8 +32,7 @@ class EntryTimestampTest extends ThreeNodeTestBase {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  @ExpectedFailure(bug = "broker-slow-clock-expires-new-data", message = "age of the timestamp")
-  void slowClockStampsNoEntryAfterFailoverOfIdleGroup(boolean areFollowersRestarted) {
+    void slowClockStampsNoEntryAfterFailoverOfIdleGroup(boolean areFollowersRestarted) {
     fixture.setLoadEnabled(false);
     follower.setClockOffsetMs(-60_000);
     group.runFor(120_000);
@@ -54,8 +52,7 @@ class EntryTimestampTest extends ThreeNodeTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "broker-fast-leader-clock-stamps-future", message = "age of the timestamp")
-  void fastLeaderClockStampsNoEntryWhileFollowersArePaused() {
+    void fastLeaderClockStampsNoEntryWhileFollowersArePaused() {
     fixture.setLoadEnabled(false);
     leader.setClockOffsetMs(SKEW_MS);
     group.runFor(500);

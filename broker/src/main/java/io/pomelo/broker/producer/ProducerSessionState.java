@@ -32,6 +32,9 @@ final class ProducerSessionState implements Encodable {
   private long lastAppliedSequence;
   private long lastActiveMs;
 
+/** When this replica applied or loaded the last activity. It is not replicated. */
+private long lastActiveMonotonicMs;
+
   // The links of the SessionIndex.
   @Nullable ProducerSessionState older;
   @Nullable ProducerSessionState newer;
@@ -100,7 +103,11 @@ final class ProducerSessionState implements Encodable {
     this.lastActiveMs = lastActiveMs;
   }
 
-  /** Returns the original response to the applied batch {@code sequence}, if it is still kept. */
+  long getLastActiveMonotonicMs() { return lastActiveMonotonicMs; }
+
+void setLastActiveMonotonicMs(long lastActiveMonotonicMs) { this.lastActiveMonotonicMs = lastActiveMonotonicMs; }
+
+/** Returns the original response to the applied batch {@code sequence}, if it is still kept. */
   Optional<ProduceResponse> findResponse(long sequence) {
     long firstSequence = lastAppliedSequence - responses.size() + 1;
     return sequence < firstSequence

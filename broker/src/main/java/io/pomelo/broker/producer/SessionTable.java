@@ -1,5 +1,6 @@
 package io.pomelo.broker.producer;
 
+import io.pomelo.protocol.FormatVersion;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
@@ -59,6 +60,7 @@ public final class SessionTable implements BrokerComponent {
     ByteBuf section = checkpoint.getSection(SECTION);
     if (section != null) {
       Wire.readList(section, ProducerSessionState::decode).forEach(sessions::addSession);
+sessions.listSessions().forEach(session -> session.setLastActiveMonotonicMs(context.clock().getMonotonicMs()));
       rejectionCount =
           sessions.listSessions().stream().mapToLong(ProducerSessionState::getRejectionCount).sum();
     }
@@ -117,6 +119,7 @@ public final class SessionTable implements BrokerComponent {
           ErrorCode.SESSION_EXPIRED, "producer session " + sessionId + " has expired");
     } else {
       session.setLastActiveMs(command.timestampMs());
+session.setLastActiveMonotonicMs(context.clock().getMonotonicMs());
       sessions.markActive(session);
     }
     return session;
@@ -155,6 +158,10 @@ public final class SessionTable implements BrokerComponent {
             target -> {
               open.encode(target);
               Wire.writeString(target, credentialName);
+if (context.log().getFormatVersion() >= FormatVersion.V3) {
+// Timestamps step forward with the clocks, which would make all sessions look idle.
+target.writeLong(sessions.findLatestActivityMs(context.clock().getMonotonicMs() - IDLE_TIMEOUT_MS));
+}
             });
   }
 
@@ -162,10 +169,12 @@ public final class SessionTable implements BrokerComponent {
     OpenSessionRequest request = OpenSessionRequest.decode(command.body());
     long sessionId = request.sessionId();
     if (sessionId == OpenSessionRequest.NEW_SESSION) {
-      expireSessions(command.timestampMs());
+      String credentialName = Wire.readString(command.body());
+long idleThroughMs = command.body().isReadable() ? command.body().readLong() : Long.MAX_VALUE;
+expireSessions(Math.min(idleThroughMs, command.timestampMs() - IDLE_TIMEOUT_MS - 1));
       sessionId = context.recordIds().toId(command.position());
       context.memory().addBytes(MemoryUse.SESSIONS, SESSION_BYTES);
-      String credentialName = Wire.readString(command.body());
+      
       sessions.addSession(
           new ProducerSessionState(
               sessionId, request.producerGroup(), credentialName, request.epoch()));
@@ -197,9 +206,9 @@ public final class SessionTable implements BrokerComponent {
   /**
    * Only opening a session grows the table, so expiring then bounds it with no command of its own.
    */
-  private void expireSessions(long nowMs) {
+  private void expireSessions(long idleThroughMs) {
     while (sessions.getSize() > 0
-        && (nowMs - sessions.getOldest().getLastActiveMs() > IDLE_TIMEOUT_MS
+        && (sessions.getOldest().getLastActiveMs() <= idleThroughMs
             || sessions.getSize() >= MAX_SESSIONS
             || context.memory().getFreeBytes(MemoryUse.SESSIONS) < SESSION_BYTES)) {
       removeSession(sessions.getOldest().getId());

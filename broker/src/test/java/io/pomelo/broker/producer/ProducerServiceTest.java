@@ -153,8 +153,7 @@ class ProducerServiceTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "broker-clock-step-expires-sessions", message = "has expired")
-  void forwardClockStepExpiresNoSession() {
+    void forwardClockStepExpiresNoSession() {
     producer.send(newMessage("a", "1"));
     fixture.clock.stepWallTimeMs(2 * SessionTable.IDLE_TIMEOUT_MS);
     fixture.newProducer("");

@@ -152,6 +152,7 @@ public final class Follower implements RoleState {
     }
     if (lastAppendedOffset >= 0) {
       group.setMembership(EntryPayload.getMembership(entries, lastAppendedOffset));
+group.getLogClock().recordTimestamp(LogEntry.getTimestampMs(entries, lastAppendedOffset));
     }
     return last;
   }

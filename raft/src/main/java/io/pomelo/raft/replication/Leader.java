@@ -26,7 +26,10 @@ import org.slf4j.LoggerFactory;
 public final class Leader implements RoleState {
   private static final Logger LOGGER = LoggerFactory.getLogger(Leader.class);
 
-  private final ReplicaContext context;
+  /** The longest time without an entry while a clock is skewed. */
+private static final long SKEWED_ENTRY_INTERVAL_MS = 5000;
+
+private final ReplicaContext context;
   private final CommitLog log;
   private final PersistentState persistentState;
   private final GroupView group;
@@ -51,6 +54,7 @@ public final class Leader implements RoleState {
   private long membershipEndPosition;
 
   private long nextMaintenanceTimeMs;
+private long lastEntryTimeMs;
 
   public Leader(
       ReplicaContext context,
@@ -126,12 +130,8 @@ public final class Leader implements RoleState {
 
   private void sealOpenEntry() {
     if (openEntry.isReadable()) {
-      // Retention ages messages by this timestamp, so one wrong clock should not determine it.
-      long majorityTimeMs = quorum.computeWallTimeMs();
-      long timestampMs =
-          majorityTimeMs == Long.MIN_VALUE
-              ? context.environment().clock().getWallTimeMs()
-              : majorityTimeMs;
+      long timestampMs = quorum.advanceLogClock();
+lastEntryTimeMs = context.getTimeMs();
       LogEntry.seal(
           openEntry,
           log.getLast(),
@@ -208,12 +208,23 @@ public final class Leader implements RoleState {
     diskHandover.measureDisks();
     if (context.getTimeMs() >= nextMaintenanceTimeMs) {
       nextMaintenanceTimeMs = context.getTimeMs() + RaftTimeouts.HEARTBEAT_INTERVAL_MS;
-      promoteLearners();
+      maintainLogClock();
+promoteLearners();
       stepDownIfIneligible();
     }
   }
 
-  private void stepDownIfIneligible() {
+  /** A successor needs a recent timestamp in its log to tell which of two clocks is wrong. */
+private void maintainLogClock() {
+quorum.advanceLogClock();
+if (context.getTimeMs() - lastEntryTimeMs >= SKEWED_ENTRY_INTERVAL_MS && !openEntry.isReadable() && !health.isDiskFull()
+ && group.getPeerIds().stream().anyMatch(this::isClockSkewed)) {
+EntryPayload.beginEntry(openEntry, group.getMembership());
+sealOpenEntry();
+}
+}
+
+private void stepDownIfIneligible() {
     if (!quorum.checkContact()) {
       // In a one-way partition, the followers have received every heartbeat until now.
       group

@@ -7,12 +7,13 @@ import io.pomelo.raft.config.ReplicaIdentity;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** The group as one replica knows it: its members, its leader and its format version. */
+/** The group as one replica knows it: its members, its leader, its time and its format version. */
 public final class GroupView {
   public static final int NO_NODE = -1;
 
   private final ReplicaIdentity identity;
   private final Clock clock;
+private final LogClock logClock;
   private Membership membership;
   private int formatVersion = FormatVersion.V1;
   private int leaderId = NO_NODE;
@@ -21,6 +22,7 @@ public final class GroupView {
   public GroupView(ReplicaIdentity identity, Clock clock, Membership membership) {
     this.identity = identity;
     this.clock = clock;
+logClock = new LogClock(clock);
     this.membership = membership;
     leaderContactDeadlineNanos = clock.getMonotonicNanos();
   }
@@ -34,7 +36,9 @@ public final class GroupView {
     this.leaderId = leaderId;
   }
 
-  public boolean isLocalLeader() {
+  public LogClock getLogClock() { return logClock; }
+
+public boolean isLocalLeader() {
     return leaderId == identity.nodeId();
   }
 

@@ -1,5 +1,6 @@
 package io.pomelo.raft.state;
 
+import io.pomelo.storage.log.LogEntry;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.raft.config.Membership;
 import io.pomelo.raft.config.ReplicaEnvironment;
@@ -10,8 +11,8 @@ import io.pomelo.storage.log.LogPoint;
 import java.io.IOException;
 import java.nio.file.Path;
 
-/** An open log, with the membership of its last entry. */
-public record StoredLog(CommitLog log, Membership membership) {
+/** An open log, with the membership and timestamp of its last entry. */
+public record StoredLog(CommitLog log, Membership membership, long timestampMs) {
   public static Path resolveDirectory(Path replicaDirectory) {
     return replicaDirectory.resolve("log");
   }
@@ -42,7 +43,7 @@ public record StoredLog(CommitLog log, Membership membership) {
       throw e.toStartupFailure();
     }
     try {
-      return new StoredLog(log, readMembership(log, initialMembership));
+      return readLastEntry(log, initialMembership);
     } catch (IOException | RuntimeException e) {
       LogPoint earlierPoint = log.findPoint(log.getLast().index() - 1);
       log.close();
@@ -54,14 +55,14 @@ public record StoredLog(CommitLog log, Membership membership) {
     }
   }
 
-  private static Membership readMembership(CommitLog log, Membership initialMembership)
+  private static StoredLog readLastEntry(CommitLog log, Membership initialMembership)
       throws IOException {
     ByteBuf lastEntry = log.readLastEntry();
     if (lastEntry == null) {
-      return initialMembership;
+      return new StoredLog(log, initialMembership, LogClock.UNKNOWN_TIME);
     }
     try {
-      return EntryPayload.getMembership(lastEntry, lastEntry.readerIndex());
+      return new StoredLog(log, EntryPayload.getMembership(lastEntry, lastEntry.readerIndex()), LogEntry.getTimestampMs(lastEntry, lastEntry.readerIndex()));
     } finally {
       lastEntry.release();
     }
