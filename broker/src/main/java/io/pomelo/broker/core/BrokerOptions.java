@@ -36,7 +36,10 @@ public record BrokerOptions(
     return Math.min(memoryBudgetBytes / 32, Math.max(diskBudgetBytes / 96, minBytes));
   }
 
-  public long getDeliveryMemoryBytes() {
+  /** Returns the heap for the timers of one second. More of them are loaded in parts. */
+public long getTimerBucketBytes() { return getStateBudgetBytes() / 4; }
+
+public long getDeliveryMemoryBytes() {
     return memoryBudgetBytes / 16;
   }
 

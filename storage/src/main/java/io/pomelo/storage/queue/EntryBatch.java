@@ -86,7 +86,9 @@ public class EntryBatch {
     count++;
   }
 
-  public final void addEntry(EntryBatch source, int index) {
+  public final void removeLastEntry() { count--; }
+
+public final void addEntry(EntryBatch source, int index) {
     System.arraycopy(source.words, index * ENTRY_WORDS, words, count * ENTRY_WORDS, ENTRY_WORDS);
     count++;
   }

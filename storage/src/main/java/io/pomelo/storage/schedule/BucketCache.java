@@ -33,6 +33,7 @@ final class BucketCache {
   private final TimerBodyStore bodies;
   private final TargetFilter isQueuePresent;
   private final long maxTimerCount;
+private final long maxBucketBytes;
   private final Map<Bucket, LoadedBucket> loadedBuckets = new LinkedHashMap<>();
   private final Map<Bucket, BodyPrefetcher> prefetchers = new LinkedHashMap<>();
 
@@ -45,12 +46,13 @@ final class BucketCache {
       BucketTable table,
       TimerBodyStore bodies,
       TargetFilter isQueuePresent,
-      long maxTimerCount) {
+      long maxTimerCount, long maxBucketBytes) {
     this.isQueuePresent = isQueuePresent;
     this.queues = queues;
     this.table = table;
     this.bodies = bodies;
     this.maxTimerCount = maxTimerCount;
+this.maxBucketBytes = maxBucketBytes;
   }
 
   /** Returns the image of a bucket that is due at {@code throughMs}. It may still be loading. */
@@ -102,7 +104,7 @@ final class BucketCache {
   }
 
   private LoadedBucket loadBucket(Bucket bucket) {
-    return loadedBuckets.computeIfAbsent(bucket, _ -> new LoadedBucket(queues, bucket));
+    return loadedBuckets.computeIfAbsent(bucket, _ -> new LoadedBucket(queues, bucket, maxBucketBytes));
   }
 
   private boolean isNear(Bucket bucket, long nowMs) {
@@ -120,10 +122,10 @@ final class BucketCache {
         queues,
         bucket,
         bodies,
-        (queueId, position) -> {
+        (queueId, position, offset) -> {
           LoadedBucket loaded = loadedBuckets.get(bucket);
           return isQueuePresent.test(queueId, position)
-              && (loaded == null || !loaded.isCancelled(position));
+              && (loaded == null || !loaded.getWindow().isCancelled(position, offset));
         },
         nowMs);
   }

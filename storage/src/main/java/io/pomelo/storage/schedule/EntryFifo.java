@@ -1,5 +1,6 @@
 package io.pomelo.storage.schedule;
 
+import java.util.function.ObjIntConsumer;
 import io.pomelo.storage.queue.EntryBatch;
 import java.util.Objects;
 import java.util.function.LongConsumer;
@@ -12,6 +13,7 @@ final class EntryFifo {
 
   private static final class Page extends EntryBatch {
     @Nullable Page next;
+@Nullable Page previous;
 
     Page(int capacity) {
       super(capacity);
@@ -31,6 +33,7 @@ final class EntryFifo {
     if (tail.isFull()) {
       Page page = new Page(Math.min(2 * tail.getCapacity(), MAX_PAGE_ENTRIES));
       tail.next = page;
+page.previous = tail;
       tail = page;
     }
   }
@@ -44,10 +47,10 @@ final class EntryFifo {
     return headIndex;
   }
 
-  void forEachPosition(LongConsumer action) {
+  void forEachEntry(ObjIntConsumer<EntryBatch> action) {
     for (Page page = head; page != null; page = page.next) {
       for (int index = page == head ? headIndex : 0; index < page.getCount(); index++) {
-        action.accept(page.getPosition(index));
+        action.accept(page, index);
       }
     }
   }
@@ -55,7 +58,19 @@ final class EntryFifo {
   void removeHead() {
     if (++headIndex == head.getCapacity()) {
       head = Objects.requireNonNull(head.next);
+head.previous = null;
       headIndex = 0;
     }
   }
+
+/** Removes the newest entry, and returns its attribute. */
+long removeTail() {
+if (tail.getCount() == 0) {
+tail = Objects.requireNonNull(tail.previous);
+tail.next = null;
+}
+long attribute = tail.getAttribute(tail.getCount() - 1);
+tail.removeLastEntry();
+return attribute;
+}
 }

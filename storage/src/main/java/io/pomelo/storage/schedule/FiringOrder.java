@@ -1,5 +1,6 @@
 package io.pomelo.storage.schedule;
 
+import java.util.function.ObjIntConsumer;
 import io.pomelo.storage.queue.EntryBatch;
 import java.util.function.LongConsumer;
 
@@ -20,6 +21,21 @@ interface FiringOrder {
 
   void removeHead();
 
-  /** Passes at least the positions of the remaining entries to {@code action}. */
-  void forEachPosition(LongConsumer action);
+  /** Passes at least the remaining entries to {@code action}, each as a batch and an index. */
+void forEachEntry(ObjIntConsumer<EntryBatch> action);
+
+long getEntryCount();
+
+/** Returns about how much heap the entries need. */
+long estimateBytes();
+
+/**
+ * Frees memory by removing at most a quarter of the stored entries, the latest first. Returns the lowest sort key among them, or Long.MAX_VALUE if no remaining entry was removed.
+ */
+long removeLatestEntries();
+
+/** Returns a key that rises in firing order, if the attributes' high words rise with each entry. */
+static long computeSortKey(int dueMs, long attribute) {
+return ((long) dueMs << Integer.SIZE) | (attribute >>> Integer.SIZE);
+}
 }

@@ -48,12 +48,12 @@ public final class ScheduleStore {
   private final BucketScan.Factory scans;
 
   private ScheduleStore(
-      QueueStore queues, ScheduleContext context, TimerBodyStore bodies, long maxTimerCount) {
+      QueueStore queues, ScheduleContext context, TimerBodyStore bodies, long maxTimerCount, long maxBucketBytes) {
     this.queues = queues;
     this.context = context;
     this.bodies = bodies;
     table = new BucketTable(queues, context);
-    cache = new BucketCache(queues, table, bodies, context.isQueuePresent(), maxTimerCount);
+    cache = new BucketCache(queues, table, bodies, context.isQueuePresent(), maxTimerCount, maxBucketBytes);
     outcomeResolver = new OutcomeResolver(queues, table);
     rewriter = new BucketRewriter(queues, table, bodies);
     scans = new BucketScan.Factory(queues, table, context.isQueuePresent(), maxTimerCount);
@@ -62,14 +62,14 @@ public final class ScheduleStore {
   /**
    * Restores the store from {@code checkpoint}, without reading any bucket's files.
    *
-   * @param memoryBudgetBytes for off-heap tails and on-heap buckets. A bucket is loaded whole, so
-   *     the budget can be exceeded by the timers of one second.
+   * @param memoryBudgetBytes for off-heap tails and on-heap buckets. The last loaded bucket may exceed it
+   * @param maxBucketBytes the most heap that one loaded bucket takes
    * @param bodies belongs to the store, which closes it
    */
   public static ScheduleStore open(
       QueueStoreContext storage,
       ScheduleContext context,
-      long memoryBudgetBytes,
+      long memoryBudgetBytes, long maxBucketBytes,
       Checkpoint checkpoint,
       TimerBodyStore bodies)
       throws IOException {
@@ -78,7 +78,7 @@ public final class ScheduleStore {
     // The cache must hold all buckets of one command, or that command could wait forever.
     long maxTimerCount =
         Math.max(MAX_FIRE_COUNT, (memoryBudgetBytes - tailBytes) / LOADED_TIMER_BYTES);
-    ScheduleStore store = new ScheduleStore(queues, context, bodies, maxTimerCount);
+    ScheduleStore store = new ScheduleStore(queues, context, bodies, maxTimerCount, maxBucketBytes);
     ByteBuf section = checkpoint.getSection(BUCKET_SECTION);
     if (section != null) {
       store.table.restoreState(section);
@@ -245,8 +245,8 @@ public final class ScheduleStore {
       return OptionalLong.empty();
     }
     LoadedBucket loaded = cache.loadDueBucket(buckets.getFirst(), throughMs);
-    return loaded.tryCatchUp() && loaded.findEarliestDueMs() <= throughMs
-        ? OptionalLong.of(loaded.findEarliestDueMs())
+    return loaded.tryCatchUp() && loaded.getWindow().findEarliestDueMs() <= throughMs
+        ? OptionalLong.of(loaded.getWindow().findEarliestDueMs())
         : OptionalLong.empty();
   }
 
@@ -268,7 +268,7 @@ public final class ScheduleStore {
     int remainingCount = maxCount;
     for (Bucket bucket : buckets) {
       FiredRange range =
-          cache.loadDueBucket(bucket, throughMs).fireTimers(throughMs, remainingCount, sink);
+          cache.loadDueBucket(bucket, throughMs).getWindow().fireTimers(throughMs, remainingCount, sink);
       if (range.timerCount() > 0) {
         table.appendFire(bucket, range, throughMs);
         remainingCount -= range.timerCount();

@@ -71,7 +71,8 @@ final class PurgeCrashTest {
               new ScheduleContext(
                   () -> FormatVersion.V2, (queueId, _) -> queueId != DELETED_QUEUE_ID),
               8 * memoryBudgetBytes,
-              checkpoint,
+              LoadedBucket.MIN_BYTES,
+checkpoint,
               new PrefetchRecorder(environment.executors.replica)
                   .createBodyStore(environment.getContext()));
       census = store.startCensus();

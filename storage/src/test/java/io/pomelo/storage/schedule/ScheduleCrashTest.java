@@ -88,7 +88,8 @@ final class ScheduleCrashTest {
               environment.getContext(),
               new ScheduleContext(() -> formatVersion, (_, _) -> true),
               4 * memoryBudgetBytes,
-              checkpoint,
+              LoadedBucket.MIN_BYTES,
+checkpoint,
               new PrefetchRecorder(environment.executors.replica)
                   .createBodyStore(environment.getContext()));
       if (commandCount > 0) {

@@ -44,7 +44,8 @@ final class ScheduleMeasurement {
             environment.getContext(),
             new ScheduleContext(() -> FormatVersion.CURRENT, (_, _) -> true),
             budgetBytes,
-            Checkpoint.EMPTY,
+            Long.MAX_VALUE,
+Checkpoint.EMPTY,
             prefetches.createBodyStore(environment.getContext()));
   }
 
@@ -95,7 +96,8 @@ final class ScheduleMeasurement {
             environment.getContext(),
             new ScheduleContext(() -> FormatVersion.CURRENT, (_, _) -> true),
             budgetBytes,
-            checkpoint,
+            Long.MAX_VALUE,
+checkpoint,
             prefetches.createBodyStore(environment.getContext()));
     System.out.printf(
         "recovered %d timers in %.0f ms%n", store.getPendingCount(), getMillisSince(startNanos));

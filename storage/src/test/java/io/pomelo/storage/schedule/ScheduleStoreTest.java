@@ -324,7 +324,8 @@ final class ScheduleStoreTest {
             environment.getContext(),
             new ScheduleContext(() -> formatVersion, (queueId, _) -> queueId != deletedQueueId),
             1 << 20,
-            checkpoint,
+            LoadedBucket.MIN_BYTES,
+checkpoint,
             prefetches.createBodyStore(environment.getContext()));
   }
 }
