@@ -120,12 +120,12 @@ final class TimerProposer {
 
   /**
    * A fire command also deletes expired history, and replicates the majority's time. Open
-   * transactions need that time, or their commit could create a bucket for each overdue second.
+   * transactions need that time, or their commit could create a bucket for each overdue second. So could the split of a past bucket.
    */
   private boolean needsEmptyFire(long majorityTimeMs) {
-    return store.hasExpiredHistory(majorityTimeMs)
-        || (!heldTimers.isEmpty()
-            && context.log().getFormatVersion() >= FormatVersion.V2
+    int formatVersion = context.log().getFormatVersion();
+boolean needsTime = (!heldTimers.isEmpty() && formatVersion >= FormatVersion.V2) || (formatVersion >= FormatVersion.V3 && store.getFirstCoarseStartMs() < majorityTimeMs);
+return store.hasExpiredHistory(majorityTimeMs) || (needsTime
             && majorityTimeMs - store.getLatestFireMs() > MAX_FIRE_TIME_AGE_MS);
   }
 

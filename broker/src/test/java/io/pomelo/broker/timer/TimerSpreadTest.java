@@ -114,10 +114,7 @@ final class TimerSpreadTest {
   @ParameterizedTest
   @ValueSource(longs = {1000, 300_000})
   @Timeout(120)
-  @ExpectedFailure(
-      bug = "broker-sparse-timers-late-after-long-outage",
-      message = "after the outage")
-  void sparseTimersShareBucketsAfterLongOutage(long intervalMs) {
+    void sparseTimersShareBucketsAfterLongOutage(long intervalMs) {
     long firstDelayMs = Duration.ofHours(2).toMillis();
     for (long first = 0; first < 80_000; first += 20_000) {
       long firstIndex = first;

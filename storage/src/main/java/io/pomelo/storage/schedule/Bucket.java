@@ -79,7 +79,10 @@ final class Bucket implements Encodable {
     return kind.needsSplit();
   }
 
-  boolean isDrained() {
+  /** Returns whether the timers are too few to be counted, or to have their bodies copied, by second. */
+boolean isSparse() { return kind == BucketKind.WIDE || pendingCount <= SECOND_COUNT_THRESHOLD; }
+
+boolean isDrained() {
     return pendingCount == 0 && !needsSplit();
   }
 

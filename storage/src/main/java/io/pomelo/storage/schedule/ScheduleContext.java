@@ -14,4 +14,7 @@ public record ScheduleContext(IntSupplier formatVersion, TargetFilter isQueuePre
   boolean isVersion2() {
     return formatVersion.getAsInt() >= FormatVersion.V2;
   }
+
+/** Returns whether all replicas split a sparse past bucket into overdue ones. */
+boolean isVersion3() { return formatVersion.getAsInt() >= FormatVersion.V3; }
 }
