@@ -221,8 +221,7 @@ class AdmissionSchedulerTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 40})
-  @ExpectedFailure(bug = "broker-overload-starves-large-send", message = "large send")
-  void largeBatchOfLightClientOvertakesHeavyClient(int excessBatchCount) {
+    void largeBatchOfLightClientOvertakesHeavyClient(int excessBatchCount) {
     blockHeavyClient();
     heavy.startSends(excessBatchCount, "h", LARGE_BYTES);
     light.startSends(1, "l", 2 << 20);
