@@ -1,9 +1,9 @@
 package io.pomelo.raft;
 
-import io.pomelo.raft.election.ElectionBackoff;
 import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.election.Candidate;
+import io.pomelo.raft.election.ElectionBackoff;
 import io.pomelo.raft.election.VoteHandler;
 import io.pomelo.raft.message.AppendRequest;
 import io.pomelo.raft.message.AppendResponse;
@@ -52,7 +52,7 @@ final class RaftNode implements RoleTransitions {
   private final VoteHandler voteHandler;
   private final RestoreDetector restoreDetector;
   private final ElectionBackoff electionBackoff = new ElectionBackoff();
-private RoleState role;
+  private RoleState role;
 
   /** The latest time at which the node knew a leader. */
   private long leaderKnownTimeMs;
@@ -158,7 +158,7 @@ private RoleState role;
     context.activeClock().advanceTime();
     if (role.getLeaderId() != GroupView.NO_NODE) {
       leaderKnownTimeMs = context.getTimeMs();
-electionBackoff.resetTimeouts();
+      electionBackoff.resetTimeouts();
     }
     if (role instanceof Leader leader) {
       leader.advanceCommitPosition();
@@ -214,7 +214,7 @@ electionBackoff.resetTimeouts();
             this,
             witnessedCommits,
             electionBackoff,
-/* isPreVote= */ true));
+            /* isPreVote= */ true));
   }
 
   @Override
@@ -235,7 +235,7 @@ electionBackoff.resetTimeouts();
             this,
             witnessedCommits,
             electionBackoff,
-/* isPreVote= */ false));
+            /* isPreVote= */ false));
   }
 
   @Override

@@ -127,7 +127,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     log = storedLog.log();
     group =
         new GroupView(context.identity(), context.environment().clock(), storedLog.membership());
-group.getLogClock().recordTimestamp(storedLog.timestampMs());
+    group.getLogClock().recordTimestamp(storedLog.timestampMs());
     positions = new LogPositions(log, context.options(), group);
     health = new LocalHealth(log, context.options());
     messenger = new PeerMessenger(context, persistentState);

@@ -2,7 +2,6 @@ package io.pomelo.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pomelo.protocol.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,7 +13,7 @@ class EntryTimestampTest extends ThreeNodeTestBase {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-    void slowClockStampsNoEntryWhileThirdNodeIsDown(boolean isLeaderSlow) {
+  void slowClockStampsNoEntryWhileThirdNodeIsDown(boolean isLeaderSlow) {
     (isLeaderSlow ? leader : follower).setClockOffsetMs(-SKEW_MS);
     otherFollower.kill();
     group.runFor(3000);
@@ -32,7 +31,7 @@ class EntryTimestampTest extends ThreeNodeTestBase {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-    void slowClockStampsNoEntryAfterFailoverOfIdleGroup(boolean areFollowersRestarted) {
+  void slowClockStampsNoEntryAfterFailoverOfIdleGroup(boolean areFollowersRestarted) {
     fixture.setLoadEnabled(false);
     follower.setClockOffsetMs(-60_000);
     group.runFor(120_000);
@@ -52,7 +51,7 @@ class EntryTimestampTest extends ThreeNodeTestBase {
   }
 
   @Test
-    void fastLeaderClockStampsNoEntryWhileFollowersArePaused() {
+  void fastLeaderClockStampsNoEntryWhileFollowersArePaused() {
     fixture.setLoadEnabled(false);
     leader.setClockOffsetMs(SKEW_MS);
     group.runFor(500);

@@ -1,6 +1,5 @@
 package io.pomelo.raft;
 
-import io.pomelo.protocol.ExpectedFailure;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -12,7 +11,7 @@ class SlowSyncElectionTest extends ThreeNodeTestBase {
 
   @ParameterizedTest
   @ValueSource(ints = {350, 700, 2000})
-    void voterWithSlowSyncsElectsLeader(int syncDelayMs) {
+  void voterWithSlowSyncsElectsLeader(int syncDelayMs) {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       startGroup(seed);
       follower.setSyncDelayMs(syncDelayMs);
@@ -24,7 +23,7 @@ class SlowSyncElectionTest extends ThreeNodeTestBase {
 
   @ParameterizedTest
   @ValueSource(ints = {600, 900})
-    void groupWithOnlySlowSyncsElectsLeader(int syncDelayMs) {
+  void groupWithOnlySlowSyncsElectsLeader(int syncDelayMs) {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       startGroup(seed);
       fixture.setLoadEnabled(false);

@@ -1,7 +1,7 @@
 package io.pomelo.broker.admission;
 
-import io.pomelo.protocol.Limits;
 import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.frame.Request;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -19,23 +19,23 @@ public final class FairQueue {
   private static final int BATCH_OVERHEAD_BYTES = 256;
 
   /** The most that a flow saves for batches that cost more than the burst. */
-private static final long MAX_SAVED_COST = Limits.MAX_COMMAND_BYTES;
+  private static final long MAX_SAVED_COST = Limits.MAX_COMMAND_BYTES;
 
-/** The batches of one producer, which are admitted in their order of arrival. */
+  /** The batches of one producer, which are admitted in their order of arrival. */
   public static class Flow {
     private final ArrayDeque<WaitingBatch> batches = new ArrayDeque<>(0);
     private long waitingBytes;
 
     private long virtualTime = Long.MIN_VALUE;
 
-/** The virtual time that the flow would have if it could save {@link #MAX_SAVED_COST}. */
-private long longTermTime = Long.MIN_VALUE;
+    /** The virtual time that the flow would have if it could save {@link #MAX_SAVED_COST}. */
+    private long longTermTime = Long.MIN_VALUE;
 
-/** The part of the first batch's cost that those savings cover. */
-private long prepaidCost;
+    /** The part of the first batch's cost that those savings cover. */
+    private long prepaidCost;
 
-/** The size of the first batch, if it waits in the memory for large batches. */
-private long largeBatchBytes;
+    /** The size of the first batch, if it waits in the memory for large batches. */
+    private long largeBatchBytes;
 
     /** Null unless the flow has a batch. */
     private @Nullable Turn turn;
@@ -74,7 +74,7 @@ private long largeBatchBytes;
   private long virtualTime;
 
   private long waitingBytes;
-private long largeBatchBytes;
+  private long largeBatchBytes;
 
   /** A flow that sends less than its share saves up to {@code burstCost} of it. */
   FairQueue(long limitBytes, long burstCost) {
@@ -90,25 +90,37 @@ private long largeBatchBytes;
     return waitingBytes;
   }
 
-  boolean hasSpace(Flow flow, int byteCount, long cost) { return hasSharedSpace(flow, byteCount) || hasLargeBatchSpace(flow, cost); }
+  boolean hasSpace(Flow flow, int byteCount, long cost) {
+    return hasSharedSpace(flow, byteCount) || hasLargeBatchSpace(flow, cost);
+  }
 
-/** A large batch exceeds an equal part of the memory, so one that its flow has saved for waits in an additional half of it. */
-private boolean hasLargeBatchSpace(Flow flow, long cost) {
-return largeBatchBytes < limitBytes / 2 && cost > burstCost && computePrepaidCost(flow, cost) == cost - burstCost;
-}
+  /**
+   * A large batch exceeds an equal part of the memory, so one that its flow has saved for waits in
+   * an additional half of it.
+   */
+  private boolean hasLargeBatchSpace(Flow flow, long cost) {
+    return largeBatchBytes < limitBytes / 2
+        && cost > burstCost
+        && computePrepaidCost(flow, cost) == cost - burstCost;
+  }
 
-/** A flow that already waits sends more than its share, so its further batches use no savings. */
-private long computePrepaidCost(Flow flow, long cost) {
-long savedCost = getStartTime(flow) - getLongTermTime(flow);
-return flow.hasBatches() ? 0 : Math.max(0, Math.min(savedCost, cost - burstCost));
-}
+  /** A flow that already waits sends more than its share, so its further batches use no savings. */
+  private long computePrepaidCost(Flow flow, long cost) {
+    long savedCost = getStartTime(flow) - getLongTermTime(flow);
+    return flow.hasBatches() ? 0 : Math.max(0, Math.min(savedCost, cost - burstCost));
+  }
 
-private long getLongTermTime(Flow flow) { return Math.max(flow.longTermTime, virtualTime - MAX_SAVED_COST); }
+  private long getLongTermTime(Flow flow) {
+    return Math.max(flow.longTermTime, virtualTime - MAX_SAVED_COST);
+  }
 
-/** The second half of the memory is reserved for flows that are below their share of the first. */
-private boolean hasSharedSpace(Flow flow, int byteCount) {
-long sharedBytes = waitingBytes - largeBatchBytes;
-return sharedBytes < limitBytes / 2 || (sharedBytes < limitBytes
+  /**
+   * The second half of the memory is reserved for flows that are below their share of the first.
+   */
+  private boolean hasSharedSpace(Flow flow, int byteCount) {
+    long sharedBytes = waitingBytes - largeBatchBytes;
+    return sharedBytes < limitBytes / 2
+        || (sharedBytes < limitBytes
             && flow.waitingBytes + byteCount <= limitBytes / 2 / (waitingFlowCount + 1));
   }
 
@@ -117,12 +129,12 @@ return sharedBytes < limitBytes / 2 || (sharedBytes < limitBytes
       turns.clear();
     }
     if (!flow.hasBatches()) {
-int byteCount = batch.body().readableBytes();
-flow.prepaidCost = computePrepaidCost(flow, batch.cost());
-flow.largeBatchBytes = hasLargeBatchSpace(flow, batch.cost()) ? byteCount : 0;
-largeBatchBytes += flow.largeBatchBytes;
-}
-flow.batches.add(batch);
+      int byteCount = batch.body().readableBytes();
+      flow.prepaidCost = computePrepaidCost(flow, batch.cost());
+      flow.largeBatchBytes = hasSharedSpace(flow, byteCount) ? 0 : byteCount;
+      largeBatchBytes += flow.largeBatchBytes;
+    }
+    flow.batches.add(batch);
     addWaitingBytes(flow, batch, 1);
     enqueueFlow(flow);
   }
@@ -155,9 +167,9 @@ flow.batches.add(batch);
     dequeueFlow(flow);
     long startTime = getStartTime(flow);
     flow.longTermTime = getLongTermTime(flow) + cost;
-virtualTime = Math.max(virtualTime, startTime);
-flow.virtualTime = startTime + Math.max(0, cost - flow.prepaidCost);
-flow.prepaidCost = 0;
+    virtualTime = Math.max(virtualTime, startTime);
+    flow.virtualTime = startTime + Math.max(0, cost - flow.prepaidCost);
+    flow.prepaidCost = 0;
     enqueueFlow(flow);
   }
 
@@ -173,21 +185,21 @@ flow.prepaidCost = 0;
 
   void removeBatches(Flow flow, Consumer<WaitingBatch> receiver) {
     flow.prepaidCost = 0;
-dequeueFlow(flow);
+    dequeueFlow(flow);
     while (!flow.batches.isEmpty()) {
       receiver.accept(removeFirstBatch(flow));
     }
   }
 
   private WaitingBatch removeFirstBatch(Flow flow) {
-WaitingBatch batch = flow.batches.remove();
-addWaitingBytes(flow, batch, -1);
-largeBatchBytes -= flow.largeBatchBytes;
-flow.largeBatchBytes = 0;
-return batch;
-}
+    WaitingBatch batch = flow.batches.remove();
+    addWaitingBytes(flow, batch, -1);
+    largeBatchBytes -= flow.largeBatchBytes;
+    flow.largeBatchBytes = 0;
+    return batch;
+  }
 
-private long getStartTime(Flow flow) {
+  private long getStartTime(Flow flow) {
     return Math.max(flow.virtualTime, virtualTime - burstCost);
   }
 
@@ -201,7 +213,8 @@ private long getStartTime(Flow flow) {
   private void enqueueFlow(Flow flow) {
     if (flow.turn == null && !flow.batches.isEmpty()) {
       flow.virtualTime = getStartTime(flow);
-      flow.turn = new Turn(flow, flow.virtualTime + flow.batches.element().cost() - flow.prepaidCost);
+      flow.turn =
+          new Turn(flow, flow.virtualTime + flow.batches.element().cost() - flow.prepaidCost);
       turns.add(flow.turn);
       waitingFlowCount++;
     }

@@ -37,9 +37,11 @@ public record BrokerOptions(
   }
 
   /** Returns the heap for the timers of one second. More of them are loaded in parts. */
-public long getTimerBucketBytes() { return getStateBudgetBytes() / 4; }
+  public long getTimerBucketBytes() {
+    return getStateBudgetBytes() / 4;
+  }
 
-public long getDeliveryMemoryBytes() {
+  public long getDeliveryMemoryBytes() {
     return memoryBudgetBytes / 16;
   }
 

@@ -32,8 +32,8 @@ final class ProducerSessionState implements Encodable {
   private long lastAppliedSequence;
   private long lastActiveMs;
 
-/** When this replica applied or loaded the last activity. It is not replicated. */
-private long lastActiveMonotonicMs;
+  /** When this replica applied or loaded the last activity. It is not replicated. */
+  private long lastActiveMonotonicMs;
 
   // The links of the SessionIndex.
   @Nullable ProducerSessionState older;
@@ -103,11 +103,15 @@ private long lastActiveMonotonicMs;
     this.lastActiveMs = lastActiveMs;
   }
 
-  long getLastActiveMonotonicMs() { return lastActiveMonotonicMs; }
+  long getLastActiveMonotonicMs() {
+    return lastActiveMonotonicMs;
+  }
 
-void setLastActiveMonotonicMs(long lastActiveMonotonicMs) { this.lastActiveMonotonicMs = lastActiveMonotonicMs; }
+  void setLastActiveMonotonicMs(long lastActiveMonotonicMs) {
+    this.lastActiveMonotonicMs = lastActiveMonotonicMs;
+  }
 
-/** Returns the original response to the applied batch {@code sequence}, if it is still kept. */
+  /** Returns the original response to the applied batch {@code sequence}, if it is still kept. */
   Optional<ProduceResponse> findResponse(long sequence) {
     long firstSequence = lastAppliedSequence - responses.size() + 1;
     return sequence < firstSequence

@@ -36,16 +36,21 @@ final class SessionIndex {
     return sessions;
   }
 
-  /** Returns the latest timestamp among the sessions last active before {@code monotonicMs}, or Long.MIN_VALUE. */
-long findLatestActivityMs(long monotonicMs) {
-long latestMs = Long.MIN_VALUE;
-for (ProducerSessionState session = oldest; session != null && session.getLastActiveMonotonicMs() < monotonicMs; session = session.newer) {
-latestMs = Math.max(latestMs, session.getLastActiveMs());
-}
-return latestMs;
-}
+  /**
+   * Returns the latest timestamp among the sessions last active before {@code monotonicMs}, or
+   * Long.MIN_VALUE.
+   */
+  long findLatestActivityMs(long monotonicMs) {
+    long latestMs = Long.MIN_VALUE;
+    for (ProducerSessionState session = oldest;
+        session != null && session.getLastActiveMonotonicMs() < monotonicMs;
+        session = session.newer) {
+      latestMs = Math.max(latestMs, session.getLastActiveMs());
+    }
+    return latestMs;
+  }
 
-void addSession(ProducerSessionState session) {
+  void addSession(ProducerSessionState session) {
     sessionsById.put(session.getId(), session);
     linkAsNewest(session);
   }

@@ -1,6 +1,5 @@
 package io.pomelo.broker.producer;
 
-import io.pomelo.protocol.FormatVersion;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
@@ -10,6 +9,7 @@ import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.broker.transaction.TransactionService;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
@@ -60,7 +60,9 @@ public final class SessionTable implements BrokerComponent {
     ByteBuf section = checkpoint.getSection(SECTION);
     if (section != null) {
       Wire.readList(section, ProducerSessionState::decode).forEach(sessions::addSession);
-sessions.listSessions().forEach(session -> session.setLastActiveMonotonicMs(context.clock().getMonotonicMs()));
+      sessions
+          .listSessions()
+          .forEach(session -> session.setLastActiveMonotonicMs(context.clock().getMonotonicMs()));
       rejectionCount =
           sessions.listSessions().stream().mapToLong(ProducerSessionState::getRejectionCount).sum();
     }
@@ -119,7 +121,7 @@ sessions.listSessions().forEach(session -> session.setLastActiveMonotonicMs(cont
           ErrorCode.SESSION_EXPIRED, "producer session " + sessionId + " has expired");
     } else {
       session.setLastActiveMs(command.timestampMs());
-session.setLastActiveMonotonicMs(context.clock().getMonotonicMs());
+      session.setLastActiveMonotonicMs(context.clock().getMonotonicMs());
       sessions.markActive(session);
     }
     return session;
@@ -158,10 +160,12 @@ session.setLastActiveMonotonicMs(context.clock().getMonotonicMs());
             target -> {
               open.encode(target);
               Wire.writeString(target, credentialName);
-if (context.log().getFormatVersion() >= FormatVersion.V3) {
-// Timestamps step forward with the clocks, which would make all sessions look idle.
-target.writeLong(sessions.findLatestActivityMs(context.clock().getMonotonicMs() - IDLE_TIMEOUT_MS));
-}
+              if (context.log().getFormatVersion() >= FormatVersion.V3) {
+                // Timestamps step forward with the clocks, which would make all sessions look idle.
+                target.writeLong(
+                    sessions.findLatestActivityMs(
+                        context.clock().getMonotonicMs() - IDLE_TIMEOUT_MS));
+              }
             });
   }
 
@@ -170,11 +174,11 @@ target.writeLong(sessions.findLatestActivityMs(context.clock().getMonotonicMs() 
     long sessionId = request.sessionId();
     if (sessionId == OpenSessionRequest.NEW_SESSION) {
       String credentialName = Wire.readString(command.body());
-long idleThroughMs = command.body().isReadable() ? command.body().readLong() : Long.MAX_VALUE;
-expireSessions(Math.min(idleThroughMs, command.timestampMs() - IDLE_TIMEOUT_MS - 1));
+      long idleThroughMs = command.body().isReadable() ? command.body().readLong() : Long.MAX_VALUE;
+      expireSessions(Math.min(idleThroughMs, command.timestampMs() - IDLE_TIMEOUT_MS - 1));
       sessionId = context.recordIds().toId(command.position());
       context.memory().addBytes(MemoryUse.SESSIONS, SESSION_BYTES);
-      
+
       sessions.addSession(
           new ProducerSessionState(
               sessionId, request.producerGroup(), credentialName, request.epoch()));

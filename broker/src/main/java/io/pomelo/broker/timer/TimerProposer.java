@@ -120,13 +120,17 @@ final class TimerProposer {
 
   /**
    * A fire command also deletes expired history, and replicates the majority's time. Open
-   * transactions need that time, or their commit could create a bucket for each overdue second. So could the split of a past bucket.
+   * transactions need that time, or their commit could create a bucket for each overdue second. So
+   * could the split of a past bucket.
    */
   private boolean needsEmptyFire(long majorityTimeMs) {
     int formatVersion = context.log().getFormatVersion();
-boolean needsTime = (!heldTimers.isEmpty() && formatVersion >= FormatVersion.V2) || (formatVersion >= FormatVersion.V3 && store.getFirstCoarseStartMs() < majorityTimeMs);
-return store.hasExpiredHistory(majorityTimeMs) || (needsTime
-            && majorityTimeMs - store.getLatestFireMs() > MAX_FIRE_TIME_AGE_MS);
+    boolean needsTime =
+        (!heldTimers.isEmpty() && formatVersion >= FormatVersion.V2)
+            || (formatVersion >= FormatVersion.V3
+                && store.getFirstCoarseStartMs() <= majorityTimeMs - ScheduleStore.COARSE_WIDTH_MS);
+    return store.hasExpiredHistory(majorityTimeMs)
+        || (needsTime && majorityTimeMs - store.getLatestFireMs() > MAX_FIRE_TIME_AGE_MS);
   }
 
   private static long interpolateValue(long minimum, long maximum, double fraction) {

@@ -59,7 +59,8 @@ public final class TimerService implements BrokerComponent {
             new ScheduleContext(
                 context.log()::getFormatVersion,
                 (queueId, position) -> queueTable.findTopic(queueId, position) != null),
-            context.options().getTimerMemoryBytes(), context.options().getTimerBucketBytes(),
+            context.options().getTimerMemoryBytes(),
+            context.options().getTimerBucketBytes(),
             checkpoint,
             bodies);
     heldTimers = new HeldTimers(checkpoint);

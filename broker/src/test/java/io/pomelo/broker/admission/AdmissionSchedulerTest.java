@@ -9,7 +9,6 @@ import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.frame.Request;
@@ -221,7 +220,7 @@ class AdmissionSchedulerTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 40})
-    void largeBatchOfLightClientOvertakesHeavyClient(int excessBatchCount) {
+  void largeBatchOfLightClientOvertakesHeavyClient(int excessBatchCount) {
     blockHeavyClient();
     heavy.startSends(excessBatchCount, "h", LARGE_BYTES);
     light.startSends(1, "l", 2 << 20);

@@ -9,7 +9,6 @@ import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
@@ -153,7 +152,7 @@ class ProducerServiceTest {
   }
 
   @Test
-    void forwardClockStepExpiresNoSession() {
+  void forwardClockStepExpiresNoSession() {
     producer.send(newMessage("a", "1"));
     fixture.clock.stepWallTimeMs(2 * SessionTable.IDLE_TIMEOUT_MS);
     fixture.newProducer("");

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pomelo.broker.BrokerFixture;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.core.BrokerOptions;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.timer.CancelTimersRequest;
 import java.time.Duration;
@@ -114,7 +113,7 @@ final class TimerSpreadTest {
   @ParameterizedTest
   @ValueSource(longs = {1000, 300_000})
   @Timeout(120)
-    void sparseTimersShareBucketsAfterLongOutage(long intervalMs) {
+  void sparseTimersShareBucketsAfterLongOutage(long intervalMs) {
     long firstDelayMs = Duration.ofHours(2).toMillis();
     for (long first = 0; first < 80_000; first += 20_000) {
       long firstIndex = first;

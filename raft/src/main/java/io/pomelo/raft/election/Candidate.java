@@ -32,14 +32,14 @@ public final class Candidate implements RoleState {
   private final RoleTransitions roles;
   private final WitnessedCommits witnessedCommits;
   private final ElectionBackoff backoff;
-private final boolean isPreVote;
+  private final boolean isPreVote;
 
   /** The voters that have granted their vote, each with its restore id. */
   private final Map<Voter, Long> grants = new HashMap<>();
 
   private long deadlineMs;
   private long nextRequestTimeMs;
-private boolean wasRefused;
+  private boolean wasRefused;
 
   public Candidate(
       ReplicaContext context,
@@ -49,7 +49,8 @@ private boolean wasRefused;
       PeerMessenger messenger,
       RoleTransitions roles,
       WitnessedCommits witnessedCommits,
-      ElectionBackoff backoff, boolean isPreVote) {
+      ElectionBackoff backoff,
+      boolean isPreVote) {
     this.context = context;
     this.log = log;
     this.persistentState = persistentState;
@@ -58,16 +59,16 @@ private boolean wasRefused;
     this.roles = roles;
     this.witnessedCommits = witnessedCommits;
     this.backoff = backoff;
-this.isPreVote = isPreVote;
-deadlineMs = computeDeadlineMs(RaftTimeouts.drawElectionMs(context.environment().random()));
+    this.isPreVote = isPreVote;
+    deadlineMs = computeDeadlineMs(RaftTimeouts.drawElectionMs(context.environment().random()));
     grants.put(context.identity().toVoter(), persistentState.getRestoreId());
   }
 
   private long computeDeadlineMs(long timeoutMs) {
-return context.getTimeMs() + (isPreVote ? timeoutMs : backoff.scaleRoundMs(timeoutMs));
-}
+    return context.getTimeMs() + (isPreVote ? timeoutMs : backoff.scaleRoundMs(timeoutMs));
+  }
 
-boolean isPreVote() {
+  boolean isPreVote() {
     return isPreVote;
   }
 
@@ -80,8 +81,8 @@ boolean isPreVote() {
     } else if (!isPreVote) {
       // The vote is probably split, and waiting for the full timeout would prolong the outage.
       long retryMs = 2 * RaftTimeouts.drawRetryMs(context.environment().random());
-deadlineMs = Math.min(deadlineMs, context.getTimeMs() + backoff.scaleRefusalMs(retryMs));
-wasRefused = true;
+      deadlineMs = Math.min(deadlineMs, context.getTimeMs() + backoff.scaleRefusalMs(retryMs));
+      wasRefused = true;
     }
   }
 
@@ -100,11 +101,13 @@ wasRefused = true;
   }
 
   private void abandonRound() {
-if (!isPreVote) { backoff.recordTimeout(wasRefused); }
-roles.becomeFollower(GroupView.NO_NODE);
-}
+    if (!isPreVote) {
+      backoff.recordTimeout(wasRefused);
+    }
+    roles.becomeFollower(GroupView.NO_NODE);
+  }
 
-/** An election that only unanimity wins may follow a loss, so it begins a restore generation. */
+  /** An election that only unanimity wins may follow a loss, so it begins a restore generation. */
   private void winRound() {
     if (!hasMajority()
         && (isPreVote || !RestoreGeneration.isFirstValue(persistentState.getTerm()))) {

@@ -152,7 +152,7 @@ public final class Follower implements RoleState {
     }
     if (lastAppendedOffset >= 0) {
       group.setMembership(EntryPayload.getMembership(entries, lastAppendedOffset));
-group.getLogClock().recordTimestamp(LogEntry.getTimestampMs(entries, lastAppendedOffset));
+      group.getLogClock().recordTimestamp(LogEntry.getTimestampMs(entries, lastAppendedOffset));
     }
     return last;
   }
@@ -223,10 +223,13 @@ group.getLogClock().recordTimestamp(LogEntry.getTimestampMs(entries, lastAppende
   @Override
   public void poll() {
     replicateLog();
-    if (leaderId == GroupView.NO_NODE && persistentState.getVotedFor() != GroupView.NO_NODE && !persistentState.isVoteDurable()) {
-// A campaign that began together with the delayed vote would depose the node that it elects.
-electionDeadlineMs = Math.max(electionDeadlineMs, context.getTimeMs() + RaftTimeouts.MIN_ELECTION_MS);
-} else if (context.getTimeMs() >= electionDeadlineMs) {
+    if (leaderId == GroupView.NO_NODE
+        && persistentState.getVotedFor() != GroupView.NO_NODE
+        && !persistentState.isVoteDurable()) {
+      // A campaign that began together with the delayed vote would depose the node that it elects.
+      electionDeadlineMs =
+          Math.max(electionDeadlineMs, context.getTimeMs() + RaftTimeouts.MIN_ELECTION_MS);
+    } else if (context.getTimeMs() >= electionDeadlineMs) {
       if (roles.canCampaign()) {
         roles.startPreVote();
       } else {

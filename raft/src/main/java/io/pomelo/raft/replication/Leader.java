@@ -27,9 +27,9 @@ public final class Leader implements RoleState {
   private static final Logger LOGGER = LoggerFactory.getLogger(Leader.class);
 
   /** The longest time without an entry while a clock is skewed. */
-private static final long SKEWED_ENTRY_INTERVAL_MS = 5000;
+  private static final long SKEWED_ENTRY_INTERVAL_MS = 5000;
 
-private final ReplicaContext context;
+  private final ReplicaContext context;
   private final CommitLog log;
   private final PersistentState persistentState;
   private final GroupView group;
@@ -54,7 +54,7 @@ private final ReplicaContext context;
   private long membershipEndPosition;
 
   private long nextMaintenanceTimeMs;
-private long lastEntryTimeMs;
+  private long lastEntryTimeMs;
 
   public Leader(
       ReplicaContext context,
@@ -131,7 +131,7 @@ private long lastEntryTimeMs;
   private void sealOpenEntry() {
     if (openEntry.isReadable()) {
       long timestampMs = quorum.advanceLogClock();
-lastEntryTimeMs = context.getTimeMs();
+      lastEntryTimeMs = context.getTimeMs();
       LogEntry.seal(
           openEntry,
           log.getLast(),
@@ -209,22 +209,24 @@ lastEntryTimeMs = context.getTimeMs();
     if (context.getTimeMs() >= nextMaintenanceTimeMs) {
       nextMaintenanceTimeMs = context.getTimeMs() + RaftTimeouts.HEARTBEAT_INTERVAL_MS;
       maintainLogClock();
-promoteLearners();
+      promoteLearners();
       stepDownIfIneligible();
     }
   }
 
   /** A successor needs a recent timestamp in its log to tell which of two clocks is wrong. */
-private void maintainLogClock() {
-quorum.advanceLogClock();
-if (context.getTimeMs() - lastEntryTimeMs >= SKEWED_ENTRY_INTERVAL_MS && !openEntry.isReadable() && !health.isDiskFull()
- && group.getPeerIds().stream().anyMatch(this::isClockSkewed)) {
-EntryPayload.beginEntry(openEntry, group.getMembership());
-sealOpenEntry();
-}
-}
+  private void maintainLogClock() {
+    quorum.advanceLogClock();
+    if (context.getTimeMs() - lastEntryTimeMs >= SKEWED_ENTRY_INTERVAL_MS
+        && !openEntry.isReadable()
+        && !health.isDiskFull()
+        && group.getPeerIds().stream().anyMatch(this::isClockSkewed)) {
+      EntryPayload.beginEntry(openEntry, group.getMembership());
+      sealOpenEntry();
+    }
+  }
 
-private void stepDownIfIneligible() {
+  private void stepDownIfIneligible() {
     if (!quorum.checkContact()) {
       // In a one-way partition, the followers have received every heartbeat until now.
       group

@@ -1,12 +1,12 @@
 package io.pomelo.raft.replication;
 
-import io.pomelo.raft.state.LogClock;
 import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.machine.ReplicatedLog;
 import io.pomelo.raft.machine.StateMachine;
 import io.pomelo.raft.message.AppendResponse;
 import io.pomelo.raft.message.MessageHeader;
 import io.pomelo.raft.state.GroupView;
+import io.pomelo.raft.state.LogClock;
 import io.pomelo.raft.state.LogPositions;
 import io.pomelo.raft.state.PeerMessenger;
 import io.pomelo.raft.state.ReplicaContext;
@@ -150,17 +150,23 @@ public final class Quorum {
         context.environment().clock().getWallTimeMs(), FollowerProgress::getWallTimeMs);
   }
 
-  /** Returns the timestamp for a new entry, and remembers it if a majority's readings support it. */
-long advanceLogClock() {
-long lowerBoundMs = computeWallTimeMs();
-// Negation reverses the order of the readings, and leaves a missing one at Long.MIN_VALUE.
-long upperBoundMs = -computeMajorityValue(-context.environment().clock().getWallTimeMs(), progress -> -progress.getWallTimeMs());
-long timestampMs = group.getLogClock().chooseTimestampMs(lowerBoundMs, upperBoundMs);
-if (lowerBoundMs != LogClock.UNKNOWN_TIME) { group.getLogClock().recordTimestamp(timestampMs); }
-return timestampMs;
-}
+  /**
+   * Returns the timestamp for a new entry, and remembers it if a majority's readings support it.
+   */
+  long advanceLogClock() {
+    long lowerBoundMs = computeWallTimeMs();
+    // Negation reverses the order of the readings, and leaves a missing one at Long.MIN_VALUE.
+    long upperBoundMs =
+        -computeMajorityValue(
+            -context.environment().clock().getWallTimeMs(), progress -> -progress.getWallTimeMs());
+    long timestampMs = group.getLogClock().chooseTimestampMs(lowerBoundMs, upperBoundMs);
+    if (lowerBoundMs != LogClock.UNKNOWN_TIME) {
+      group.getLogClock().recordTimestamp(timestampMs);
+    }
+    return timestampMs;
+  }
 
-/** See {@link ReplicatedLog#getFollowerBacklogDelayMs}. */
+  /** See {@link ReplicatedLog#getFollowerBacklogDelayMs}. */
   public long computeBacklogDelayMs() {
     return replicators.values().stream()
         .map(Replicator::getProgress)

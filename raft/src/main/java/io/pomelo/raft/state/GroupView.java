@@ -13,7 +13,7 @@ public final class GroupView {
 
   private final ReplicaIdentity identity;
   private final Clock clock;
-private final LogClock logClock;
+  private final LogClock logClock;
   private Membership membership;
   private int formatVersion = FormatVersion.V1;
   private int leaderId = NO_NODE;
@@ -22,7 +22,7 @@ private final LogClock logClock;
   public GroupView(ReplicaIdentity identity, Clock clock, Membership membership) {
     this.identity = identity;
     this.clock = clock;
-logClock = new LogClock(clock);
+    logClock = new LogClock(clock);
     this.membership = membership;
     leaderContactDeadlineNanos = clock.getMonotonicNanos();
   }
@@ -36,9 +36,11 @@ logClock = new LogClock(clock);
     this.leaderId = leaderId;
   }
 
-  public LogClock getLogClock() { return logClock; }
+  public LogClock getLogClock() {
+    return logClock;
+  }
 
-public boolean isLocalLeader() {
+  public boolean isLocalLeader() {
     return leaderId == identity.nodeId();
   }
 

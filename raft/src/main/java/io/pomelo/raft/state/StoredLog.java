@@ -1,11 +1,11 @@
 package io.pomelo.raft.state;
 
-import io.pomelo.storage.log.LogEntry;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.raft.config.Membership;
 import io.pomelo.raft.config.ReplicaEnvironment;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.log.CommitLog;
+import io.pomelo.storage.log.LogEntry;
 import io.pomelo.storage.log.LogOptions;
 import io.pomelo.storage.log.LogPoint;
 import java.io.IOException;
@@ -62,7 +62,10 @@ public record StoredLog(CommitLog log, Membership membership, long timestampMs) 
       return new StoredLog(log, initialMembership, LogClock.UNKNOWN_TIME);
     }
     try {
-      return new StoredLog(log, EntryPayload.getMembership(lastEntry, lastEntry.readerIndex()), LogEntry.getTimestampMs(lastEntry, lastEntry.readerIndex()));
+      return new StoredLog(
+          log,
+          EntryPayload.getMembership(lastEntry, lastEntry.readerIndex()),
+          LogEntry.getTimestampMs(lastEntry, lastEntry.readerIndex()));
     } finally {
       lastEntry.release();
     }

@@ -1,6 +1,5 @@
 package io.pomelo.storage.log;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.StorageExecutors;
@@ -11,6 +10,7 @@ import io.pomelo.storage.file.MirroredFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Keeps the {@link VoteState} durable. Used on the replica thread. */
 public final class VoteStore {
@@ -20,11 +20,11 @@ public final class VoteStore {
   private final WriteQueue writes;
   private volatile VoteState state;
 
-/** The number of calls of {@link #save}. It is raised after {@link #state} is set. */
-private final AtomicLong saveCount = new AtomicLong();
+  /** The number of calls of {@link #save}. It is raised after {@link #state} is set. */
+  private final AtomicLong saveCount = new AtomicLong();
 
-/** How many of those the files include. Belongs to the writing thread. */
-private long durableSaveCount;
+  /** How many of those the files include. Belongs to the writing thread. */
+  private long durableSaveCount;
 
   private VoteStore(MirroredFile file, StorageExecutors executors, VoteState state) {
     this.file = file;
@@ -75,20 +75,23 @@ private long durableSaveCount;
     return state;
   }
 
-  /** Writes {@code newState} or a later state, then runs {@code onDurable} on the replica thread, in call order. Waiting saves share one write, so a slow disk builds no queue of them. */
+  /**
+   * Writes {@code newState} or a later state, then runs {@code onDurable} on the replica thread, in
+   * call order. Waiting saves share one write, so a slow disk builds no queue of them.
+   */
   public void save(VoteState newState, Runnable onDurable) {
     state = newState;
     long saveNumber = saveCount.incrementAndGet();
-writes.submitTask(() -> writeNewestState(saveNumber), onDurable);
-}
+    writes.submitTask(() -> writeNewestState(saveNumber), onDurable);
+  }
 
-private void writeNewestState(long saveNumber) throws IOException {
-if (saveNumber > durableSaveCount) {
-long includedCount = saveCount.get();
-file.write(state);
-durableSaveCount = includedCount;
-}
-}
+  private void writeNewestState(long saveNumber) throws IOException {
+    if (saveNumber > durableSaveCount) {
+      long includedCount = saveCount.get();
+      file.write(state);
+      durableSaveCount = includedCount;
+    }
+  }
 
   /** As {@link #save}, for recovery, while no other write is running. */
   public void saveBlocking(VoteState newState) throws IOException {

@@ -86,9 +86,11 @@ public class EntryBatch {
     count++;
   }
 
-  public final void removeLastEntry() { count--; }
+  public final void removeLastEntry() {
+    count--;
+  }
 
-public final void addEntry(EntryBatch source, int index) {
+  public final void addEntry(EntryBatch source, int index) {
     System.arraycopy(source.words, index * ENTRY_WORDS, words, count * ENTRY_WORDS, ENTRY_WORDS);
     count++;
   }

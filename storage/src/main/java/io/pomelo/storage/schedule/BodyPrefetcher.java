@@ -96,7 +96,10 @@ final class BodyPrefetcher {
       long position = events.getPosition(i);
       if (ScheduleEvents.getKind(events.getAttribute(i)) == ScheduleEvents.SCHEDULE
           && !bodies.containsBody(position)
-          && filter.isLive(ScheduleEvents.getTargetQueueId(events.getAttribute(i)), position, events.getFirstOffset() + i)) {
+          && filter.isLive(
+              ScheduleEvents.getTargetQueueId(events.getAttribute(i)),
+              position,
+              events.getFirstOffset() + i)) {
         missingBodies.addLong(position);
         missingBodies.addLong(events.getSize(i));
       }

@@ -79,10 +79,15 @@ final class Bucket implements Encodable {
     return kind.needsSplit();
   }
 
-  /** Returns whether the timers are too few to be counted, or to have their bodies copied, by second. */
-boolean isSparse() { return kind == BucketKind.WIDE || pendingCount <= SECOND_COUNT_THRESHOLD; }
+  /**
+   * Returns whether the timers are too few to be counted, or to have their bodies copied, by
+   * second.
+   */
+  boolean isSparse() {
+    return kind == BucketKind.WIDE || pendingCount <= SECOND_COUNT_THRESHOLD;
+  }
 
-boolean isDrained() {
+  boolean isDrained() {
     return pendingCount == 0 && !needsSplit();
   }
 

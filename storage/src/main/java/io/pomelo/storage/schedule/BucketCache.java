@@ -33,7 +33,7 @@ final class BucketCache {
   private final TimerBodyStore bodies;
   private final TargetFilter isQueuePresent;
   private final long maxTimerCount;
-private final long maxBucketBytes;
+  private final long maxBucketBytes;
   private final Map<Bucket, LoadedBucket> loadedBuckets = new LinkedHashMap<>();
   private final Map<Bucket, BodyPrefetcher> prefetchers = new LinkedHashMap<>();
 
@@ -46,13 +46,14 @@ private final long maxBucketBytes;
       BucketTable table,
       TimerBodyStore bodies,
       TargetFilter isQueuePresent,
-      long maxTimerCount, long maxBucketBytes) {
+      long maxTimerCount,
+      long maxBucketBytes) {
     this.isQueuePresent = isQueuePresent;
     this.queues = queues;
     this.table = table;
     this.bodies = bodies;
     this.maxTimerCount = maxTimerCount;
-this.maxBucketBytes = maxBucketBytes;
+    this.maxBucketBytes = maxBucketBytes;
   }
 
   /** Returns the image of a bucket that is due at {@code throughMs}. It may still be loading. */
@@ -104,7 +105,8 @@ this.maxBucketBytes = maxBucketBytes;
   }
 
   private LoadedBucket loadBucket(Bucket bucket) {
-    return loadedBuckets.computeIfAbsent(bucket, _ -> new LoadedBucket(queues, bucket, maxBucketBytes));
+    return loadedBuckets.computeIfAbsent(
+        bucket, _ -> new LoadedBucket(queues, bucket, maxBucketBytes));
   }
 
   private boolean isNear(Bucket bucket, long nowMs) {

@@ -106,7 +106,7 @@ final class BucketLayout {
    * As {@link #chooseFixedRange}, among all kinds.
    *
    * @param majorityTimeMs a time that a majority of clocks have passed. Without it, one fast clock
-   *     could put all future timers into one overdue bucket, which is loaded whole
+   *     could put all future timers into one overdue bucket, which is loaded at once
    */
   Range chooseRange(long dueMs, long nowMs, long majorityTimeMs) {
     long overdueEndMs = BucketKind.FINE.alignTime(Math.min(nowMs, majorityTimeMs) - MIN_OVERDUE_MS);
@@ -129,28 +129,39 @@ final class BucketLayout {
   }
 
   /** Returns the bucket to which a split of {@code source} moves the events for {@code dueMs}. */
-@Nullable Bucket findPart(Bucket source, long dueMs) {
-Bucket part = source.getKind() == BucketKind.WIDE ? coarseBuckets.findBucket(dueMs) : null;
-return part != null ? part : firableBuckets.findBucket(dueMs);
-}
+  @Nullable Bucket findPart(Bucket source, long dueMs) {
+    Bucket part = source.getKind() == BucketKind.WIDE ? coarseBuckets.findBucket(dueMs) : null;
+    return part != null ? part : firableBuckets.findBucket(dueMs);
+  }
 
-/** Returns the range for that bucket, if it does not exist. */
-Range choosePartRange(Bucket source, long dueMs, long majorityTimeMs) {
-// After an outage, a bucket for each past second would take far longer than the firing itself.
-if (source.isSparse() && source.getEndMs() <= majorityTimeMs) {
-Range gap = findGap(BucketKind.OVERDUE, dueMs, source.getKind() == BucketKind.WIDE ? List.of(coarseBuckets, firableBuckets) : List.of(firableBuckets));
-return new Range(gap.kind(), Math.max(gap.startMs(), source.getStartMs()), Math.min(gap.endMs(), source.getEndMs()));
-}
-return Range.ofAlignedTime(source.getKind() == BucketKind.WIDE ? BucketKind.COARSE : BucketKind.FINE, dueMs);
-}
+  /** Returns the range for that bucket, if it does not exist. */
+  Range choosePartRange(Bucket source, long dueMs, long majorityTimeMs) {
+    // After an outage, a bucket for each past second would take far longer than the firing itself.
+    if (source.isSparse() && source.getEndMs() <= majorityTimeMs) {
+      Range gap =
+          findGap(
+              BucketKind.OVERDUE,
+              dueMs,
+              source.getKind() == BucketKind.WIDE
+                  ? List.of(coarseBuckets, firableBuckets)
+                  : List.of(firableBuckets));
+      return new Range(
+          gap.kind(),
+          Math.max(gap.startMs(), source.getStartMs()),
+          Math.min(gap.endMs(), source.getEndMs()));
+    }
+    return Range.ofAlignedTime(
+        source.getKind() == BucketKind.WIDE ? BucketKind.COARSE : BucketKind.FINE, dueMs);
+  }
 
-/** Returns the widest range of {@code kind} around {@code dueMs} that overlaps no bucket. */
+  /** Returns the widest range of {@code kind} around {@code dueMs} that overlaps no bucket. */
   private Range findGap(BucketKind kind, long dueMs) {
-return findGap(kind, dueMs, List.of(wideBuckets, coarseBuckets, firableBuckets));
-}
+    return findGap(kind, dueMs, List.of(wideBuckets, coarseBuckets, firableBuckets));
+  }
 
-private static Range findGap(BucketKind kind, long dueMs, List<BucketRanges> occupiedRanges) {
-Range range = Range.ofAlignedTime(kind, dueMs); for (BucketRanges ranges : occupiedRanges) {
+  private static Range findGap(BucketKind kind, long dueMs, List<BucketRanges> occupiedRanges) {
+    Range range = Range.ofAlignedTime(kind, dueMs);
+    for (BucketRanges ranges : occupiedRanges) {
       range =
           new Range(
               kind,

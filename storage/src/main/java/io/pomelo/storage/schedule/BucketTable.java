@@ -234,13 +234,13 @@ final class BucketTable implements Encodable {
     if (getPurgeOffset(source) >= 0) {
       abandonPurge();
     }
-    
+
     for (int i = 0; i < events.getCount(); i++) {
       long dueMs = source.getStartMs() + ScheduleEvents.getRelativeDueMs(events.getAttribute(i));
       Bucket part = layout.findPart(source, dueMs);
       if (part == null && ScheduleEvents.getKind(events.getAttribute(i)) != ScheduleEvents.CANCEL) {
         long majorityTimeMs = context.isVersion3() ? latestFireMs : 0;
-part = addBucket(createBucket(layout.choosePartRange(source, dueMs, majorityTimeMs)));
+        part = addBucket(createBucket(layout.choosePartRange(source, dueMs, majorityTimeMs)));
       }
       if (part != null) {
         copyEvent(events, i, dueMs, part);

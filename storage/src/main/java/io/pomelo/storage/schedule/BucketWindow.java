@@ -1,76 +1,87 @@
 package io.pomelo.storage.schedule;
 
-import org.agrona.collections.LongHashSet;
-import java.util.BitSet;
 import io.pomelo.storage.ShardedLongMap;
 import io.pomelo.storage.queue.EntryBatch;
 import io.pomelo.storage.queue.QueueStore;
+import java.util.BitSet;
+import org.agrona.collections.LongHashSet;
 
 /**
- * The earliest pending timers of one bucket, as many as fit into its memory, in firing order. One replay of the schedule queue builds it.
+ * The earliest pending timers of one bucket, as many as fit into its memory, in firing order. One
+ * replay of the schedule queue builds it.
  */
 final class BucketWindow {
-private static final int MIN_DROPPED_CANCELLATIONS = 1000;
+  private static final int MIN_DROPPED_CANCELLATIONS = 1000;
 
-/** The most that a key takes in a {@link ShardedLongMap}. */
-private static final int CANCELLATION_BYTES = 52;
+  /** The most that a key takes in a {@link ShardedLongMap}. */
+  private static final int CANCELLATION_BYTES = 52;
 
-/** The timers that a previous window knew to have fired: those below both ends that are not pending. */
-private record FiredTimers(long endKey, long endOffset, LongHashSet pendingOffsets) {
-boolean containsTimer(long sortKey, long offset) {
-return sortKey < endKey && offset < endOffset && !pendingOffsets.contains(offset);
-}
-}
+  /**
+   * The timers that a previous window knew to have fired: those below both ends that are not
+   * pending.
+   */
+  private record FiredTimers(long endKey, long endOffset, LongHashSet pendingOffsets) {
+    boolean containsTimer(long sortKey, long offset) {
+      return sortKey < endKey && offset < endOffset && !pendingOffsets.contains(offset);
+    }
+  }
 
-private final QueueStore queues;
-private final Bucket bucket;
-private final long maxBytes;
-private final long startMs;
-private final long baseOffset;
-private final FiredTimers firedTimers;
-private final EventReader reader;
+  private final QueueStore queues;
+  private final Bucket bucket;
+  private final long maxBytes;
+  private final long startMs;
+  private final long baseOffset;
+  private final FiredTimers firedTimers;
+  private final EventReader reader;
 
-/** An entry's attribute is its queue offset minus baseOffset, then its target queue id. */
-private final FiringOrder timers;
+  /** An entry's attribute is its queue offset minus baseOffset, then its target queue id. */
+  private final FiringOrder timers;
 
-/** The cancellations that have not been matched with their timers yet. */
-private ShardedLongMap cancelledPositions = new ShardedLongMap();
+  /** The cancellations that have not been matched with their timers yet. */
+  private ShardedLongMap cancelledPositions = new ShardedLongMap();
 
-/** The other cancelled timers, by queue offset minus baseOffset. */
-private final BitSet cancelledOffsets = new BitSet();
+  /** The other cancelled timers, by queue offset minus baseOffset. */
+  private final BitSet cancelledOffsets = new BitSet();
 
-/** The window has exactly the pending timers whose sort key is below this. */
-private long endKey = Long.MAX_VALUE;
+  /** The window has exactly the pending timers whose sort key is below this. */
+  private long endKey = Long.MAX_VALUE;
 
-private long loadedTimerCount;
+  private long loadedTimerCount;
 
-BucketWindow(QueueStore queues, Bucket bucket, long maxBytes) {
-this(queues, bucket, maxBytes, new FiredTimers(0, 0, new LongHashSet()));
-}
+  BucketWindow(QueueStore queues, Bucket bucket, long maxBytes) {
+    this(queues, bucket, maxBytes, new FiredTimers(0, 0, new LongHashSet()));
+  }
 
-private BucketWindow(QueueStore queues, Bucket bucket, long maxBytes, FiredTimers firedTimers) {
-this.queues = queues;
-this.bucket = bucket;
-this.maxBytes = maxBytes;
-this.firedTimers = firedTimers;
-startMs = bucket.getStartMs();
-baseOffset = bucket.getReplayOffset();
-timers = bucket.getKind() == BucketKind.FINE ? new MillisecondSlots() : new DueTimeHeap();
-reader = new EventReader(queues, bucket.getQueueId(), baseOffset, this::replayEvents);
-}
+  private BucketWindow(QueueStore queues, Bucket bucket, long maxBytes, FiredTimers firedTimers) {
+    this.queues = queues;
+    this.bucket = bucket;
+    this.maxBytes = maxBytes;
+    this.firedTimers = firedTimers;
+    startMs = bucket.getStartMs();
+    baseOffset = bucket.getReplayOffset();
+    timers = bucket.getKind() == BucketKind.FINE ? new MillisecondSlots() : new DueTimeHeap();
+    reader = new EventReader(queues, bucket.getQueueId(), baseOffset, this::replayEvents);
+  }
 
-/** Returns whether the window has the next {@code count} pending timers, or all of them. */
-boolean coversTimers(int count) { return endKey == Long.MAX_VALUE || timers.getEntryCount() >= count; }
+  /** Returns whether the window has the next {@code count} pending timers, or all of them. */
+  boolean coversTimers(int count) {
+    return endKey == Long.MAX_VALUE || timers.getEntryCount() >= count;
+  }
 
-/** Closes this window, and returns one that starts with its remaining timers. */
-BucketWindow openNextWindow() {
-close();
-LongHashSet pendingOffsets = new LongHashSet();
-for (; timers.findHead(); timers.removeHead()) { pendingOffsets.add(getHeadOffset()); }
-return new BucketWindow(queues, bucket, maxBytes, new FiredTimers(endKey, reader.getOffset(), pendingOffsets));
-}
+  /** Closes this window, and returns one that starts with its remaining timers. */
+  BucketWindow openNextWindow() {
+    close();
+    LongHashSet pendingOffsets = new LongHashSet();
+    for (; timers.findHead(); timers.removeHead()) {
+      pendingOffsets.add(getHeadOffset());
+    }
+    return new BucketWindow(
+        queues, bucket, maxBytes, new FiredTimers(endKey, reader.getOffset(), pendingOffsets));
+  }
 
-long estimateBytes() { return timers.estimateBytes() + getCancelledCount() * CANCELLATION_BYTES; }
+  long estimateBytes() {
+    return timers.estimateBytes() + getCancelledCount() * CANCELLATION_BYTES;
+  }
 
   /** Continues loading, and returns whether every event so far has been replayed. */
   boolean tryCatchUp() {
@@ -78,7 +89,9 @@ long estimateBytes() { return timers.estimateBytes() + getCancelledCount() * CAN
   }
 
   /** May return false for a cancelled timer that is outside the window. */
-boolean isCancelled(long position, long offset) { return cancelledOffsets.get(Math.toIntExact(offset - baseOffset)) || cancelledPositions.containsKey(position);
+  boolean isCancelled(long position, long offset) {
+    return cancelledOffsets.get(Math.toIntExact(offset - baseOffset))
+        || cancelledPositions.containsKey(position);
   }
 
   long getCancelledCount() {
@@ -137,34 +150,47 @@ boolean isCancelled(long position, long offset) { return cancelledOffsets.get(Ma
     long relativeOffset = events.getFirstOffset() + index - baseOffset;
     int targetQueueId = ScheduleEvents.getTargetQueueId(events.getAttribute(index));
     long attribute = (relativeOffset << Integer.SIZE) | Integer.toUnsignedLong(targetQueueId);
-long sortKey = FiringOrder.computeSortKey(relativeDueMs, attribute);
-if (sortKey >= endKey || firedTimers.containsTimer(sortKey, baseOffset + relativeOffset)) { return; }
-timers.addEntry(relativeDueMs, events, index, attribute);
-loadedTimerCount++;
-if (timers.estimateBytes() > maxBytes - getMaxCancellationBytes()) {
-endKey = Math.min(endKey, timers.removeLatestEntries());
-}
-}
+    long sortKey = FiringOrder.computeSortKey(relativeDueMs, attribute);
+    if (sortKey >= endKey || firedTimers.containsTimer(sortKey, baseOffset + relativeOffset)) {
+      return;
+    }
+    timers.addEntry(relativeDueMs, events, index, attribute);
+    loadedTimerCount++;
+    if (timers.estimateBytes() > maxBytes - getMaxCancellationBytes()) {
+      endKey = Math.min(endKey, timers.removeLatestEntries());
+    }
+  }
 
-/** Matching visits all timers, so it waits until the cancellations fill their memory, or until most of them name no loaded timer. */
-private void addCancellation(long position) {
-cancelledPositions.addKey(position);
-if (getCancelledCount() > 2 * loadedTimerCount + MIN_DROPPED_CANCELLATIONS || getCancelledCount() * CANCELLATION_BYTES > getMaxCancellationBytes()) {
-matchCancellations();
-}
-}
+  /**
+   * Matching visits all timers, so it waits until the cancellations fill their memory, or until
+   * most of them name no loaded timer.
+   */
+  private void addCancellation(long position) {
+    cancelledPositions.addKey(position);
+    if (getCancelledCount() > 2 * loadedTimerCount + MIN_DROPPED_CANCELLATIONS
+        || getCancelledCount() * CANCELLATION_BYTES > getMaxCancellationBytes()) {
+      matchCancellations();
+    }
+  }
 
-/** A timer's event precedes its cancellations, so the unmatched ones can be dropped at any time. */
-private void matchCancellations() {
-timers.forEachEntry((page, index) -> {
-int relativeOffset = (int) (page.getAttribute(index) >>> Integer.SIZE);
-if (!cancelledOffsets.get(relativeOffset) && cancelledPositions.containsKey(page.getPosition(index))) {
-cancelledOffsets.set(relativeOffset);
-}});
-cancelledPositions = new ShardedLongMap();
-}
+  /**
+   * A timer's event precedes its cancellations, so the unmatched ones can be dropped at any time.
+   */
+  private void matchCancellations() {
+    timers.forEachEntry(
+        (page, index) -> {
+          int relativeOffset = (int) (page.getAttribute(index) >>> Integer.SIZE);
+          if (!cancelledOffsets.get(relativeOffset)
+              && cancelledPositions.containsKey(page.getPosition(index))) {
+            cancelledOffsets.set(relativeOffset);
+          }
+        });
+    cancelledPositions = new ShardedLongMap();
+  }
 
-private long getMaxCancellationBytes() { return maxBytes / 6; }
+  private long getMaxCancellationBytes() {
+    return maxBytes / 6;
+  }
 
   /** Has no effect if {@link #fireTimers} on this instance produced the range. */
   private void removeFiredTimers(int lastDueMs, long lastOffset) {

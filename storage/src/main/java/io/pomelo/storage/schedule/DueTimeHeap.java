@@ -1,19 +1,18 @@
 package io.pomelo.storage.schedule;
 
-import java.util.Arrays;
-import java.util.function.ObjIntConsumer;
 import io.pomelo.storage.queue.EntryBatch;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.function.LongConsumer;
+import java.util.function.ObjIntConsumer;
 
 /** Orders the timers of an overdue bucket, whose range has too many milliseconds for slots. */
 final class DueTimeHeap implements FiringOrder {
   private static final int PAGE_ENTRIES = 32;
 
-/** An entry and its boxed key, plus their copies during {@link #removeLatestEntries}. */
-static final int ENTRY_BYTES = 112;
+  /** An entry and its boxed key, plus their copies during {@link #removeLatestEntries}. */
+  static final int ENTRY_BYTES = 112;
 
   /** The entries in the order of their addition. */
   private final List<EntryBatch> pages = new ArrayList<>();
@@ -73,29 +72,35 @@ static final int ENTRY_BYTES = 112;
     }
   }
 
-@Override
-public long getEntryCount() { return keys.size(); }
+  @Override
+  public long getEntryCount() {
+    return keys.size();
+  }
 
-@Override
-public long estimateBytes() { return (long) addedCount * ENTRY_BYTES; }
+  @Override
+  public long estimateBytes() {
+    return (long) addedCount * ENTRY_BYTES;
+  }
 
-/** Rebuilds the heap, which also frees the entries that have left it. */
-@Override
-public long removeLatestEntries() {
-long[] sortedKeys = keys.stream().mapToLong(Long::longValue).toArray();
-Arrays.sort(sortedKeys);
-List<EntryBatch> oldPages = List.copyOf(pages);
-int maxCount = addedCount - addedCount / 4;
-keys.clear();
-pages.clear();
-addedCount = 0;
-for (long key : sortedKeys) {
-int dueMs = (int) (key >>> Integer.SIZE);
-EntryBatch page = oldPages.get((int) key / PAGE_ENTRIES);
-int index = (int) key % PAGE_ENTRIES;
-if (addedCount == maxCount) { return FiringOrder.computeSortKey(dueMs, page.getAttribute(index)); }
-addEntry(dueMs, page, index, page.getAttribute(index));
-}
-return Long.MAX_VALUE;
-}
+  /** Rebuilds the heap, which also frees the entries that have left it. */
+  @Override
+  public long removeLatestEntries() {
+    long[] sortedKeys = keys.stream().mapToLong(Long::longValue).toArray();
+    Arrays.sort(sortedKeys);
+    List<EntryBatch> oldPages = List.copyOf(pages);
+    int maxCount = addedCount - addedCount / 4;
+    keys.clear();
+    pages.clear();
+    addedCount = 0;
+    for (long key : sortedKeys) {
+      int dueMs = (int) (key >>> Integer.SIZE);
+      EntryBatch page = oldPages.get((int) key / PAGE_ENTRIES);
+      int index = (int) key % PAGE_ENTRIES;
+      if (addedCount == maxCount) {
+        return FiringOrder.computeSortKey(dueMs, page.getAttribute(index));
+      }
+      addEntry(dueMs, page, index, page.getAttribute(index));
+    }
+    return Long.MAX_VALUE;
+  }
 }

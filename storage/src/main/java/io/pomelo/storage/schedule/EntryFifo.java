@@ -1,9 +1,8 @@
 package io.pomelo.storage.schedule;
 
-import java.util.function.ObjIntConsumer;
 import io.pomelo.storage.queue.EntryBatch;
 import java.util.Objects;
-import java.util.function.LongConsumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A queue of entries in linked pages of growing size, so that growth never copies. */
@@ -13,7 +12,7 @@ final class EntryFifo {
 
   private static final class Page extends EntryBatch {
     @Nullable Page next;
-@Nullable Page previous;
+    @Nullable Page previous;
 
     Page(int capacity) {
       super(capacity);
@@ -33,7 +32,7 @@ final class EntryFifo {
     if (tail.isFull()) {
       Page page = new Page(Math.min(2 * tail.getCapacity(), MAX_PAGE_ENTRIES));
       tail.next = page;
-page.previous = tail;
+      page.previous = tail;
       tail = page;
     }
   }
@@ -58,19 +57,19 @@ page.previous = tail;
   void removeHead() {
     if (++headIndex == head.getCapacity()) {
       head = Objects.requireNonNull(head.next);
-head.previous = null;
+      head.previous = null;
       headIndex = 0;
     }
   }
 
-/** Removes the newest entry, and returns its attribute. */
-long removeTail() {
-if (tail.getCount() == 0) {
-tail = Objects.requireNonNull(tail.previous);
-tail.next = null;
-}
-long attribute = tail.getAttribute(tail.getCount() - 1);
-tail.removeLastEntry();
-return attribute;
-}
+  /** Removes the newest entry, and returns its attribute. */
+  long removeTail() {
+    if (tail.getCount() == 0) {
+      tail = Objects.requireNonNull(tail.previous);
+      tail.next = null;
+    }
+    long attribute = tail.getAttribute(tail.getCount() - 1);
+    tail.removeLastEntry();
+    return attribute;
+  }
 }

@@ -1,8 +1,7 @@
 package io.pomelo.storage.schedule;
 
-import java.util.function.ObjIntConsumer;
 import io.pomelo.storage.queue.EntryBatch;
-import java.util.function.LongConsumer;
+import java.util.function.ObjIntConsumer;
 
 /** Entries by due time, and then in the order of their addition. Times are relative to a bucket. */
 interface FiringOrder {
@@ -22,20 +21,23 @@ interface FiringOrder {
   void removeHead();
 
   /** Passes at least the remaining entries to {@code action}, each as a batch and an index. */
-void forEachEntry(ObjIntConsumer<EntryBatch> action);
+  void forEachEntry(ObjIntConsumer<EntryBatch> action);
 
-long getEntryCount();
+  long getEntryCount();
 
-/** Returns about how much heap the entries need. */
-long estimateBytes();
+  /** Returns about how much heap the entries need. */
+  long estimateBytes();
 
-/**
- * Frees memory by removing at most a quarter of the stored entries, the latest first. Returns the lowest sort key among them, or Long.MAX_VALUE if no remaining entry was removed.
- */
-long removeLatestEntries();
+  /**
+   * Frees memory by removing at most a quarter of the stored entries, the latest first. Returns the
+   * lowest sort key among them, or Long.MAX_VALUE if no remaining entry was removed.
+   */
+  long removeLatestEntries();
 
-/** Returns a key that rises in firing order, if the attributes' high words rise with each entry. */
-static long computeSortKey(int dueMs, long attribute) {
-return ((long) dueMs << Integer.SIZE) | (attribute >>> Integer.SIZE);
-}
+  /**
+   * Returns a key that rises in firing order, if the attributes' high words rise with each entry.
+   */
+  static long computeSortKey(int dueMs, long attribute) {
+    return ((long) dueMs << Integer.SIZE) | (attribute >>> Integer.SIZE);
+  }
 }

@@ -1,25 +1,24 @@
 package io.pomelo.storage.schedule;
 
-import java.util.function.ObjIntConsumer;
 import io.pomelo.storage.queue.EntryBatch;
 import java.util.Objects;
-import java.util.function.LongConsumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Orders the timers of one second without sorting, by one FIFO per millisecond. */
 final class MillisecondSlots implements FiringOrder {
-/** An entry, plus its share of partly filled pages. */
-private static final int ENTRY_BYTES = 36;
+  /** An entry, plus its share of partly filled pages. */
+  private static final int ENTRY_BYTES = 36;
 
   private final @Nullable EntryFifo[] slots = new EntryFifo[BucketKind.FINE.getMaxWidthMs()];
 
   /** All slots below this one are empty. */
   private int firstSlot = slots.length;
 
-/** All slots above this one are empty. */
-private int lastSlot;
+  /** All slots above this one are empty. */
+  private int lastSlot;
 
-private long entryCount;
+  private long entryCount;
 
   @Override
   public void addEntry(int dueMs, EntryBatch events, int index, long attribute) {
@@ -35,8 +34,8 @@ private long entryCount;
         events.getKeyHash(index),
         attribute);
     firstSlot = Math.min(firstSlot, dueMs);
-lastSlot = Math.max(lastSlot, dueMs);
-entryCount++;
+    lastSlot = Math.max(lastSlot, dueMs);
+    entryCount++;
   }
 
   @Override
@@ -69,25 +68,29 @@ entryCount++;
   @Override
   public void removeHead() {
     getHeadSlot().removeHead();
-entryCount--;
-}
+    entryCount--;
+  }
 
-@Override
-public long getEntryCount() { return entryCount; }
+  @Override
+  public long getEntryCount() {
+    return entryCount;
+  }
 
-@Override
-public long estimateBytes() { return entryCount * ENTRY_BYTES; }
+  @Override
+  public long estimateBytes() {
+    return entryCount * ENTRY_BYTES;
+  }
 
-@Override
-public long removeLatestEntries() {
-EntryFifo slot = slots[lastSlot];
-while (slot == null || slot.isEmpty()) {
-slots[lastSlot] = null;
-slot = slots[--lastSlot];
-}
-entryCount--;
-return FiringOrder.computeSortKey(lastSlot, slot.removeTail());
-}
+  @Override
+  public long removeLatestEntries() {
+    EntryFifo slot = slots[lastSlot];
+    while (slot == null || slot.isEmpty()) {
+      slots[lastSlot] = null;
+      slot = slots[--lastSlot];
+    }
+    entryCount--;
+    return FiringOrder.computeSortKey(lastSlot, slot.removeTail());
+  }
 
   @Override
   public void forEachEntry(ObjIntConsumer<EntryBatch> action) {

@@ -15,6 +15,8 @@ public record ScheduleContext(IntSupplier formatVersion, TargetFilter isQueuePre
     return formatVersion.getAsInt() >= FormatVersion.V2;
   }
 
-/** Returns whether all replicas split a sparse past bucket into overdue ones. */
-boolean isVersion3() { return formatVersion.getAsInt() >= FormatVersion.V3; }
+  /** Returns whether all replicas split a sparse past bucket into overdue ones. */
+  boolean isVersion3() {
+    return formatVersion.getAsInt() >= FormatVersion.V3;
+  }
 }

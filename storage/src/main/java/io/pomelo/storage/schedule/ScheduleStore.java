@@ -32,6 +32,8 @@ public final class ScheduleStore {
   /** The most timers that one call of {@link #tryFireTimers} may consume. */
   public static final int MAX_FIRE_COUNT = 32_768;
 
+  public static final int COARSE_WIDTH_MS = BucketKind.COARSE.getMaxWidthMs();
+
   private static final String BUCKET_SECTION = "schedule-buckets";
   private static final long MAX_TAIL_BYTES = 64 << 20;
 
@@ -48,12 +50,18 @@ public final class ScheduleStore {
   private final BucketScan.Factory scans;
 
   private ScheduleStore(
-      QueueStore queues, ScheduleContext context, TimerBodyStore bodies, long maxTimerCount, long maxBucketBytes) {
+      QueueStore queues,
+      ScheduleContext context,
+      TimerBodyStore bodies,
+      long maxTimerCount,
+      long maxBucketBytes) {
     this.queues = queues;
     this.context = context;
     this.bodies = bodies;
     table = new BucketTable(queues, context);
-    cache = new BucketCache(queues, table, bodies, context.isQueuePresent(), maxTimerCount, maxBucketBytes);
+    cache =
+        new BucketCache(
+            queues, table, bodies, context.isQueuePresent(), maxTimerCount, maxBucketBytes);
     outcomeResolver = new OutcomeResolver(queues, table);
     rewriter = new BucketRewriter(queues, table, bodies);
     scans = new BucketScan.Factory(queues, table, context.isQueuePresent(), maxTimerCount);
@@ -62,14 +70,16 @@ public final class ScheduleStore {
   /**
    * Restores the store from {@code checkpoint}, without reading any bucket's files.
    *
-   * @param memoryBudgetBytes for off-heap tails and on-heap buckets. The last loaded bucket may exceed it
+   * @param memoryBudgetBytes for off-heap tails and on-heap buckets. The last loaded bucket may
+   *     exceed it
    * @param maxBucketBytes the most heap that one loaded bucket takes
    * @param bodies belongs to the store, which closes it
    */
   public static ScheduleStore open(
       QueueStoreContext storage,
       ScheduleContext context,
-      long memoryBudgetBytes, long maxBucketBytes,
+      long memoryBudgetBytes,
+      long maxBucketBytes,
       Checkpoint checkpoint,
       TimerBodyStore bodies)
       throws IOException {
@@ -268,7 +278,10 @@ public final class ScheduleStore {
     int remainingCount = maxCount;
     for (Bucket bucket : buckets) {
       FiredRange range =
-          cache.loadDueBucket(bucket, throughMs).getWindow().fireTimers(throughMs, remainingCount, sink);
+          cache
+              .loadDueBucket(bucket, throughMs)
+              .getWindow()
+              .fireTimers(throughMs, remainingCount, sink);
       if (range.timerCount() > 0) {
         table.appendFire(bucket, range, throughMs);
         remainingCount -= range.timerCount();

@@ -3,7 +3,6 @@ package io.pomelo.storage.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.ManualExecutors;
 import io.pomelo.storage.file.CrashInjector;
@@ -107,7 +106,7 @@ class VoteStoreTest {
   }
 
   @Test
-    void waitingSavesShareOneWrite() throws IOException {
+  void waitingSavesShareOneWrite() throws IOException {
     VoteStore store = openStore();
     AtomicInteger syncCount = new AtomicInteger();
     fileSystem.setFaultInjector(

@@ -72,7 +72,7 @@ final class PurgeCrashTest {
                   () -> FormatVersion.V2, (queueId, _) -> queueId != DELETED_QUEUE_ID),
               8 * memoryBudgetBytes,
               LoadedBucket.MIN_BYTES,
-checkpoint,
+              checkpoint,
               new PrefetchRecorder(environment.executors.replica)
                   .createBodyStore(environment.getContext()));
       census = store.startCensus();

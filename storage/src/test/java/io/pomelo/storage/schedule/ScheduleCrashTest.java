@@ -89,7 +89,7 @@ final class ScheduleCrashTest {
               new ScheduleContext(() -> formatVersion, (_, _) -> true),
               4 * memoryBudgetBytes,
               LoadedBucket.MIN_BYTES,
-checkpoint,
+              checkpoint,
               new PrefetchRecorder(environment.executors.replica)
                   .createBodyStore(environment.getContext()));
       if (commandCount > 0) {

@@ -45,7 +45,7 @@ final class ScheduleMeasurement {
             new ScheduleContext(() -> FormatVersion.CURRENT, (_, _) -> true),
             budgetBytes,
             Long.MAX_VALUE,
-Checkpoint.EMPTY,
+            Checkpoint.EMPTY,
             prefetches.createBodyStore(environment.getContext()));
   }
 
@@ -97,7 +97,7 @@ Checkpoint.EMPTY,
             new ScheduleContext(() -> FormatVersion.CURRENT, (_, _) -> true),
             budgetBytes,
             Long.MAX_VALUE,
-checkpoint,
+            checkpoint,
             prefetches.createBodyStore(environment.getContext()));
     System.out.printf(
         "recovered %d timers in %.0f ms%n", store.getPendingCount(), getMillisSince(startNanos));

@@ -325,7 +325,7 @@ final class ScheduleStoreTest {
             new ScheduleContext(() -> formatVersion, (queueId, _) -> queueId != deletedQueueId),
             1 << 20,
             LoadedBucket.MIN_BYTES,
-checkpoint,
+            checkpoint,
             prefetches.createBodyStore(environment.getContext()));
   }
 }
