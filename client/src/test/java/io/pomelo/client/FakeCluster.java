@@ -80,7 +80,7 @@ final class FakeCluster {
     for (int nodeId = 0; nodeId < CLUSTER_SIZE; nodeId++) {
       String address = "broker-" + nodeId + ":7400";
       members.add(new NodeMetadata(nodeId, nodeId / 3, address, address));
-      nodes.add(runtime.addNode(address, new FakeNode(nodeId)));
+      nodes.add(addNode(nodeId, address));
     }
     controllerMetadata = ClusterMetadata.createInitial(CLUSTER_ID, members, List.of(3, 4, 5));
     createTopic("orders", 0, 1);
@@ -88,6 +88,10 @@ final class FakeCluster {
     brokerMetadata = controllerMetadata;
     client =
         PomeloClient.builder().servers("broker-0:7400, broker-1:7400").runtime(runtime).build();
+  }
+
+  MemoryNode addNode(int nodeId, String address) {
+    return runtime.addNode(address, new FakeNode(nodeId));
   }
 
   /** Creates a topic with four queues in each of {@code groupIds}, in the controller only. */

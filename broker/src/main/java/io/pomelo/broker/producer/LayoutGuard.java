@@ -25,6 +25,7 @@ final class LayoutGuard {
   private final BrokerContext context;
   private @Nullable UnconfirmedSeal seal;
   private long firstUnknownVersion;
+  private boolean mayUseLostLayout;
 
   /** Topics whose layout is older need no check. */
   private long minLayoutVersion;
@@ -39,12 +40,21 @@ final class LayoutGuard {
    */
   void beginBatch(ClusterMetadata metadata, long requiredVersion) {
     seal = metadata.getUnconfirmedSeal();
+    mayUseLostLayout =
+        context.log().getFormatVersion() >= FormatVersion.V3
+            && RestoreGeneration.getGeneration(requiredVersion)
+                < RestoreGeneration.getGeneration(metadata.getVersion());
     firstUnknownVersion =
         context.log().getFormatVersion() < FormatVersion.V2
             ? Long.MAX_VALUE
             : requiredVersion == 0 ? RestoreGeneration.getFirstValue(1) : requiredVersion + 1;
     minLayoutVersion =
         seal == null ? firstUnknownVersion : Math.min(firstUnknownVersion, seal.version());
+  }
+
+  /** Returns whether a restore may have removed queues of the batch, and kept their topic. */
+  boolean mayUseLostLayout() {
+    return mayUseLostLayout;
   }
 
   Verdict checkQueue(TopicMetadata topic, int queueId) {

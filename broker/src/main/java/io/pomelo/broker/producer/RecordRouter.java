@@ -167,7 +167,9 @@ final class RecordRouter {
     TopicMetadata topic = queues.findTopic(queueId);
     if (topic == null) {
       // After QUEUE_SEALED, the client finds the successor or the deletion in newer metadata.
-      return queues.isSuperseded(queueId) ? QUEUE_SEALED : TOPIC_DELETED;
+      return queues.isSuperseded(queueId) || layoutGuard.mayUseLostLayout()
+          ? QUEUE_SEALED
+          : TOPIC_DELETED;
     }
     LayoutGuard.Verdict verdict = layoutGuard.checkQueue(topic, queueId);
     if (verdict != LayoutGuard.Verdict.ACCEPTED) {

@@ -24,6 +24,10 @@ public final class ConnectionPool {
   private final ClientRuntime runtime;
   private final Supplier<ClusterMetadata> metadata;
   private final Map<Integer, NodeConnection> connections = new HashMap<>();
+
+  /** Each node's address when its connection was opened. A relayed socket has another. */
+  private final Map<Integer, String> addressesByNodeId = new HashMap<>();
+
   private final Map<ServerAddress, Backoff> backoffs = new HashMap<>();
   private final RouteFinder routeFinder;
   private final CommitWitness witness;
@@ -141,10 +145,22 @@ public final class ConnectionPool {
     NodeConnection previous = connections.put(nodeId, connection);
     NodeMetadata node = metadata.get().findNode(nodeId);
     if (node != null) {
+      addressesByNodeId.put(nodeId, node.clientAddress());
       witness.onConnectionOpened(node, connection);
     }
     if (previous != null) {
       previous.close("another route to the node is used");
+    }
+  }
+
+  /** A replaced node may keep answering, so its connection would never fail by itself. */
+  void closeMovedConnections() {
+    for (NodeMetadata node : metadata.get().getNodes()) {
+      NodeConnection connection = connections.get(node.nodeId());
+      if (connection != null
+          && !node.clientAddress().equals(addressesByNodeId.get(node.nodeId()))) {
+        connection.close("node " + node.nodeId() + " has moved to " + node.clientAddress());
+      }
     }
   }
 

@@ -7,6 +7,7 @@ import io.pomelo.client.runtime.ServerAddress;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.MetadataUpdate;
+import io.pomelo.protocol.metadata.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -172,13 +173,21 @@ public final class MetadataCache {
             REFRESH_TIMEOUT,
             Callback.of(
                 update -> {
-                  copy.applyUpdate(update);
+                  applyUpdate(update);
                   completion.run();
                 },
                 failure -> {
                   requestRefresh();
                   completion.run();
                 }));
+  }
+
+  private void applyUpdate(CoveringUpdate response) {
+    Topology previous = getMetadata().getTopology();
+    copy.applyUpdate(response);
+    if (getMetadata().getTopology().version() != previous.version()) {
+      cluster.getConnections().closeMovedConnections();
+    }
   }
 
   private void startRound() {
@@ -223,7 +232,7 @@ public final class MetadataCache {
   }
 
   private void handleBrokerUpdate(CoveringUpdate response) {
-    copy.applyUpdate(response);
+    applyUpdate(response);
     MetadataUpdate update = response.update();
     ClusterMetadata metadata = getMetadata();
     if (update.version() == 0) {
@@ -250,7 +259,7 @@ public final class MetadataCache {
             CONTROLLER_TIMEOUT,
             Callback.of(
                 latest -> {
-                  copy.applyUpdate(latest);
+                  applyUpdate(latest);
                   if (getMetadata().getVersion() >= latest.update().version()) {
                     completeLookups(lookup -> lookup.firstRound() <= round);
                   }

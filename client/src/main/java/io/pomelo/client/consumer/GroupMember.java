@@ -62,8 +62,8 @@ final class GroupMember implements MessageSource, NodeListener {
   private final Set<Integer> subscribedRetryTopicIds = new HashSet<>();
 
   /**
-   * The layout version of the newest queues in this broker group, and that of the last answered
-   * join.
+   * The count of layouts that have added queues in this broker group, now and at the last answered
+   * join. Layout versions would fall at a restore.
    */
   private long newQueuesVersion;
 
@@ -122,7 +122,7 @@ final class GroupMember implements MessageSource, NodeListener {
   @Override
   public void updateTopic(SubscribedTopic topic) {
     if (topics.updateTopic(topic)) {
-      newQueuesVersion = Math.max(newQueuesVersion, topic.metadata().layoutVersion());
+      newQueuesVersion++;
       nextRequest.setAfter(Duration.ZERO);
     }
   }

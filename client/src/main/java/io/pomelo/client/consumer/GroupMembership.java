@@ -174,6 +174,17 @@ final class GroupMembership {
         Callback.of(
             response -> sendLeave(completion),
             failure -> {
+              // A restore can remove a broker group together with its progress.
+              if (context
+                      .cluster()
+                      .getMetadataCache()
+                      .getMetadata()
+                      .getTopology()
+                      .findGroup(queues.getGroupId())
+                  == null) {
+                completion.run();
+                return;
+              }
               context
                   .stopListener()
                   .onStopRequested(

@@ -1,6 +1,7 @@
 package io.pomelo.client.consumer;
 
 import io.pomelo.client.cluster.MetadataCache;
+import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.QueueMetadata;
@@ -124,13 +125,15 @@ final class SourceSet {
    * to leave would end the new membership too.
    */
   private boolean updateTopics(ClusterMetadata metadata) {
+    if (!context.options().isReader()) {
+      removeLostTopics(metadata);
+    }
     Map<Integer, SubscribedTopic> changesByIndex = new TreeMap<>();
     for (int index = 0; index < topics.size(); index++) {
       SubscribedTopic known = topics.get(index);
-      TopicMetadata current = metadata.findTopic(known.metadata().name());
-      if (current != null
-          && current.topicId() == known.metadata().topicId()
-          && current.layoutVersion() > known.metadata().layoutVersion()) {
+      TopicMetadata current = known.findCurrent(metadata);
+      // A restore returns to an earlier layout version.
+      if (current != null && current.layoutVersion() != known.metadata().layoutVersion()) {
         if (!Collections.disjoint(leavingGroupIds, current.listGroupIds())) {
           return false;
         }
@@ -157,6 +160,22 @@ final class SourceSet {
       dividePrefetchBudget();
     }
     return true;
+  }
+
+  /**
+   * Forgets the missing topics of earlier restore generations, whose ids may be in use again. A
+   * leader refuses those ids only in a join that has no layout of the current generation.
+   */
+  private void removeLostTopics(ClusterMetadata metadata) {
+    for (SubscribedTopic topic : List.copyOf(topics)) {
+      TopicMetadata known = topic.metadata();
+      if (RestoreGeneration.getGeneration(known.layoutVersion())
+              < RestoreGeneration.getGeneration(metadata.getVersion())
+          && topic.findCurrent(metadata) == null) {
+        topics.remove(topic);
+        listSources().forEach(source -> source.getTopics().removeTopic(known.topicId()));
+      }
+    }
   }
 
   /**

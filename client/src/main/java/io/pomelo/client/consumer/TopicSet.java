@@ -4,7 +4,6 @@ import io.pomelo.client.cluster.Callback;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.protocol.metadata.QueueIdSet;
 import io.pomelo.protocol.metadata.QueueRange;
-import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -80,7 +79,9 @@ final class TopicSet {
     return ranges.stream()
         .anyMatch(
             range ->
-                previous == null || range.openedVersion() > previous.metadata().layoutVersion());
+                previous == null
+                    || range.openedVersion() > previous.metadata().layoutVersion()
+                    || !previous.hasQueue(groupId, range.firstQueueId()));
   }
 
   /** Forgets a deleted topic and drops its queues. */
@@ -105,8 +106,7 @@ final class TopicSet {
             Callback.of(
                 metadata -> {
                   for (SubscribedTopic topic : listTopics()) {
-                    TopicMetadata current = metadata.findTopic(topic.metadata().name());
-                    if (current == null || current.topicId() != topic.metadata().topicId()) {
+                    if (topic.findCurrent(metadata) == null) {
                       removeTopic(topic.metadata().topicId());
                     }
                   }

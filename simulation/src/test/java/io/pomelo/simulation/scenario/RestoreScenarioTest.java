@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pomelo.broker.Broker;
+import io.pomelo.client.AdminClient;
 import io.pomelo.client.Consumer;
 import io.pomelo.client.SendResult;
 import io.pomelo.protocol.ErrorCode;
@@ -121,6 +122,60 @@ class RestoreScenarioTest {
     scenario.runUntil("the consumer has stopped", lostConsumer.consumer.getTermination()::isDone);
     assertThat(lostConsumer.getBodies()).containsExactly("lost");
     assertThat(created.startConsumer().awaitBodies(1)).containsExactly("created");
+  }
+
+  @Test
+  void clientsReturnToTheLayoutOfTheBackup() {
+    Scenario scenario = createIdleScenario(1);
+    ScriptedTopic topic = new ScriptedTopic(scenario, "scripted", 1);
+    AdminClient admin = topic.sender.client.newAdminClient();
+    RecordingConsumer consumer = topic.startConsumer();
+    List<Disk.Image> backup = createBackup(scenario);
+    scenario.awaitResult(admin.getGrowth().raiseQueueCountAsync("scripted", 2));
+    Broker broker = Scenario.getReplica(scenario.awaitLeader()).getStateMachine();
+    scenario.runUntil(
+        "the sealed queue is removed",
+        () -> broker.getMetadata().getTopic("scripted").sealedRanges().isEmpty());
+    topic.sendBodies(List.of("lost"));
+    scenario.runForMs(3000);
+    Runnable resume = topic.sender.machine.pauseProcess();
+
+    restoreCluster(scenario, backup);
+    CompletableFuture<SendResult> send = topic.startSend("new");
+    resume.run();
+
+    scenario.awaitResult(send);
+    assertThat(consumer.awaitBodies(2)).containsExactly("lost", "new");
+  }
+
+  @Test
+  void memberWithANewLayoutDoesNotJoinTheTopicThatReusesALostId() {
+    Scenario scenario = createIdleScenario(1);
+    ScriptedTopic kept = new ScriptedTopic(scenario, "kept", 1);
+    List<Disk.Image> backup = createBackup(scenario);
+    ScriptedTopic lost = new ScriptedTopic(scenario, "lost", 1);
+    List<String> bodies = new ArrayList<>();
+    scenario.awaitResult(
+        lost.sender
+            .client
+            .newConsumer("both")
+            .topics("kept", "lost")
+            .startAsync(message -> bodies.add(message.getBodyAsString())));
+    Runnable resume = lost.sender.machine.pauseProcess();
+
+    restoreCluster(scenario, backup);
+    ScriptedTopic created = new ScriptedTopic(scenario, "created", 1);
+    assertThat(created.metadata.topicId()).isEqualTo(lost.metadata.topicId());
+    created.sendBodies(List.of("created"));
+    scenario.awaitResult(
+        created.sender.client.newAdminClient().getGrowth().raiseQueueCountAsync("kept", 2));
+    kept.sendBodies(List.of("kept"));
+    // The member's next refresh of its metadata becomes due.
+    scenario.runForMs(10_000);
+    resume.run();
+    scenario.runForMs(10_000);
+
+    assertThat(bodies).containsExactly("kept");
   }
 
   @Test
