@@ -10,6 +10,7 @@ import io.pomelo.server.config.IoOptions.ThreadRole;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.environment.NodeEnvironment;
 import io.pomelo.server.security.ConnectionLimits;
+import io.pomelo.server.security.CredentialVersionFile;
 import io.pomelo.server.security.NodeSecurity;
 import io.pomelo.server.security.PrivateFiles;
 import io.pomelo.server.support.Failures;
@@ -46,6 +47,7 @@ public final class Node implements AutoCloseable {
   private final @Nullable NodeSecurity security;
   private final NodeDirectory directory;
   private final ReplicaThread replicaThread;
+  private final CredentialVersionFile credentialVersion;
   private final NodeRouter router;
   private final ClientListener clientListener;
   private final RocketMqListener rocketMqListener;
@@ -73,6 +75,9 @@ public final class Node implements AutoCloseable {
             config.budgets().getColdReadThreadCount(),
             config.io().getSpinTime(ThreadRole.LOG));
     controllerThreads = new StorageThreads("controller", replicaThread, 1, Duration.ZERO);
+    credentialVersion =
+        new CredentialVersionFile(
+            config.dataDirectory(), fileSystem, controllerThreads.getExecutors());
     router =
         new NodeRouter(
             directory,
@@ -129,6 +134,7 @@ public final class Node implements AutoCloseable {
   }
 
   private void recoverReplicas() throws IOException {
+    credentialVersion.loadVersion();
     BootstrapPlan plan = directory.readPlan();
     if (plan == null) {
       LOGGER.info("Waiting for 'pomelo cluster bootstrap', or for a node of an existing cluster");
@@ -166,7 +172,10 @@ public final class Node implements AutoCloseable {
     if (security != null) {
       // Before the responses are flushed, so that a version is enforced once a client has seen it.
       Broker broker = replicas.getBroker();
-      security.updateMetadata(broker.getMetadata(), broker.isCurrent());
+      if (credentialVersion.tryAdoptVersion(
+          broker.getMetadata().getCredentials(), broker.isCurrent())) {
+        security.updateMetadata(broker.getMetadata(), broker.isCurrent());
+      }
     }
   }
 

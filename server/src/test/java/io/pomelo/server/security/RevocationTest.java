@@ -12,12 +12,60 @@ import io.pomelo.client.Credentials;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.TransactionProducer;
 import io.pomelo.client.TransactionState;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.security.AuthenticateRequest;
+import io.pomelo.server.config.NodeConfig;
+import io.pomelo.storage.DiskFullException;
+import io.pomelo.storage.checkpoint.CheckpointDirectory;
+import io.pomelo.storage.file.MemoryFileSystem;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RevocationTest {
+  @Test
+  void nodeWithoutALeaderRefusesCredentialThatWasDeletedAfterItsCheckpoint(@TempDir Path directory)
+      throws IOException {
+    try (SecuredCluster cluster = new SecuredCluster(directory, 1)) {
+      Credentials credentials = cluster.createCredential("consume=orders");
+      NodeConfig config = cluster.configs.getFirst();
+      MemoryFileSystem fileSystem = cluster.getFileSystem(0);
+      CheckpointDirectory checkpoints =
+          new CheckpointDirectory(fileSystem, config.dataDirectory().resolve("broker/state-0"));
+      await().atMost(TIMEOUT).until(() -> !checkpoints.listRetainedSequences().isEmpty());
+      fileSystem.setFaultInjector(
+          (_, path) -> {
+            if (path.equals(checkpoints.path().resolve("checkpoint.tmp"))) {
+              throw new DiskFullException(path, null);
+            }
+          });
+      cluster.admin.getCredentials().deleteCredential(credentials.getName());
+      await()
+          .atMost(TIMEOUT)
+          .ignoreExceptions()
+          .until(() -> authenticateAt(cluster, config, credentials) == ErrorCode.UNAUTHENTICATED);
+
+      List.of(2, 1, 0).forEach(cluster::stopNode);
+      cluster.startNode(0);
+
+      assertThat(authenticateAt(cluster, config, credentials))
+          .isEqualTo(ErrorCode.REPLICA_UNAVAILABLE);
+    }
+  }
+
+  private static ErrorCode authenticateAt(
+      SecuredCluster cluster, NodeConfig node, Credentials credentials) throws IOException {
+    try (RawConnection connection =
+        new RawConnection(node.clientAddress(), cluster.configureTls())) {
+      return connection.sendRequest(
+          FrameType.AUTHENTICATE,
+          new AuthenticateRequest(credentials.getName(), credentials.getSecret()));
+    }
+  }
+
   @Test
   void openSessionLosesOnlyItsRevokedProducerGroup(@TempDir Path directory) throws IOException {
     try (SecuredCluster cluster = new SecuredCluster(directory, 1)) {

@@ -89,6 +89,10 @@ final class SecuredCluster implements AutoCloseable {
             failures::add));
   }
 
+  MemoryFileSystem getFileSystem(int nodeId) {
+    return fileSystems.get(nodeId);
+  }
+
   void stopNode(int nodeId) {
     nodes.remove(nodeId).close();
   }
