@@ -11,6 +11,7 @@ import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.layout.ClusterDirectory;
 import io.pomelo.server.layout.ClusterExtension;
 import io.pomelo.server.layout.ClusterHost;
+import io.pomelo.server.layout.GroupAddition;
 import io.pomelo.server.layout.HostsFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -70,11 +71,12 @@ final class ClusterAddGroupCommand implements Callable<Integer> {
     int count = Objects.requireNonNullElse(groupCount, 1);
     if (hostsFile != null) {
       writeConfiguration(HostsFile.readHosts(hostsFile), count);
+      finishAddition();
       return ExitCode.OK;
     }
     List<HostPort> addresses;
     if (nodeAddresses.isEmpty()) {
-      addresses = LocalCluster.openDetached(requireDirectory()).addGroups(count);
+      addresses = addLocalGroups(count);
     } else {
       addresses =
           nodeAddresses.stream()
@@ -95,12 +97,46 @@ final class ClusterAddGroupCommand implements Callable<Integer> {
         NodeState.fetchAll(cluster.createConnector(), addresses).stream()
             .filter(node -> addresses.contains(HostPort.parse(node.address())))
             .toList());
+    finishAddition();
     return ExitCode.OK;
+  }
+
+  private List<HostPort> addLocalGroups(int count) throws IOException, InterruptedException {
+    List<NodeConfig> nodes = beginAddition();
+    LocalCluster local = LocalCluster.openDetached(requireDirectory());
+    if (nodes.isEmpty()) {
+      return local.addGroups(count);
+    }
+    local.createGroups(nodes.stream().map(NodeConfig::nodeId).toList());
+    return nodes.stream().map(NodeConfig::clientAddress).toList();
+  }
+
+  private List<NodeConfig> beginAddition() throws IOException {
+    List<NodeConfig> nodes =
+        new GroupAddition(new ClusterDirectory(requireDirectory())).beginAddition();
+    if (!nodes.isEmpty()) {
+      output
+          .getErr()
+          .println(
+              "Continuing the unfinished addition of groups "
+                  + nodes.stream().map(NodeConfig::groupId).distinct().toList()
+                  + ".");
+    }
+    return nodes;
+  }
+
+  private void finishAddition() throws IOException {
+    if (cluster.findDirectory().isPresent()) {
+      new GroupAddition(new ClusterDirectory(requireDirectory())).finishAddition();
+    }
   }
 
   private void writeConfiguration(List<ClusterHost> hosts, int count) throws IOException {
     ClusterDirectory directory = new ClusterDirectory(requireDirectory());
-    List<NodeConfig> nodes = ClusterExtension.writeGroups(directory, hosts, count);
+    List<NodeConfig> nodes = beginAddition();
+    if (nodes.isEmpty()) {
+      nodes = ClusterExtension.writeGroups(directory, hosts, count);
+    }
     output.printRows(
         "nodes",
         nodes.stream().map(node -> new ClusterInitCommand.NodeRow(directory, node)).toList());
