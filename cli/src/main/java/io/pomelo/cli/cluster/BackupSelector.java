@@ -18,8 +18,14 @@ final class BackupSelector {
   @Option(
       names = "--backup",
       paramLabel = "NUMBER",
-      description = "The backup in that directory (default: the newest).")
+      description =
+          "The backup in that directory (default: the newest for a restore, and all for a verification).")
   private @Nullable Integer number;
+
+  /** Verifies the named backup, or else all of them. */
+  ClusterRestore verifyBackups() throws IOException {
+    return number == null ? ClusterRestore.verifyAllBackups(directory) : verifyBackup();
+  }
 
   ClusterRestore verifyBackup() throws IOException {
     return ClusterRestore.verifyBackup(directory, number);

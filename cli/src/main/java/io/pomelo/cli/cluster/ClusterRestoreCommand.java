@@ -5,8 +5,10 @@ import io.pomelo.cli.common.OutputOption;
 import io.pomelo.server.backup.BackupSummary;
 import io.pomelo.server.backup.ClusterRestore;
 import io.pomelo.server.cluster.LocalCluster;
+import io.pomelo.server.cluster.LocalClusterBuilder;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.layout.ClusterDirectory;
+import io.pomelo.server.layout.ClusterSecurity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -53,21 +55,46 @@ final class ClusterRestoreCommand implements Callable<Integer> {
       description = "The first client port of a new local cluster (default: 7400).")
   private @Nullable Integer basePort;
 
+  @Option(
+      names = "--insecure",
+      description = "Restore a secured cluster's backup to nodes that require no credentials.")
+  private boolean insecure;
+
   @Override
   public Integer call() throws IOException {
     ClusterRestore restore = backup.verifyBackup();
     ClusterDirectory cluster = new ClusterDirectory(directory);
+    boolean needsSecurity = !insecure && restore.isSecured();
     if (!cluster.hasCluster()) {
-      LocalCluster.builder(directory)
-          .groupCount(restore.getConfiguredGroupCount())
-          .basePort(Objects.requireNonNullElse(basePort, NodeConfig.DEFAULT_CLIENT_PORT))
-          .budgets(budgets.getSettings())
-          .build();
+      LocalClusterBuilder builder =
+          LocalCluster.builder(directory)
+              .groupCount(restore.getConfiguredGroupCount())
+              .basePort(Objects.requireNonNullElse(basePort, NodeConfig.DEFAULT_CLIENT_PORT))
+              .budgets(budgets.getSettings());
+      if (needsSecurity) {
+        builder.secure();
+        output
+            .getErr()
+            .println(
+                "The new cluster is secured, as the backup's was. Its admin credential is in "
+                    + new ClusterSecurity(cluster).getAdminFile()
+                    + ".");
+      }
+      builder.build();
     } else if (basePort != null || !budgets.getSettings().isEmpty()) {
       throw new CommandFailedException(
           "directory "
               + directory
               + " already holds a cluster; set its ports and budgets in its node.yaml files");
+    }
+    if (needsSecurity
+        && cluster.readConfigs().stream()
+            .anyMatch(
+                node -> node.security().directory() == null && !cluster.isRemoved(node.nodeId()))) {
+      throw new CommandFailedException(
+          "the backup is of a secured cluster, and the nodes in "
+              + directory
+              + " would serve its messages and secrets to anyone; run 'pomelo cluster secure' first, or pass --insecure");
     }
     BackupSummary summary = restore.getSummary();
     output

@@ -9,14 +9,14 @@ import picocli.CommandLine.Mixin;
 
 @Command(
     name = "verify-backup",
-    description = "Check the hash of every file of a backup, and restore nothing.")
+    description = "Check the hash of every file of a directory's backups, and restore nothing.")
 final class ClusterVerifyBackupCommand implements Callable<Integer> {
   @Mixin private final BackupSelector backup = new BackupSelector();
   @Mixin private final OutputOption output = new OutputOption();
 
   @Override
   public Integer call() throws IOException {
-    output.printObject(backup.verifyBackup().getSummary());
+    output.printObject(backup.verifyBackups().getSummary());
     return ExitCode.OK;
   }
 }

@@ -58,6 +58,10 @@ public final class NodeConnector {
         null);
   }
 
+  public boolean isSecured() {
+    return tls != null;
+  }
+
   public NodeClient createClient(HostPort address) {
     return new NodeClient(this, address);
   }

@@ -11,14 +11,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of one backup.
  *
  * @param timeMs everything that was acknowledged before this time is included
  * @param plan the encoded {@link BootstrapPlan}, in Base64
+ * @param secured whether the cluster required credentials; null in a backup of release 0.2.0
  */
-record BackupManifest(long timeMs, String plan, List<GroupCopy> groups) {
+record BackupManifest(long timeMs, String plan, List<GroupCopy> groups, @Nullable Boolean secured) {
   /** Whole entries, from the one after {@code previous} up to {@code last}. */
   record LogChunk(String chunk, LogPoint previous, LogPoint last) {}
 

@@ -93,7 +93,11 @@ public final class ClusterBackup {
                 group.finishCopy(
                     Objects.requireNonNull(endPositionsByGroupId.get(group.getGroupId())))));
     BackupManifest manifest =
-        new BackupManifest(timeMs, BackupManifest.encodePlan(plan), List.copyOf(copies.values()));
+        new BackupManifest(
+            timeMs,
+            BackupManifest.encodePlan(plan),
+            List.copyOf(copies.values()),
+            cluster.connector().isSecured());
     int number = numbers.isEmpty() ? 1 : numbers.getLast() + 1;
     directory.writeManifest(number, manifest);
     return BackupSummary.summarizeManifest(number, manifest);

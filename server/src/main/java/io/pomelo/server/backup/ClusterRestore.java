@@ -12,8 +12,10 @@ import io.pomelo.server.ReplicaFactory;
 import io.pomelo.server.ReplicaLimits;
 import io.pomelo.server.admin.ClusterView;
 import io.pomelo.server.config.ConfigurationException;
+import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.layout.ClusterDirectory;
+import io.pomelo.server.layout.ClusterSecurity;
 import io.pomelo.server.security.PrivateFiles;
 import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.file.LocalFileSystem;
@@ -22,6 +24,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -55,10 +58,43 @@ public final class ClusterRestore {
     ClusterRestore restore =
         new ClusterRestore(
             backup, Objects.requireNonNullElse(number, numbers.isEmpty() ? 1 : numbers.getLast()));
-    for (String chunk : restore.manifest.listChunks()) {
-      backup.readChunk(chunk);
-    }
+    restore.verifyContent(new HashSet<>());
     return restore;
+  }
+
+  /** As {@link #verifyBackup}, for every backup in {@code directory}. Returns the newest. */
+  public static ClusterRestore verifyAllBackups(Path directory) throws IOException {
+    ClusterRestore newest = verifyBackup(directory, null);
+    Set<String> verifiedChunks = newest.manifest.listChunks();
+    for (int number : newest.backup.listNumbers()) {
+      if (number < newest.number) {
+        new ClusterRestore(newest.backup, number).verifyContent(verifiedChunks);
+      }
+    }
+    return newest;
+  }
+
+  private void verifyContent(Set<String> verifiedChunks) throws IOException {
+    for (String chunk : manifest.listChunks()) {
+      if (verifiedChunks.add(chunk)) {
+        backup.readChunk(chunk);
+      }
+    }
+    for (BackupManifest.GroupCopy group : manifest.groups()) {
+      new GroupCopyReader(backup, group).checkHistory(number);
+    }
+  }
+
+  /** Returns whether the backed-up cluster was secured or, if that is unknown, had credentials. */
+  public boolean isSecured() throws IOException {
+    Boolean secured = manifest.secured();
+    return secured != null
+        ? secured
+        : new GroupCopyReader(backup, manifest.findGroup(ClusterView.CONTROLLER).orElseThrow())
+                .readMetadata(manifest.decodePlan())
+                .getCredentials()
+                .version()
+            > 0;
   }
 
   public BackupSummary getSummary() {
@@ -99,6 +135,7 @@ public final class ClusterRestore {
     for (NodeConfig config : selected) {
       checkEmpty(config.dataDirectory());
     }
+    checkRunningNodes(cluster, plan, selected);
     for (NodeConfig config : configs) {
       if (plan.topology().findNode(config.nodeId()) == null) {
         cluster.markRemoved(config.nodeId());
@@ -108,6 +145,42 @@ public final class ClusterRestore {
       restoreNode(config, plan);
     }
     return selected;
+  }
+
+  /**
+   * A running controller publishes all addresses of a restored node's plan, so an outdated
+   * configuration file would undo the replacement of a node in another group.
+   */
+  private static void checkRunningNodes(
+      ClusterDirectory cluster, BootstrapPlan plan, List<NodeConfig> selected) throws IOException {
+    List<NodeMetadata> otherNodes =
+        plan.topology().nodes().stream()
+            .filter(
+                node -> selected.stream().noneMatch(config -> config.groupId() == node.groupId()))
+            .toList();
+    ClusterView view;
+    try {
+      view =
+          ClusterView.fetchView(
+              new ClusterSecurity(cluster).createConnector(selected),
+              otherNodes.stream().map(node -> HostPort.parse(node.clientAddress())).toList());
+    } catch (IOException _) {
+      // No other group runs.
+      return;
+    }
+    for (NodeMetadata node : otherNodes) {
+      if (view.plan().hasSameOrigin(plan)
+          && view.reports().containsKey(node.nodeId())
+          && !view.getNode(node.nodeId()).equals(node)) {
+        throw new ConfigurationException(
+            "node %d runs at %s, but %s has %s; correct that file, or stop the node"
+                .formatted(
+                    node.nodeId(),
+                    view.getNode(node.nodeId()).clientAddress(),
+                    cluster.getConfigFile(node.nodeId()),
+                    node.clientAddress()));
+      }
+    }
   }
 
   private NodeMetadata findNewAddresses(NodeMetadata node, List<NodeConfig> configs) {

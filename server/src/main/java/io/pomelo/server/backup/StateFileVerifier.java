@@ -3,6 +3,7 @@ package io.pomelo.server.backup;
 import io.pomelo.server.backup.BackupManifest.Extent;
 import io.pomelo.server.backup.BackupManifest.StateFile;
 import io.pomelo.storage.CorruptionException;
+import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointDirectory;
 import io.pomelo.storage.compaction.CompactedFileReader;
 import io.pomelo.storage.file.FileSystem;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
@@ -23,7 +25,9 @@ final class StateFileVerifier {
 
   private StateFileVerifier() {}
 
-  static void verifyFile(BackupDirectory backup, StateFile file) throws IOException {
+  /** Returns the content of a checkpoint, and nothing for other files. */
+  static Optional<Checkpoint> verifyFile(BackupDirectory backup, StateFile file)
+      throws IOException {
     Path directory = Files.createTempDirectory("pomelo-backup-");
     try {
       Path copy = directory.resolve(Path.of(file.path()).getFileName());
@@ -34,12 +38,16 @@ final class StateFileVerifier {
       }
       OptionalLong sequence = CheckpointDirectory.parseSequence(copy);
       if (sequence.isPresent()) {
-        new CheckpointDirectory(FILE_SYSTEM, directory).loadCheckpoint(sequence.getAsLong());
+        return Optional.of(
+            new CheckpointDirectory(FILE_SYSTEM, directory)
+                .loadCheckpoint(sequence.getAsLong())
+                .checkpoint());
       } else if (CompactedFileReader.isCompactedFile(copy)) {
         CompactedFileReader.verifyChecksums(FILE_SYSTEM, copy);
       } else {
         QueueFileVerifier.verifyChecksums(FILE_SYSTEM, copy);
       }
+      return Optional.empty();
     } catch (CorruptionException e) {
       throw new IOException(
           "the source's file "

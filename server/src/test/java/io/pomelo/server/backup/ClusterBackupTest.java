@@ -9,12 +9,9 @@ import io.pomelo.server.admin.ClusterView;
 import io.pomelo.server.admin.InProcessCluster;
 import io.pomelo.server.admin.SurvivorPromotion;
 import io.pomelo.server.config.NodeConfig;
-import io.pomelo.server.config.Setting;
 import io.pomelo.server.config.Settings;
 import io.pomelo.server.layout.ClusterDirectory;
-import io.pomelo.server.layout.ClusterHost;
-import io.pomelo.server.layout.ClusterLayout;
-import io.pomelo.server.layout.FreePorts;
+import io.pomelo.server.layout.LoopbackLayout;
 import io.pomelo.storage.file.LocalFileSystem;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -100,18 +97,8 @@ class ClusterBackupTest {
   }
 
   private ClusterDirectory createClusterDirectory() throws IOException {
-    ClusterDirectory target = new ClusterDirectory(directory);
-    target.writeSettings(
-        new ClusterLayout(
-                List.of(ClusterHost.LOOPBACK),
-                1,
-                FreePorts.findBasePort(3 * ClusterLayout.PORTS_PER_NODE))
-            .createNodeSettings(
-                new Settings()
-                    .set(Setting.MEMORY_BUDGET, "256MiB")
-                    .set(Setting.DISK_BUDGET, "256MiB"),
-                null));
-    return target;
+    LoopbackLayout.writeSettings(directory, 1, new Settings());
+    return new ClusterDirectory(directory);
   }
 
   private BootstrapPlan restoreNode(ClusterDirectory target, int nodeId) throws IOException {

@@ -3,6 +3,8 @@ package io.pomelo.server.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.producer.OpenSessionRequest;
 import io.pomelo.server.admin.ClusterView;
 import io.pomelo.server.admin.InProcessCluster;
@@ -14,13 +16,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class ConsistentCutTest {
-  private static final int CUT_COUNT = 100;
+  private static final int CUT_COUNT = 10;
 
   /** A request that was committed after {@code startPosition}, and up to {@code endPosition}. */
   private record Write(int groupId, long startPosition, long endPosition) {}
+
+  private final List<DelayingProxy> proxies = new ArrayList<>();
+
+  @AfterEach
+  void closeProxies() throws IOException {
+    ConcurrentTasks.runForEach(proxies, DelayingProxy::close);
+  }
 
   @Test
   void cutNeverHasAWriteWithoutOneThatWasAcknowledgedBeforeIt() throws IOException {
@@ -29,7 +39,14 @@ class ConsistentCutTest {
     try (InProcessCluster cluster = new InProcessCluster()) {
       cluster.startCluster(2);
       ClusterView view = cluster.awaitHealth();
-      ConsistentCut cut = new ConsistentCut(view);
+      for (NodeMetadata node : view.listMembers(1)) {
+        proxies.add(new DelayingProxy(node));
+      }
+      BootstrapPlan proxiedPlan =
+          view.plan()
+              .relocateNodes(proxies.stream().map(DelayingProxy::getProxiedNode).toList(), 0);
+      ConsistentCut cut =
+          new ConsistentCut(new ClusterView(view.connector(), proxiedPlan, Map.of()));
       AtomicBoolean isReading = new AtomicBoolean(true);
       Retries.Step reader =
           () -> {

@@ -1,0 +1,67 @@
+package io.pomelo.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.cli.CommandResult;
+import io.pomelo.server.cluster.LocalCluster;
+import io.pomelo.server.cluster.LocalClusterBuilder;
+import io.pomelo.server.layout.ClusterDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Restores and verifies two backups of a secured cluster. */
+class SecuredBackupTest {
+  @TempDir static Path backups;
+  @TempDir Path target;
+
+  @BeforeAll
+  static void takeBackups(@TempDir Path source) throws Exception {
+    try (LocalCluster _ = configureCluster(source).secure().start()) {
+      for (int count = 0; count < 2; count++) {
+        CommandResult.runClusterCommand(source, "health", "--wait=1m").parseJson();
+        CommandResult.runClusterCommand(source, "backup", "--to", backups).parseJson();
+      }
+    }
+  }
+
+  @Test
+  void newClusterIsSecured() throws IOException {
+    restoreCluster("--disk-budget=256MiB").parseJson();
+
+    assertThat(new ClusterDirectory(target).readConfigs())
+        .allMatch(node -> node.security().directory() != null);
+  }
+
+  @Test
+  void unsecuredClusterIsRefusedUnlessRequested() throws IOException {
+    Path dataDirectory = configureCluster(target).build().getDataDirectory(0);
+
+    restoreCluster("--backup=2").assertError(1, "secured cluster", "--insecure");
+
+    assertThat(dataDirectory).doesNotExist();
+    restoreCluster("--insecure").parseJson();
+  }
+
+  @Test
+  void verificationNamesDamageOfAnOlderBackup() throws IOException {
+    Path manifest = Files.writeString(backups.resolve("backup-1.manifest"), "damaged");
+
+    CommandResult.runCommand("cluster", "verify-backup", "--from", backups)
+        .assertError(1, manifest.toString());
+  }
+
+  private CommandResult restoreCluster(String option) {
+    return CommandResult.runClusterCommand(target, "restore", "--from", backups, option);
+  }
+
+  private static LocalClusterBuilder configureCluster(Path directory) {
+    return LocalCluster.builder(directory)
+        .memoryBudget(256L << 20)
+        .diskBudget(256L << 20)
+        .threadCount(1);
+  }
+}
