@@ -1,8 +1,11 @@
 package io.pomelo.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.transaction.TransactionDescription;
 import io.pomelo.protocol.transaction.TransactionList;
 import java.io.IOException;
@@ -10,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +72,51 @@ class CheckBackTest {
     runHandlers(cluster.runtime.takeBlockingTasks());
 
     assertThat(group.decisions).hasSize(CREDIT_LIMIT);
+    assertThat(group.checkCredits).isEqualTo(CREDIT_LIMIT);
+  }
+
+  @Test
+  void groupGetsCreditsBeyondItsShareWhileSlotsAreFree() {
+    FakeCluster threeGroups = new FakeCluster();
+    threeGroups.controllerMetadata =
+        ClusterMetadata.createInitial(
+            FakeCluster.CLUSTER_ID,
+            IntStream.rangeClosed(0, FakeCluster.CLUSTER_SIZE)
+                .mapToObj(id -> new NodeMetadata(id, id / 3, "broker-" + id + ":7400", ""))
+                .toList(),
+            List.of(3, 4, 5));
+    threeGroups.runtime.addNode("broker-6:7400", null).kill();
+    threeGroups.brokerMetadata = threeGroups.controllerMetadata;
+    threeGroups.client.newTransactionProducer("checkout", this::answerByKey);
+    threeGroups.runtime.advanceMs(200);
+    FakeGroup slowGroup = threeGroups.groups.get(0);
+    assertThat(slowGroup.checkCredits).isBetween(1, ProducerOptions.DEFAULT.checkConcurrency() - 1);
+
+    threeGroups
+        .nodes
+        .get(slowGroup.leaderId)
+        .pushFrame(
+            FrameType.CHECK_TRANSACTIONS,
+            new TransactionList(
+                IntStream.range(0, slowGroup.checkCredits)
+                    .mapToObj(
+                        i -> new TransactionDescription(i, "checkout", "orders", "", 1, 0, 1, 0))
+                    .toList()));
+    threeGroups.runtime.advanceMs(1100);
+
+    assertThat(slowGroup.checkCredits).isPositive();
+  }
+
+  @Test
+  void checkForWhichNoThreadCanBeCreatedIsRepeated() {
+    List<TransactionDescription> transactions = prepareTransactions(List.of("COMMITTED"));
+    cluster.runtime.setThreadLimitReached(true);
+    assertThatCode(() -> pushChecks(transactions)).doesNotThrowAnyException();
+
+    cluster.runtime.setThreadLimitReached(false);
+    runHandlers(pushChecks(transactions));
+
+    assertThat(group.decisions).hasSize(1);
     assertThat(group.checkCredits).isEqualTo(CREDIT_LIMIT);
   }
 

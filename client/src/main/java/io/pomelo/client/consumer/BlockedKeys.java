@@ -77,10 +77,15 @@ final class BlockedKeys {
     return entry;
   }
 
-  List<TopicFailures> createReport() {
+  /** A source that creates no reports must call this periodically. */
+  void removeResolvedEntries() {
     entriesByPosition
         .values()
         .removeIf(entry -> entry.queue.isStopped() || !entry.queue.isPending(entry.getOffset()));
+  }
+
+  List<TopicFailures> createReport() {
+    removeResolvedEntries();
     // The response must not affect an entry that a later grant puts in place of one of these.
     entriesByPosition.values().forEach(entry -> entry.wasReported = true);
     Map<Integer, Long> countsByTopicId =

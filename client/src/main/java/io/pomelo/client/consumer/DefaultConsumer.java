@@ -60,7 +60,6 @@ final class DefaultConsumer implements Consumer {
   private final Deadline closeDeadline;
   private final Deadline hungCallDeadline;
   private final Deadline closingPauseEnd;
-  private final Deadline lastCallStart;
   private final ResourceRegistry.Resource registration = this::closeQuietly;
 
   /** Whether the application has asked for the termination. If not, a failure is logged. */
@@ -68,6 +67,7 @@ final class DefaultConsumer implements Consumer {
 
   private boolean started;
   private boolean closing;
+  private long closeStartNanos;
   private @Nullable Throwable terminationCause;
 
   /** Call this on the event loop. */
@@ -91,7 +91,6 @@ final class DefaultConsumer implements Consumer {
     this.hungCallDeadline = new Deadline(runtime.getClock());
 
     this.closingPauseEnd = new Deadline(runtime.getClock());
-    this.lastCallStart = new Deadline(runtime.getClock());
     this.handlerPool =
         new HandlerPool(options, handler, runtime.getClock(), runtime, this::requestStop);
 
@@ -167,16 +166,31 @@ final class DefaultConsumer implements Consumer {
       closeDeadline.setAfter(options.closeTimeout());
       hungCallDeadline.setAfter(HUNG_CALL_CLOSE_TIMEOUT);
       closingPauseEnd.setAfter(MAX_CLOSING_PAUSE);
-      lastCallStart.setAfter(options.closeTimeout().minus(HUNG_CALL_CLOSE_TIMEOUT));
+      closeStartNanos = runtime.getClock().getMonotonicNanos();
       sourceSet.beginClose();
     }
   }
 
   private void poll() {
+    try {
+      pollComponents();
+    } catch (RuntimeException | Error e) {
+      // Without polls, the consumer would keep its queues and never terminate.
+      requestStop(e);
+      if (closing && closeDeadline.hasPassed()) {
+        completeTermination();
+      }
+    }
+    if (!termination.isDone()) {
+      runtime.schedule(POLL_INTERVAL, this::poll);
+    }
+  }
+
+  private void pollComponents() {
     handlerPool.poll();
     if (!closing) {
       sourceSet.followLayouts();
-    } else if (lastCallStart.hasPassed()) {
+    } else if (!mayCallReturnBeforeCloseTimeout()) {
       handlerPool.markStopped();
     } else if (closingPauseEnd.hasPassed()) {
       handlerPool.resumeCalls();
@@ -193,7 +207,6 @@ final class DefaultConsumer implements Consumer {
       }
       if (isClosed) {
         completeTermination();
-        return;
       }
     } else if (sources.stream().noneMatch(source -> source.getTopics().hasApplicationTopics())) {
       requestStop(
@@ -203,7 +216,18 @@ final class DefaultConsumer implements Consumer {
     } else if (!started) {
       checkStart();
     }
-    runtime.schedule(POLL_INTERVAL, this::poll);
+  }
+
+  /**
+   * Returns whether a call that starts now, and takes as long as a recent one, is not interrupted.
+   */
+  private boolean mayCallReturnBeforeCloseTimeout() {
+    return !options
+        .closeTimeout()
+        .minusNanos(runtime.getClock().getMonotonicNanos() - closeStartNanos)
+        .minus(handlerPool.getLongestRecentCall())
+        .minus(HUNG_CALL_CLOSE_TIMEOUT)
+        .isNegative();
   }
 
   private void abandonCalls() {

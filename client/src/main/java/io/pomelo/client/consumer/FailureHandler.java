@@ -8,6 +8,10 @@ import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.producer.BatchingProducer;
 import io.pomelo.protocol.TopicNames;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +56,27 @@ final class FailureHandler {
       unloggedFailureCount = 0;
     } else {
       unloggedFailureCount++;
+    }
+  }
+
+  /**
+   * Replaces an exception whose description throws, which would leave its message without a retry.
+   */
+  static Throwable toPrintable(Throwable failure) {
+    try {
+      Set<Throwable> visited = Collections.newSetFromMap(new IdentityHashMap<>());
+      for (Throwable cause = failure;
+          cause != null && visited.add(cause);
+          cause = cause.getCause()) {
+        Objects.requireNonNull(cause.toString());
+      }
+      return failure;
+    } catch (RuntimeException | StackOverflowError e) {
+      return new IllegalStateException(
+          "the handler threw a "
+              + failure.getClass().getName()
+              + " whose description throws a "
+              + e.getClass().getName());
     }
   }
 

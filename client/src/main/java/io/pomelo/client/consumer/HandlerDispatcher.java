@@ -213,7 +213,7 @@ final class HandlerDispatcher {
         || fifo.getQueue().isStopped()) {
       advanceFifo(fifo);
     } else {
-      handleFailure(fifo, failure, isFailureShared);
+      handleFailure(fifo, FailureHandler.toPrintable(failure), isFailureShared);
     }
     onMessagesRemoved();
   }

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 final class HandlerPool {
 
   private static final int TASKS_PER_MEAN = 64;
+  private static final long MIN_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final Duration RECENT_CALL_PERIOD = Duration.ofMinutes(1);
 
   private record Flush(long startNanos) implements HandlerWorker.Work {
     @Override
@@ -54,7 +57,7 @@ final class HandlerPool {
   /** The running workers, and those that have ended since the last poll. */
   private final ConcurrentLinkedQueue<HandlerWorker> workers = new ConcurrentLinkedQueue<>();
 
-  private final ReadyTasks readyTasks = new ReadyTasks();
+  private final TaskScheduler readyTasks = new TaskScheduler();
   private final CompletedTasks completedTasks = new CompletedTasks();
   private final Prefetcher prefetcher = new Prefetcher();
   private final AtomicLong unreportedBytes = new AtomicLong();
@@ -73,6 +76,12 @@ final class HandlerPool {
 
   private boolean abandoned;
 
+  /** Whether the ready tasks needed over {@link #MIN_BACKLOG_NANOS} at the last poll. */
+  private boolean hasBacklog;
+
+  private final Deadline longestCallExpiry;
+  private long longestCallNanos;
+
   HandlerPool(
       ConsumerOptions options,
       ApplicationHandler handler,
@@ -83,6 +92,7 @@ final class HandlerPool {
     this.handler = handler;
     this.workerCounts = new WorkerCounts(options.concurrency());
     this.clock = clock;
+    this.longestCallExpiry = new Deadline(clock);
     this.eventLoop = eventLoop;
     this.stopListener = stopListener;
     Flushable output = options.output();
@@ -132,7 +142,7 @@ final class HandlerPool {
 
   /** Queues a task. Call {@link #exchangeTasks} after a batch of these. */
   void submitTask(HandlerTask task) {
-    readyTasks.addTask(task);
+    readyTasks.addTask(task, hasBacklog);
   }
 
   /** Reports the outcomes of completed tasks, and ensures that a worker runs the queued ones. */
@@ -151,7 +161,14 @@ final class HandlerPool {
     unreportedBytes.set(0);
     prefetcher.loadFifos(tasks);
     long meanNanos = meanTaskNanos;
+    if (longestCallExpiry.hasPassed()) {
+      longestCallNanos = 0;
+    }
     for (HandlerTask task : tasks) {
+      if (task.getDurationNanos() > longestCallNanos) {
+        longestCallNanos = task.getDurationNanos();
+        longestCallExpiry.setAfter(RECENT_CALL_PERIOD);
+      }
       meanNanos += (task.getDurationNanos() - meanNanos) / TASKS_PER_MEAN;
       if (!abandoned) {
         task.reportOutcome();
@@ -167,12 +184,20 @@ final class HandlerPool {
       meanTaskNanos = HandlerTask.TIME_SLICE_NANOS;
     }
     oldestTaskAtLastPoll = oldestTask;
+    hasBacklog =
+        readyTasks.getCount() * meanTaskNanos
+            > MIN_BACKLOG_NANOS * Math.max(1, workerCounts.getRunningCount());
     workers.removeIf(HandlerWorker::hasEnded);
     exchangeTasks();
     // Neither a partial batch nor a flush may wait for a worker whose handler call hangs.
     if (!readyTasks.isEmpty() || (flusher != null && flusher.isFlushDue())) {
       startWorker();
     }
+  }
+
+  /** Returns the duration of the longest of the calls that have returned most recently. */
+  Duration getLongestRecentCall() {
+    return Duration.ofNanos(longestCallNanos);
   }
 
   /** Returns whether tasks wait for a worker. */
@@ -258,17 +283,22 @@ final class HandlerPool {
   private void executeWorker() {
     try {
       options.executor().execute(this::runWorker);
-    } catch (RejectedExecutionException e) {
-      // A saturated executor is tried again at the next poll.
+    } catch (RejectedExecutionException | OutOfMemoryError e) {
+      // An executor that is saturated, or at the process's thread limit, is tried again at the next
+      // poll.
       workerCounts.cancelStart();
       if (options.executor() instanceof ExecutorService service
           && service.isShutdown()
           && !closing) {
         stopListener.onStopRequested(e);
       }
+    } catch (RuntimeException | Error e) {
+      workerCounts.cancelStart();
+      stopListener.onStopRequested(e);
     }
   }
 
+  @SuppressWarnings("ThreadPriorityCheck")
   private void runWorker() {
     workerCounts.onWorkerStarted();
     HandlerWorker worker = new HandlerWorker(eventLoop);
@@ -286,6 +316,8 @@ final class HandlerPool {
         if (unflushedNanos >= HandlerTask.TIME_SLICE_NANOS) {
           unflushedNanos = 0;
           flushOutput(worker);
+          // Nothing preempts a virtual thread, so busy workers would occupy all carrier threads.
+          Thread.yield();
         }
       }
       flushOutput(worker);

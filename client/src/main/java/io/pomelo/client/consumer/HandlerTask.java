@@ -181,6 +181,12 @@ final class HandlerTask implements HandlerWorker.Work {
     isInterrupted = true;
   }
 
+  void isolateBatchedMessages() {
+    if (batchedCount > 0) {
+      fifo.isolateThrough(lastBatchedOffset);
+    }
+  }
+
   /** Passes the outcome to the dispatcher, on the event loop. */
   void reportOutcome() {
     if (isFinished) {
@@ -189,7 +195,7 @@ final class HandlerTask implements HandlerWorker.Work {
     isFinished = true;
     fifo.getQueue().onCallReturned(durationNanos);
     if (isFailureShared) {
-      fifo.isolateThrough(lastBatchedOffset);
+      isolateBatchedMessages();
     }
     if (isInterrupted) {
       dispatcher.onTaskCompleted(fifo, 0, 0, null, false);

@@ -30,6 +30,7 @@ final class KeyFifo {
   private @Nullable BufferedMessage head;
   private @Nullable BufferedMessage tail;
   private int messageCount;
+  private long bufferedBytes;
   private long deliveredBytes;
   private long droppedStartOffset;
   private long droppedEndOffset;
@@ -92,12 +93,14 @@ final class KeyFifo {
     }
     tail = message;
     messageCount++;
+    bufferedBytes += message.getSize();
     deliveredBytes += message.isRefetched() ? 0 : message.getSize();
   }
 
   BufferedMessage removeFirstMessage() {
     BufferedMessage first = getFirstMessage();
     head = first.getNext();
+    bufferedBytes -= first.getSize();
     deliveredBytes -= first.isRefetched() ? 0 : first.getSize();
     // The application may keep the message, which must not keep its successors reachable.
     if (--messageCount == 0) {
@@ -130,8 +133,24 @@ final class KeyFifo {
     droppedEndOffset = isFirst ? offset + 1 : Math.max(droppedEndOffset, offset + 1);
   }
 
+  boolean isInDroppedRange(long offset) {
+    return droppedStartOffset <= offset && offset < droppedEndOffset;
+  }
+
   void markRefetchedBefore(long offset) {
-    droppedStartOffset = offset;
+    droppedStartOffset = Math.max(droppedStartOffset, offset);
+  }
+
+  /**
+   * Returns whether a task runs, behind whose messages of under {@code maxBytes} the dropped ones
+   * may be appended.
+   */
+  boolean mayRefetchWhileRunning(int maxBytes) {
+    return state == State.RUNNING
+        && !hasFailed()
+        && bufferedBytes < maxBytes
+        && tail != null
+        && tail.getOffset() < droppedStartOffset;
   }
 
   /** Returns whether the first message, which may have been dropped, has failed. */

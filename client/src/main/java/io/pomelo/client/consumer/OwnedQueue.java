@@ -349,6 +349,10 @@ final class OwnedQueue {
     runningTaskCount += delta;
   }
 
+  int getRunningTaskCount() {
+    return runningTaskCount;
+  }
+
   boolean hasRunningTasks() {
     return runningTaskCount > 0;
   }

@@ -17,6 +17,7 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +30,7 @@ import java.util.Set;
  */
 final class QueueReader implements MessageSource {
   private static final Duration DESCRIBE_INTERVAL = Duration.ofMillis(100);
+  private static final Duration MAX_DESCRIBE_PAUSE = Duration.ofSeconds(2);
   private static final Duration UNLIMITED_LEASE = Duration.ofNanos(Long.MAX_VALUE / 2);
   private static final int MAX_FETCHES_IN_FLIGHT = 8;
   private static final int MAX_FETCH_BYTES = 512 << 10;
@@ -40,6 +42,7 @@ final class QueueReader implements MessageSource {
   private final HandlerDispatcher dispatcher;
   private final TopicSet topics;
   private final Deadline nextDescribe;
+  private final Deadline latestDescribe;
 
   /** The known end offset of each queue that is in {@link #unreadQueues} or being fetched. */
   private final Map<Integer, Long> endOffsetsByQueueId = new HashMap<>();
@@ -50,6 +53,9 @@ final class QueueReader implements MessageSource {
   /** The {@link RestoreGeneration} of the history to which the offsets refer. */
   private long generation;
 
+  private long roundStartNanos;
+  private long roundNanos;
+  private long previousRoundNanos;
   private int describeCount;
   private int fetchCount;
   private boolean closing;
@@ -66,13 +72,21 @@ final class QueueReader implements MessageSource {
             context, queues, lease, replicas, () -> FetchRequest.NO_MEMBERSHIP, this::sendFetches);
     this.topics = new TopicSet(context.cluster(), queues, dispatcher);
     this.nextDescribe = new Deadline(context.getClock());
+    this.latestDescribe = new Deadline(context.getClock());
   }
 
   @Override
   public void poll() {
     dispatcher.poll();
-    if (!closing && describeCount == 0 && nextDescribe.hasPassed()) {
+    // The descriptions of many queues take long, and delay the fetches on the same connection.
+    boolean isRoundDue =
+        (nextDescribe.hasPassed() && unreadQueues.isEmpty()) || latestDescribe.hasPassed();
+    if (!closing && describeCount == 0 && isRoundDue) {
+      dispatcher.getBlockedKeys().removeResolvedEntries();
       nextDescribe.setAfter(DESCRIBE_INTERVAL);
+      latestDescribe.setAfter(MAX_DESCRIBE_PAUSE);
+      previousRoundNanos = roundNanos;
+      roundStartNanos = dispatcher.getNowNanos();
       topics.listTopics().forEach(this::describeQueues);
     }
   }
@@ -125,6 +139,7 @@ final class QueueReader implements MessageSource {
         Callback.of(
             response -> {
               describeCount--;
+              postponeNextRound();
               checkGeneration(response.restoreGeneration());
               describedTopicIds.add(request.topicId());
               sourceSet.requireVersion(response.metadataVersion(), replicas.getRequestNodeId());
@@ -141,6 +156,15 @@ final class QueueReader implements MessageSource {
                 describeCount--;
               }
             }));
+  }
+
+  /** Pauses for twice the duration of slow rounds. A single one may be due to a failed replica. */
+  private void postponeNextRound() {
+    roundNanos = dispatcher.getNowNanos() - roundStartNanos;
+    Duration duration = Duration.ofNanos(Math.min(roundNanos, previousRoundNanos));
+    nextDescribe.setAfter(
+        Collections.max(List.of(DESCRIBE_INTERVAL.minus(duration), duration.multipliedBy(2))));
+    latestDescribe.setAfter(MAX_DESCRIBE_PAUSE);
   }
 
   /** A restore reuses offsets, and nothing records from which one on the messages are new. */

@@ -6,22 +6,47 @@ import io.pomelo.protocol.consumer.DeliveryEntries;
 import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.consumer.OffsetRange;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
-/** Reads back the messages that were dropped while their key was blocked. */
+/**
+ * Reads back the messages that were dropped while their key was blocked.
+ *
+ * <p>A request for one key covers {@link #OFFSETS_PER_REQUEST}, so among thousands of keys it
+ * returns about one message. Keys that wait at nearly the same offset therefore also share
+ * unfiltered requests. Those serve the lowest such keys first, which thereby catch up with the
+ * others.
+ */
 final class Refetcher {
   private static final int MAX_REQUESTS_IN_FLIGHT = 4;
   private static final int MAX_RESPONSE_BYTES = 256 << 10;
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+
+  /** The broker's limit for the index entries of one request. */
+  private static final int OFFSETS_PER_REQUEST = 4096;
+
+  private static final int MIN_SHARING_FIFOS = 32;
 
   private final ConsumerContext context;
   private final ReplicaSelector replicas;
   private final MessageBuffer messages;
   private final LongSupplier membershipId;
   private final Consumer<KeyFifo> completionListener;
-  private final ArrayDeque<KeyFifo> waitingFifos = new ArrayDeque<>();
+  private final Set<KeyFifo> waitingFifos = new LinkedHashSet<>();
+  private final Map<OwnedQueue, Integer> waitingCounts = new HashMap<>();
+
+  /** The queues whose waiting FIFOs may be able to share a request. */
+  private final Set<OwnedQueue> candidateQueues = new LinkedHashSet<>();
+
+  /** The queues with a shared request in flight. */
+  private final Set<OwnedQueue> sharingQueues = new LinkedHashSet<>();
+
   private int requestCount;
 
   /** {@code completionListener} gets a FIFO back after one request, whatever the outcome. */
@@ -41,26 +66,120 @@ final class Refetcher {
   /** Moves a prefix of the dropped range of {@code fifo} into its list of messages. */
   void refetchMessages(KeyFifo fifo) {
     waitingFifos.add(fifo);
+    if (waitingCounts.merge(fifo.getQueue(), 1, Integer::sum) >= MIN_SHARING_FIFOS) {
+      candidateQueues.add(fifo.getQueue());
+    }
     sendRequests();
   }
 
   /** Sends as many waiting requests as the limits allow. */
   void sendRequests() {
-    while (!waitingFifos.isEmpty()
-        && requestCount < MAX_REQUESTS_IN_FLIGHT
-        && messages.getBudget().mayRefetch()) {
-      KeyFifo fifo = waitingFifos.remove();
-      if (!fifo.getQueue().isStopped()) {
+    while (!candidateQueues.isEmpty() && mayAddRequest(sharingQueues.size())) {
+      OwnedQueue queue = candidateQueues.iterator().next();
+      candidateQueues.remove(queue);
+      if (!queue.isStopped() && !sharingQueues.contains(queue)) {
+        findSharedOffset(queue).ifPresent(offset -> sendSharedRequest(queue, offset));
+      }
+    }
+    while (!waitingFifos.isEmpty() && mayAddRequest(requestCount)) {
+      KeyFifo fifo = waitingFifos.iterator().next();
+      if (endWaiting(fifo) && !fifo.getQueue().isStopped()) {
         sendRequest(fifo);
       }
     }
   }
 
+  private boolean mayAddRequest(int inFlightCount) {
+    return inFlightCount < MAX_REQUESTS_IN_FLIGHT && messages.getBudget().mayRefetch();
+  }
+
+  /** Returns whether {@code fifo} was waiting. */
+  private boolean endWaiting(KeyFifo fifo) {
+    if (!waitingFifos.remove(fifo)) {
+      return false;
+    }
+    waitingCounts.computeIfPresent(
+        fifo.getQueue(), (queue, count) -> count == 1 ? null : count - 1);
+    return true;
+  }
+
   private void sendRequest(KeyFifo fifo) {
-    OwnedQueue queue = fifo.getQueue();
     OffsetRange range = fifo.getDroppedRange();
     long keyHash = context.options().ordering() == Ordering.BY_KEY ? fifo.getKey() : KeyHash.NO_KEY;
     requestCount++;
+    fetchEntries(
+        fifo.getQueue(),
+        range,
+        keyHash,
+        buffer -> appendMessages(fifo.getQueue(), List.of(fifo), range.startOffset(), buffer),
+        () -> {
+          requestCount--;
+          completionListener.accept(fifo);
+        });
+  }
+
+  /**
+   * Returns the lowest offset near which enough FIFOs wait. A failed one returns after each
+   * backoff, and must not pull the others' requests back.
+   */
+  private OptionalLong findSharedOffset(OwnedQueue queue) {
+    long[] offsets =
+        queue.getFifos().stream()
+            .filter(fifo -> waitingFifos.contains(fifo) && !fifo.hasFailed())
+            .mapToLong(KeyFifo::getLowestOffset)
+            .sorted()
+            .toArray();
+    for (int index = 0; index + MIN_SHARING_FIFOS <= offsets.length; index++) {
+      if (offsets[index + MIN_SHARING_FIFOS - 1] - offsets[index] < OFFSETS_PER_REQUEST) {
+        return OptionalLong.of(offsets[index]);
+      }
+    }
+    return OptionalLong.empty();
+  }
+
+  private void sendSharedRequest(OwnedQueue queue, long startOffset) {
+    sharingQueues.add(queue);
+    fetchEntries(
+        queue,
+        new OffsetRange(startOffset, queue.getNextOffset()),
+        KeyHash.NO_KEY,
+        buffer -> shareResponse(queue, startOffset, buffer),
+        () -> {
+          sharingQueues.remove(queue);
+          candidateQueues.add(queue);
+        });
+  }
+
+  /** Running FIFOs take part too, or they would fall behind the waiting ones. */
+  private void shareResponse(OwnedQueue queue, long startOffset, ByteBuf buffer) {
+    List<KeyFifo> fifos =
+        queue.getFifos().stream()
+            .filter(
+                fifo ->
+                    waitingFifos.contains(fifo) || fifo.mayRefetchWhileRunning(MAX_RESPONSE_BYTES))
+            .toList();
+    appendMessages(queue, fifos, startOffset, buffer);
+    // The listener sends requests, so all served FIFOs must have stopped waiting before its first
+    // call.
+    fifos.stream()
+        .filter(
+            fifo -> (fifo.getMessageCount() > 0 || !fifo.hasDroppedMessages()) && endWaiting(fifo))
+        .toList()
+        .forEach(completionListener);
+  }
+
+  private void fetchEntries(
+      OwnedQueue queue,
+      OffsetRange range,
+      long keyHash,
+      Consumer<ByteBuf> entriesHandler,
+      Runnable completion) {
+    Runnable finishRequest =
+        () -> {
+          completion.run();
+          sendRequests();
+          context.handlerPool().exchangeTasks();
+        };
     replicas.fetchEntries(
         new FetchRequest(
             membershipId.getAsLong(),
@@ -70,42 +189,47 @@ final class Refetcher {
             range.endOffset(),
             keyHash,
             MAX_RESPONSE_BYTES),
-        buffer -> handleResponse(fifo, range.startOffset(), buffer));
+        buffer -> {
+          if (!buffer.isReadable()) {
+            context.getRuntime().schedule(RETRY_DELAY, finishRequest);
+            return;
+          }
+          try {
+            entriesHandler.accept(buffer);
+          } finally {
+            finishRequest.run();
+          }
+        });
   }
 
-  private void handleResponse(KeyFifo fifo, long startOffset, ByteBuf buffer) {
-    if (fifo.getDroppedRange().startOffset() != startOffset) {
-      // A handover has released earlier messages meanwhile.
-      finishRequest(fifo);
-    } else if (buffer.isReadable()) {
-      try {
-        appendMessages(fifo, buffer);
-      } finally {
-        finishRequest(fifo);
+  /** Gives a response to those of {@code fifos} that have no dropped message before it. */
+  private void appendMessages(
+      OwnedQueue queue, List<KeyFifo> fifos, long startOffset, ByteBuf buffer) {
+    Map<Long, KeyFifo> fifosByKey = new HashMap<>();
+    for (KeyFifo fifo : fifos) {
+      // A handover may have released earlier messages since the request.
+      if (fifo.hasDroppedMessages() && fifo.getDroppedRange().startOffset() >= startOffset) {
+        fifosByKey.put(fifo.getKey(), fifo);
       }
-    } else {
-      context.getRuntime().schedule(RETRY_DELAY, () -> finishRequest(fifo));
     }
-  }
-
-  private void appendMessages(KeyFifo fifo, ByteBuf buffer) {
+    long endOffset = startOffset;
     DeliveryEntries entries = new DeliveryEntries(buffer);
     while (entries.readNext()) {
+      endOffset = entries.getEndOffset();
       if (!entries.isRecord()) {
-        fifo.getQueue().onGapRefetched(entries.getEndOffset());
-      } else if (context.options().ordering().getFifoKey(entries, buffer) == fifo.getKey()
-          && fifo.getQueue().isPending(entries.getStartOffset())
-          && !fifo.getQueue().deferMessage(entries, buffer)) {
-        messages.appendMessage(fifo, new BufferedMessage(fifo.getQueue(), entries, buffer, true));
+        queue.onGapRefetched(endOffset);
+        continue;
       }
-      fifo.markRefetchedBefore(entries.getEndOffset());
+      KeyFifo fifo = fifosByKey.get(context.options().ordering().getFifoKey(entries, buffer));
+      if (fifo != null && fifo.isInDroppedRange(entries.getStartOffset())) {
+        if (queue.isPending(entries.getStartOffset()) && !queue.deferMessage(entries, buffer)) {
+          messages.appendMessage(fifo, new BufferedMessage(queue, entries, buffer, true));
+        }
+        fifo.markRefetchedBefore(endOffset);
+      }
     }
-  }
-
-  private void finishRequest(KeyFifo fifo) {
-    requestCount--;
-    completionListener.accept(fifo);
-    sendRequests();
-    context.handlerPool().exchangeTasks();
+    for (KeyFifo fifo : fifosByKey.values()) {
+      fifo.markRefetchedBefore(endOffset);
+    }
   }
 }

@@ -101,8 +101,29 @@ final class SlowCallMonitor {
       if (queue.isPending(message.getOffset())) {
         queue.acknowledgeOffset(message.getOffset());
       }
-      dispatcher.abandonTask(task);
-      call.interrupt();
+      abandonCall(call, task);
+    } else if (hasAcknowledgedMessage(queue, message, task.getCallSize())) {
+      // Only a key's first message is reported, so the leader announces the others with a grant.
+      abandonCall(call, task);
     }
+  }
+
+  /** The message that hangs a batch may be another one, which a call of its own then identifies. */
+  private void abandonCall(HandlerWorker.Call call, HandlerTask task) {
+    call.work().listTasks().forEach(HandlerTask::isolateBatchedMessages);
+    dispatcher.abandonTask(task);
+    call.interrupt();
+  }
+
+  private static boolean hasAcknowledgedMessage(
+      OwnedQueue queue, BufferedMessage first, int count) {
+    BufferedMessage message = first;
+    for (int index = 0; index < count && message != null; index++) {
+      if (queue.isAcknowledgedByGrant(message.getOffset())) {
+        return true;
+      }
+      message = message.getNext();
+    }
+    return false;
   }
 }

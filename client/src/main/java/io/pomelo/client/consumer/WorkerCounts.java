@@ -73,6 +73,10 @@ final class WorkerCounts {
     counts.addAndGet(-ONE_RUNNING);
   }
 
+  long getRunningCount() {
+    return counts.get() / ONE_RUNNING;
+  }
+
   boolean isEmpty() {
     return counts.get() == 0;
   }

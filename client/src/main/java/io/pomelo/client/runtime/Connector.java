@@ -8,6 +8,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import java.net.InetAddress;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
@@ -18,7 +19,7 @@ final class Connector {
   /** Applies while another address remains. It allows for one retransmitted SYN. */
   private static final int CONNECT_TIMEOUT_MS = 1500;
 
-  private final ClientRuntime runtime;
+  private final NettyRuntime runtime;
   private final HostResolver resolver;
   private final ServerAddress server;
   private final Bootstrap bootstrap;
@@ -30,7 +31,7 @@ final class Connector {
 
   /** {@code handler} is added to the socket that connects. */
   Connector(
-      ClientRuntime runtime,
+      NettyRuntime runtime,
       HostResolver resolver,
       ServerAddress server,
       Bootstrap bootstrap,
@@ -96,9 +97,12 @@ final class Connector {
 
   private void runBlocking(Runnable task) {
     try {
-      runtime.getBlockingExecutor().execute(task);
+      runtime.getPlatformExecutor().execute(task);
     } catch (RejectedExecutionException e) {
       // The client is closing, and needs no more addresses.
+    } catch (OutOfMemoryError e) {
+      // The process is at its thread limit.
+      runtime.execute(() -> connectToNext(Collections.emptyIterator(), e.toString()));
     }
   }
 

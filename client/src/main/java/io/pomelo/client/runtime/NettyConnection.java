@@ -33,7 +33,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private static final int MIN_READ_BYTES = 2 << 10;
   private static final int MAX_READ_BYTES = 512 << 10;
 
-  private final ClientRuntime runtime;
+  private final NettyRuntime runtime;
   private final EventLoop eventLoop;
   private final Listener listener;
   private final boolean compression;
@@ -52,7 +52,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private boolean closed;
 
   NettyConnection(
-      ClientRuntime runtime,
+      NettyRuntime runtime,
       EventLoop eventLoop,
       Listener listener,
       Consumer<Connection> closeListener,

@@ -39,6 +39,8 @@ public final class NettyRuntime implements ClientRuntime {
 
   private final HostResolver systemResolver =
       new HostResolver(NameLookups::lookUpCached, NameLookups::lookUpUncached);
+  private final ExecutorService platformExecutor =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("pomelo-handler", true));
   private final ExecutorService blockingExecutor = createBlockingExecutor();
 
   /** Securely seeded, because ids drawn by different processes must not collide. */
@@ -133,6 +135,11 @@ public final class NettyRuntime implements ClientRuntime {
     return blockingExecutor;
   }
 
+  /** Returns an executor whose tasks run even while busy virtual threads occupy all carriers. */
+  Executor getPlatformExecutor() {
+    return platformExecutor;
+  }
+
   @Override
   public void enableCompression() {
     compression = true;
@@ -167,6 +174,7 @@ public final class NettyRuntime implements ClientRuntime {
   @Override
   public void close() {
     blockingExecutor.shutdown();
+    platformExecutor.shutdown();
     execute(
         () -> {
           closed = true;
@@ -182,12 +190,12 @@ public final class NettyRuntime implements ClientRuntime {
   }
 
   /** Uses virtual threads where they exist. The library is compiled for Java 17, which has none. */
-  private static ExecutorService createBlockingExecutor() {
+  private ExecutorService createBlockingExecutor() {
     try {
       return (ExecutorService)
           Executors.class.getMethod("newVirtualThreadPerTaskExecutor").invoke(null);
     } catch (ReflectiveOperationException e) {
-      return Executors.newCachedThreadPool(new DefaultThreadFactory("pomelo-handler", true));
+      return platformExecutor;
     }
   }
 }

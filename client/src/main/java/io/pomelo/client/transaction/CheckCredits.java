@@ -11,6 +11,7 @@ import io.pomelo.protocol.transaction.GrantCheckCreditsRequest;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.IntSupplier;
 
 /**
  * The checks that one broker group's leader may push for a producer group. Credits end silently
@@ -23,6 +24,7 @@ final class CheckCredits implements Callback<Encodable> {
   private final LeaderChannel leader;
   private final String producerGroup;
   private final int limit;
+  private final IntSupplier minCredits;
 
   /** The log positions of the transactions whose check is queued or running. */
   private final Set<Long> activePositions = new HashSet<>();
@@ -32,7 +34,10 @@ final class CheckCredits implements Callback<Encodable> {
   private boolean grantOutdated = true;
   private boolean revoked;
 
-  CheckCredits(ClusterClient cluster, int groupId, String producerGroup, int limit) {
+  /** {@code minCredits} are granted even if {@code limit} checks are active. */
+  CheckCredits(
+      ClusterClient cluster, int groupId, String producerGroup, int limit, IntSupplier minCredits) {
+    this.minCredits = minCredits;
     this.cluster = cluster;
     this.producerGroup = producerGroup;
     this.limit = limit;
@@ -61,7 +66,7 @@ final class CheckCredits implements Callback<Encodable> {
     grantOutdated = false;
     lastGrantNanos = nowNanos;
     // Checks that cross a grant on the wire can overdraw the limit.
-    int creditCount = Math.max(0, limit - activePositions.size());
+    int creditCount = Math.max(minCredits.getAsInt(), limit - activePositions.size());
     leader.sendRequest(
         Call.withEmptyResponse(
             FrameType.GRANT_CHECK_CREDITS,

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -148,7 +149,12 @@ public final class CheckResponder implements NodeListener {
   private CheckCredits getCredits(ClusterMetadata metadata, int groupId) {
     int limit = Math.max(MIN_CREDITS_PER_GROUP, 2 * concurrency / metadata.getGroups().size());
     return creditsByGroup.computeIfAbsent(
-        groupId, id -> new CheckCredits(cluster, id, producerGroup, limit));
+        groupId, id -> new CheckCredits(cluster, id, producerGroup, limit, this::getMinCredits));
+  }
+
+  /** Slow checks that use up a group's share must not stop its others while slots are free. */
+  private int getMinCredits() {
+    return Math.min(MIN_CREDITS_PER_GROUP, concurrency - runningCount);
   }
 
   private void startChecks() {
@@ -156,9 +162,17 @@ public final class CheckResponder implements NodeListener {
       Check check = queuedChecks.remove();
       runningCount++;
       var unused =
-          CompletableFuture.supplyAsync(() -> callChecker(check), runtime.getBlockingExecutor())
+          submitCheck(check)
               .whenComplete(
                   (state, failure) -> runtime.execute(() -> finishCheck(check, state, failure)));
+    }
+  }
+
+  private CompletableFuture<TransactionState> submitCheck(Check check) {
+    try {
+      return CompletableFuture.supplyAsync(() -> callChecker(check), runtime.getBlockingExecutor());
+    } catch (RejectedExecutionException | OutOfMemoryError e) {
+      return CompletableFuture.failedFuture(new CompletionException(e));
     }
   }
 

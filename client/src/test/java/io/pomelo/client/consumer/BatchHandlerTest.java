@@ -21,6 +21,30 @@ class BatchHandlerTest {
   private final List<String> batches = new ArrayList<>();
 
   @Test
+  void hungBatchIsAbandonedAfterAnOperatorDeadLettersAnyOfItsMessages() {
+    List<String> handledBodies = new ArrayList<>();
+    var unused =
+        fixture
+            .newBuilder()
+            .startBatchAsync(
+                messages -> {
+                  if (messages.size() == 3) {
+                    fixture.advanceMs(7000);
+                    fixture.brokers.acknowledgeOffset(0, 1);
+                    fixture.advanceMs(3000);
+                    handledBodies.add("end of the hung call");
+                  } else {
+                    messages.forEach(message -> handledBodies.add(message.getBodyAsString()));
+                  }
+                });
+
+    fixture.appendMessages("a1", "a-hung", "a3");
+    fixture.advanceMs(500);
+
+    assertThat(handledBodies).containsExactly("a1", "a3", "end of the hung call");
+  }
+
+  @Test
   void batchesSpanKeysUpToTheLimitAndAreAcknowledgedOnReturn() {
     List<Long> watermarksDuringCalls = new ArrayList<>();
     startConsumer(

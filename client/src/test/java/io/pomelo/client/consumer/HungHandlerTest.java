@@ -167,6 +167,25 @@ class HungHandlerTest {
   }
 
   @Test
+  void closeStartsNoCallThatWouldOutlastItsTimeoutLikeARecentOne() {
+    runDuringHungCall(() -> fixture.advanceMs(6000));
+
+    runDuringHungCall(
+        () -> {
+          // A close by the handler itself would resume no calls.
+          CompletableFuture.supplyAsync(
+                  () -> consumer.closeAsync().isDone(), task -> new Thread(task).start())
+              .join();
+          fixture.advanceMs(5000);
+          hungCallBodies.add(() -> fixture.advanceMs(6000));
+          brokers.appendMessage(0, "b", "", "a-hung");
+          fixture.advanceMs(1000);
+        });
+
+    assertThat(consumer.getTermination()).isCompleted();
+  }
+
+  @Test
   void handlerMayCloseItsClient() {
     assertTimeoutPreemptively(
         Duration.ofMinutes(1), () -> runDuringHungCall(fixture.client::close));

@@ -17,6 +17,7 @@ import io.pomelo.protocol.consumer.DeliveryEntries;
 import io.pomelo.protocol.consumer.DescribeQueuesResponse;
 import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.consumer.HeartbeatRequest;
+import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.OpenStreamRequest;
 import io.pomelo.protocol.consumer.QueueCommit;
 import io.pomelo.protocol.consumer.QueueDescription;
@@ -44,12 +45,15 @@ import io.pomelo.protocol.node.ReplicaSummary;
 import io.pomelo.protocol.node.SignedCommit;
 import io.pomelo.protocol.record.RecordContent;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -100,6 +104,9 @@ final class ScriptedBrokerGroup {
   private int fetchIgnoringNodeId = -1;
   private int congestedNodeId = -1;
   private int sentRecordCount;
+  private final List<FrameType> requestTypes = new ArrayList<>();
+  private final Map<FrameType, BiConsumer<Request, ByteBuf>> scripts =
+      new EnumMap<>(FrameType.class);
 
   ScriptedBrokerGroup(ManualRuntime runtime) {
     this(runtime, 0, 1);
@@ -132,9 +139,18 @@ final class ScriptedBrokerGroup {
   }
 
   void appendMessage(int queueId, String key, String tag, String body) {
+    appendRecord(queueId, key, tag, body, 0);
+  }
+
+  /** Appends a timer that has fired, whose body is its key. */
+  void appendTimer(int queueId, String key) {
+    appendRecord(queueId, key, "", key, 1);
+  }
+
+  private void appendRecord(int queueId, String key, String tag, String body, long deliverAtMs) {
     ByteBuf record = Unpooled.buffer();
     new RecordContent(key, tag, Map.of(), body.getBytes(UTF_8))
-        .writeRecord(record, queueId, 0, 0, 0);
+        .writeRecord(record, queueId, 0, deliverAtMs, 0);
     queues.get(queueId).records.add(record);
   }
 
@@ -188,6 +204,14 @@ final class ScriptedBrokerGroup {
     grantQueue(queueId);
   }
 
+  /** Acts as an operator who dead-letters a message that the member has not reported. */
+  void acknowledgeOffset(int queueId, long offset) {
+    queues.get(queueId).progress =
+        getProgress(queueId)
+            .mergeWith(new QueueProgress(0, List.of(new OffsetRange(offset, offset + 1))));
+    grantQueue(queueId);
+  }
+
   void revokeQueue(int queueId) {
     queues.get(queueId).revoked = true;
     version++;
@@ -224,6 +248,15 @@ final class ScriptedBrokerGroup {
   /** Makes the node's records arrive as if they were still in transit when its stream is closed. */
   void pushOnlyBeforeClose(int nodeId) {
     congestedNodeId = nodeId;
+  }
+
+  /** Replaces the handling of the requests of one type; null restores it. */
+  void setScript(FrameType type, BiConsumer<Request, ByteBuf> script) {
+    scripts.put(type, script);
+  }
+
+  int countRequests(FrameType type) {
+    return Collections.frequency(requestTypes, type);
   }
 
   int getSentRecordCount() {
@@ -355,6 +388,11 @@ final class ScriptedBrokerGroup {
 
     @Override
     public void handleRequest(Request request, ByteBuf body) {
+      requestTypes.add(request.type());
+      if (scripts.get(request.type()) != null) {
+        scripts.get(request.type()).accept(request, body);
+        return;
+      }
       if (request.type() == FrameType.FETCH && nodeId == fetchIgnoringNodeId) {
         return;
       }

@@ -36,6 +36,7 @@ public final class ManualRuntime implements ClientRuntime {
   private volatile Thread eventLoopThread;
   private long nextSequence;
   private boolean closed;
+  private boolean isThreadLimitReached;
 
   public ManualRuntime(long seed) {
     random = new SplittableRandom(seed);
@@ -123,7 +124,16 @@ public final class ManualRuntime implements ClientRuntime {
 
   @Override
   public Executor getBlockingExecutor() {
+    if (isThreadLimitReached) {
+      return task -> {
+        throw new OutOfMemoryError("unable to create native thread");
+      };
+    }
     return blockingTasks::add;
+  }
+
+  public void setThreadLimitReached(boolean isReached) {
+    isThreadLimitReached = isReached;
   }
 
   @Override
