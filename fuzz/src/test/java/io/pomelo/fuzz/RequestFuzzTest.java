@@ -38,8 +38,10 @@ import io.pomelo.protocol.inspection.ListSubscriptionsRequest;
 import io.pomelo.protocol.inspection.LocateMessageRequest;
 import io.pomelo.protocol.inspection.MessageFilter;
 import io.pomelo.protocol.inspection.ReportFailuresRequest;
+import io.pomelo.protocol.inspection.ResetQueueRequest;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.inspection.SubscriptionPageRequest;
+import io.pomelo.protocol.inspection.SuspendGrantsRequest;
 import io.pomelo.protocol.inspection.TopicFailures;
 import io.pomelo.protocol.metadata.AlterTopicRequest;
 import io.pomelo.protocol.metadata.BacklogPolicy;
@@ -233,6 +235,10 @@ class RequestFuzzTest {
         createChange.apply(Action.ACKNOWLEDGE),
         createChange.apply(Action.REDELIVER),
         createChange.apply(Action.RESET),
+        createStep(FrameType.SUSPEND_GRANTS, new SuspendGrantsRequest(subscription, 1, true)),
+        createStep(
+            FrameType.RESET_QUEUE,
+            new ResetQueueRequest(subscription, new QueueOffset(0, 1), List.of(0))),
         createStep(RequestScript.APPLY_COMMANDS),
         createStep(FrameType.LIST_SUBSCRIPTIONS, new ListSubscriptionsRequest("", Cursor.START)),
         createStep(

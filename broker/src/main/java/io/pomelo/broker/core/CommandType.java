@@ -72,6 +72,12 @@ public final class CommandType {
   /** The body is a BeginLeaveRequest. */
   public static final int BEGIN_LEAVE = 208;
 
+  /** The body is a SuspendGrantsRequest. */
+  public static final int SUSPEND_GRANTS = 210;
+
+  /** The body is a ProgressReplacement. */
+  public static final int REPLACE_PROGRESS = 211;
+
   private static final int FIRST_V2_TYPE = 96;
   private static final int FIRST_V3_TYPE = 210;
 

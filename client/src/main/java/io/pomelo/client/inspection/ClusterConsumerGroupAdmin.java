@@ -13,18 +13,14 @@ import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.frame.FrameType;
-import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.inspection.ListSubscriptionsRequest;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.inspection.SubscriptionStatus;
-import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads and changes a subscription in each broker group that holds a part of it. */
@@ -144,43 +140,17 @@ public final class ClusterConsumerGroupAdmin implements ConsumerGroupAdmin {
 
   @Override
   public CompletableFuture<Void> applyResetAsync(ResetPlan plan) {
-    List<QueueMetadata> queues = plan.topic().listQueues();
-    Map<Long, List<Map.Entry<QueueMetadata, Long>>> offsetsByOpenedVersion = new TreeMap<>();
-    for (QueueReset reset : plan.queues()) {
-      QueueMetadata queue = MetadataLookup.getQueueByIndex(queues, reset.queue());
-      offsetsByOpenedVersion
-          .computeIfAbsent(queue.openedVersion(), version -> new ArrayList<>())
-          .add(Map.entry(queue, reset.newOffset()));
-    }
-    CompletableFuture<Void> result =
-        requests
-            .loadView()
-            .thenAccept(view -> checkSameLayout(view, plan.topic()))
-            .thenCompose(checked -> describeSubscription(plan.consumerGroup(), plan.topic()))
-            .thenAccept(parts -> {});
-    // Predecessors go first, so that the owner of a successor finds them unfinished again.
-    for (List<Map.Entry<QueueMetadata, Long>> offsets : offsetsByOpenedVersion.values()) {
-      result =
-          result.thenCompose(
-              previous ->
-                  LeaderRequests.addAdvice(
-                      requests.changeProgress(
-                          new SubscriptionId(plan.consumerGroup(), plan.topic().topicId()),
-                          /* createsSubscription= */ true,
-                          ChangeProgressRequest.Action.RESET,
-                          offsets),
-                      "only some queues may have been reset, so repeat the reset"));
-    }
-    return result;
+    SubscriptionReset reset = new SubscriptionReset(requests, plan);
+    return requests
+        .loadView()
+        .thenAccept(view -> checkSameLayout(view, plan.topic()))
+        .thenCompose(checked -> describeSubscription(plan.consumerGroup(), plan.topic()))
+        .thenCompose(parts -> reset.applyPlan());
   }
 
   private static void checkSameLayout(MetadataLookup view, TopicMetadata planned) {
     if (view.getMetadata().getTopic(planned.name()).layoutVersion() != planned.layoutVersion()) {
-      throw new PomeloException(
-          ErrorCode.METADATA_STALE,
-          "the queues of topic '"
-              + planned.name()
-              + "' have changed since the reset was planned; plan it again");
+      throw SubscriptionReset.newStalePlanException(planned);
     }
   }
 

@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -204,13 +205,8 @@ final class DeadLetterMover {
               if (readsRetryTopic(subscriptions) || remainingPollCount == 0) {
                 return CompletableFuture.completedFuture(readsRetryTopic(subscriptions));
               }
-              return cluster
-                  .<Boolean>submitOperation(
-                      callback ->
-                          cluster
-                              .getRuntime()
-                              .schedule(
-                                  SUBSCRIPTION_POLL_INTERVAL, () -> callback.onResponse(true)))
+              return requests
+                  .supplyAfter(SUBSCRIPTION_POLL_INTERVAL, runtime -> true)
                   .thenCompose(elapsed -> awaitRetryMembers(remainingPollCount - 1));
             });
   }
@@ -313,8 +309,13 @@ final class DeadLetterMover {
 
   private CompletableFuture<Void> unacknowledgeOffsets(
       TopicMetadata topic, List<Map.Entry<QueueMetadata, Long>> offsets) {
-    return requests.changeProgress(
-        new SubscriptionId(consumerGroup, topic.topicId()), Action.REDELIVER, offsets);
+    Supplier<CompletableFuture<Void>> change =
+        () ->
+            requests.changeProgress(
+                new SubscriptionId(consumerGroup, topic.topicId()), Action.REDELIVER, offsets);
+    return offsets.stream().anyMatch(offset -> offset.getKey().isSealed())
+        ? GrantSuspension.runSuspended(requests, consumerGroup, topic, change)
+        : change.get();
   }
 
   /** Passes the offsets of {@code targets} in each topic to {@code operation}. */

@@ -5,6 +5,7 @@ import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.cluster.MetadataCache;
 import io.pomelo.client.runtime.ClientFuture;
+import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
@@ -12,6 +13,9 @@ import io.pomelo.protocol.consumer.DescribeQueuesRequest;
 import io.pomelo.protocol.consumer.DescribeQueuesResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.growth.DescribeHandoverRequest;
+import io.pomelo.protocol.growth.DescribeHandoverResponse;
+import io.pomelo.protocol.growth.HandoverState;
 import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.Action;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
@@ -20,6 +24,7 @@ import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,10 +32,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -103,6 +110,46 @@ public final class LeaderRequests {
             cluster
                 .getGroupLeader(groupId)
                 .sendWithRetries(call, cluster.getRequestTimeout(), callback));
+  }
+
+  /** Returns the result of {@code function}, which runs on the event loop after {@code delay}. */
+  <T> CompletableFuture<T> supplyAfter(Duration delay, Function<ClientRuntime, T> function) {
+    ClientRuntime runtime = cluster.getRuntime();
+    return cluster.submitOperation(
+        callback -> runtime.schedule(delay, () -> callback.onResponse(function.apply(runtime))));
+  }
+
+  /** Returns the states of sealed {@code queues} by queue index, except those of omitted groups. */
+  CompletableFuture<Map<Integer, HandoverState>> describeHandovers(
+      TopicMetadata topic, String consumerGroup, List<QueueMetadata> queues) {
+    List<List<QueueMetadata>> batches =
+        queues.stream().collect(Collectors.groupingBy(QueueMetadata::groupId)).values().stream()
+            .flatMap(
+                groupQueues ->
+                    partitionList(groupQueues, DescribeHandoverRequest.MAX_QUEUE_COUNT).stream())
+            .toList();
+    Map<Integer, HandoverState> statesByIndex = new ConcurrentHashMap<>();
+    return runForEach(
+            batches,
+            batch -> {
+              DescribeHandoverRequest request =
+                  new DescribeHandoverRequest(
+                      topic.layoutVersion(),
+                      consumerGroup,
+                      batch.stream().map(QueueMetadata::queueId).toList());
+              return sendRead(
+                      batch.get(0).groupId(),
+                      new Call<>(
+                          FrameType.DESCRIBE_HANDOVER, request, DescribeHandoverResponse::decode),
+                      new DescribeHandoverResponse(List.of()))
+                  .thenAccept(
+                      response -> {
+                        for (int index = 0; index < response.queues().size(); index++) {
+                          statesByIndex.put(batch.get(index).index(), response.queues().get(index));
+                        }
+                      });
+            })
+        .thenApply(described -> statesByIndex);
   }
 
   /** Returns the items of all pages. */

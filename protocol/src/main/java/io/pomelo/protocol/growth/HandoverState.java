@@ -2,8 +2,10 @@ package io.pomelo.protocol.growth;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.Wire;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The keys for which the successors of one sealed queue must wait. A key is given as the low 32
@@ -37,6 +39,13 @@ public record HandoverState(
     Wire.writeVarLong(target, handoverOffset);
     Wire.writeList(target.writeBoolean(hasBacklog), unacknowledgedKeys, ByteBuf::writeInt);
     Wire.writeList(target, heldKeys, ByteBuf::writeInt);
+  }
+
+  /** Returns the listed keys that have yet to be handled. Messages without a key have no order. */
+  public List<Integer> listPendingKeys() {
+    return Stream.concat(unacknowledgedKeys.stream(), heldKeys.stream())
+        .filter(key -> key != KeyHash.NO_KEY)
+        .toList();
   }
 
   /** Returns whether no key has to wait, which stays so unless the subscription is reset. */

@@ -161,6 +161,16 @@ public record TopicMetadata(
         queue.hashRange());
   }
 
+  /** Returns whether {@link #listPredecessors} has any element. */
+  public boolean hasPredecessors(QueueMetadata queue) {
+    return !sealedRanges.isEmpty()
+        && sealedRanges.stream()
+            .anyMatch(
+                range ->
+                    range.sealedVersion() <= queue.openedVersion()
+                        && range.hashRange().findOverlap(queue.hashRange()) != null);
+  }
+
   /** Returns the change that seals {@code predecessors} and opens {@code successors}. */
   public LayoutChange createLayoutChange(
       long newVersion, List<QueueRange> predecessors, List<QueueRange> successors) {

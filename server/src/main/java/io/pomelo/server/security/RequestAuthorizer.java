@@ -31,8 +31,10 @@ import io.pomelo.protocol.inspection.FindMessagesRequest;
 import io.pomelo.protocol.inspection.ListSubscriptionsRequest;
 import io.pomelo.protocol.inspection.MessageFilter;
 import io.pomelo.protocol.inspection.ReportFailuresRequest;
+import io.pomelo.protocol.inspection.ResetQueueRequest;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.inspection.SubscriptionPageRequest;
+import io.pomelo.protocol.inspection.SuspendGrantsRequest;
 import io.pomelo.protocol.metadata.AlterTopicRequest;
 import io.pomelo.protocol.metadata.ChangeCredentialRequest;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
@@ -177,7 +179,12 @@ public final class RequestAuthorizer {
           checkBody(
               SubscriptionPageRequest::decode,
               page -> checkGroupVisible(page.subscription().consumerGroup()));
-      case CHANGE_PROGRESS -> checkBody(ChangeProgressRequest::decode, this::checkProgressChange);
+      case CHANGE_PROGRESS ->
+          checkProgressChange(source -> ChangeProgressRequest.decode(source).subscription());
+      case SUSPEND_GRANTS ->
+          checkProgressChange(source -> SuspendGrantsRequest.decode(source).subscription());
+      case RESET_QUEUE ->
+          checkProgressChange(source -> ResetQueueRequest.decode(source).subscription());
       case DELETE_SUBSCRIPTION ->
           checkName(ADMIN_GROUP, source -> SubscriptionId.decode(source).consumerGroup());
     };
@@ -296,7 +303,10 @@ public final class RequestAuthorizer {
 
   /** The handler answers from the current state, and reports a removed queue as finished. */
   private void checkHandover(DescribeHandoverRequest describe) {
-    checkOptionalGroup(describe.consumerGroup());
+    // A reset reads the handovers too.
+    if (!principal.isPermitted(ADMIN_GROUP, describe.consumerGroup())) {
+      checkOptionalGroup(describe.consumerGroup());
+    }
     principal.checkAnyPermission(CONSUME);
     describe.queueIds().stream()
         .filter(queueId -> broker.get().getQueues().findTopic(queueId) != null)
@@ -319,9 +329,13 @@ public final class RequestAuthorizer {
     }
   }
 
-  private void checkProgressChange(ChangeProgressRequest change) {
-    principal.checkPermission(ADMIN_GROUP, getOwningGroup(change.subscription()));
-    checkTopicReadable(change.subscription().topicId());
+  private Runnable checkProgressChange(Function<ByteBuf, SubscriptionId> idDecoder) {
+    return checkBody(
+        idDecoder,
+        subscription -> {
+          principal.checkPermission(ADMIN_GROUP, getOwningGroup(subscription));
+          checkTopicReadable(subscription.topicId());
+        });
   }
 
   /** The subscription that marks a group's dead letters as resolved belongs to that group. */

@@ -47,6 +47,7 @@ import io.pomelo.protocol.frame.Frames;
 import io.pomelo.protocol.growth.CompleteHandoversRequest;
 import io.pomelo.protocol.growth.DescribeHandoverRequest;
 import io.pomelo.protocol.inspection.ChangeProgressRequest;
+import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
 import io.pomelo.protocol.inspection.Cursor;
 import io.pomelo.protocol.inspection.FindMessagesRequest;
 import io.pomelo.protocol.inspection.ListSubscriptionsRequest;
@@ -54,8 +55,10 @@ import io.pomelo.protocol.inspection.LocateMessageRequest;
 import io.pomelo.protocol.inspection.MessageFilter;
 import io.pomelo.protocol.inspection.MessageState;
 import io.pomelo.protocol.inspection.ReportFailuresRequest;
+import io.pomelo.protocol.inspection.ResetQueueRequest;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.inspection.SubscriptionPageRequest;
+import io.pomelo.protocol.inspection.SuspendGrantsRequest;
 import io.pomelo.protocol.metadata.AlterTopicRequest;
 import io.pomelo.protocol.metadata.ChangeCredentialRequest;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
@@ -464,6 +467,10 @@ class AuthorizationTest {
         FrameType.CHANGE_PROGRESS,
         new ChangeProgressRequest(
             subscription, false, ChangeProgressRequest.Action.RESET, List.of()));
+    bodies.put(FrameType.SUSPEND_GRANTS, new SuspendGrantsRequest(subscription, 1, false));
+    bodies.put(
+        FrameType.RESET_QUEUE,
+        new ResetQueueRequest(subscription, new QueueOffset(queueId, 0), List.of()));
     bodies.put(FrameType.DELETE_SUBSCRIPTION, subscription);
     return bodies;
   }

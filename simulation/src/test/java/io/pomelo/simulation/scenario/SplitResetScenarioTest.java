@@ -26,7 +26,6 @@ class SplitResetScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(bug = "growth-reset-runs-key-concurrently", message = "Expect")
   void replayWaitsForTheRunningCallInTheSuccessor(boolean isMove) {
     split.sendBodies("1");
     split.sealQueue(isMove);
@@ -41,7 +40,6 @@ class SplitResetScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "growth-reset-runs-key-concurrently", message = "Expect")
   void resetChangesNothingIfACallDoesNotReturn() {
     split.sendBodies("1");
     split.raiseQueueCount(2);
@@ -57,7 +55,6 @@ class SplitResetScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "growth-reset-runs-key-concurrently", message = "Expect")
   void redeliveredOriginalWaitsForTheRunningCallInTheSuccessor() {
     split.createSubscription();
     String letterId =
@@ -79,7 +76,6 @@ class SplitResetScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "growth-reset-runs-key-concurrently", message = "Expect")
   void successorWaitsAfterAResetOfOnlyItsPredecessor() {
     split.sendBodies("1");
     split.raiseQueueCount(2);
@@ -97,7 +93,6 @@ class SplitResetScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(bug = "growth-reset-to-time-skips-waiting-message", message = "Expect")
   void resetToTimeReplaysTheMessagesBehindALateCommit(boolean isMove) {
     split.createSubscription();
     Transaction transaction = sendBehindSealedTransaction(isMove);
@@ -113,7 +108,6 @@ class SplitResetScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(bug = "growth-latest-start-skips-waiting-message", message = "Expect")
   void resetToLatestKeepsTheMessagesBehindATransaction(boolean commitsAfterPlanning) {
     split.createSubscription();
     Transaction transaction = sendBehindSealedTransaction(true);
@@ -130,7 +124,6 @@ class SplitResetScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(bug = "growth-latest-start-skips-waiting-message", message = "Expect")
   void subscriptionAtLatestKeepsTheMessagesBehindATransaction(boolean isMove) {
     Transaction transaction = sendBehindSealedTransaction(isMove);
 
@@ -154,7 +147,6 @@ class SplitResetScenarioTest {
 
   @ParameterizedTest
   @ValueSource(ints = {10, 17_000})
-  @ExpectedFailure(bug = "growth-reset-to-offset-skips-successor-messages", message = "[Ee]xpect")
   void resetToOffsetLeavesNoGapBetweenGenerations(int sealedCount) {
     split.createSubscription();
     split.topic.sendBodies(ScriptedTopic.listBodies(0, sealedCount));

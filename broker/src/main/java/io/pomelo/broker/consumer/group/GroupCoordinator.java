@@ -55,6 +55,8 @@ public final class GroupCoordinator {
   private final SubscriptionSynchronizer synchronizer;
   private final LeaseTable leases;
   private final GroupInspector inspector;
+  private final SuspensionService grantSuspensions;
+  private final Dispatcher dispatcher;
 
   /** Members whose removal this leader has proposed. They must not be given another lease. */
   private final LongHashSet expiredMembershipIds = new LongHashSet();
@@ -80,7 +82,7 @@ public final class GroupCoordinator {
     recordIds = context.recordIds();
     recordIds.addRestoreListener(this::resetConsumers);
     joinDelayEndNanos = clock.getMonotonicNanos();
-    Dispatcher dispatcher = context.dispatcher();
+    dispatcher = context.dispatcher();
     dispatcher.registerRequestHandler(
         FrameType.JOIN_GROUP, JoinGroupRequest::decode, this::handleJoin);
     dispatcher.registerRequestHandler(
@@ -99,6 +101,7 @@ public final class GroupCoordinator {
     dispatcher.registerCommandHandler(CommandType.RESUME_MEMBER, this::applyResumption);
     FailureReports reports = new FailureReports(context.clock());
     inspector = new GroupInspector(dispatcher, state, leases, reports);
+    grantSuspensions = new SuspensionService(context, state);
     new SubscriptionEditor(proposer, state, reports).registerHandlers(dispatcher);
   }
 
@@ -114,6 +117,7 @@ public final class GroupCoordinator {
   public void poll() {
     if (log.isLeader()) {
       leases.expireLeases(this::proposeExpiry);
+      grantSuspensions.expireLeases();
       if (isAwaitingContact && clock.getMonotonicNanos() - contactDeadlineNanos >= 0) {
         isAwaitingContact = false;
         leases.listMembershipIds(null).forEach(this::proposeSuspension);
@@ -135,6 +139,7 @@ public final class GroupCoordinator {
 
   public void onLeadershipLost() {
     leases.clearLeases();
+    grantSuspensions.onLeadershipLost();
     expiredMembershipIds.clear();
     suspendingMembershipIds.clear();
   }
@@ -258,9 +263,8 @@ public final class GroupCoordinator {
   }
 
   private void handleBeginLeave(Request request, BeginLeaveRequest leave) {
-    if (log.isLeader() && log.getFormatVersion() < FormatVersion.V2) {
-      throw new PomeloException(
-          ErrorCode.UNSUPPORTED_REQUEST, "BEGIN_LEAVE needs format version 2");
+    if (log.isLeader()) {
+      state.checkFormatVersion(FrameType.BEGIN_LEAVE, FormatVersion.V2);
     }
     proposer.proposeRequest(request, CommandType.BEGIN_LEAVE, leave);
   }
@@ -280,7 +284,7 @@ public final class GroupCoordinator {
       command.sendError(refusal.getErrorCode(), refusal.getMessage());
       return true;
     }
-    Member member = state.joinGroup(join);
+    Member member = state.joinGroup(join, dispatcher.getCommandPosition());
     leases.setSuspended(member, false);
     if (command.request() != null) {
       renewLease(command.request(), member.getMembershipId(), 0);

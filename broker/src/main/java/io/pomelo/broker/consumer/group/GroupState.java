@@ -1,6 +1,7 @@
 package io.pomelo.broker.consumer.group;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.consumer.group.GrantSuspensions.Suspension;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.ErrorCode;
@@ -14,10 +15,12 @@ import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.consumer.TopicSubscription;
+import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.growth.CompleteHandoversRequest;
 import io.pomelo.protocol.inspection.SubscriptionHistory.Start;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.QueueIds;
+import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.protocol.security.Privilege;
@@ -48,6 +51,7 @@ public final class GroupState {
   private final int brokerGroupId;
   private final ReplicatedLog log;
   private final SubscriptionRegistry registry;
+  private final GrantSuspensions suspensions;
   private final QueueTable queueTable;
   private final QueueIndexStore indexStore;
   private final GroupDirectory directory;
@@ -60,9 +64,12 @@ public final class GroupState {
     log = context.log();
     registry = new SubscriptionRegistry(context, checkpoint);
 
+    suspensions = new GrantSuspensions(checkpoint);
     assigner =
         new QueueAssigner(
-            subscription -> registry.getProvisionalIds().contains(getId(subscription)));
+            subscription ->
+                registry.getProvisionalIds().contains(getId(subscription))
+                    || suspensions.isSuspended(getId(subscription)));
     this.queueTable = queueTable;
     indexStore = queueTable.getIndexStore();
     directory = GroupCheckpoint.restoreDirectory(checkpoint, queueTable, brokerGroupId);
@@ -82,6 +89,7 @@ public final class GroupState {
     GroupCheckpoint.captureDirectory(directory, builder);
     if (registry.isEnabled()) {
       registry.captureCheckpoint(builder);
+      suspensions.captureCheckpoint(builder);
       GroupCheckpoint.captureTopicVersions(directory, builder);
       GroupCheckpoint.captureLeavingMembers(directory, builder);
     }
@@ -277,6 +285,62 @@ public final class GroupState {
     return log.getFormatVersion();
   }
 
+  /**
+   * Throws UNSUPPORTED_REQUEST for a request of {@code type} unless the group has {@code
+   * formatVersion}.
+   */
+  void checkFormatVersion(FrameType type, int formatVersion) {
+    if (getFormatVersion() < formatVersion) {
+      throw new PomeloException(
+          ErrorCode.UNSUPPORTED_REQUEST, type + " needs format version " + formatVersion);
+    }
+  }
+
+  Set<Suspension> getSuspensions() {
+    return suspensions.getSuspensions();
+  }
+
+  /** Begins or ends a suspension. Repeating either has no effect. */
+  void setSuspended(Suspension suspension, boolean isSuspended) {
+    boolean isChange =
+        isSuspended ? getSuspensions().add(suspension) : getSuspensions().remove(suspension);
+    Subscription subscription = directory.findSubscription(suspension.subscription());
+    if (!isChange || subscription == null) {
+      return;
+    }
+    if (isSuspended) {
+      assigner.revokeAllQueues(subscription);
+    } else {
+      // Any predecessor may have been moved back, also in another broker group.
+      subscription.getProgress().clearCompletedHandovers();
+      assigner.rebalanceQueues(subscription);
+    }
+    publishChanges();
+  }
+
+  /**
+   * Suspends a subscription for {@link StartAligner} if its start skips messages of a successor.
+   */
+  void requireAlignment(Subscription subscription, long commandPosition) {
+    if (getFormatVersion() >= FormatVersion.V3 && !listSkippedSuccessors(subscription).isEmpty()) {
+      setSuspended(new Suspension(getId(subscription), -commandPosition), true);
+    }
+  }
+
+  /** Lists the queues that have a predecessor, and a watermark above 0. */
+  List<QueueMetadata> listSkippedSuccessors(Subscription subscription) {
+    TopicMetadata topic =
+        Objects.requireNonNull(queueTable.findTopicById(subscription.getQueues().getTopicId()));
+    return topic.sealedRanges().isEmpty()
+        ? List.of()
+        : topic.listQueues(brokerGroupId).stream()
+            .filter(
+                queue ->
+                    subscription.getProgress().getWatermark(directory.getSlot(queue.queueId())) > 0)
+            .filter(topic::hasPredecessors)
+            .toList();
+  }
+
   long getMetadataVersion() {
     return queueTable.getMetadata().getVersion();
   }
@@ -429,7 +493,7 @@ public final class GroupState {
   }
 
   /** Applies a join that has passed {@link #checkJoin}. */
-  Member joinGroup(JoinGroupRequest request) {
+  Member joinGroup(JoinGroupRequest request, long commandPosition) {
     ConsumerGroup group = directory.getOrAddGroup(request.consumerGroup());
     Member member = group.findMember(request.memberId());
     if (member == null) {
@@ -448,6 +512,7 @@ public final class GroupState {
         subscription = createSubscription(id, request.startPosition());
         registry.recordCreation(
             id, request.startPosition() == StartPosition.LATEST ? Start.LATEST : Start.EARLIEST);
+        requireAlignment(subscription, commandPosition);
       } else if (subscription.getMembers().isEmpty()) {
         registry.recordUse(id);
         if (subscription.getConditionHash() != topic.conditionHash()) {

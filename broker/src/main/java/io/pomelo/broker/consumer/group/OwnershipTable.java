@@ -3,6 +3,8 @@ package io.pomelo.broker.consumer.group;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +85,10 @@ final class OwnershipTable implements Encodable {
 
   boolean isOwnedBy(int slot, Member member) {
     return member.equals(owners[slot]);
+  }
+
+  int countOwnedQueues() {
+    return (int) Arrays.stream(owners).filter(Objects::nonNull).count();
   }
 
   int getEpoch(int slot) {

@@ -76,6 +76,10 @@ final class ProgressTable implements Encodable {
     handedOverSlots.set(slot, isComplete);
   }
 
+  void clearCompletedHandovers() {
+    handedOverSlots.clear();
+  }
+
   long getWatermark(int slot) {
     return watermarks[slot];
   }

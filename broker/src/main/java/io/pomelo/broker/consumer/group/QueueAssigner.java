@@ -18,11 +18,11 @@ import java.util.stream.IntStream;
  */
 final class QueueAssigner {
   private final Set<Member> changedMembers = new LinkedHashSet<>();
-  private final Predicate<Subscription> isProvisional;
+  private final Predicate<Subscription> isWithheld;
 
-  /** No queue of a subscription is granted while it {@code isProvisional}. */
-  QueueAssigner(Predicate<Subscription> isProvisional) {
-    this.isProvisional = isProvisional;
+  /** No queue of a subscription is granted while it {@code isWithheld}. */
+  QueueAssigner(Predicate<Subscription> isWithheld) {
+    this.isWithheld = isWithheld;
   }
 
   /** Increments the member's version, at most once until {@link #takeChangedMembers}. */
@@ -42,7 +42,7 @@ final class QueueAssigner {
     List<Member> members = subscription.getMembers();
     int[] stayingRanks =
         IntStream.range(0, members.size()).filter(rank -> !members.get(rank).isLeaving()).toArray();
-    if (stayingRanks.length == 0 || isProvisional.test(subscription)) {
+    if (stayingRanks.length == 0 || isWithheld.test(subscription)) {
       return;
     }
     for (TopicQueues.SlotSet slotSet : subscription.getQueues().listSlotSets()) {
@@ -52,6 +52,13 @@ final class QueueAssigner {
       revokeExcessQueues(subscription, slotSet.getSlots(), freeQuotas);
       grantUnownedQueues(subscription, slotSet.getSlots(), freeQuotas);
     }
+  }
+
+  void revokeAllQueues(Subscription subscription) {
+    revokeExcessQueues(
+        subscription,
+        IntStream.range(0, subscription.getQueues().getSlotCount()).toArray(),
+        new int[subscription.getMembers().size()]);
   }
 
   private static int[] computeQuotas(

@@ -14,8 +14,10 @@ import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.Action;
 import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
+import io.pomelo.protocol.inspection.ResetQueueRequest;
 import io.pomelo.protocol.inspection.SubscriptionHistory;
 import io.pomelo.protocol.inspection.SubscriptionId;
+import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.raft.machine.Proposer;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,10 +33,13 @@ import java.util.TreeSet;
  */
 final class SubscriptionEditor {
 
+  private static final int MAX_ACTIVE_SCANS = 16;
+
   private final Proposer proposer;
   private final GroupState state;
   private final GroupDirectory directory;
   private final FailureReports reports;
+  private int activeScanCount;
 
   SubscriptionEditor(Proposer proposer, GroupState state, FailureReports reports) {
     this.proposer = proposer;
@@ -50,6 +55,9 @@ final class SubscriptionEditor {
         FrameType.DELETE_SUBSCRIPTION,
         SubscriptionId::decode,
         (request, id) -> proposer.proposeRequest(request, CommandType.DELETE_SUBSCRIPTION, id));
+    dispatcher.registerLeaderHandler(
+        FrameType.RESET_QUEUE, ResetQueueRequest::decode, this::handleQueueReset);
+    dispatcher.registerCommandHandler(CommandType.REPLACE_PROGRESS, this::applyReplacement);
     dispatcher.registerCommandHandler(CommandType.CHANGE_PROGRESS, this::applyChange);
     dispatcher.registerCommandHandler(CommandType.DELETE_SUBSCRIPTION, this::applyDeletion);
   }
@@ -116,7 +124,7 @@ final class SubscriptionEditor {
     Subscription subscription;
     Map<Integer, QueueProgress> progressBySlot;
     try {
-      subscription = getSubscription(change);
+      subscription = getSubscription(change.subscription(), change.createsSubscription());
       progressBySlot =
           computeChanges(subscription, change.action(), change.offsets(), state.getFormatVersion());
     } catch (PomeloException refusal) {
@@ -144,10 +152,73 @@ final class SubscriptionEditor {
     return true;
   }
 
-  private Subscription getSubscription(ChangeProgressRequest change) {
-    SubscriptionId id = change.subscription();
+  private void handleQueueReset(Request request, ResetQueueRequest reset) {
+    state.checkFormatVersion(FrameType.RESET_QUEUE, FormatVersion.V3);
+    TopicMetadata topic = state.getQueueTable().findTopic(reset.start().queueId());
+    if (topic == null || topic.topicId() != reset.subscription().topicId()) {
+      throw newForeignQueueException(reset.start().queueId());
+    }
+    checkOffsetRange(Action.RESET, reset.start());
+    if (activeScanCount == MAX_ACTIVE_SCANS) {
+      throw new PomeloException(
+          ErrorCode.OVERLOADED,
+          "the leader has reached the limit of " + MAX_ACTIVE_SCANS + " concurrent queue resets");
+    }
+    activeScanCount++;
+    new KeyReplayScan(
+            state.getIndexStore(),
+            reset.start(),
+            reset.replayedKeys(),
+            progress -> {
+              activeScanCount--;
+              ProgressReplacement replacement =
+                  new ProgressReplacement(
+                      reset.subscription(), reset.start(), progress, /* isReset= */ true);
+              request.runOrRefuse(
+                  () ->
+                      proposer.proposeRequest(request, CommandType.REPLACE_PROGRESS, replacement));
+            },
+            failure -> {
+              activeScanCount--;
+              request.sendError(ErrorCode.STORAGE_FAILURE, String.valueOf(failure.getMessage()));
+            })
+        .startScan();
+  }
+
+  private boolean applyReplacement(Command command) {
+    ProgressReplacement replacement = ProgressReplacement.decode(command.body());
+    SubscriptionId id = replacement.subscription();
+    QueueOffset start = replacement.start();
+    if (!replacement.isReset()
+        && state.getWatermark(id.consumerGroup(), start.queueId()) != start.offset()) {
+      return true;
+    }
+    Subscription subscription;
+    try {
+      subscription = getSubscription(id, /* createsSubscription= */ replacement.isReset());
+      checkOffset(subscription, Action.RESET, start);
+    } catch (PomeloException refusal) {
+      command.sendError(refusal.getErrorCode(), refusal.getMessage());
+      return true;
+    }
+    int slot = directory.getSlot(start.queueId());
+    QueueProgress progress = replacement.progress();
+    subscription.setProgress(slot, new QueueProgress(progress.watermark(), List.of()));
+    // The merge keeps the lowest ranges for which the consumer group has memory.
+    subscription.mergeProgress(slot, progress.watermark(), progress.ranges(), FormatVersion.V3);
+    directory.incrementSubscriptionVersion(id.topicId());
+    if (replacement.isReset()) {
+      subscription.getSelfAssignment().markReset(start.queueId());
+      state.getRegistry().recordReset(id);
+    }
+    state.renewGrants(subscription, List.of(slot));
+    command.sendResponse(Encodable.EMPTY);
+    return true;
+  }
+
+  private Subscription getSubscription(SubscriptionId id, boolean createsSubscription) {
     Subscription subscription = directory.findSubscription(id);
-    if (subscription == null && !change.createsSubscription()) {
+    if (subscription == null && !createsSubscription) {
       throw new PomeloException(
           ErrorCode.SUBSCRIPTION_NOT_FOUND,
           "consumer group '%s' has no subscription to the topic with id %d"
@@ -164,10 +235,17 @@ final class SubscriptionEditor {
 
   private void checkOffset(Subscription subscription, Action action, QueueOffset target) {
     if (!containsQueue(subscription, target.queueId())) {
-      throw new PomeloException(
-          ErrorCode.INVALID_ARGUMENT,
-          "queue id " + target.queueId() + " does not belong to the subscription");
+      throw newForeignQueueException(target.queueId());
     }
+    checkOffsetRange(action, target);
+  }
+
+  private static PomeloException newForeignQueueException(int queueId) {
+    return new PomeloException(
+        ErrorCode.INVALID_ARGUMENT, "queue id " + queueId + " does not belong to the subscription");
+  }
+
+  private void checkOffsetRange(Action action, QueueOffset target) {
     long maxOffset =
         state.getIndexStore().getEndOffset(target.queueId()) - (action == Action.RESET ? 0 : 1);
     if (target.offset() < 0 || target.offset() > maxOffset) {

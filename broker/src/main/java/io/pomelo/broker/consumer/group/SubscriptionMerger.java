@@ -153,6 +153,7 @@ final class SubscriptionMerger {
       case CREATE -> {
         Subscription subscription = state.createSubscription(remote.id(), StartPosition.EARLIEST);
         setOffsets(subscription, offsets);
+        state.requireAlignment(subscription, context.dispatcher().getCommandPosition());
         if (needsConfirmation && offsets.stream().anyMatch(this::maySkipRetainedMessages)) {
           registry.getProvisionalIds().add(remote.id());
         }
@@ -171,6 +172,7 @@ final class SubscriptionMerger {
       case REWIND -> {
         Subscription subscription = Objects.requireNonNull(directory.findSubscription(remote.id()));
         state.renewGrants(subscription, setOffsets(subscription, offsets));
+        state.requireAlignment(subscription, context.dispatcher().getCommandPosition());
         directory.incrementSubscriptionVersion(remote.id().topicId());
         registry.putHistory(merged, startPosition);
       }

@@ -49,6 +49,7 @@ public final class SubscriptionSynchronizer {
   private final SubscriptionMerger merger;
   private final SubscriptionHorizon horizon;
   private final LatestStarts latestStarts;
+  private final StartAligner startAligner;
   private final Map<Integer, SubscriptionSource> sourcesByGroupId = new TreeMap<>();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
@@ -76,6 +77,7 @@ public final class SubscriptionSynchronizer {
     registry = state.getRegistry();
     merger = new SubscriptionMerger(context, state);
     horizon = new SubscriptionHorizon(context, state, () -> activeSources);
+    startAligner = new StartAligner(context, state);
     latestStarts = new LatestStarts(context, state, merger, horizon);
     context
         .dispatcher()
@@ -110,6 +112,7 @@ public final class SubscriptionSynchronizer {
     activeSources = List.of();
     areSourcesStale = true;
     latestStarts.onLeadershipLost();
+    startAligner.onLeadershipLost();
     while (!waiters.isEmpty()) {
       waiters.remove().continuation().run();
     }
@@ -135,6 +138,7 @@ public final class SubscriptionSynchronizer {
     }
     updateSources();
     latestStarts.poll();
+    startAligner.poll(sender);
     long nowNanos = context.clock().getMonotonicNanos();
     confirmStartsIfDue(nowNanos);
     for (int index = 0; index < activeSources.size(); index++) {

@@ -1,0 +1,197 @@
+package io.pomelo.client.inspection;
+
+import io.pomelo.client.ResetPlan;
+import io.pomelo.client.cluster.Call;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.growth.HandoverState;
+import io.pomelo.protocol.inspection.ChangeProgressRequest;
+import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
+import io.pomelo.protocol.inspection.ResetQueueRequest;
+import io.pomelo.protocol.inspection.SubscriptionId;
+import io.pomelo.protocol.metadata.QueueMetadata;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * Applies a {@link ResetPlan}, one generation of queues after another. The plan has found each
+ * offset alone, so a key that a sealed queue of the plan will deliver is also replayed in its
+ * successors.
+ */
+final class SubscriptionReset {
+  private final LeaderRequests requests;
+  private final TopicMetadata topic;
+  private final SubscriptionId subscription;
+  private final Map<QueueMetadata, Long> offsetsByQueue = new LinkedHashMap<>();
+
+  // What is known of the plan's sealed queues, by index.
+  private final Map<Integer, Set<Integer>> pendingKeysByIndex = new HashMap<>();
+  private final Set<Integer> backlogIndexes = new HashSet<>();
+
+  SubscriptionReset(LeaderRequests requests, ResetPlan plan) {
+    this.requests = requests;
+    topic = plan.topic();
+    subscription = new SubscriptionId(plan.consumerGroup(), topic.topicId());
+    List<QueueMetadata> queues = topic.listQueues();
+    plan.queues()
+        .forEach(
+            reset ->
+                offsetsByQueue.put(
+                    MetadataLookup.getQueueByIndex(queues, reset.queue()), reset.newOffset()));
+  }
+
+  CompletableFuture<Void> applyPlan() {
+    List<QueueMetadata> sealedQueues = selectSealedQueues(offsetsByQueue.keySet());
+    // The held keys are read first, because a running member may finish one right after its commit.
+    return requests
+        .describeHandovers(topic, "", sealedQueues)
+        .thenCompose(
+            states -> {
+              states.forEach(this::addPendingKeys);
+              boolean replaysSealedQueue =
+                  sealedQueues.stream()
+                      .anyMatch(
+                          queue ->
+                              getOffset(queue)
+                                  < Objects.requireNonNull(states.get(queue.index()))
+                                      .handoverOffset());
+              return replaysSealedQueue
+                  ? GrantSuspension.runSuspended(
+                      requests,
+                      subscription.consumerGroup(),
+                      topic,
+                      () ->
+                          requests
+                              .loadView()
+                              .thenAccept(this::removeMissingQueues)
+                              .thenCompose(removed -> resetGenerations()))
+                  : resetGenerations();
+            });
+  }
+
+  /** While the members release their queues, the controller may remove empty sealed ones. */
+  private void removeMissingQueues(MetadataLookup view) {
+    TopicMetadata current = view.getMetadata().getTopic(topic.name());
+    if (!current.queueRanges().equals(topic.queueRanges())) {
+      throw newStalePlanException(topic);
+    }
+    offsetsByQueue
+        .keySet()
+        .removeIf(queue -> current.findQueue(queue.groupId(), queue.queueId()) == null);
+  }
+
+  static PomeloException newStalePlanException(TopicMetadata topic) {
+    return new PomeloException(
+        ErrorCode.METADATA_STALE,
+        "the queues of topic '"
+            + topic.name()
+            + "' have changed since the reset was planned; plan it again");
+  }
+
+  /** Predecessors go first, so that the owner of a successor finds them unfinished again. */
+  private CompletableFuture<Void> resetGenerations() {
+    CompletableFuture<Void> result = CompletableFuture.allOf();
+    for (List<QueueMetadata> generation :
+        offsetsByQueue.keySet().stream()
+            .collect(
+                Collectors.groupingBy(
+                    QueueMetadata::openedVersion, TreeMap::new, Collectors.toList()))
+            .values()) {
+      result =
+          result
+              .thenCompose(previous -> resetQueues(generation))
+              .thenCompose(reset -> readPendingKeys(generation));
+    }
+    return LeaderRequests.addAdvice(
+        result, "only some queues may have been reset, so repeat the reset");
+  }
+
+  private CompletableFuture<Void> resetQueues(List<QueueMetadata> queues) {
+    List<Map.Entry<QueueMetadata, Long>> offsets = new ArrayList<>();
+    List<QueueMetadata> queuesWithKeys = new ArrayList<>();
+    for (QueueMetadata queue : queues) {
+      List<QueueMetadata> predecessors =
+          getOffset(queue) == 0 ? List.of() : topic.listPredecessors(queue);
+      long keyCount =
+          predecessors.stream().mapToLong(predecessor -> getPendingKeys(predecessor).size()).sum();
+      if (keyCount > ResetQueueRequest.MAX_KEYS
+          || predecessors.stream().map(QueueMetadata::index).anyMatch(backlogIndexes::contains)) {
+        offsets.add(Map.entry(queue, 0L));
+      } else if (keyCount == 0) {
+        offsets.add(Map.entry(queue, getOffset(queue)));
+      } else {
+        queuesWithKeys.add(queue);
+      }
+    }
+    return setOffsets(offsets)
+        .thenCompose(reset -> LeaderRequests.runForEach(queuesWithKeys, this::resetAndReplayKeys));
+  }
+
+  private CompletableFuture<?> resetAndReplayKeys(QueueMetadata queue) {
+    ResetQueueRequest request =
+        new ResetQueueRequest(
+            subscription,
+            new QueueOffset(queue.queueId(), getOffset(queue)),
+            topic.listPredecessors(queue).stream()
+                .flatMap(predecessor -> getPendingKeys(predecessor).stream())
+                .toList());
+    return requests
+        .sendRequest(queue.groupId(), Call.withEmptyResponse(FrameType.RESET_QUEUE, request))
+        .thenAccept(response -> {})
+        // Below format version 3, only a replay of all keys leaves no gap.
+        .exceptionallyCompose(
+            failure ->
+                LeaderRequests.hasErrorCode(failure, ErrorCode.UNSUPPORTED_REQUEST)
+                    ? setOffsets(List.of(Map.entry(queue, 0L)))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<Void> setOffsets(List<Map.Entry<QueueMetadata, Long>> offsets) {
+    return requests.changeProgress(
+        subscription, /* createsSubscription= */ true, ChangeProgressRequest.Action.RESET, offsets);
+  }
+
+  private CompletableFuture<Void> readPendingKeys(List<QueueMetadata> queues) {
+    return requests
+        .describeHandovers(topic, subscription.consumerGroup(), selectSealedQueues(queues))
+        .thenAccept(
+            states ->
+                states.forEach(
+                    (index, state) -> {
+                      addPendingKeys(index, state);
+                      if (state.hasBacklog()) {
+                        backlogIndexes.add(index);
+                      }
+                    }));
+  }
+
+  private void addPendingKeys(int queueIndex, HandoverState state) {
+    pendingKeysByIndex
+        .computeIfAbsent(queueIndex, index -> new HashSet<>())
+        .addAll(state.listPendingKeys());
+  }
+
+  private Set<Integer> getPendingKeys(QueueMetadata queue) {
+    return pendingKeysByIndex.getOrDefault(queue.index(), Set.of());
+  }
+
+  private long getOffset(QueueMetadata queue) {
+    return Objects.requireNonNull(offsetsByQueue.get(queue));
+  }
+
+  private static List<QueueMetadata> selectSealedQueues(Collection<QueueMetadata> queues) {
+    return queues.stream().filter(QueueMetadata::isSealed).toList();
+  }
+}

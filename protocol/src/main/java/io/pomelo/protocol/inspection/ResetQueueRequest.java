@@ -1,0 +1,33 @@
+package io.pomelo.protocol.inspection;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
+import java.util.List;
+
+/**
+ * RESET_QUEUE: resets one queue as CHANGE_PROGRESS does, but leaves the earlier messages of some
+ * keys unacknowledged. It creates a missing subscription. The response is empty.
+ *
+ * @param replayedKeys the low 32 bits of those keys' hashes
+ */
+public record ResetQueueRequest(
+    SubscriptionId subscription, QueueOffset start, List<Integer> replayedKeys)
+    implements Encodable {
+  public static final int MAX_KEYS = 1 << 16;
+
+  public static ResetQueueRequest decode(ByteBuf source) {
+    return new ResetQueueRequest(
+        SubscriptionId.decode(source),
+        QueueOffset.decode(source),
+        Wire.readList(source, MAX_KEYS, ByteBuf::readInt));
+  }
+
+  @Override
+  public void encode(ByteBuf target) {
+    subscription.encode(target);
+    start.encode(target);
+    Wire.writeList(target, replayedKeys, ByteBuf::writeInt);
+  }
+}

@@ -1,0 +1,28 @@
+package io.pomelo.protocol.inspection;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+
+/**
+ * SUSPEND_GRANTS: begins, renews or ends a suspension, during which all queues of a subscription
+ * are revoked and none is granted. The response is the varint number of queues that still have an
+ * owner.
+ *
+ * @param operationId a positive number that distinguishes concurrent suspensions
+ */
+public record SuspendGrantsRequest(
+    SubscriptionId subscription, long operationId, boolean isSuspended) implements Encodable {
+  /** The leader ends a suspension that has not been renewed for this long. */
+  public static final int LEASE_MS = 4000;
+
+  public static SuspendGrantsRequest decode(ByteBuf source) {
+    return new SuspendGrantsRequest(
+        SubscriptionId.decode(source), source.readLong(), source.readBoolean());
+  }
+
+  @Override
+  public void encode(ByteBuf target) {
+    subscription.encode(target);
+    target.writeLong(operationId).writeBoolean(isSuspended);
+  }
+}
