@@ -74,7 +74,10 @@ public final class OfflineReplica implements AutoCloseable {
     this.findings = findings;
   }
 
-  /** Returns null, after adding a finding, if the replica's metadata is too damaged to open it. */
+  /**
+   * Returns null, after adding a finding or a warning, if the replica has no log that can be
+   * opened.
+   */
   public static @Nullable OfflineReplica open(
       Path directory,
       ReadOnlyFileSystem fileSystem,
@@ -83,7 +86,17 @@ public final class OfflineReplica implements AutoCloseable {
       Findings findings)
       throws IOException {
     Path logDirectory = StoredLog.resolveDirectory(directory);
-    findings.addDamagedCopies(VoteStore.findDamagedCopies(directory, fileSystem));
+    boolean hasVote = findings.addDamagedCopies(VoteStore.findDamagedCopies(directory, fileSystem));
+    // A discarded replica has only its initial vote.
+    if (hasVote
+        && !fileSystem.exists(logDirectory)
+        && VoteStore.open(directory, fileSystem.withWriteOverlay(), executors.getExecutors())
+                .getState()
+                .term()
+            == 0) {
+      findings.addWarning(directory + " has no log yet; the replica copies that of its group");
+      return null;
+    }
     boolean hasManifest =
         findings.addDamagedCopies(LogMetadata.findDamagedManifests(logDirectory, fileSystem));
     boolean hasMarker =

@@ -73,8 +73,12 @@ final class RaftNode implements RoleTransitions {
     this.health = health;
     this.messenger = messenger;
     witnessedCommits = new WitnessedCommits(context, log, persistentState, group, positions, this);
+    restoreDetector =
+        new RestoreDetector(
+            context, log, persistentState, group, positions, messenger, this, witnessedCommits);
     divergenceDetector =
-        new DivergenceDetector(context, log, persistentState, group, witnessedCommits);
+        new DivergenceDetector(
+            context, log, persistentState, group, witnessedCommits, restoreDetector);
     voteHandler =
         new VoteHandler(
             context,
@@ -85,9 +89,6 @@ final class RaftNode implements RoleTransitions {
             this,
             witnessedCommits,
             divergenceDetector);
-    restoreDetector =
-        new RestoreDetector(
-            context, log, persistentState, group, positions, messenger, this, witnessedCommits);
     role =
         new Follower(
             context,

@@ -37,6 +37,10 @@ abstract class ThreeNodeTestBase {
   void startGroup(long seed) {
     fixture = new GroupFixture(seed, 3);
     group = fixture.group;
+    assignRoles();
+  }
+
+  void assignRoles() {
     fixture.assertConvergence();
     leader = group.awaitLeader();
     follower = group.getOtherNodes(leader).get(0);

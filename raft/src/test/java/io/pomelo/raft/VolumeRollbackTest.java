@@ -200,7 +200,7 @@ class VolumeRollbackTest extends ThreeNodeTestBase {
     fixture.assertConvergence();
   }
 
-  private static void discardLog(SimulatedNode<CheckedMachine> node) throws IOException {
+  static void discardLog(SimulatedNode<CheckedMachine> node) throws IOException {
     node.getFileSystem().deleteRecursively(SimulatedNode.DIRECTORY);
     Replica.createEmptyVoter(SimulatedNode.DIRECTORY, node.getFileSystem());
   }

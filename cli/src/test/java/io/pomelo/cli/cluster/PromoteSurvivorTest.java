@@ -142,6 +142,8 @@ class PromoteSurvivorTest {
                       "--force")
                   .exitCode())
           .isZero();
+      assertThat(runCommand("storage", "verify", cluster.getDataDirectory(nodeId)).exitCode())
+          .isZero();
     }
     cluster.restartNodes(List.of(0, 1));
 

@@ -131,7 +131,10 @@ public final class Candidate implements RoleState {
 
   /** If every voter agrees, no newer log exists, so restored voters count too. */
   private boolean isUnanimous() {
-    return grants.keySet().containsAll(group.getMembership().voters());
+    // A discarded replica votes for its node, whichever directory the request has named.
+    return group.getMembership().voters().stream()
+        .allMatch(
+            voter -> grants.keySet().stream().anyMatch(grant -> grant.nodeId() == voter.nodeId()));
   }
 
   private void sendRequests() {

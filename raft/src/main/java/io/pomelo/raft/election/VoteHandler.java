@@ -53,7 +53,7 @@ public final class VoteHandler {
   /** Handles a request from the node's current term. */
   public void handleRequest(int candidateId, VoteRequest request) {
     // The local membership is not consulted: it may predate this node's promotion.
-    if (!request.voterDirectoryId().equals(context.identity().directoryId())
+    if (!(request.voterDirectoryId().equals(context.identity().directoryId()) || isDiscarded())
         || divergenceDetector.isDiverged(candidateId)) {
       return;
     }
@@ -84,6 +84,16 @@ public final class VoteHandler {
       messenger.sendMessage(
           candidateId, new VoteResponse(/* isPreVote= */ false, /* isGranted= */ false));
     }
+  }
+
+  /**
+   * An operator has discarded this replica's log in favor of another, which may name an earlier
+   * directory of this node. The vote counts only in a unanimous election. An erased disk does not
+   * count as restored.
+   */
+  private boolean isDiscarded() {
+    return persistentState.isRestored()
+        && persistentState.getVotingPoint(log).equals(LogPoint.ORIGIN);
   }
 
   public void poll() {

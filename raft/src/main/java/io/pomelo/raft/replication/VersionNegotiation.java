@@ -1,6 +1,7 @@
 package io.pomelo.raft.replication;
 
 import io.netty.buffer.Unpooled;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.state.EntryPayload;
@@ -18,6 +19,7 @@ final class VersionNegotiation {
   private final ReplicaContext context;
   private final GroupView group;
   private final Leader leader;
+  private final boolean isRestoredGroup;
 
   /**
    * Until this time, a new or restored group waits for its members' reports before it serves
@@ -38,6 +40,7 @@ final class VersionNegotiation {
     this.context = context;
     this.group = group;
     this.leader = leader;
+    isRestoredGroup = RestoreGeneration.getGeneration(persistentState.getTerm()) > 0;
     reportDeadlineMs =
         log.getEndPosition() == 0 || RestoreGeneration.isFirstValue(persistentState.getTerm())
             ? context.getTimeMs() + RaftTimeouts.MIN_ELECTION_MS
@@ -54,14 +57,20 @@ final class VersionNegotiation {
     int groupVersion = Math.max(group.getFormatVersion(), proposedVersion);
     int commonVersion = context.options().maxFormatVersion();
     if (groupVersion < commonVersion) {
-      for (Replicator replicator : leader.getQuorum().getReplicators()) {
-        FollowerProgress progress = replicator.getProgress();
+      for (int peerId : group.getPeerIds()) {
+        FollowerProgress progress = leader.getQuorum().findProgress(peerId);
         // An old report may be from a process that has since been replaced by an earlier release.
-        if (progress == null
-            || context.getTimeMs() - progress.getResponseTimeMs() > RaftTimeouts.MAX_ELECTION_MS) {
+        if (progress != null
+            && context.getTimeMs() - progress.getResponseTimeMs() <= RaftTimeouts.MAX_ELECTION_MS) {
+          commonVersion = Math.min(commonVersion, progress.getMaxFormatVersion());
+        } else if (isRestoredGroup
+            && groupVersion < FormatVersion.V2
+            && group.getMembership().learnerIds().contains(peerId)) {
+          // A promotion has given up that node, and only version 2 resets clients and ids.
+          commonVersion = Math.min(commonVersion, FormatVersion.V2);
+        } else {
           return;
         }
-        commonVersion = Math.min(commonVersion, progress.getMaxFormatVersion());
       }
     }
     reportDeadlineMs = 0;

@@ -1,6 +1,7 @@
 package io.pomelo.raft.rollback;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.raft.message.AppendRequest;
 import io.pomelo.raft.message.AppendResponse;
 import io.pomelo.raft.message.MessageHeader;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +41,7 @@ public final class DivergenceDetector {
   private final PersistentState persistentState;
   private final GroupView group;
   private final WitnessedCommits witnessedCommits;
+  private final RestoreDetector restoreDetector;
   private final Map<Integer, PointLookup> lookupsByPeerId = new HashMap<>();
   private final Map<Integer, Divergence> divergencesByPeerId = new TreeMap<>();
 
@@ -47,12 +50,14 @@ public final class DivergenceDetector {
       CommitLog log,
       PersistentState persistentState,
       GroupView group,
-      WitnessedCommits witnessedCommits) {
+      WitnessedCommits witnessedCommits,
+      RestoreDetector restoreDetector) {
     this.context = context;
     this.log = log;
     this.persistentState = persistentState;
     this.group = group;
     this.witnessedCommits = witnessedCommits;
+    this.restoreDetector = restoreDetector;
   }
 
   /**
@@ -76,7 +81,8 @@ public final class DivergenceDetector {
       return true;
     }
     if (shared.index() >= log.getStart().index() && !containsEntry(shared)) {
-      return checkUncommitted(leaderId, shared.endPosition() - 1);
+      return checkUncommitted(leaderId, shared.endPosition() - 1)
+          && (shared.endPosition() > request.startPosition() || checkRestart(leaderId, shared));
     }
     ByteBuf entries = request.entries();
     boolean hasNewEntry = false;
@@ -165,13 +171,35 @@ public final class DivergenceDetector {
     return position >= committedPosition;
   }
 
+  /**
+   * Returns whether the local log may be erased, to restart it at {@code leaderStart}. The logs do
+   * not overlap, so a voter that a promotion has given up cannot tell whether it has further
+   * entries.
+   */
+  private boolean checkRestart(int leaderId, LogPoint leaderStart) {
+    if (!group.isVoter()
+        || log.getLast().equals(log.getStart())
+        || RestoreGeneration.getGeneration(log.getLast().term())
+            >= RestoreGeneration.getGeneration(leaderStart.term())) {
+      return true;
+    }
+    Optional<Boolean> voterStatus = restoreDetector.queryVoterStatus(leaderId);
+    if (!voterStatus.orElse(true)) {
+      recordDivergence(
+          leaderId,
+          "the group was promoted without this replica, and may lack its entries up to position "
+              + log.getEndPosition());
+    }
+    return voterStatus.orElse(false);
+  }
+
   private void recordDivergence(int peerId, String reason) {
     String description =
         "has a log that diverges from that of node "
             + peerId
             + ": "
             + reason
-            + ". A data volume was rolled back; choose the log to keep, and run 'pomelo storage discard-log' on the other nodes";
+            + ". A survivor was promoted, or a data volume was rolled back; choose the log to keep, and run 'pomelo storage discard-log' on the other nodes";
     if (!isDiverged(peerId)) {
       LOGGER.error("{} {}", context.name(), description);
     }

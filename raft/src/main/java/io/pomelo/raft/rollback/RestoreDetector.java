@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -44,6 +45,13 @@ public final class RestoreDetector {
   private final RoleTransitions roles;
   private final WitnessedCommits witnessedCommits;
   private final Set<Integer> unansweredPeerIds;
+
+  private int queriedLeaderId;
+  private long queriedTerm = -1;
+
+  /** Whether the leader of {@link #queriedTerm} lists this directory. */
+  private Optional<Boolean> voterStatus = Optional.empty();
+
   private long nextQueryTimeMs;
   private long nextAnnouncementTimeMs;
 
@@ -71,7 +79,30 @@ public final class RestoreDetector {
     return unansweredPeerIds.isEmpty() || context.getTimeMs() >= STARTUP_TIMEOUT_MS;
   }
 
+  /**
+   * Returns whether the current leader has this directory as a voter. The result is empty until
+   * {@code leaderId} has answered the query that this call starts.
+   */
+  Optional<Boolean> queryVoterStatus(int leaderId) {
+    if (queriedTerm != persistentState.getTerm()) {
+      queriedLeaderId = leaderId;
+      queriedTerm = persistentState.getTerm();
+      voterStatus = Optional.empty();
+    }
+    if (voterStatus.isEmpty()) {
+      sendUpdates(List.of(leaderId), /* isResponseRequired= */ true);
+    }
+    return voterStatus;
+  }
+
   public void handleUpdate(MessageHeader sender, HistoryUpdate update) {
+    if (sender.nodeId() == queriedLeaderId && sender.term() == queriedTerm) {
+      voterStatus =
+          Optional.of(
+              update.prefixes().stream()
+                  .anyMatch(
+                      prefix -> prefix.directoryId().equals(context.identity().directoryId())));
+    }
     unansweredPeerIds.remove(sender.nodeId());
     for (StoredPrefix prefix : update.prefixes()) {
       String witnessName = "node " + sender.nodeId();
@@ -151,8 +182,17 @@ public final class RestoreDetector {
   }
 
   private void sendUpdates(Collection<Integer> peerIds, boolean isResponseRequired) {
-    HistoryUpdate update =
-        new HistoryUpdate(isResponseRequired, persistentState.getStoredPrefixes());
+    List<StoredPrefix> prefixes = new ArrayList<>(persistentState.getStoredPrefixes());
+    if (group.isLocalLeader()) {
+      // The list names every voter, for queryVoterStatus.
+      for (Voter voter : group.getMembership().voters()) {
+        if (prefixes.stream()
+            .noneMatch(prefix -> prefix.directoryId().equals(voter.directoryId()))) {
+          prefixes.add(new StoredPrefix(voter.directoryId(), 0, 0));
+        }
+      }
+    }
+    HistoryUpdate update = new HistoryUpdate(isResponseRequired, prefixes);
     peerIds.forEach(peerId -> messenger.sendMessage(peerId, update));
   }
 }

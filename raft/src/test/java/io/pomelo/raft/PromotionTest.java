@@ -1,0 +1,116 @@
+package io.pomelo.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.node.HealthCause;
+import io.pomelo.protocol.node.HealthIssue;
+import io.pomelo.raft.config.Membership;
+import io.pomelo.raft.simulation.SimulatedNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * The follower is promoted, with the other follower on an empty disk. The old leader is down, and
+ * has commands that the promotion gives up.
+ */
+class PromotionTest extends ThreeNodeTestBase {
+  private List<CheckedMachine.AppliedCommand> abandonedHistory = List.of();
+  private long abandonedPosition;
+
+  @Test
+  void groupOfVersion1ServesAtVersion2WithoutItsLostNode() {
+    fixture = new GroupFixture(1, 3);
+    group = fixture.group;
+    for (SimulatedNode<CheckedMachine> node : group.getNodes()) {
+      node.stop();
+      node.setMaxFormatVersion(FormatVersion.V1);
+      node.start();
+    }
+    assignRoles();
+    follower.setMaxFormatVersion(FormatVersion.CURRENT);
+    otherFollower.setMaxFormatVersion(FormatVersion.CURRENT);
+
+    promoteFollower();
+
+    assertThat(follower.getReplica().getFormatVersion()).isEqualTo(FormatVersion.V2);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void returningNodeKeepsEntriesBelowTheStartOfTheLeadersLog(long seed) throws IOException {
+    startGroup(seed);
+    promoteFollower();
+    fixture.setLoadEnabled(true);
+    group.runUntil(
+        "the log prefix is deleted",
+        60_000,
+        () -> follower.getStatus().startPosition() > abandonedPosition);
+    fixture.setLoadEnabled(seed % 2 == 0);
+
+    leader.start();
+
+    group.runWhileChecking(
+        "the log is kept", 5000, () -> leader.getStatus().endPosition() == abandonedPosition);
+    List<HealthIssue> issues = new ArrayList<>();
+    leader.getReplica().collectHealthIssues(issues);
+    assertThat(issues).extracting(HealthIssue::cause).contains(HealthCause.LOG_DIVERGED);
+    discardLogs(List.of(leader));
+    fixture.assertConvergence();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void abandonedLogIsElectedAfterTheOthersAreDiscarded(long seed) throws IOException {
+    startGroup(seed);
+    promoteFollower();
+
+    discardLogs(List.of(follower, otherFollower));
+    fixture.history.clear();
+    fixture.history.addAll(abandonedHistory);
+    leader.start();
+
+    fixture.assertConvergence();
+  }
+
+  private void promoteFollower() {
+    fixture.setLoadEnabled(false);
+    group.runFor(1500);
+    int sharedCommandCount = fixture.history.size();
+    follower.stop();
+    proposeText("abandoned");
+    group.runFor(2500);
+    abandonedHistory = List.copyOf(fixture.history);
+    abandonedPosition = leader.getStatus().endPosition();
+    leader.kill();
+    otherFollower.kill();
+    otherFollower.eraseDisk();
+    group.runFor(100);
+    fixture.history.subList(sharedCommandCount, fixture.history.size()).clear();
+    follower.start();
+    otherFollower.start();
+    group.runFor(1500);
+    assertThat(
+            follower
+                .getReplica()
+                .forceMembership(
+                    new Membership(
+                        List.of(follower.getVoter(), otherFollower.getVoter()),
+                        List.of(leader.getNodeId()))))
+        .isTrue();
+    group.awaitLeader();
+  }
+
+  private void discardLogs(List<SimulatedNode<CheckedMachine>> nodes) throws IOException {
+    for (SimulatedNode<CheckedMachine> node : nodes) {
+      node.kill();
+      VolumeRollbackTest.discardLog(node);
+    }
+    group.runFor(1500);
+    nodes.forEach(SimulatedNode::start);
+  }
+}
