@@ -50,9 +50,19 @@ class ConsoleOutageTest {
         cluster.killNodes(List.of(leaderId, leaderId == 0 ? 1 : 0));
 
         assertPartialPage(browser, "topics", "tbody td:first-child", "orders");
-        assertPartialPage(browser, "consumers", "tbody tr", "stock no members 0 0 1");
+        assertThat(browser.readTexts("tbody td:last-child")).containsExactly("at least 1");
         assertPartialPage(
-            browser, "consumers/group?name=stock", ".statistics dd", "stock", "1", "0");
+            browser,
+            "consumers",
+            "tbody tr",
+            "stock no members found at least 0 at least 0 at least 1");
+        assertPartialPage(
+            browser,
+            "consumers/group?name=stock",
+            ".statistics dd",
+            "stock",
+            "at least 1",
+            "at least 0");
         assertPartialPage(
             browser,
             "timeline?key=" + keysByGroupId.get(0),
@@ -72,6 +82,7 @@ class ConsoleOutageTest {
                 "commit --server " + cluster.getConfigs().get(5).clientAddress(),
                 "POMELO_CREDENTIALS");
         assertPartialPage(browser, "timers", "tbody a", reachableKey);
+        assertThat(browser.readTexts(".statistics div")).contains("Due in this range at least 1");
         assertPartialPage(browser, "transactions", "tbody a", reachableKey);
         assertThat(browser.takeBrowserErrors()).isEmpty();
 

@@ -59,7 +59,9 @@ final class ConsoleQuery {
       Rows<SubscriptionTotals> subscriptions,
       Rows<QueueLag> queues) {}
 
-  record Timers(long fromMs, long toMs, long intervalMs, List<TimerCount> counts) {}
+  /** {@code toMs} ends the interval that contains {@code rangeEndMs}. */
+  record Timers(
+      long fromMs, long toMs, long rangeEndMs, long intervalMs, List<TimerCount> counts) {}
 
   private final ReachableGroups groups;
   private final QueryParameters parameters;
@@ -77,7 +79,7 @@ final class ConsoleQuery {
   Object fetchResult(String name) throws IOException {
     return switch (name) {
       case "topics" -> listTopics();
-      case "consumer-groups" -> sumByGroup(listSubscriptions());
+      case "consumer-groups" -> listConsumerGroups();
       case "consumer-group" -> describeGroup();
       case "transactions" -> listTransactions();
       case "timer-counts" -> countTimers();
@@ -120,6 +122,31 @@ final class ConsoleQuery {
 
   private List<SubscriptionTotals> listSubscriptions() throws IOException {
     return awaitResult(groups.listSubscriptionsAsync());
+  }
+
+  private List<ConsumerGroupTotals> listConsumerGroups() throws IOException {
+    List<SubscriptionTotals> subscriptions = listSubscriptions();
+    Map<String, Integer> membershipCounts =
+        subscriptions.stream()
+            .collect(
+                Collectors.groupingBy(
+                    SubscriptionTotals::consumerGroup,
+                    Collectors.summingInt(SubscriptionTotals::memberCount)));
+    List<ConsumerGroupTotals> rows = new ArrayList<>();
+    for (ConsumerGroupTotals row : sumByGroup(subscriptions)) {
+      // The totals do not show whether the members of two topics are the same.
+      boolean isExact = membershipCounts.getOrDefault(row.name(), 0) <= row.memberCount();
+      rows.add(
+          isExact
+              ? row
+              : new ConsumerGroupTotals(
+                  row.name(), countMembers(row.name()), row.lag(), row.blockedKeyCount()));
+    }
+    return rows;
+  }
+
+  private int countMembers(String consumerGroup) throws IOException {
+    return awaitResult(groups.describeGroupAsync(consumerGroup, 1)).members().size();
   }
 
   private static List<ConsumerGroupTotals> sumByGroup(List<SubscriptionTotals> subscriptions) {
@@ -169,10 +196,15 @@ final class ConsoleQuery {
     Duration range = parameters.findDuration("range").orElse(Duration.ofHours(1));
     Duration interval = Duration.ofSeconds(Math.ceilDiv(range.toSeconds(), TIMER_INTERVAL_COUNT));
     long intervalMs = interval.toMillis();
-    long fromMs = System.currentTimeMillis() / intervalMs * intervalMs;
+    long nowMs = System.currentTimeMillis();
+    long fromMs = nowMs / intervalMs * intervalMs;
     long toMs = fromMs + range.toMillis() + intervalMs;
     return new Timers(
-        fromMs, toMs, intervalMs, awaitResult(groups.countTimersAsync(0, toMs, interval)));
+        fromMs,
+        toMs,
+        nowMs + range.toMillis(),
+        intervalMs,
+        awaitResult(groups.countTimersAsync(0, toMs, interval)));
   }
 
   private Rows<MessageDetails> findTimeline() throws IOException {

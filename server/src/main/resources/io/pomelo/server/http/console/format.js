@@ -31,3 +31,13 @@ export function formatCommand(server, subcommand, ...values) {
   const separator = values.some((value) => value.startsWith('-')) ? ['--'] : [];
   return ['pomelo', subcommand, '--server', quoteArgument(server), ...separator, ...values.map(quoteArgument)].join(' ');
 }
+
+export const LOWER_BOUND_PREFIX = 'at least ';
+
+/** Returns the text before a sum that lacks the broker groups in the set `missingGroupIds`. */
+export const getSumPrefix = (missingGroupIds) => (missingGroupIds.size > 0 ? LOWER_BOUND_PREFIX : '');
+
+export const formatSum = (sum, missingGroupIds) => getSumPrefix(missingGroupIds) + formatCount(sum);
+
+/** Completes a sentence, such as 'No timer is pending', that holds only for the groups that answered. */
+export const formatAbsence = (text, missingGroupIds) => `${text}${missingGroupIds.size > 0 ? ' in the reachable groups' : ''}.`;

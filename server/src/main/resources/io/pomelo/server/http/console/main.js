@@ -27,9 +27,13 @@ function createForm(pageName, controls, parameters) {
   for (const field of form.querySelectorAll('[name]')) {
     field.value = parameters[field.name] ?? field.value;
   }
+  const initialValues = new FormData(form);
   form.onsubmit = (event) => {
     event.preventDefault();
-    history.pushState(null, '', formatLocation(pageName, new FormData(form)));
+    // A field drops line breaks, so one that was not edited keeps its parameter.
+    const values = Array.from(new FormData(form),
+      ([name, value]) => [name, value === initialValues.get(name) ? parameters[name] ?? value : value]);
+    history.pushState(null, '', formatLocation(pageName, values));
     showPage();
   };
   return form;

@@ -1,6 +1,6 @@
 // Polls the cluster overview, and keeps the charts' history. Nodes keep none.
 import { fetchQuery, waitForRefresh } from './api.js';
-import { MISSING, formatCount, formatDuration } from './format.js';
+import { LOWER_BOUND_PREFIX, MISSING, formatCount, formatDuration } from './format.js';
 
 export const POLL_INTERVAL_MS = 2000;
 // Rates need two overviews, so the second follows the first quickly.
@@ -9,7 +9,6 @@ const MIN_HISTORY_MS = 20_000;
 const MAX_HISTORY_MS = 600_000;
 // After a longer pause, as in a hidden tab, the charts show a gap instead of an average.
 const MAX_INTERVAL_MS = 15_000;
-const LOWER_BOUND_PREFIX = 'at least ';
 
 const points = [];
 let latestPoll;

@@ -3,22 +3,24 @@ import {
   createBadge, createCard, createCode, createColumns, createErrorCount, createKeyLink, createLink, createStatistics,
   createTable,
 } from '../components.js';
-import { MISSING, formatCount, formatDuration } from '../format.js';
+import { MISSING, formatAbsence, formatCount, formatDuration, formatSum, getSumPrefix } from '../format.js';
 import { getClusterTimeMs } from '../monitor.js';
 
 const TOPIC_COLUMN = ['Topic', (row) => row.topic];
-const LAG_COLUMN = ['Lag', (row) => formatCount(row.lag), 'number'];
-const TOTALS_COLUMNS = [
-  ['Members', (row) => formatCount(row.member_count), 'number'],
-  ['Blocked keys', (row) => createErrorCount(row.blocked_key_count), 'number'],
-  LAG_COLUMN,
+const createSumColumn = (heading, field, missingGroupIds) => [heading, (row) => formatSum(row[field], missingGroupIds), 'number'];
+const createTotalsColumns = (missingGroupIds) => [
+  createSumColumn('Members', 'member_count', missingGroupIds),
+  ['Blocked keys', (row) => [getSumPrefix(missingGroupIds), createErrorCount(row.blocked_key_count)], 'number'],
+  createSumColumn('Lag', 'lag', missingGroupIds),
 ];
 
-function renderState(group) {
+function renderState(group, missingGroupIds) {
   if (group.blocked_key_count > 0) {
     return createBadge('error', 'handler failing');
   }
-  return group.member_count > 0 ? createBadge('success', 'running') : createBadge('warning', 'no members');
+  return group.member_count > 0
+    ? createBadge('success', 'running')
+    : createBadge('warning', missingGroupIds.size > 0 ? 'no members found' : 'no members');
 }
 
 export const consumersPage = {
@@ -26,10 +28,10 @@ export const consumersPage = {
   refreshMs: 5000,
   async loadContent(parameters, missingGroupIds) {
     const rows = await fetchQuery('consumer-groups', {}, missingGroupIds);
-    return createCard('Consumer groups, by blocked keys and lag', createTable({ rows }, 'No consumer group has a subscription.', [
+    return createCard('Consumer groups, by blocked keys and lag', createTable({ rows }, formatAbsence('No consumer group has a subscription', missingGroupIds), [
       ['Group', ({ name }) => createLink('consumers/group', { name }, name)],
-      ['State', renderState],
-      ...TOTALS_COLUMNS,
+      ['State', (group) => renderState(group, missingGroupIds)],
+      ...createTotalsColumns(missingGroupIds),
     ]));
   },
 };
@@ -42,10 +44,10 @@ export const consumerGroupPage = {
     return [
       createStatistics(
         ['Name', totals.name],
-        ['Lag in messages', formatCount(totals.lag)],
-        ['Blocked keys', formatCount(totals.blocked_key_count), totals.blocked_key_count > 0 && 'error'],
+        ['Lag in messages', formatSum(totals.lag, missingGroupIds)],
+        ['Blocked keys', formatSum(totals.blocked_key_count, missingGroupIds), totals.blocked_key_count > 0 && 'error'],
       ),
-      createCard('Blocked keys, oldest first', createTable(group.blocked_keys, 'No handler is failing.', [
+      createCard('Blocked keys, oldest first', createTable(group.blocked_keys, formatAbsence('No handler is failing', missingGroupIds), [
         ['Key', (blocked) => createKeyLink(blocked.key)],
         TOPIC_COLUMN,
         ['Message', (blocked) => createCode(blocked.message_id)],
@@ -53,20 +55,20 @@ export const consumerGroupPage = {
         ['Attempts', ({ failure }) => formatCount(failure.attempt_count), 'number'],
         ['Blocked for', ({ failure }) => formatDuration(Math.max(0, getClusterTimeMs() - failure.first_failure_ms)), 'number'],
       ])),
-      createCard('Members', createTable(group.members, 'No member is running.', [
+      createCard('Members', createTable(group.members, formatAbsence('No member is running', missingGroupIds), [
         ['Member', (member) => createCode(member.member_id)],
         ['Address', (member) => createCode(member.address)],
-        ['Queues', (member) => formatCount(member.queue_count), 'number'],
-        LAG_COLUMN,
+        createSumColumn('Queues', 'queue_count', missingGroupIds),
+        createSumColumn('Lag', 'lag', missingGroupIds),
       ])),
       createColumns(
-        createCard('Topics by lag', createTable(group.subscriptions, 'No subscriptions.', [TOPIC_COLUMN, ...TOTALS_COLUMNS])),
+        createCard('Topics by lag', createTable(group.subscriptions, 'No subscriptions.', [TOPIC_COLUMN, ...createTotalsColumns(missingGroupIds)])),
         createCard('Queues by lag', createTable(group.queues, 'No queues.', [
           TOPIC_COLUMN,
           ['Queue', (queue) => queue.queue],
           ['Owner', (queue) => (queue.owner ? createCode(queue.owner) : MISSING)],
           ['Committed offset', (queue) => formatCount(queue.committed_offset), 'number'],
-          LAG_COLUMN,
+          ['Lag', (queue) => formatCount(queue.lag), 'number'],
         ])),
       ),
     ];

@@ -1,6 +1,6 @@
 import { fetchQuery } from '../api.js';
 import { createCard, createElement, createInput, createStatistics, createTable } from '../components.js';
-import { formatCount, formatDuration, formatSize } from '../format.js';
+import { formatCount, formatDuration, formatSize, formatSum } from '../format.js';
 
 function describeRetention({ retention_ms: retentionMs, retention_bytes: retentionBytes }) {
   return formatDuration(retentionMs) + (retentionBytes > 0 ? ` or ${formatSize(retentionBytes)}` : '');
@@ -23,8 +23,8 @@ export const topicsPage = {
         ['Backlog quota', ({ config }) => (config.backlog_quota_bytes ? formatSize(config.backlog_quota_bytes) : 'automatic'), 'number'],
         ['Retention', ({ config }) => describeRetention(config), 'number'],
         ['Queues', (topic) => formatCount(topic.queue_count), 'number'],
-        ['Consumer groups', (topic) => formatCount(topic.subscription_count), 'number'],
-        ['Highest lag', (topic) => formatCount(topic.max_lag), 'number'],
+        ['Consumer groups', (topic) => formatSum(topic.subscription_count, missingGroupIds), 'number'],
+        ['Highest lag', (topic) => formatSum(topic.max_lag, missingGroupIds), 'number'],
       ])),
     ];
   },

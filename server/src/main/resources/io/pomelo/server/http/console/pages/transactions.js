@@ -2,7 +2,7 @@ import { fetchQuery } from '../api.js';
 import {
   createCard, createCode, createErrorCount, createKeyLink, createSelect, createStatistics, createTable,
 } from '../components.js';
-import { formatCount, formatDuration } from '../format.js';
+import { formatAbsence, formatCount, formatDuration } from '../format.js';
 import { formatMaxDuration, formatTotalCount, getClusterTimeMs, getOverview } from '../monitor.js';
 
 export const transactionsPage = {
@@ -16,7 +16,7 @@ export const transactionsPage = {
         ['Open', formatTotalCount(overview, 'open_transactions')],
         ['Age of the oldest', formatMaxDuration(overview, 'oldest_transaction_age_seconds')],
       ),
-      createCard('Oldest first', createTable(transactions, 'No open transactions found.', [
+      createCard('Oldest first', createTable(transactions, formatAbsence('No open transactions found', missingGroupIds), [
         ['Transaction', (open) => createCode(open.transaction_id)],
         ['Producer group', (open) => open.producer_group],
         ['Topic', (open) => open.topic],
