@@ -84,6 +84,11 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
     return groups.findProgress(consumerGroup, queueId);
   }
 
+  /** See {@link GroupState#awaitsAlignment}. */
+  public boolean awaitsAlignment(String consumerGroup, int queueId) {
+    return groups.awaitsAlignment(consumerGroup, queueId);
+  }
+
   /** Returns the lowest watermark among the queue's subscriptions, or -1 if it has none. */
   public long getLowestUnacknowledgedOffset(int queueId) {
     return deadLetters.isDeadLetterQueue(queueId)

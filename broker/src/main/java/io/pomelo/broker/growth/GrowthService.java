@@ -121,7 +121,9 @@ public final class GrowthService implements BrokerComponent {
         .confirmLeadership(
             confirmed -> {
               if (confirmed && context.log().isLeader()) {
-                HandoverRead read = new HandoverRead(queues.getIndexStore(), request);
+                HandoverRead read =
+                    new HandoverRead(
+                        queues.getIndexStore(), context.recordReader(), request, query.timerKeys());
                 query.queueIds().forEach(queueId -> addQueue(read, query.consumerGroup(), queueId));
                 read.readKeys();
               } else {
@@ -147,7 +149,12 @@ public final class GrowthService implements BrokerComponent {
           new HandoverState(
               handoverOffset, /* hasBacklog= */ handoverOffset > 0, List.of(), heldKeys));
     } else {
-      read.addQueue(queueId, handoverOffset, progress, heldKeys);
+      read.addQueue(
+          queueId,
+          handoverOffset,
+          progress,
+          heldKeys,
+          consumers.awaitsAlignment(consumerGroup, queueId));
     }
   }
 }

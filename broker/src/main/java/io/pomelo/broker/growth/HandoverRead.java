@@ -1,17 +1,22 @@
 package io.pomelo.broker.growth;
 
+import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.growth.DescribeHandoverResponse;
 import io.pomelo.protocol.growth.HandoverState;
+import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.index.QueueIndexStore;
+import io.pomelo.storage.log.ReadCallback;
+import io.pomelo.storage.log.RecordReader;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,26 +33,52 @@ final class HandoverRead implements QueueIndexStore.ReadCallback {
 
   private static final int READ_ENTRY_COUNT = 256;
 
-  private record Run(int queueId, long startOffset, long endOffset, Set<Integer> keys) {}
+  /** The keys of one queue's unacknowledged messages, and the requested ones that have a timer. */
+  private record QueueKeys(Set<Integer> unacknowledged, Set<Integer> delayed) {}
+
+  private record Run(int queueId, long startOffset, long endOffset, QueueKeys keys) {}
+
+  /**
+   * A message that became visible after it was stored. Only its record shows whether it is a timer.
+   */
+  private record LateMessage(long position, int key, QueueKeys keys) {}
 
   private final QueueIndexStore indexStore;
+  private final RecordReader recordReader;
   private final Request request;
+  private final Set<Integer> timerKeys;
+  private final List<QueueKeys> keysByQueue = new ArrayList<>();
+  private final Deque<LateMessage> unreadMessages = new ArrayDeque<>();
   private final List<Supplier<HandoverState>> states = new ArrayList<>();
   private final Deque<Run> unreadRuns = new ArrayDeque<>();
   private final IndexEntries cachedEntries = new IndexEntries(READ_ENTRY_COUNT);
   private long remainingMessageCount = MAX_LISTED_MESSAGES;
 
-  HandoverRead(QueueIndexStore indexStore, Request request) {
+  HandoverRead(
+      QueueIndexStore indexStore,
+      RecordReader recordReader,
+      Request request,
+      List<Integer> timerKeys) {
+    this.recordReader = recordReader;
+    this.timerKeys = Set.copyOf(timerKeys);
     this.indexStore = indexStore;
     this.request = request;
   }
 
   void addState(HandoverState state) {
     states.add(() -> state);
+    keysByQueue.add(new QueueKeys(Set.of(), Set.of()));
   }
 
-  void addQueue(int queueId, long handoverOffset, QueueProgress progress, List<Integer> heldKeys) {
-    Set<Integer> keys = new LinkedHashSet<>();
+  /** A queue whose {@code progress} {@code mayMoveBack} is reported as having a backlog. */
+  void addQueue(
+      int queueId,
+      long handoverOffset,
+      QueueProgress progress,
+      List<Integer> heldKeys,
+      boolean mayMoveBack) {
+    QueueKeys keys = new QueueKeys(new LinkedHashSet<>(), new HashSet<>());
+    keysByQueue.add(keys);
     List<Run> runs = new ArrayList<>();
     long startOffset = progress.watermark();
     for (Iterator<OffsetRange> acknowledged = progress.ranges().iterator();
@@ -65,7 +96,13 @@ final class HandoverRead implements QueueIndexStore.ReadCallback {
       remainingMessageCount -= messageCount;
       unreadRuns.addAll(runs);
     }
-    states.add(() -> new HandoverState(handoverOffset, hasBacklog, List.copyOf(keys), heldKeys));
+    states.add(
+        () ->
+            new HandoverState(
+                handoverOffset,
+                hasBacklog || mayMoveBack,
+                List.copyOf(keys.unacknowledged()),
+                heldKeys));
   }
 
   /** Reads the remaining keys, and then sends the response. */
@@ -79,7 +116,45 @@ final class HandoverRead implements QueueIndexStore.ReadCallback {
       }
       collectKeys(cachedEntries);
     }
-    request.sendResponse(new DescribeHandoverResponse(states.stream().map(Supplier::get).toList()));
+    readLateMessages();
+  }
+
+  private void readLateMessages() {
+    LateMessage message = unreadMessages.poll();
+    if (message == null) {
+      request.sendResponse(
+          new DescribeHandoverResponse(
+              states.stream().map(Supplier::get).toList(),
+              timerKeys.isEmpty()
+                  ? List.of()
+                  : keysByQueue.stream().map(this::listTimerFreeKeys).toList()));
+      return;
+    }
+    recordReader.readHeader(
+        message.position(),
+        new ReadCallback() {
+          @Override
+          public void onRead(ByteBuf header) {
+            if (MessageRecord.getDeliverAtMs(header, 0) != MessageRecord.NOT_DELAYED) {
+              message.keys().delayed().add(message.key());
+            }
+            header.release();
+            readLateMessages();
+          }
+
+          @Override
+          public void onFailure(IOException failure) {
+            // The key's timers keep waiting, and the next request reads the record again.
+            message.keys().delayed().add(message.key());
+            readLateMessages();
+          }
+        });
+  }
+
+  private List<Integer> listTimerFreeKeys(QueueKeys keys) {
+    return keys.unacknowledged().stream()
+        .filter(key -> timerKeys.contains(key) && !keys.delayed().contains(key))
+        .toList();
   }
 
   @Override
@@ -104,7 +179,12 @@ final class HandoverRead implements QueueIndexStore.ReadCallback {
     for (int index = 0;
         index < entries.getCount() && entries.getFirstOffset() + index < run.endOffset();
         index++) {
-      run.keys().add(entries.getKeyHash(index));
+      int key = entries.getKeyHash(index);
+      run.keys().unacknowledged().add(key);
+      if (entries.getPosition(index) < entries.getVisiblePosition(index)
+          && timerKeys.contains(key)) {
+        unreadMessages.add(new LateMessage(entries.getPosition(index), key, run.keys()));
+      }
     }
     if (entries.getCount() > 0 && entries.getEndOffset() < run.endOffset()) {
       unreadRuns.addFirst(

@@ -17,6 +17,8 @@ import io.pomelo.client.inspection.ClusterConsumerGroupAdmin;
 import io.pomelo.client.inspection.ClusterDeadLetterAdmin;
 import io.pomelo.client.inspection.ClusterMessageAdmin;
 import io.pomelo.client.inspection.ClusterReachableGroups;
+import io.pomelo.client.inspection.LeaderRequests;
+import io.pomelo.client.inspection.SuccessorWaits;
 import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.client.transaction.TransactionDecider;
 import io.pomelo.client.transaction.TransactionListing;
@@ -210,8 +212,13 @@ public final class ClusterAdminClient implements AdminClient {
   @Override
   public CompletableFuture<List<OpenTransaction>> listTransactionsAsync(
       Predicate<OpenTransaction> filter, int maxCount) {
-    return cluster.submitOperation(
-        callback -> new TransactionListing(cluster, filter, maxCount, callback).start());
+    return SuccessorWaits.listTransactions(
+        new LeaderRequests(cluster),
+        filter,
+        condition ->
+            cluster.submitOperation(
+                callback ->
+                    new TransactionListing(cluster, condition, maxCount, callback).start()));
   }
 
   @Override

@@ -2,16 +2,12 @@ package io.pomelo.client.consumer;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.consumer.DeliveryEntries;
-import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.record.MessageRecord;
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Keeps the messages of one owned queue behind those of its sealed predecessors.
@@ -44,16 +40,22 @@ final class Handover {
   private final HandlerDispatcher dispatcher;
   private final Listener listener;
 
-  /** The indexes of the predecessors whose keys are not known yet. */
-  private final Set<Integer> backlogIndexes;
+  /** Whether any sealed queue of the topic holds a key. */
+  private final Predicate<Integer> isHeldInTopic;
 
-  private final Map<Integer, PredecessorKeys> keysByPredecessorIndex = new HashMap<>();
+  /** The unfinished predecessors. The indexes of one key's queues ascend with their generations. */
+  private final Map<Integer, PredecessorKeys> keysByPredecessorIndex = new TreeMap<>();
+
   private final Map<Long, Deferral> deferralsByKeyHash = new LinkedHashMap<>();
+
+  /** The number of predecessors whose keys are not known yet. */
+  private int backlogCount;
+
   private boolean open;
 
   Handover(
       OwnedQueue queue,
-      List<QueueMetadata> predecessors,
+      Predicate<Integer> isHeldInTopic,
       Ordering ordering,
       HandlerDispatcher dispatcher,
       Listener listener) {
@@ -61,10 +63,12 @@ final class Handover {
     this.ordering = ordering;
     this.dispatcher = dispatcher;
     this.listener = listener;
-    backlogIndexes =
-        predecessors.stream()
-            .map(QueueMetadata::index)
-            .collect(Collectors.toCollection(HashSet::new));
+    this.isHeldInTopic = isHeldInTopic;
+  }
+
+  /** Call this before the first {@link #updatePredecessor}. */
+  void setPredecessorCount(int count) {
+    backlogCount = count;
   }
 
   OwnedQueue getQueue() {
@@ -109,14 +113,36 @@ final class Handover {
         .orElse(Long.MAX_VALUE);
   }
 
-  /** Replaces what is known of one predecessor, and continues whatever no longer has to wait. */
+  /** Adds the keys whose deferred timers may be waiting only for messages behind a transaction. */
+  void collectTimerKeys(int predecessorIndex, Set<Integer> target) {
+    PredecessorKeys keys =
+        keysByPredecessorIndex.getOrDefault(predecessorIndex, PredecessorKeys.NONE);
+    deferralsByKeyHash.forEach(
+        (keyHash, deferral) -> {
+          int key = keyHash.intValue();
+          if (deferral.hasTimer()
+              && keys.blocksMessage(key, /* isDelayed= */ true, /* isHeldEarlier= */ true)
+              && isHeldInTopic.test(key)) {
+            target.add(key);
+          }
+        });
+  }
+
+  /**
+   * Replaces what is known of one predecessor, and continues whatever no longer has to wait. Empty
+   * {@code keys} are that predecessor's last update.
+   */
   void updatePredecessor(int predecessorIndex, PredecessorKeys keys) {
-    backlogIndexes.remove(predecessorIndex);
-    keysByPredecessorIndex.put(predecessorIndex, keys);
-    keysByPredecessorIndex.remove(predecessorIndex, PredecessorKeys.NONE);
-    if (!open
-        && backlogIndexes.isEmpty()
-        && (ordering == Ordering.BY_KEY || waitsOnlyForTransactions())) {
+    if (!keysByPredecessorIndex.containsKey(predecessorIndex)) {
+      backlogCount--;
+    }
+    if (keys.isEmpty()) {
+      keysByPredecessorIndex.remove(predecessorIndex);
+    } else {
+      keysByPredecessorIndex.merge(
+          predecessorIndex, keys, (previous, current) -> current.withTimerFreeKeysOf(previous));
+    }
+    if (!open && backlogCount == 0 && (ordering == Ordering.BY_KEY || waitsOnlyForTransactions())) {
       open = true;
       listener.onHandoverOpened(queue);
     }
@@ -146,19 +172,23 @@ final class Handover {
             });
   }
 
-  /** Order by queue excludes the messages behind an open transaction, within one queue too. */
+  /**
+   * Order by queue excludes the messages behind an open transaction, within one queue too. A
+   * predecessor also has keys of other hash ranges, whose transactions are in no predecessor of
+   * this queue.
+   */
   private boolean waitsOnlyForTransactions() {
-    Collection<PredecessorKeys> predecessors = keysByPredecessorIndex.values();
-    return predecessors.stream()
-        .flatMap(keys -> keys.unacknowledged().stream())
-        .allMatch(key -> predecessors.stream().anyMatch(keys -> keys.held().contains(key)));
+    return keysByPredecessorIndex.values().stream()
+        .allMatch(keys -> keys.unacknowledged().stream().allMatch(isHeldInTopic));
   }
 
   private boolean isBlocked(long keyHash, boolean isDelayed) {
+    boolean isHeldEarlier = false;
     for (PredecessorKeys keys : keysByPredecessorIndex.values()) {
-      if (keys.blocksMessage((int) keyHash, isDelayed)) {
+      if (keys.blocksMessage((int) keyHash, isDelayed, isHeldEarlier)) {
         return true;
       }
+      isHeldEarlier |= keys.held().contains((int) keyHash);
     }
     return false;
   }

@@ -23,7 +23,9 @@ public final class HandoverQuery {
     CompletableFuture<Boolean> result = CompletableFuture.completedFuture(true);
     for (QueueMetadata predecessor : topic.listPredecessors(queue)) {
       Call<DescribeHandoverResponse> call =
-          createCall(queue.openedVersion(), consumerGroup, List.of(predecessor.queueId()));
+          createCall(
+              new DescribeHandoverRequest(
+                  queue.openedVersion(), consumerGroup, List.of(predecessor.queueId())));
       result =
           result.thenCombine(
               cluster.<DescribeHandoverResponse>submitOperation(
@@ -36,11 +38,7 @@ public final class HandoverQuery {
     return result;
   }
 
-  static Call<DescribeHandoverResponse> createCall(
-      long metadataVersion, String consumerGroup, List<Integer> queueIds) {
-    return new Call<>(
-        FrameType.DESCRIBE_HANDOVER,
-        new DescribeHandoverRequest(metadataVersion, consumerGroup, queueIds),
-        DescribeHandoverResponse::decode);
+  static Call<DescribeHandoverResponse> createCall(DescribeHandoverRequest request) {
+    return new Call<>(FrameType.DESCRIBE_HANDOVER, request, DescribeHandoverResponse::decode);
   }
 }

@@ -2,6 +2,7 @@ package io.pomelo.client.consumer;
 
 import io.pomelo.client.cluster.Callback;
 import io.pomelo.protocol.growth.DescribeHandoverRequest;
+import io.pomelo.protocol.growth.DescribeHandoverResponse;
 import io.pomelo.protocol.growth.HandoverState;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.QueueMetadata;
@@ -9,14 +10,15 @@ import io.pomelo.protocol.metadata.TopicMetadata;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks one broker group about the sealed queues that a consumer's handovers wait for. A response is
@@ -31,12 +33,41 @@ final class PredecessorPoller {
    */
   private static final long INTERVAL_STEP_MS = 5;
 
-  private record Waiter(QueueMetadata predecessor, Handover handover) {}
+  /** Bounds the responses that the event loop processes before the next heartbeat. */
+  private static final int MAX_REQUESTS_IN_FLIGHT = 2;
+
+  /** A queue that is polled until it holds no key and no handover waits for it. */
+  private static final class SealedQueue {
+    final TopicMetadata topic;
+    final QueueMetadata metadata;
+    final List<Handover> handovers = new ArrayList<>();
+    List<Integer> heldKeys = List.of();
+
+    /** How many of the handovers began before the request in flight. */
+    int requestedCount;
+
+    SealedQueue(TopicMetadata topic, QueueMetadata metadata) {
+      this.topic = topic;
+      this.metadata = metadata;
+    }
+  }
+
+  /** After a restore, a queue id may be in use again, but with another {@code openedVersion}. */
+  private record QueueKey(int queueId, long openedVersion) {
+    QueueKey(QueueMetadata queue) {
+      this(queue.queueId(), queue.openedVersion());
+    }
+  }
 
   private final ConsumerContext context;
   private final int groupId;
   private final Function<QueueMetadata, Optional<OwnedQueue>> readerQueues;
-  private final Set<Waiter> waiters = new LinkedHashSet<>();
+  private final HeldKeys heldKeys;
+  private final Map<QueueKey, SealedQueue> queuesByKey = new LinkedHashMap<>();
+
+  /** The rest of the current round. */
+  private final List<SealedQueue> unrequestedQueues = new ArrayList<>();
+
   private final Deadline nextRound;
   private long intervalMs;
   private int requestCount;
@@ -44,21 +75,31 @@ final class PredecessorPoller {
   PredecessorPoller(
       ConsumerContext context,
       int groupId,
-      Function<QueueMetadata, Optional<OwnedQueue>> readerQueues) {
+      Function<QueueMetadata, Optional<OwnedQueue>> readerQueues,
+      HeldKeys heldKeys) {
     this.context = context;
     this.groupId = groupId;
     this.readerQueues = readerQueues;
+    this.heldKeys = heldKeys;
     nextRound = new Deadline(context.getClock());
   }
 
-  void addHandover(QueueMetadata predecessor, Handover handover) {
-    waiters.add(new Waiter(predecessor, handover));
+  /**
+   * Polls the held keys of {@code queue}, and reports all its keys to {@code handover} if there is
+   * one.
+   */
+  void watchQueue(TopicMetadata topic, QueueMetadata queue, @Nullable Handover handover) {
+    SealedQueue watched =
+        queuesByKey.computeIfAbsent(new QueueKey(queue), key -> new SealedQueue(topic, queue));
+    if (handover != null) {
+      watched.handovers.add(handover);
+    }
     intervalMs = 0;
     nextRound.setAfter(Duration.ZERO);
   }
 
   boolean isIdle() {
-    return waiters.isEmpty();
+    return queuesByKey.isEmpty();
   }
 
   void poll() {
@@ -67,80 +108,109 @@ final class PredecessorPoller {
     }
     intervalMs = Math.min(MAX_INTERVAL_MS, intervalMs + INTERVAL_STEP_MS);
     nextRound.setAfter(Duration.ofMillis(intervalMs));
-    ClusterMetadata metadata = context.cluster().getMetadataCache().getMetadata();
-    Map<Integer, List<Waiter>> waitersByQueueId = new LinkedHashMap<>();
-    for (Waiter waiter : List.copyOf(waiters)) {
-      if (waiter.handover().getQueue().isStopped() || isRemoved(waiter, metadata)) {
-        updateWaiter(waiter, PredecessorKeys.NONE);
-      } else {
-        waitersByQueueId
-            .computeIfAbsent(waiter.predecessor().queueId(), queueId -> new ArrayList<>())
-            .add(waiter);
-      }
-    }
+    unrequestedQueues.addAll(queuesByKey.values());
     // The broker lists keys until a limit is reached, so the same queues must not always come last.
-    List<List<Waiter>> queues = new ArrayList<>(waitersByQueueId.values());
-    Collections.shuffle(queues, new Random(context.getRuntime().getRandom().nextLong()));
-    for (int start = 0; start < queues.size(); start += DescribeHandoverRequest.MAX_QUEUE_COUNT) {
-      sendRequest(
-          queues.subList(
-              start, Math.min(queues.size(), start + DescribeHandoverRequest.MAX_QUEUE_COUNT)));
+    Collections.shuffle(unrequestedQueues, new Random(context.getRuntime().getRandom().nextLong()));
+    continueRound();
+  }
+
+  private void continueRound() {
+    ClusterMetadata metadata = context.cluster().getMetadataCache().getMetadata();
+    while (requestCount < MAX_REQUESTS_IN_FLIGHT && !unrequestedQueues.isEmpty()) {
+      List<SealedQueue> queues = new ArrayList<>();
+      while (queues.size() < DescribeHandoverRequest.MAX_QUEUE_COUNT
+          && !unrequestedQueues.isEmpty()) {
+        SealedQueue queue = unrequestedQueues.remove(unrequestedQueues.size() - 1);
+        queue.handovers.removeIf(handover -> handover.getQueue().isStopped());
+        queue.requestedCount = queue.handovers.size();
+        if (isRemoved(queue, metadata)) {
+          updateHeldKeys(queue, List.of());
+          updateHandovers(queue, PredecessorKeys.NONE);
+        } else {
+          queues.add(queue);
+        }
+      }
+      if (!queues.isEmpty()) {
+        sendRequest(queues);
+      }
     }
   }
 
   /** The group of a removed queue may be gone too. */
-  private boolean isRemoved(Waiter waiter, ClusterMetadata metadata) {
-    TopicMetadata topic =
-        metadata.findTopic(waiter.handover().getQueue().getTopic().metadata().name());
-    return topic == null || topic.findQueue(groupId, waiter.predecessor().queueId()) == null;
+  private boolean isRemoved(SealedQueue queue, ClusterMetadata metadata) {
+    TopicMetadata topic = metadata.findTopic(queue.topic.name());
+    return topic == null || topic.findQueue(groupId, queue.metadata.queueId()) == null;
   }
 
-  private void sendRequest(List<List<Waiter>> queues) {
-    long metadataVersion =
-        queues.stream()
-            .mapToLong(
-                queueWaiters ->
-                    queueWaiters.get(0).handover().getQueue().getMetadata().openedVersion())
-            .max()
-            .orElseThrow();
-    List<Integer> queueIds =
-        queues.stream().map(queueWaiters -> queueWaiters.get(0).predecessor().queueId()).toList();
+  private void sendRequest(List<SealedQueue> queues) {
+    Set<Integer> timerKeys = new HashSet<>();
+    for (SealedQueue queue : queues) {
+      queue.handovers.forEach(
+          handover -> handover.collectTimerKeys(queue.metadata.index(), timerKeys));
+    }
+    DescribeHandoverRequest request =
+        new DescribeHandoverRequest(
+            queues.stream().mapToLong(queue -> queue.topic.layoutVersion()).max().orElseThrow(),
+            context.options().consumerGroup(),
+            queues.stream().map(queue -> queue.metadata.queueId()).toList(),
+            timerKeys.stream().limit(DescribeHandoverRequest.MAX_TIMER_KEYS).toList());
     requestCount++;
     context
         .cluster()
         .getGroupLeader(groupId)
         .sendRequest(
-            HandoverQuery.createCall(metadataVersion, context.options().consumerGroup(), queueIds),
+            HandoverQuery.createCall(request),
             context.cluster().getRequestTimeout(),
             Callback.of(
                 response -> {
+                  applyResponse(queues, response);
                   requestCount--;
-                  for (int index = 0; index < queues.size(); index++) {
-                    applyState(queues.get(index), response.queues().get(index));
-                  }
+                  continueRound();
                 },
-                failure -> requestCount--));
+                failure -> {
+                  requestCount--;
+                  unrequestedQueues.clear();
+                }));
   }
 
-  private void applyState(List<Waiter> queueWaiters, HandoverState state) {
-    PredecessorKeys keys =
-        context.options().isReader()
-            ? PredecessorKeys.forReader(
-                state,
-                readerQueues.apply(queueWaiters.get(0).predecessor()).orElse(null),
-                context.options().ordering())
-            : PredecessorKeys.forSubscription(state);
+  private void applyResponse(List<SealedQueue> queues, DescribeHandoverResponse response) {
+    for (int index = 0; index < queues.size(); index++) {
+      updateHeldKeys(queues.get(index), response.queues().get(index).heldKeys());
+    }
+    for (int index = 0; index < queues.size(); index++) {
+      SealedQueue queue = queues.get(index);
+      HandoverState state = response.queues().get(index);
+      updateHandovers(
+          queue,
+          context.options().isReader()
+              ? PredecessorKeys.forReader(
+                  state,
+                  readerQueues.apply(queue.metadata).orElse(null),
+                  context.options().ordering())
+              : PredecessorKeys.forSubscription(state, response.getTimerFreeKeys(index)));
+    }
+  }
+
+  private void updateHeldKeys(SealedQueue queue, List<Integer> keys) {
+    heldKeys.replaceKeys(queue.topic.topicId(), queue.heldKeys, keys);
+    queue.heldKeys = keys;
+  }
+
+  /** {@code keys} is null while the queue has a backlog. */
+  private void updateHandovers(SealedQueue queue, @Nullable PredecessorKeys keys) {
     if (keys != null) {
-      queueWaiters.forEach(waiter -> updateWaiter(waiter, keys));
+      List<Handover> requested = queue.handovers.subList(0, queue.requestedCount);
+      for (Handover handover : requested) {
+        if (!handover.getQueue().isStopped()) {
+          handover.updatePredecessor(queue.metadata.index(), keys);
+        }
+      }
+      if (keys.isEmpty()) {
+        requested.clear();
+      }
     }
-  }
-
-  private void updateWaiter(Waiter waiter, PredecessorKeys keys) {
-    if (!waiter.handover().getQueue().isStopped()) {
-      waiter.handover().updatePredecessor(waiter.predecessor().index(), keys);
-    }
-    if (keys.equals(PredecessorKeys.NONE)) {
-      waiters.remove(waiter);
+    if (queue.handovers.isEmpty() && queue.heldKeys.isEmpty()) {
+      queuesByKey.remove(new QueueKey(queue.metadata));
     }
   }
 }

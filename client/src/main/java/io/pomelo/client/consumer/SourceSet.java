@@ -33,7 +33,7 @@ final class SourceSet {
   /** The groups whose source has lost its last queue, and is leaving. */
   private final Set<Integer> leavingGroupIds = new HashSet<>();
 
-  private final Map<Integer, PredecessorPoller> pollersByGroupId = new TreeMap<>();
+  private final HandoverScheduler handovers;
   private final long startVersion;
   private long followedVersion;
   private long requiredVersion;
@@ -42,6 +42,7 @@ final class SourceSet {
   SourceSet(ConsumerContext context, List<SubscribedTopic> topics) {
     this.context = context;
     this.topics = new ArrayList<>(topics);
+    handovers = new HandoverScheduler(context, this::findQueue);
     metadataCache = context.cluster().getMetadataCache();
     startVersion =
         topics.stream().mapToLong(topic -> topic.metadata().layoutVersion()).max().orElseThrow();
@@ -82,23 +83,9 @@ final class SourceSet {
     return followedVersion >= version;
   }
 
-  /** Makes {@code queue} wait for its predecessors, if it has any and the consumer is ordered. */
+  /** See {@link HandoverScheduler#beginHandover}. */
   void beginHandover(OwnedQueue queue, HandlerDispatcher dispatcher, Handover.Listener listener) {
-    Ordering ordering = context.options().ordering();
-    List<QueueMetadata> predecessors =
-        queue.getTopic().metadata().listPredecessors(queue.getMetadata());
-    if (ordering == Ordering.NONE || predecessors.isEmpty()) {
-      return;
-    }
-    Handover handover = new Handover(queue, predecessors, ordering, dispatcher, listener);
-    queue.setHandover(handover);
-    for (QueueMetadata predecessor : predecessors) {
-      pollersByGroupId
-          .computeIfAbsent(
-              predecessor.groupId(),
-              groupId -> new PredecessorPoller(context, groupId, this::findQueue))
-          .addHandover(predecessor, handover);
-    }
+    handovers.beginHandover(queue, dispatcher, listener);
   }
 
   void beginClose() {
@@ -116,8 +103,7 @@ final class SourceSet {
     if (metadata.getVersion() > followedVersion && updateTopics(metadata)) {
       followedVersion = metadata.getVersion();
     }
-    pollersByGroupId.values().forEach(PredecessorPoller::poll);
-    pollersByGroupId.values().removeIf(PredecessorPoller::isIdle);
+    handovers.poll();
   }
 
   /**

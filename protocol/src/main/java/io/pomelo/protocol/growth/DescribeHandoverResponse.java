@@ -5,14 +5,33 @@ import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
 import java.util.List;
 
-/** Has one element for each queue of a {@link DescribeHandoverRequest}, in the same order. */
-public record DescribeHandoverResponse(List<HandoverState> queues) implements Encodable {
+/**
+ * Has one element for each queue of a {@link DescribeHandoverRequest}, in the same order.
+ *
+ * @param timerFreeKeys for each queue, those of the request's {@code timerKeys} that have
+ *     unacknowledged messages, none of which is delayed. It is empty without {@code timerKeys}
+ */
+public record DescribeHandoverResponse(
+    List<HandoverState> queues, List<List<Integer>> timerFreeKeys) implements Encodable {
   public static DescribeHandoverResponse decode(ByteBuf source) {
-    return new DescribeHandoverResponse(Wire.readList(source, HandoverState::decode));
+    return new DescribeHandoverResponse(
+        Wire.readList(source, HandoverState::decode),
+        source.isReadable()
+            ? Wire.readList(source, keys -> Wire.readList(keys, ByteBuf::readInt))
+            : List.of());
+  }
+
+  /** Returns the {@link #timerFreeKeys} of the queue at {@code index}. */
+  public List<Integer> getTimerFreeKeys(int index) {
+    return timerFreeKeys.isEmpty() ? List.of() : timerFreeKeys.get(index);
   }
 
   @Override
   public void encode(ByteBuf target) {
     Wire.writeList(target, queues);
+    if (!timerFreeKeys.isEmpty()) {
+      Wire.writeList(
+          target, timerFreeKeys, (buffer, keys) -> Wire.writeList(buffer, keys, ByteBuf::writeInt));
+    }
   }
 }

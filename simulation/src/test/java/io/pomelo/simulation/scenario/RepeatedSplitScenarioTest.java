@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.Message;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.growth.DescribeHandoverRequest;
 import java.util.List;
@@ -22,7 +21,6 @@ class RepeatedSplitScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(bug = "growth-open-transaction-stalls-other-keys", message = "Expect")
   void queueOpensAlthoughItsPredecessorDefersKeysOfAnotherHashRange(boolean isReader) {
     split.raiseQueueCount(2);
     split.prepareMessages(createKeyedMessages(0, 16));
@@ -43,7 +41,6 @@ class RepeatedSplitScenarioTest {
    * Simulated time does not show a blocked event loop, so this counts the queues of the first poll.
    */
   @Test
-  @ExpectedFailure(bug = "growth-repeated-splits-livelock-consumer", message = "first poll")
   void handoversOfManyGenerationsBeginOverSeveralPolls() {
     int generationCount = 30;
     int queueCount = 150;

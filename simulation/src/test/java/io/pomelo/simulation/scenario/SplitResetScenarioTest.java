@@ -10,6 +10,7 @@ import io.pomelo.client.ResetPlan;
 import io.pomelo.client.ResetTarget;
 import io.pomelo.client.Transaction;
 import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.protocol.metadata.GroupStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -131,6 +132,9 @@ class SplitResetScenarioTest {
 
     assertThat(split.collectBodies()).isEmpty();
     assertKeyIsCompleteAfterCommit(transaction);
+    // The final checks need every node, so the draining group must not be removed during them.
+    scenario.awaitResult(
+        split.admin.getGrowth().setGroupStatusAsync(split.sourceGroupId, GroupStatus.ACTIVE));
     scenario.checkPromises();
   }
 

@@ -22,7 +22,6 @@ class SplitTransactionScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(bug = "growth-timer-waits-for-other-transaction", message = "Expect")
   void timerPassesAMessageThatWaitsForAnEarlierGeneration(boolean isTransactional) {
     split.startConsumer(ConsumerBuilder::ordered);
     Transaction transaction = split.prepareTransaction("created");
@@ -42,7 +41,6 @@ class SplitTransactionScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "growth-timer-waits-for-other-transaction", message = "Expect")
   void timerWaitsForAFailingTimerOfTheMiddleGeneration() {
     split.failingBodies.add("first timer");
     split.startConsumer(ConsumerBuilder::ordered);
@@ -93,7 +91,6 @@ class SplitTransactionScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(bug = "growth-blocking-transaction-not-listed", message = "Expect")
   void waitingCountIncludesTheSuccessors(boolean isMove) {
     split.prepareTransaction("created");
     split.sendBodies("paid");

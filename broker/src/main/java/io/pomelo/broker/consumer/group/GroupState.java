@@ -167,6 +167,15 @@ public final class GroupState {
         : subscription.getProgress().getProgress(directory.getSlot(queueId));
   }
 
+  /** Returns whether {@link StartAligner} may still move the group's progress in the queue back. */
+  public boolean awaitsAlignment(String consumerGroup, int queueId) {
+    TopicQueues topic = directory.findTopicOfQueue(queueId);
+    return topic != null
+        && suspensions
+            .streamSuspensions(new SubscriptionId(consumerGroup, topic.getTopicId()))
+            .anyMatch(Suspension::awaitsAlignment);
+  }
+
   /** Returns whether the membership is gone for good, as opposed to current or not yet applied. */
   public boolean hasMembershipEnded(long membershipId) {
     return membershipId <= directory.getLastMembershipId()
