@@ -14,6 +14,7 @@ record ConsumerContext(
     ClusterClient cluster,
     ConsumerOptions options,
     long memberId,
+    StartTime startTime,
     IntSupplier streamIds,
     HandlerPool handlerPool,
     FailureHandler failureHandler,

@@ -54,6 +54,7 @@ final class DefaultConsumer implements Consumer {
   private final SourceSet sourceSet;
   private final Callback<Consumer> startCallback;
   private final CompletableFuture<Void> termination;
+  private final StartTime startTime;
   private final Deadline partialStart;
   private final Deadline joinSpreadEnd;
   private final Deadline startDeadline;
@@ -65,7 +66,6 @@ final class DefaultConsumer implements Consumer {
   /** Whether the application has asked for the termination. If not, a failure is logged. */
   private volatile boolean terminationObserved;
 
-  private boolean started;
   private boolean closing;
   private long closeStartNanos;
   private @Nullable Throwable terminationCause;
@@ -84,6 +84,7 @@ final class DefaultConsumer implements Consumer {
     this.options = options;
     this.startCallback = startCallback;
     this.termination = new ClientFuture<>(runtime);
+    this.startTime = new StartTime(runtime.getClock());
     this.partialStart = new Deadline(runtime.getClock());
     this.joinSpreadEnd = new Deadline(runtime.getClock());
     this.startDeadline = new Deadline(runtime.getClock());
@@ -97,7 +98,14 @@ final class DefaultConsumer implements Consumer {
     this.failureHandler = new FailureHandler(cluster, options);
     ConsumerContext context =
         new ConsumerContext(
-            cluster, options, memberId, streamIds, handlerPool, failureHandler, this::requestStop);
+            cluster,
+            options,
+            memberId,
+            startTime,
+            streamIds,
+            handlerPool,
+            failureHandler,
+            this::requestStop);
     this.sourceSet = new SourceSet(context, topics);
     sourceSet.openSources();
   }
@@ -213,7 +221,7 @@ final class DefaultConsumer implements Consumer {
           new PomeloException(
               ErrorCode.TOPIC_NOT_FOUND,
               "all topics of the consumer were deleted: " + options.selectorsByTopic().keySet()));
-    } else if (!started) {
+    } else if (!startTime.hasReturned()) {
       checkStart();
     }
   }
@@ -257,7 +265,7 @@ final class DefaultConsumer implements Consumer {
             startedCount,
             sources.size());
       }
-      started = true;
+      startTime.recordReturn();
       startCallback.onResponse(this);
     } else if (startedCount == 0 && startDeadline.hasPassed()) {
       requestStop(
@@ -272,7 +280,7 @@ final class DefaultConsumer implements Consumer {
   private void completeTermination() {
     failureHandler.close();
     cluster.getConsumers().removeResource(registration);
-    if (!started && terminationCause instanceof PomeloException e) {
+    if (!startTime.hasReturned() && terminationCause instanceof PomeloException e) {
       termination.completeExceptionally(e);
       startCallback.onFailure(new RequestException(e.getErrorCode(), e.getMessage(), false));
       return;
@@ -285,7 +293,7 @@ final class DefaultConsumer implements Consumer {
       }
       termination.completeExceptionally(terminationCause);
     }
-    if (!started) {
+    if (!startTime.hasReturned()) {
       startCallback.onResponse(this);
     }
   }

@@ -15,6 +15,7 @@ import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.consumer.HeartbeatRequest;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
 import io.pomelo.protocol.consumer.StartPosition;
+import io.pomelo.protocol.consumer.TimedJoinRequest;
 import io.pomelo.protocol.frame.FrameType;
 import java.time.Duration;
 import java.util.HashSet;
@@ -191,7 +192,11 @@ final class GroupMember implements MessageSource, NodeListener {
             .filter(topic -> !subscribedRetryTopicIds.contains(topic.metadata().topicId()))
             .toList();
     if (startPosition == StartPosition.EARLIEST || retryTopics.isEmpty()) {
-      sendLeaseRequest(FrameType.JOIN_GROUP, createJoin(topics.listTopics(), startPosition));
+      sendLeaseRequest(
+          FrameType.JOIN_GROUP,
+          new TimedJoinRequest(
+              createJoin(topics.listTopics(), startPosition),
+              context.startTime().getMsSinceReturn()));
       return;
     }
     // The retry topic may already hold failures from other broker groups, which LATEST would skip.

@@ -41,6 +41,7 @@ final class QueueReader implements MessageSource {
   private final ReplicaSelector replicas;
   private final HandlerDispatcher dispatcher;
   private final TopicSet topics;
+  private final LateStartOffsets lateStartOffsets;
   private final Deadline nextDescribe;
   private final Deadline latestDescribe;
 
@@ -71,6 +72,7 @@ final class QueueReader implements MessageSource {
         new HandlerDispatcher(
             context, queues, lease, replicas, () -> FetchRequest.NO_MEMBERSHIP, this::sendFetches);
     this.topics = new TopicSet(context.cluster(), queues, dispatcher);
+    this.lateStartOffsets = new LateStartOffsets(context, groupId);
     this.nextDescribe = new Deadline(context.getClock());
     this.latestDescribe = new Deadline(context.getClock());
   }
@@ -195,7 +197,13 @@ final class QueueReader implements MessageSource {
       boolean skipsExisting =
           context.options().startPosition() == StartPosition.LATEST
               && metadata.openedVersion() <= sourceSet.getStartVersion();
-      long offset = skipsExisting ? description.endOffset() : description.startOffset();
+      Long offset = skipsExisting ? description.endOffset() : description.startOffset();
+      if (skipsExisting && context.startTime().hasReturned()) {
+        offset = lateStartOffsets.takeOffset(topic.metadata(), description.queueId());
+      }
+      if (offset == null) {
+        return;
+      }
       queue =
           queues.addQueue(
               topic,

@@ -19,6 +19,7 @@ import io.pomelo.protocol.consumer.BeginLeaveRequest;
 import io.pomelo.protocol.consumer.CommitProgressRequest;
 import io.pomelo.protocol.consumer.DescribeQueuesRequest;
 import io.pomelo.protocol.consumer.FetchRequest;
+import io.pomelo.protocol.consumer.FindStartOffsetsRequest;
 import io.pomelo.protocol.consumer.HeartbeatRequest;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
 import io.pomelo.protocol.consumer.LeaveGroupRequest;
@@ -166,6 +167,7 @@ public final class RequestAuthorizer {
       case OPEN_STREAM -> checkBody(OpenStreamRequest::decode, this::checkStreamOpening);
       case FETCH -> checkBody(FetchRequest::decode, this::checkFetch);
       case DESCRIBE_QUEUES -> checkBody(DescribeQueuesRequest::decode, this::checkQueueDescription);
+      case FIND_START_OFFSETS -> checkBody(FindStartOffsetsRequest::decode, this::checkStartSearch);
       case DESCRIBE_HANDOVER -> checkBody(DescribeHandoverRequest::decode, this::checkHandover);
 
       // The handler checks the topic of the record that it finds.
@@ -291,6 +293,11 @@ public final class RequestAuthorizer {
   private void checkFetch(FetchRequest fetch) {
     broker.get().getConsumers().checkMembershipAccess(principal, fetch.membershipId());
     checkQueueReadable(fetch.queueId());
+  }
+
+  private void checkStartSearch(FindStartOffsetsRequest search) {
+    checkMetadataVersion(search.requiredMetadataVersion());
+    checkTopicReadable(search.topicId());
   }
 
   private void checkQueueDescription(DescribeQueuesRequest describe) {

@@ -32,6 +32,7 @@ import io.pomelo.protocol.consumer.CommitProgressRequest;
 import io.pomelo.protocol.consumer.DescribeQueuesRequest;
 import io.pomelo.protocol.consumer.DescribeQueuesResponse;
 import io.pomelo.protocol.consumer.FetchRequest;
+import io.pomelo.protocol.consumer.FindStartOffsetsRequest;
 import io.pomelo.protocol.consumer.HeartbeatRequest;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
 import io.pomelo.protocol.consumer.LeaveGroupRequest;
@@ -448,6 +449,7 @@ class AuthorizationTest {
         FrameType.FETCH,
         new FetchRequest(FetchRequest.NO_MEMBERSHIP, 0, queueId, 0, 1, KeyHash.NO_KEY, 1000));
     bodies.put(FrameType.DESCRIBE_QUEUES, new DescribeQueuesRequest(topicId, 0, ""));
+    bodies.put(FrameType.FIND_START_OFFSETS, new FindStartOffsetsRequest(topicId, 0, 1));
     bodies.put(FrameType.DESCRIBE_HANDOVER, new DescribeHandoverRequest(0, "", List.of(queueId)));
     bodies.put(
         FrameType.FIND_MESSAGES,

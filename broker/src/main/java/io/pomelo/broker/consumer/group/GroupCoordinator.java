@@ -17,6 +17,7 @@ import io.pomelo.protocol.consumer.HeartbeatRequest;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
 import io.pomelo.protocol.consumer.LeaveGroupRequest;
 import io.pomelo.protocol.consumer.StartPosition;
+import io.pomelo.protocol.consumer.TimedJoinRequest;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
@@ -30,6 +31,7 @@ import io.pomelo.protocol.security.Principal;
 import io.pomelo.raft.machine.Proposer;
 import io.pomelo.raft.machine.ReplicatedLog;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.LongHashSet;
 
@@ -84,7 +86,7 @@ public final class GroupCoordinator {
     joinDelayEndNanos = clock.getMonotonicNanos();
     dispatcher = context.dispatcher();
     dispatcher.registerRequestHandler(
-        FrameType.JOIN_GROUP, JoinGroupRequest::decode, this::handleJoin);
+        FrameType.JOIN_GROUP, TimedJoinRequest::decode, this::handleJoin);
     dispatcher.registerRequestHandler(
         FrameType.HEARTBEAT, HeartbeatRequest::decode, this::handleHeartbeat);
     dispatcher.registerRequestHandler(
@@ -174,14 +176,21 @@ public final class GroupCoordinator {
     state.getDirectory().raiseLastMembershipId(unusedId);
   }
 
-  private void handleJoin(Request request, JoinGroupRequest join) {
+  private void handleJoin(Request request, TimedJoinRequest timedJoin) {
+    JoinGroupRequest join = timedJoin.join();
     if (log.isLeader()
         && (recordIds.isRestorePending() || clock.getMonotonicNanos() - joinDelayEndNanos < 0)) {
       throw new PomeloException(
           ErrorCode.OVERLOADED,
           "the group was restored, and waits for the leases of its earlier members to end");
     }
-    if (log.isLeader() && startsAtLatest(join) && synchronizer.hasOtherGroups()) {
+    // The consumer has already started, so it has lost its subscription or is late in this group.
+    boolean isLate = timedJoin.startAgeMs() > 0 && log.getFormatVersion() >= FormatVersion.V2;
+    if (log.isLeader() && startsAtLatest(join) && (isLate || synchronizer.hasOtherGroups())) {
+      OptionalLong startMs =
+          isLate
+              ? OptionalLong.of(synchronizer.getLatestStarts().getStartMs(timedJoin.startAgeMs()))
+              : OptionalLong.empty();
       // Another broker group may know of an earlier start. If none does, they take this command's
       // timestamp as the start, and the confirmation refreshes the clocks that it comes from.
       synchronizer.checkWaitingJoinLimit();
@@ -189,7 +198,7 @@ public final class GroupCoordinator {
           epoch -> {
             if (proposer.checkLeadership(request)) {
               log.confirmLeadership(
-                  _ -> request.runOrRefuse(() -> startAtLatest(request, join, epoch)));
+                  _ -> request.runOrRefuse(() -> startAtLatest(request, join, startMs, epoch)));
             }
           });
     } else {
@@ -197,10 +206,12 @@ public final class GroupCoordinator {
     }
   }
 
-  private void startAtLatest(Request request, JoinGroupRequest join, long epoch) {
+  private void startAtLatest(
+      Request request, JoinGroupRequest join, OptionalLong startMs, long epoch) {
     synchronizer
         .getLatestStarts()
-        .prepareJoin(join, epoch, () -> request.runOrRefuse(() -> proposeJoin(request, join)));
+        .prepareJoin(
+            join, startMs, epoch, () -> request.runOrRefuse(() -> proposeJoin(request, join)));
   }
 
   private boolean startsAtLatest(JoinGroupRequest join) {

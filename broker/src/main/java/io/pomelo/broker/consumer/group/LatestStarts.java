@@ -5,8 +5,14 @@ import io.pomelo.broker.consumer.group.SubscriptionMerger.Plan;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
 import io.pomelo.broker.core.CommandType;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.consumer.FindStartOffsetsRequest;
 import io.pomelo.protocol.consumer.JoinGroupRequest;
 import io.pomelo.protocol.consumer.TopicSubscription;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.inspection.SubscriptionHistory;
 import io.pomelo.protocol.inspection.SubscriptionHistory.Start;
 import io.pomelo.protocol.inspection.SubscriptionId;
@@ -14,6 +20,7 @@ import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * Keeps a subscription that starts at the latest from delivering before every broker group of its
@@ -22,13 +29,18 @@ import java.util.List;
  * accepts members, but no queue is granted.
  */
 final class LatestStarts {
+  private static final int MAX_PENDING_QUERIES = 64;
+
   private record PendingJoin(List<StartOffsetSearch> searches, Runnable continuation) {}
+
+  private record PendingQuery(Request request, StartOffsetSearch search) {}
 
   private final BrokerContext context;
   private final GroupState state;
   private final SubscriptionMerger merger;
   private final SubscriptionHorizon horizon;
   private final ArrayDeque<PendingJoin> pendingJoins = new ArrayDeque<>();
+  private final ArrayDeque<PendingQuery> pendingQueries = new ArrayDeque<>();
 
   LatestStarts(
       BrokerContext context,
@@ -40,6 +52,18 @@ final class LatestStarts {
     this.merger = merger;
     this.horizon = horizon;
     context.dispatcher().registerCommandHandler(CommandType.CONFIRM_START, this::applyConfirmation);
+    context
+        .dispatcher()
+        .registerLeaderHandler(
+            FrameType.FIND_START_OFFSETS, FindStartOffsetsRequest::decode, this::handleQuery);
+  }
+
+  /** Returns the group's time of {@code ageMs} ago. */
+  long getStartMs(long ageMs) {
+    long nowMs =
+        Math.max(
+            context.log().getMajorityWallTimeMs(), context.dispatcher().getCommandTimestampMs());
+    return Math.max(0, nowMs - ageMs);
   }
 
   int getPendingCount() {
@@ -50,29 +74,37 @@ final class LatestStarts {
    * Runs {@code continuation} once the creations are proposed, or leadership is lost. Throws what
    * would refuse {@code join}.
    *
+   * @param startMs the time of the start, if that was before this join
    * @param epoch that of a full round which began after {@code join} arrived
    */
-  void prepareJoin(JoinGroupRequest join, long epoch, Runnable continuation) {
+  void prepareJoin(JoinGroupRequest join, OptionalLong startMs, long epoch, Runnable continuation) {
     List<SubscriptionId> confirmedIds = new ArrayList<>();
     List<StartOffsetSearch> searches = new ArrayList<>();
-    long nowMs =
-        Math.max(
-            context.log().getMajorityWallTimeMs(), context.dispatcher().getCommandTimestampMs());
+    long nowMs = getStartMs(0);
     for (TopicSubscription requested : join.topics()) {
       SubscriptionId id = new SubscriptionId(join.consumerGroup(), requested.topicId());
       TopicMetadata topic = state.getQueueTable().findTopicById(id.topicId());
-      if (topic != null && horizon.isConfirmed(topic, epoch)) {
+      boolean isConfirmed = topic != null && horizon.isConfirmed(topic, epoch);
+      if (isConfirmed) {
         confirmedIds.add(id);
-      } else if (topic != null) {
+      }
+      if (topic != null && (!isConfirmed || startMs.isPresent())) {
         SubscriptionHistory used = state.getRegistry().getEntry(id).history().withUse(nowMs);
-        Plan plan = merger.planMerge(used.withStart(Start.LATEST, used.usedMs()));
+        long createdMs = Math.max(startMs.orElse(used.usedMs()), used.deletedMs() + 1);
+        Plan plan = merger.planMerge(used.withStart(Start.LATEST, createdMs));
         if (plan.effect() == Effect.CREATE) {
-          searches.add(new StartOffsetSearch(context, state.getQueueTable(), plan, nowMs));
+          searches.add(
+              new StartOffsetSearch(
+                  context, state.getQueueTable(), plan, Math.min(createdMs, nowMs)));
         }
       }
     }
     Runnable proposal =
         () -> {
+          if (startMs.isPresent()) {
+            // The join's response then has the grants.
+            confirmedIds.forEach(id -> proposeConfirmation(id, Long.MAX_VALUE));
+          }
           continuation.run();
           confirmedIds.forEach(id -> proposeConfirmation(id, Long.MAX_VALUE));
         };
@@ -95,9 +127,46 @@ final class LatestStarts {
       }
       join.continuation().run();
     }
+    while (!pendingQueries.isEmpty() && pendingQueries.getFirst().search().advanceSearch()) {
+      PendingQuery query = pendingQueries.remove();
+      query.request().sendResponse(body -> Wire.writeList(body, query.search().getOffsets()));
+    }
+  }
+
+  private void handleQuery(Request request, FindStartOffsetsRequest query) {
+    TopicMetadata topic =
+        TopicLookup.getTopic(
+            state.getQueueTable(), query.topicId(), query.requiredMetadataVersion());
+    if (!state.getRegistry().isEnabled()) {
+      throw new PomeloException(
+          ErrorCode.UNSUPPORTED_REQUEST, "FIND_START_OFFSETS needs format version 2");
+    }
+    if (pendingQueries.size() >= MAX_PENDING_QUERIES) {
+      throw new PomeloException(
+          ErrorCode.OVERLOADED, MAX_PENDING_QUERIES + " searches for start offsets are running");
+    }
+    // The offsets are those of a subscription that is never created.
+    Plan plan =
+        new Plan(
+            Effect.CREATE,
+            SubscriptionHistory.createEmpty(new SubscriptionId("reader", topic.topicId())),
+            0,
+            0);
+    pendingQueries.add(
+        new PendingQuery(
+            request,
+            new StartOffsetSearch(
+                context, state.getQueueTable(), plan, getStartMs(query.startAgeMs()))));
+    context.requestPoll();
   }
 
   void onLeadershipLost() {
+    while (!pendingQueries.isEmpty()) {
+      pendingQueries
+          .remove()
+          .request()
+          .sendError(ErrorCode.LEADERSHIP_LOST, "the leader changed during the search");
+    }
     while (!pendingJoins.isEmpty()) {
       pendingJoins.remove().continuation().run();
     }

@@ -1,0 +1,41 @@
+package io.pomelo.client.consumer;
+
+import io.pomelo.protocol.Clock;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * When a consumer started, which is what "the latest" means in every broker group, however late it
+ * is reached. Brokers get it as an age, because the client's wall clock may be wrong.
+ */
+final class StartTime {
+  private final Clock clock;
+  private final long callNanos;
+  private OptionalLong returnNanos = OptionalLong.empty();
+
+  StartTime(Clock clock) {
+    this.clock = clock;
+    callNanos = clock.getMonotonicNanos();
+  }
+
+  void recordReturn() {
+    returnNanos = OptionalLong.of(clock.getMonotonicNanos());
+  }
+
+  boolean hasReturned() {
+    return returnNanos.isPresent();
+  }
+
+  long getMsSinceCall() {
+    return getMsSince(callNanos);
+  }
+
+  /** Returns 0 until the start has returned. */
+  long getMsSinceReturn() {
+    return returnNanos.isPresent() ? getMsSince(returnNanos.getAsLong()) : 0;
+  }
+
+  private long getMsSince(long timeNanos) {
+    return TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos() - timeNanos) + 1;
+  }
+}
