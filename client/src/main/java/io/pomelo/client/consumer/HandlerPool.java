@@ -298,7 +298,6 @@ final class HandlerPool {
     }
   }
 
-  @SuppressWarnings("ThreadPriorityCheck")
   private void runWorker() {
     workerCounts.onWorkerStarted();
     HandlerWorker worker = new HandlerWorker(eventLoop);
@@ -308,6 +307,7 @@ final class HandlerPool {
     try {
       long unflushedNanos = 0;
       for (HandlerTask task = readyTasks.takeTask(); task != null; task = readyTasks.takeTask()) {
+        CarrierRelease.awaitPauseEnd();
         BatchHandler batchHandler = handler.batchHandler();
         unflushedNanos +=
             batchHandler == null || task.isIsolated()
@@ -316,8 +316,7 @@ final class HandlerPool {
         if (unflushedNanos >= HandlerTask.TIME_SLICE_NANOS) {
           unflushedNanos = 0;
           flushOutput(worker);
-          // Nothing preempts a virtual thread, so busy workers would occupy all carrier threads.
-          Thread.yield();
+          CarrierRelease.beginPauseIfDue();
         }
       }
       flushOutput(worker);

@@ -48,7 +48,7 @@ class BacklogFairnessTest {
         fixture
             .newBuilder()
             .executor(executor)
-            .concurrency(2 * carrierCount)
+            .concurrency(64 * carrierCount)
             .startAsync(
                 message -> {
                   workers.add(Thread.currentThread());
@@ -59,7 +59,8 @@ class BacklogFairnessTest {
                   handledCount.incrementAndGet();
                 });
     appendBacklog(backlogSize);
-    fixture.advanceUntil(() -> workers.size() >= carrierCount);
+    fixture.advanceUntil(
+        () -> workers.size() >= carrierCount && handledCount.get() > 50 * carrierCount);
 
     Future<Integer> countAtOtherThread = executor.submit(handledCount::get);
     fixture.advanceUntil(countAtOtherThread::isDone);
