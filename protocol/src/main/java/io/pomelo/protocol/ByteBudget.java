@@ -16,6 +16,10 @@ public final class ByteBudget {
     usedBytes.addAndGet(byteCount);
   }
 
+  public long getUsedBytes() {
+    return usedBytes.get();
+  }
+
   public boolean isEmpty() {
     return usedBytes.get() == 0;
   }

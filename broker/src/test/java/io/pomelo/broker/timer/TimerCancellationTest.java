@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pomelo.broker.BrokerFixture;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.frame.Request;
@@ -120,6 +121,15 @@ final class TimerCancellationTest {
     assertThat(cancelTimers()).isEmpty();
     node.advanceMs(1000);
     assertThat(timers.readBodies()).containsExactly("timeout");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "broker-invented-timer-handle-accepted", message = "TIMER_NOT_FOUND")
+  void handleWithAnInventedPositionIsNotFound() {
+    Timer timer = timers.sendDelayed("timeout", 1000);
+
+    assertThat(cancelTimers(new Timer(timer.position() + 1, timer.deliverAtMs())))
+        .containsExactly(TIMER_NOT_FOUND);
   }
 
   @Test

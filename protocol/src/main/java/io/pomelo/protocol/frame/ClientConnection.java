@@ -25,6 +25,14 @@ public interface ClientConnection {
   /** Returns false while the outbound buffer is full or the connection is closed; pushes wait. */
   boolean isWritable();
 
+  /**
+   * Returns false while the unsent frames of all connections leave no memory for this one. Only
+   * small frames may then be added.
+   */
+  default boolean hasDeliveryMemory() {
+    return true;
+  }
+
   boolean isOpen();
 
   /** Returns who has authenticated on this connection. */

@@ -28,6 +28,7 @@ public final class RecordingConnection implements ClientConnection {
 
   private final List<Frame> frames = new ArrayList<>();
   private boolean open = true;
+  private boolean hasDeliveryMemory = true;
   private long writableFrameCount = Long.MAX_VALUE;
   private int lastRequestId;
 
@@ -58,6 +59,15 @@ public final class RecordingConnection implements ClientConnection {
   @Override
   public boolean isOpen() {
     return open;
+  }
+
+  @Override
+  public boolean hasDeliveryMemory() {
+    return hasDeliveryMemory;
+  }
+
+  public void setDeliveryMemory(boolean hasDeliveryMemory) {
+    this.hasDeliveryMemory = hasDeliveryMemory;
   }
 
   public void setWritable(boolean writable) {

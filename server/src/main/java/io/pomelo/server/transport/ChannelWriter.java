@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.Socket;
 import io.netty.util.concurrent.FastThreadLocal;
@@ -38,6 +39,12 @@ final class ChannelWriter {
         }
       };
 
+  /**
+   * Changes whenever the socket accepts bytes. {@code messageHash} identifies the buffer being
+   * written.
+   */
+  private record WriteProgress(long flushCount, int messageHash, long messageBytes) {}
+
   private final Channel channel;
   private final ByteBudget responseBudget;
   private final Runnable completionListener;
@@ -55,6 +62,8 @@ final class ChannelWriter {
 
   private long unflushedBytes;
   private int incompleteFlushCount;
+  private long completedFlushCount;
+  private @Nullable WriteProgress checkedProgress;
 
   /** The frame that {@link #flush} writes, with the promise for all. */
   private @Nullable ByteBuf lastFrame;
@@ -85,6 +94,37 @@ final class ChannelWriter {
     }
     addUnwrittenBytes(byteCount);
     return true;
+  }
+
+  /**
+   * Closes the connection if its socket has accepted none of the bytes that waited at the previous
+   * call. Any thread may call this.
+   */
+  void closeIfStalled() {
+    if (unwrittenBytes.get() > 0) {
+      channel.eventLoop().execute(this::checkProgress);
+    }
+  }
+
+  private void checkProgress() {
+    ChannelOutboundBuffer buffer = channel.unsafe().outboundBuffer();
+    WriteProgress progress =
+        buffer == null || buffer.isEmpty()
+            ? null
+            : new WriteProgress(
+                completedFlushCount,
+                System.identityHashCode(buffer.current()),
+                buffer.currentProgress());
+    if (progress != null && progress.equals(checkedProgress)) {
+      LOGGER.warn(
+          "Closing the connection of {}: it has read nothing for {} ms, and other clients need the memory of its {} unsent bytes",
+          channel.remoteAddress(),
+          DeliveryLimiter.STALL_TIMEOUT_MS,
+          unwrittenBytes.get());
+      // This bypasses the TLS handler, which would wait for the unsent bytes.
+      var _ = channel.pipeline().firstContext().close();
+    }
+    checkedProgress = progress;
   }
 
   /** Returns what {@code frame}, a ByteBuf or a DeferredFrame, must reserve. */
@@ -179,6 +219,7 @@ final class ChannelWriter {
     completion.addListener(
         _ -> {
           incompleteFlushCount--;
+          completedFlushCount++;
           addUnwrittenBytes(-byteCount);
           completionListener.run();
         });

@@ -27,6 +27,7 @@ final class ClientChannel implements ClientConnection {
   private final Channel channel;
   private final @Nullable ChannelLogin login;
   private final ByteBudget responseBudget;
+  private final DeliveryLimiter deliveryLimiter;
   private final ResponseOutbox outbox;
   private final ChannelWriter writer;
   private final Executor replicaThread;
@@ -41,6 +42,7 @@ final class ClientChannel implements ClientConnection {
       Channel channel,
       @Nullable ChannelLogin login,
       ByteBudget responseBudget,
+      DeliveryLimiter deliveryLimiter,
       Executor replicaThread,
       ResponseOutbox outbox) {
     this.channel = channel;
@@ -49,6 +51,9 @@ final class ClientChannel implements ClientConnection {
     this.replicaThread = replicaThread;
     this.outbox = outbox;
     this.responseBudget = responseBudget;
+    this.deliveryLimiter = deliveryLimiter;
+    deliveryLimiter.addWriter(writer);
+    channel.closeFuture().addListener(_ -> deliveryLimiter.removeWriter(writer));
   }
 
   @Override
@@ -99,7 +104,9 @@ final class ClientChannel implements ClientConnection {
   }
 
   private boolean tryAddFrame(Object frame) {
-    if (open && writer.tryReserveBytes(ChannelWriter.getReservedBytes(frame))) {
+    int byteCount = ChannelWriter.getReservedBytes(frame);
+    if (open && writer.tryReserveBytes(byteCount)) {
+      deliveryLimiter.recordFrame(writer, byteCount);
       outbox.addFrame(writer, frame);
     } else {
       open = false;
@@ -124,6 +131,11 @@ final class ClientChannel implements ClientConnection {
   }
 
   @Override
+  public boolean hasDeliveryMemory() {
+    return deliveryLimiter.hasMemory(writer);
+  }
+
+  @Override
   public boolean isOpen() {
     return open;
   }
@@ -133,7 +145,7 @@ final class ClientChannel implements ClientConnection {
   }
 
   private void onWriteCompleted() {
-    if (pushWaiting) {
+    if (pushWaiting || deliveryLimiter.isRoundRunning()) {
       pushWaiting = false;
       replicaThread.execute(() -> {});
     }

@@ -32,6 +32,9 @@ public final class ClientListener implements AutoCloseable {
   /** Bounds the latency that paced reads add to a paced commit. */
   private static final int READS_PER_COMMIT = 4;
 
+  /** How far drained connections may exceed the budget of unsent frames, as a multiple of it. */
+  private static final int DELIVERY_LIMIT_FACTOR = 4;
+
   private final EventLoopGroup networkThreads;
   private final ReplicaThread replicaThread;
   private final RequestHandler handler;
@@ -40,6 +43,7 @@ public final class ClientListener implements AutoCloseable {
   private final ByteBudget partialFrameBudget;
   private final ByteBudget requestBudget;
   private final ByteBudget responseBudget;
+  private final DeliveryLimiter deliveryLimiter;
 
   private final Map<EventLoop, RequestInbox> inboxes = new ConcurrentHashMap<>();
   private final Map<EventLoop, ResponseOutbox> outboxes = new ConcurrentHashMap<>();
@@ -68,6 +72,9 @@ public final class ClientListener implements AutoCloseable {
     this.partialFrameBudget = new ByteBudget(budgets.getNetworkBufferBytes());
     this.requestBudget = new ByteBudget(budgets.getNetworkBufferBytes());
     this.responseBudget = new ByteBudget(budgets.getNetworkBufferBytes());
+    deliveryLimiter =
+        new DeliveryLimiter(
+            responseBudget, DELIVERY_LIMIT_FACTOR * budgets.getNetworkBufferBytes());
   }
 
   /** Lets clients reach other nodes through this one. Call it before binding. */
@@ -131,7 +138,7 @@ public final class ClientListener implements AutoCloseable {
         inboxes.computeIfAbsent(
             channel.eventLoop(), _ -> new RequestInbox(requestBudget, replicaThread, handler));
     ClientChannel connection =
-        new ClientChannel(channel, login, responseBudget, replicaThread, outbox);
+        new ClientChannel(channel, login, responseBudget, deliveryLimiter, replicaThread, outbox);
     RequestQueue queue = new RequestQueue(channel, connection, inbox);
 
     channel.pipeline().addLast(new RequestDecoder(queue, partialFrameBudget));
@@ -147,6 +154,7 @@ public final class ClientListener implements AutoCloseable {
   /** Hands all frames sent since the last call to the network threads, with one task for each. */
   public void flushResponses() {
     outboxes.values().forEach(ResponseOutbox::flush);
+    deliveryLimiter.poll();
   }
 
   /** Closes all connections. The replica thread must have halted its tasks. */

@@ -21,6 +21,7 @@ import io.pomelo.server.config.SecurityOptions;
 import io.pomelo.server.security.ConnectionLimits;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -53,6 +54,9 @@ class ClientListenerTest {
   /** Raises an unexpected exception. */
   private static final FrameType FAIL = FrameType.LEAVE_GROUP;
 
+  /** Answered with 8 MiB, once its connection has delivery memory. */
+  private static final FrameType DELIVER_LARGE = FrameType.DESCRIBE_QUEUES;
+
   private static final int PUSH_BYTES = 256 << 10;
 
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
@@ -63,6 +67,7 @@ class ClientListenerTest {
   private HostPort address;
   private ClientConnection subscriber;
   private int pushCount;
+  private final List<Request> largeRequests = new ArrayList<>();
 
   ClientListenerTest(IoOptions options) {
     replicaThread = new ReplicaThread(options, this::poll, failures::add);
@@ -217,6 +222,29 @@ class ClientListenerTest {
   }
 
   @Test
+  void largeDeliveryWaitsUntilStalledClientsLoseTheirMemory() throws IOException {
+    List<FrameSocket> sockets = new ArrayList<>();
+    try {
+      // The frames of the first eight, which read nothing, reach the limit of 64 MiB.
+      while (sockets.size() < 9) {
+        sockets.add(new FrameSocket(address));
+        sockets.getLast().writeBytes(encodeRequest(DELIVER_LARGE, 1, _ -> {}));
+        await()
+            .pollInterval(Duration.ofMillis(5))
+            .atMost(Duration.ofMinutes(1))
+            .until(() -> handledCount.get() == sockets.size());
+      }
+
+      assertThat(Frames.getBody(sockets.getLast().readFrame()).readableBytes()).isEqualTo(8 << 20);
+      await().atMost(Duration.ofSeconds(20)).until(() -> closedCount.get() > 0);
+    } finally {
+      for (FrameSocket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
   void handlesNothingAfterAnUnexpectedException() throws IOException {
     try (FrameSocket socket = new FrameSocket(address)) {
       socket.writeBytes(encodeRequest(FAIL, 1, _ -> {}));
@@ -239,6 +267,14 @@ class ClientListenerTest {
     return encodeRequest(MEASURE, requestId, body -> body.writeZero(bodySize));
   }
 
+  private static boolean trySendLargeResponse(Request request) {
+    boolean hasMemory = request.connection().hasDeliveryMemory();
+    if (hasMemory) {
+      request.sendResponse(response -> response.writeZero(8 << 20));
+    }
+    return hasMemory;
+  }
+
   private void poll() {
     while (subscriber != null && subscriber.isWritable()) {
       subscriber.send(
@@ -248,6 +284,7 @@ class ClientListenerTest {
               Frames.NO_REQUEST_ID,
               body -> body.writeInt(pushCount++).writeZero(PUSH_BYTES)));
     }
+    largeRequests.removeIf(ClientListenerTest::trySendLargeResponse);
     listener.flushResponses();
   }
 
@@ -259,6 +296,8 @@ class ClientListenerTest {
         request.sendResponse(response -> response.writeInt(body.readableBytes()));
       } else if (request.type() == GENERATE || request.type() == ACKNOWLEDGE) {
         request.sendResponse(response -> response.writeZero(body.readInt()));
+      } else if (request.type() == DELIVER_LARGE) {
+        largeRequests.add(request);
       } else if (request.type() == SUBSCRIBE) {
         subscriber = request.connection();
       } else {

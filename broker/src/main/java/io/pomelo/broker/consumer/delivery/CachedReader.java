@@ -17,6 +17,7 @@ final class CachedReader implements QueueCursor.EntryVisitor {
   enum Outcome {
     END_OF_QUEUE,
     LIMIT_REACHED,
+    RECORD_TOO_LARGE,
     CACHE_MISS
   }
 
@@ -42,6 +43,8 @@ final class CachedReader implements QueueCursor.EntryVisitor {
   private @Nullable StreamOutput output;
   private long remainingBytes;
   private boolean hasMissedCache;
+  private int maxRecordBytes;
+  private boolean isRecordTooLarge;
 
   CachedReader(QueueTable queueTable, RecordLocator locator, RecordIds recordIds) {
     this.queueTable = queueTable;
@@ -60,14 +63,16 @@ final class CachedReader implements QueueCursor.EntryVisitor {
   }
 
   /** Writes up to one quantum of the cursor's queue to {@code target}, and advances the cursor. */
-  Outcome copyRecords(StreamCursor cursor, StreamOutput target) {
+  Outcome copyRecords(StreamCursor cursor, StreamOutput target, int maxRecordBytes) {
     int queueId = cursor.getQueueId();
     if (!indexStore.readCached(queueId, cursor.getOffset(), QUANTUM_ENTRY_COUNT, entries)) {
       processedBytes += MISS_OVERHEAD_BYTES;
       return Outcome.CACHE_MISS;
     }
     output = target;
-    remainingBytes = Math.min(target.getCreditBytes(), QUANTUM_BYTES);
+    remainingBytes = Math.min(target.getCreditBytes(), Math.min(maxRecordBytes, QUANTUM_BYTES));
+    this.maxRecordBytes = maxRecordBytes;
+    isRecordTooLarge = false;
     hasMissedCache = false;
     processedBytes += (long) entries.getCount() * IndexEntries.ENTRY_BYTES;
     long nextOffset = cursor.scanEntries(entries, queueTable.getExpiredPosition(queueId), this);
@@ -83,6 +88,9 @@ final class CachedReader implements QueueCursor.EntryVisitor {
       processedBytes += MISS_OVERHEAD_BYTES;
       return Outcome.CACHE_MISS;
     }
+    if (isRecordTooLarge) {
+      return Outcome.RECORD_TOO_LARGE;
+    }
     return cursor.getOffset() < indexStore.getEndOffset(queueId)
         ? Outcome.LIMIT_REACHED
         : Outcome.END_OF_QUEUE;
@@ -90,7 +98,8 @@ final class CachedReader implements QueueCursor.EntryVisitor {
 
   @Override
   public boolean visitRecord(long offset, long position, int size, long visiblePosition) {
-    if (remainingBytes <= 0) {
+    isRecordTooLarge = size > maxRecordBytes;
+    if (remainingBytes <= 0 || isRecordTooLarge) {
       return false;
     }
     hasMissedCache = !addRecord(offset, position, size, Objects.requireNonNull(output));

@@ -3,6 +3,7 @@ package io.pomelo.broker.consumer.delivery;
 import io.pomelo.broker.consumer.group.TagFilter;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.consumer.StreamDelay;
+import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.storage.index.QueueIndexStore;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,9 @@ final class DeliveryStream {
    * Half of what a connection accepts, so that a stream that keeps up is not blocked by one turn.
    */
   private static final int NEW_RECORD_BYTES_PER_TURN = 1 << 20;
+
+  /** The turn, and the largest record in it, while the node lacks memory for deliveries. */
+  private static final int SMALL_TURN_BYTES = 16 << 10;
 
   private final long membershipId;
   private final StreamOutput output;
@@ -39,6 +43,7 @@ final class DeliveryStream {
 
   private int slot = StreamSlots.NO_SLOT;
   private boolean isTurnRequested;
+  private boolean needsDeliveryMemory;
   private boolean isClosed;
 
   DeliveryStream(
@@ -160,9 +165,13 @@ final class DeliveryStream {
     }
   }
 
-  /** Returns whether the turn must wait for the client to read from its connection. */
+  /**
+   * Returns whether the turn must wait for the client to read from its connection, or for memory.
+   */
   boolean isBlocked() {
-    return !isClosed && !output.getConnection().isWritable();
+    ClientConnection connection = output.getConnection();
+    return !isClosed
+        && (!connection.isWritable() || (needsDeliveryMemory && !connection.hasDeliveryMemory()));
   }
 
   /**
@@ -177,22 +186,30 @@ final class DeliveryStream {
     isTurnRequested = false;
     // Cold cursors go first too, or ready ones could take all credit from them at every turn.
     coldReader.submitReads();
-    long turnEnd = cachedReader.getProcessedBytes() + TURN_BYTES;
+    int maxRecordBytes =
+        output.getConnection().hasDeliveryMemory() ? Integer.MAX_VALUE : SMALL_TURN_BYTES;
+    long turnEnd = cachedReader.getProcessedBytes() + Math.min(TURN_BYTES, maxRecordBytes);
+    needsDeliveryMemory = false;
     while (!readyCursors.isEmpty()
+        && !needsDeliveryMemory
         && output.getCreditBytes() > 0
         && cachedReader.getProcessedBytes() < turnEnd) {
       StreamCursor cursor = readyCursors.takeOldest();
       if (!cursor.isClosed()) {
-        switch (cachedReader.copyRecords(cursor, output)) {
+        switch (cachedReader.copyRecords(cursor, output, maxRecordBytes)) {
           case END_OF_QUEUE -> cursor.isScheduled = false;
           case LIMIT_REACHED -> readyCursors.addByAge(cursor);
+          case RECORD_TOO_LARGE -> {
+            readyCursors.addByAge(cursor);
+            needsDeliveryMemory = true;
+          }
           case CACHE_MISS -> coldReader.addCursor(cursor);
         }
       }
     }
     output.flushFrame();
     coldReader.submitReads();
-    newRecordBytes = findHead() == null ? NEW_RECORD_BYTES_PER_TURN : 0;
+    newRecordBytes = findHead() == null ? Math.min(NEW_RECORD_BYTES_PER_TURN, maxRecordBytes) : 0;
     if (!readyCursors.isEmpty()) {
       requestTurn();
     }

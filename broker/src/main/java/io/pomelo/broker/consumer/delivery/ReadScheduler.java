@@ -78,7 +78,8 @@ public final class ReadScheduler {
     while (runningCount < maxRunningCount && consecutiveBlockedCount < waitingReads.size()) {
       ClientConnection connection = waitingReads.firstEntry().getKey();
       ArrayDeque<Runnable> reads = waitingReads.pollFirstEntry().getValue();
-      Runnable start = connection.isWritable() ? reads.remove() : null;
+      Runnable start =
+          connection.isWritable() && connection.hasDeliveryMemory() ? reads.remove() : null;
       // This precedes the start, which may submit another read.
       if (!reads.isEmpty()) {
         waitingReads.putLast(connection, reads);

@@ -96,6 +96,28 @@ class StreamDeliveryTest {
         .containsExactly(5, body.length());
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void onlyLargeRecordsWaitForDeliveryMemory(Source source) {
+    TestStream stream = member.openStream(UNLIMITED_CREDIT);
+    stream.connection.setDeliveryMemory(false);
+    producer.send(newMessage(0, "small"));
+    assertThat(stream.takeBodies()).containsExactly("small");
+    stream.connection.setWritable(false);
+    producer.send(newMessage(0, "x".repeat(100_000)), newMessage(0, "last"));
+    if (source == Source.DISK) {
+      fixture.storage.evictCache();
+    }
+    stream.connection.setWritable(true);
+    fixture.advanceMs(100);
+    assertThat(stream.takeBodies()).map(String::length).isEmpty();
+
+    stream.connection.setDeliveryMemory(true);
+    fixture.advanceMs(100);
+
+    assertThat(stream.takeBodies()).map(String::length).containsExactly(100_000, 4);
+  }
+
   @Test
   void backlogOnDiskIsDeliveredInLogOrder() {
     List<Integer> queueIds = List.of(2, 2, 0, 5, 2, 0, 0, 7, 5);
