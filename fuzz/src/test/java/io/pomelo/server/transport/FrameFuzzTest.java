@@ -50,7 +50,13 @@ class FrameFuzzTest {
     ResponseOutbox outbox = new ResponseOutbox(Runnable::run);
     Executor replicaThread = task -> Collections.addAll(replicaTasks, task, outbox::flush);
     ClientChannel connection =
-        new ClientChannel(channel, null, new ByteBudget(BUDGET_BYTES), replicaTasks::add, outbox);
+        new ClientChannel(
+            channel,
+            null,
+            new ByteBudget(BUDGET_BYTES),
+            new DeliveryLimiter(new ByteBudget(0), Long.MAX_VALUE),
+            replicaTasks::add,
+            outbox);
     RequestQueue queue =
         new RequestQueue(
             channel,
