@@ -1,7 +1,10 @@
 package io.pomelo.raft;
 
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.raft.simulation.SimulatedNode;
+import io.pomelo.storage.file.Blocks;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,6 +44,32 @@ class LastEntryTest extends ThreeNodeTestBase {
 
   @Test
   void noNodeLeadsWithoutAnAcknowledgedEntryWhoseCopiesAreAllDamaged() throws IOException {
+    damageAcknowledgedEntry();
+
+    group.getNodes().forEach(SimulatedNode::start);
+
+    fixture.assertNoLeaderFor(10_000);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "damaged-marker-and-last-entry-lose-entry", message = "no node leads")
+  void noNodeLeadsWithoutAnAcknowledgedEntryWhoseMarkerIsDamagedToo() throws IOException {
+    Path markerFile = SimulatedNode.DIRECTORY.resolve("log/marker");
+    for (int slot = 0; slot < 2; slot++) {
+      startGroup(1);
+      stopLoad();
+      damageAcknowledgedEntry();
+      follower.getFileSystem().flipBit(markerFile, (long) slot * Blocks.SIZE);
+      follower.getFileSystem().flipBit(markerFile, (long) slot * Blocks.SIZE + Blocks.SIZE / 2);
+
+      follower.start();
+      otherFollower.start();
+
+      fixture.assertNoLeaderFor(10_000);
+    }
+  }
+
+  private void damageAcknowledgedEntry() throws IOException {
     otherFollower.kill();
     // Neither a manifest nor a checkpoint records the entry.
     for (SimulatedNode<CheckedMachine> node : List.of(leader, follower)) {
@@ -54,9 +83,5 @@ class LastEntryTest extends ThreeNodeTestBase {
       node.cutPower();
       GroupFixture.flipLogBit(node, position);
     }
-
-    group.getNodes().forEach(SimulatedNode::start);
-
-    fixture.assertNoLeaderFor(10_000);
   }
 }

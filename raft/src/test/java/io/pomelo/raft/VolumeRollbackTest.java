@@ -2,6 +2,7 @@ package io.pomelo.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.node.CommitPoint;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
@@ -45,6 +46,17 @@ class VolumeRollbackTest extends ThreeNodeTestBase {
         .recordWitnessedCommit(lostCommit, "the test");
 
     assertGroupWaitsForOldLeader();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "rollback-without-witness-loses-entries", message = "no node leads")
+  void groupWithoutAWitnessWaitsForTheOldLeader() throws IOException {
+    rollBackFollower(/* beginsTerm= */ false);
+
+    follower.start();
+    otherFollower.start();
+
+    fixture.assertNoLeaderFor(5000);
   }
 
   @Test

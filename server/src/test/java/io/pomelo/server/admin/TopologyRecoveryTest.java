@@ -41,11 +41,7 @@ class TopologyRecoveryTest {
   void promotionKeepsAddressThatTheSurvivorHasMissed() throws IOException {
     cluster.startCluster(2);
     cluster.stopNode(2);
-    HostPort address = cluster.moveNode(4);
-    InProcessCluster.awaitAssertion(
-        () ->
-            NodeReplacement.prepareReplacement(cluster.fetchView(3), 4, address)
-                .replaceNode(InProcessCluster.TIMEOUT));
+    replaceNode(4);
     cluster.stopNode(0);
     HostPort replacement = cluster.moveNode(1);
     cluster.startNode(2);
@@ -74,6 +70,29 @@ class TopologyRecoveryTest {
 
     assertThat(awaitRestoredMetadata(3).getTopology().version())
         .isGreaterThan(plan.topology().version());
+  }
+
+  @Test
+  void viewIgnoresTheOutdatedPlanOfAReplacedNode() throws IOException {
+    cluster.startCluster(1);
+    try (InProcessNode replacedNode = cluster.getNode(2)) {
+      HostPort address = replaceNode(2);
+      replacedNode.start();
+
+      ClusterView view =
+          ClusterView.fetchView(NodeConnector.UNSECURED, List.of(replacedNode.client.address()));
+
+      assertThat(view.getNode(2).clientAddress()).isEqualTo(address.toString());
+    }
+  }
+
+  private HostPort replaceNode(int nodeId) throws IOException {
+    HostPort address = cluster.moveNode(nodeId);
+    InProcessCluster.awaitAssertion(
+        () ->
+            NodeReplacement.prepareReplacement(cluster.fetchView(0), nodeId, address)
+                .replaceNode(InProcessCluster.TIMEOUT));
+    return address;
   }
 
   private void addGroup() throws IOException {
