@@ -19,11 +19,11 @@ final class BufferedMessage implements ReceivedMessage {
   private final OwnedQueue queue;
   private final long offset;
   private final long position;
-  private final byte[] record;
+  private byte[] record;
 
   // Decoded or copied while they are in the event loop's cache. Each would cost a handler thread a
   // cache miss.
-  private final int size;
+  private int size;
   private final int keyLength;
   private final int bodyIndex;
   private final int queueIndex;
@@ -31,27 +31,40 @@ final class BufferedMessage implements ReceivedMessage {
 
   private final @Nullable MessageOrigin origin;
   private @Nullable BufferedMessage next;
+  private @Nullable String releasedKey;
   private boolean refetched;
   private int localFailureCount;
 
-  /** Copies the current record of {@code entries}, which iterates over {@code buffer}. */
-  BufferedMessage(OwnedQueue queue, DeliveryEntries entries, ByteBuf buffer, boolean refetched) {
+  /**
+   * Copies the current record of {@code entries}, which iterates over {@code buffer}. A record
+   * above {@code maxBytes} is copied without its body.
+   */
+  BufferedMessage(
+      OwnedQueue queue, DeliveryEntries entries, ByteBuf buffer, boolean refetched, int maxBytes) {
     int index = entries.getRecordIndex();
     this.queue = queue;
     this.offset = entries.getStartOffset();
     this.position = entries.getPosition();
     this.size = MessageRecord.getSize(buffer, index);
-    this.record = new byte[size];
-    buffer.getBytes(index, record);
     this.keyLength = MessageRecord.getKeyLength(buffer, index);
     this.bodyIndex = MessageRecord.getBodyIndex(buffer, index) - index;
+    this.record = new byte[size > maxBytes ? bodyIndex : size];
+    buffer.getBytes(index, record);
     this.queueIndex = queue.getQueueIndex();
     this.topicName = queue.getTopicName();
     this.refetched = refetched;
-    this.origin =
-        queue.isRetryQueue()
-            ? MessageOrigin.fromProperties(MessageRecord.getProperties(wrapRecord(), 0))
-            : null;
+    this.origin = queue.isRetryQueue() ? findOrigin() : null;
+  }
+
+  private @Nullable MessageOrigin findOrigin() {
+    Map<String, String> properties = MessageRecord.getProperties(wrapRecord(), 0);
+    MessageOrigin nativeOrigin = MessageOrigin.fromProperties(properties);
+    return nativeOrigin != null
+        ? nativeOrigin
+        : RocketMqCopies.findOrigin(
+            properties,
+            queue.formatMessageId(position),
+            MessageRecord.getCreatedAtMs(wrapRecord(), 0));
   }
 
   @Override
@@ -66,6 +79,9 @@ final class BufferedMessage implements ReceivedMessage {
 
   @Override
   public String getKey() {
+    if (releasedKey != null) {
+      return releasedKey;
+    }
     String key = new String(record, MessageRecord.HEADER_SIZE, keyLength, UTF_8);
     return origin == null
         ? key
@@ -85,6 +101,9 @@ final class BufferedMessage implements ReceivedMessage {
 
   @Override
   public byte[] getBody() {
+    if (!hasBody()) {
+      throw new IllegalStateException("the body of " + this + " is not buffered");
+    }
     return Arrays.copyOfRange(record, bodyIndex, size);
   }
 
@@ -138,7 +157,9 @@ final class BufferedMessage implements ReceivedMessage {
 
   /** Throws if this is a retry of a topic that a consumer with {@code options} does not read. */
   void checkTopicSubscribed(ConsumerOptions options) throws UnsubscribedTopicException {
-    if (origin != null && !options.selectorsByTopic().containsKey(origin.topic())) {
+    if (origin != null
+        && !options.isEmbedded()
+        && !options.selectorsByTopic().containsKey(origin.topic())) {
       throw new UnsubscribedTopicException(origin.topic());
     }
   }
@@ -147,6 +168,22 @@ final class BufferedMessage implements ReceivedMessage {
     return position;
   }
 
+  boolean hasBody() {
+    return record.length == size;
+  }
+
+  /** Keeps only what describes a blocked key. The message must be refetched for another call. */
+  void releaseRecord() {
+    releasedKey = getKey();
+    record = Arrays.copyOf(record, MessageRecord.HEADER_SIZE);
+    size = 0;
+  }
+
+  boolean isReleased() {
+    return releasedKey != null;
+  }
+
+  /** Returns the bytes that count against the prefetch budget, including an omitted body. */
   int getSize() {
     return size;
   }
@@ -175,8 +212,8 @@ final class BufferedMessage implements ReceivedMessage {
    * Reads the key and the start of the body, and returns a meaningless value that depends on both.
    */
   int loadIntoCache() {
-    return record[Math.min(MessageRecord.HEADER_SIZE, size - 1)]
-        + record[Math.min(bodyIndex + CACHE_LINE_BYTES, size - 1)];
+    return record[Math.min(MessageRecord.HEADER_SIZE, record.length - 1)]
+        + record[Math.min(bodyIndex + CACHE_LINE_BYTES, record.length - 1)];
   }
 
   private ByteBuf wrapRecord() {

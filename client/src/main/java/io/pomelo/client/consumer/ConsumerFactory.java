@@ -34,6 +34,18 @@ public final class ConsumerFactory {
   }
 
   public ConsumerBuilder newConsumer(String consumerGroup) {
+    return createBuilder(consumerGroup);
+  }
+
+  /**
+   * Starts to build a member whose handler passes each message to a remote client, as a {@link
+   * DeferredCall}. The handler also gets the retries of the group's other topics.
+   */
+  public ConsumerBuilder newEmbeddedConsumer(String consumerGroup, PollDemand demand) {
+    return createBuilder(consumerGroup).setPollDemand(demand);
+  }
+
+  private DefaultConsumerBuilder createBuilder(String consumerGroup) {
     Limits.checkName("consumer group", consumerGroup);
     return new DefaultConsumerBuilder(this, cluster.getRuntime(), consumerGroup);
   }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The validated settings of a {@link io.pomelo.client.ConsumerBuilder}.
  *
  * @param consumerGroup empty for a reader
+ * @param pollDemand null unless a node runs the consumer for remote clients
  */
 record ConsumerOptions(
     String consumerGroup,
@@ -25,7 +26,12 @@ record ConsumerOptions(
     Duration closeTimeout,
     int maxBatchSize,
     RetryPolicy retryPolicy,
-    @Nullable Flushable output) {
+    @Nullable Flushable output,
+    @Nullable PollDemand pollDemand) {
+  boolean isEmbedded() {
+    return pollDemand != null;
+  }
+
   boolean isReader() {
     return consumerGroup.isEmpty();
   }

@@ -50,6 +50,7 @@ final class DefaultConsumerBuilder implements ConsumerBuilder {
   private @Nullable Duration maxRetryDelay;
   private OptionalInt maxAttempts = OptionalInt.empty();
   private @Nullable Flushable output;
+  private @Nullable PollDemand pollDemand;
 
   DefaultConsumerBuilder(ConsumerFactory factory, ClientRuntime runtime, String consumerGroup) {
     this.factory = factory;
@@ -178,6 +179,11 @@ final class DefaultConsumerBuilder implements ConsumerBuilder {
     return this;
   }
 
+  ConsumerBuilder setPollDemand(PollDemand pollDemand) {
+    this.pollDemand = pollDemand;
+    return this;
+  }
+
   @Override
   public Consumer start(MessageHandler handler) {
     return ClientFuture.runBlocking(runtime, () -> startAsync(handler));
@@ -216,7 +222,8 @@ final class DefaultConsumerBuilder implements ConsumerBuilder {
             closeTimeout,
             maxBatchSize,
             createRetryPolicy(),
-            output),
+            output,
+            pollDemand),
         handler);
   }
 

@@ -1,10 +1,13 @@
 package io.pomelo.client.consumer;
 
+import io.pomelo.client.ReceivedMessage;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A handler call that waits for a remote client to take its message. An adapter checks it at that
- * moment, as the consumer does immediately before each call. Thread-safe.
+ * moment, as the consumer does immediately before each call. After its creation, it is used on the
+ * event loop.
  */
 public final class DeferredCall {
   /** Ends a call as if it had not begun: it is no acknowledgement, and no failed attempt. */
@@ -34,5 +37,47 @@ public final class DeferredCall {
    */
   public boolean mayStart() {
     return task.mayCallHandler(task.getDispatcher().getNowNanos());
+  }
+
+  /** Returns whether the consumer will start no further call, as after a failure. */
+  public boolean isConsumerStopped() {
+    return task.getDispatcher().isConsumerStopped();
+  }
+
+  /** Returns whether the message comes from the group's retry topic. */
+  public boolean isRetry() {
+    return task.getFifo().getQueue().isRetryQueue();
+  }
+
+  /** Returns whether an acknowledgement would never be committed. */
+  public boolean isGrantLost() {
+    return task.getFifo().getQueue().isRemoved();
+  }
+
+  /** Without the lease, the grant may be lost although {@link #isGrantLost} returns false. */
+  public boolean hasLease() {
+    return task.getDispatcher().hasLease();
+  }
+
+  /** Returns false if the handler's message exceeded the prefetch budget, and lacks its body. */
+  public boolean hasBody() {
+    return task.getFirstMessage().hasBody();
+  }
+
+  /** Returns the size of the whole record. Call this before {@link #releaseMessage}. */
+  public int getRecordSize() {
+    return task.getFirstMessage().getSize();
+  }
+
+  /** Frees the handler's message and its prefetch bytes, while the call continues. */
+  public void releaseMessage() {
+    task.getDispatcher().releaseMessage(task);
+  }
+
+  /** Makes one attempt to read the whole message from a replica. */
+  public CompletableFuture<ReceivedMessage> loadMessage() {
+    return task.getDispatcher()
+        .getRefetcher()
+        .loadMessage(task.getFifo().getQueue(), task.getFirstMessage());
   }
 }

@@ -26,7 +26,7 @@ final class HandlerDispatcher {
 
   private final ConsumerContext context;
   private final OwnedQueues queues;
-  private final MessageBuffer messages = new MessageBuffer();
+  private final MessageBuffer messages;
   private final Prefetcher prefetcher = new Prefetcher();
   private final Deadline lease;
   private final Refetcher refetcher;
@@ -50,6 +50,7 @@ final class HandlerDispatcher {
     this.context = context;
     this.queues = queues;
     this.lease = lease;
+    this.messages = new MessageBuffer(context.options().isEmbedded());
     this.refetcher = new Refetcher(context, replicas, messages, membershipId, this::advanceFifo);
     this.budgetListener = budgetListener;
     this.stoppingGrants = queues.getStoppingGrants();
@@ -73,6 +74,26 @@ final class HandlerDispatcher {
     return blockedKeys;
   }
 
+  Refetcher getRefetcher() {
+    return refetcher;
+  }
+
+  boolean isConsumerStopped() {
+    return context.handlerPool().isStopped();
+  }
+
+  boolean hasLease() {
+    return !lease.hasPassed();
+  }
+
+  /** Frees the message of an embedded member's running task. */
+  void releaseMessage(HandlerTask task) {
+    if (isRunning(task)) {
+      messages.releaseFirstMessage(task.getFifo());
+      onMessagesRemoved();
+    }
+  }
+
   PrefetchBudget getBudget() {
     return messages.getBudget();
   }
@@ -84,6 +105,7 @@ final class HandlerDispatcher {
     context.handlerPool().reportOutcomes();
     long recordBytes = 0;
     List<KeyFifo> newFifos = new ArrayList<>();
+    PollDemand demand = context.options().pollDemand();
     DeliveryEntries entries = new DeliveryEntries(buffer);
     try {
       prefetcher.loadQueues(queues, buffer);
@@ -91,6 +113,9 @@ final class HandlerDispatcher {
         recordBytes +=
             entries.isRecord() ? MessageRecord.getSize(buffer, entries.getRecordIndex()) : 0;
         OwnedQueue queue = queues.findQueue(entries.getQueueId());
+        if (demand != null && queue != null) {
+          queue.limitCommits(demand);
+        }
         if (queue != null
             && queue.acceptEntry(entries, buffer)
             && !queue.deferMessage(entries, buffer)) {
@@ -234,7 +259,7 @@ final class HandlerDispatcher {
     if (fifo.hasFailed() || fifo.hasDroppedMessages()) {
       fifo.addDroppedOffset(entries.getStartOffset());
     } else {
-      messages.appendMessage(fifo, new BufferedMessage(queue, entries, buffer, false));
+      messages.appendRecord(fifo, entries, buffer, false);
     }
   }
 
@@ -245,6 +270,9 @@ final class HandlerDispatcher {
 
   private void advanceFifo(KeyFifo fifo, boolean isLeaseChecked) {
     OwnedQueue queue = fifo.getQueue();
+    if (fifo.getMessageCount() > 0 && fifo.getFirstMessage().isReleased()) {
+      messages.dropMessages(fifo, 0);
+    }
     if (queue.isStopped()) {
       // A newer grant may have suspended the same key.
       isResumeDue |= fifo.getState() == State.RUNNING;
@@ -273,7 +301,7 @@ final class HandlerDispatcher {
 
   private void startTask(KeyFifo fifo) {
     fifo.prepareAttempt();
-    HandlerTask task = new HandlerTask(this, fifo);
+    HandlerTask task = new HandlerTask(this, fifo, context.options().isEmbedded());
     fifo.setRunningTask(task);
     if (fifo.hasDroppedMessages()) {
       task.markAwaited();

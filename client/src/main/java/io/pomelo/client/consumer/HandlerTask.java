@@ -53,11 +53,15 @@ final class HandlerTask implements HandlerWorker.Work {
   private boolean isFinished;
   private boolean isInterrupted;
 
-  HandlerTask(HandlerDispatcher dispatcher, KeyFifo fifo) {
+  HandlerTask(HandlerDispatcher dispatcher, KeyFifo fifo, boolean isSingleCall) {
     this.dispatcher = dispatcher;
     this.fifo = fifo;
     this.firstMessage = fifo.getFirstMessage();
-    this.messageCount = fifo.getMessageCount();
+    // A remote client's acknowledgement must not wait for the call of its key's next message.
+    this.messageCount = isSingleCall ? 1 : fifo.getMessageCount();
+    if (messageCount < fifo.getMessageCount()) {
+      this.isAwaited = true;
+    }
     this.isIsolated = fifo.isIsolated();
     this.haltVersion = dispatcher.getHaltVersion();
   }

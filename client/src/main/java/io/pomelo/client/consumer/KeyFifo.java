@@ -111,6 +111,12 @@ final class KeyFifo {
     return first;
   }
 
+  void releaseFirstMessage() {
+    BufferedMessage first = getFirstMessage();
+    deliveredBytes -= first.isRefetched() ? 0 : first.getSize();
+    first.releaseRecord();
+  }
+
   boolean hasDroppedMessages() {
     return droppedStartOffset < droppedEndOffset;
   }

@@ -1,17 +1,46 @@
 package io.pomelo.client.consumer;
 
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.consumer.DeliveryEntries;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Changes the messages of one broker group's FIFOs, and charges them to its prefetch budget. */
 final class MessageBuffer {
+  /** A record of this size is buffered whole even beyond the budget. */
+  private static final int SMALL_RECORD_BYTES = 2048;
+
   private final PrefetchBudget budget = new PrefetchBudget();
+  private final boolean omitsExcessBodies;
+
+  /**
+   * A broker may exceed the budget by one record. With {@code omitsExcessBodies}, that takes little
+   * memory, which matters to a node with hundreds of members.
+   */
+  MessageBuffer(boolean omitsExcessBodies) {
+    this.omitsExcessBodies = omitsExcessBodies;
+  }
 
   PrefetchBudget getBudget() {
     return budget;
   }
 
-  void appendMessage(KeyFifo fifo, BufferedMessage message) {
+  /** Appends the current record of {@code entries}, which iterates over {@code buffer}. */
+  void appendRecord(KeyFifo fifo, DeliveryEntries entries, ByteBuf buffer, boolean refetched) {
+    int maxBytes =
+        omitsExcessBodies
+            ? Math.max(SMALL_RECORD_BYTES, budget.getFreeBytes(refetched))
+            : Integer.MAX_VALUE;
+    appendMessage(fifo, new BufferedMessage(fifo.getQueue(), entries, buffer, refetched, maxBytes));
+  }
+
+  /** See {@link BufferedMessage#releaseRecord}. */
+  void releaseFirstMessage(KeyFifo fifo) {
+    budget.removeMessage(fifo.getFirstMessage());
+    fifo.releaseFirstMessage();
+  }
+
+  private void appendMessage(KeyFifo fifo, BufferedMessage message) {
     budget.addMessage(message);
     fifo.appendMessage(message);
   }

@@ -23,7 +23,7 @@ public record MessageOrigin(
   private static final String PREFIX = "pomelo.origin.";
 
   /** The key of a copy that is stored without one, so that it reaches another queue. */
-  static final String KEY = PREFIX + "key";
+  public static final String KEY = PREFIX + "key";
 
   public static final String TOPIC = PREFIX + "topic";
   private static final String MESSAGE_ID = PREFIX + "message_id";
@@ -49,7 +49,9 @@ public record MessageOrigin(
 
   /** Returns the original's key, given the key and the properties of a copy. */
   public static String getOriginalKey(String copyKey, Map<String, String> properties) {
-    return copyKey.isEmpty() ? properties.getOrDefault(KEY, "") : copyKey;
+    return copyKey.isEmpty()
+        ? properties.getOrDefault(KEY, properties.getOrDefault(RocketMqCopies.KEY, ""))
+        : copyKey;
   }
 
   /** Returns this origin with another failure. */

@@ -45,6 +45,9 @@ final class OwnedQueue {
   /** Null unless messages must wait for sealed predecessors. */
   private @Nullable Handover handover;
 
+  /** No commit acknowledges this offset or a higher one; see {@link #limitCommits}. */
+  private long commitEndOffset = Long.MAX_VALUE;
+
   private long nextOffset;
   private int grantRangeIndex;
   private int runningTaskCount;
@@ -236,11 +239,29 @@ final class OwnedQueue {
     }
   }
 
+  /**
+   * Call this before {@link #acceptEntry}. What the filter skips while no poll waits is committed
+   * only after the next poll has shown that a client still has that filter.
+   */
+  void limitCommits(PollDemand demand) {
+    if (hasSelector && commitEndOffset == Long.MAX_VALUE && !demand.isPollWaiting()) {
+      commitEndOffset = nextOffset;
+      demand.runAtNextPoll(
+          () -> {
+            commitEndOffset = Long.MAX_VALUE;
+            markProgressChanged();
+          });
+    }
+  }
+
   /** Returns a commit of everything acknowledged so far. */
   QueueCommit takeCommit() {
     acknowledgeExpiredOffsets();
     progressChanged = false;
     QueueProgress progress = pendingOffsets.getComplement(nextOffset);
+    if (commitEndOffset < nextOffset) {
+      progress = progress.truncateAt(commitEndOffset);
+    }
     if (hasGrantRanges) {
       progress = progress.mergeWith(grantProgress);
     }

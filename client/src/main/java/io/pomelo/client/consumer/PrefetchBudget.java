@@ -27,6 +27,10 @@ final class PrefetchBudget {
     return getAvailableBytes() <= 0 || !mayRefetch();
   }
 
+  int getFreeBytes(boolean refetched) {
+    return (int) Math.max(0, limitBytes - (refetched ? refetchedBytes : deliveredBytes));
+  }
+
   boolean mayRefetch() {
     return refetchedBytes < limitBytes;
   }

@@ -1,7 +1,10 @@
 package io.pomelo.client.consumer;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.client.ReceivedMessage;
+import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.DeliveryEntries;
 import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.consumer.OffsetRange;
@@ -12,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -101,6 +105,37 @@ final class Refetcher {
     waitingCounts.computeIfPresent(
         fifo.getQueue(), (queue, count) -> count == 1 ? null : count - 1);
     return true;
+  }
+
+  /** Reads a whole copy of {@code message}, outside the prefetch budget and the request limit. */
+  CompletableFuture<ReceivedMessage> loadMessage(OwnedQueue queue, BufferedMessage message) {
+    CompletableFuture<ReceivedMessage> result = new CompletableFuture<>();
+    replicas.fetchEntries(
+        new FetchRequest(
+            FetchRequest.NO_MEMBERSHIP,
+            0,
+            queue.getQueueId(),
+            message.getOffset(),
+            message.getOffset() + 1,
+            KeyHash.NO_KEY,
+            MAX_RESPONSE_BYTES),
+        buffer -> {
+          try {
+            DeliveryEntries entries = new DeliveryEntries(buffer);
+            if (entries.readNext()
+                && entries.isRecord()
+                && entries.getPosition() == message.getPosition()) {
+              result.complete(new BufferedMessage(queue, entries, buffer, true, Integer.MAX_VALUE));
+            }
+          } finally {
+            if (!result.isDone()) {
+              result.completeExceptionally(
+                  new PomeloException(
+                      ErrorCode.REPLICA_UNAVAILABLE, "no replica returned " + message));
+            }
+          }
+        });
+    return result;
   }
 
   private void sendRequest(KeyFifo fifo) {
@@ -223,7 +258,7 @@ final class Refetcher {
       KeyFifo fifo = fifosByKey.get(context.options().ordering().getFifoKey(entries, buffer));
       if (fifo != null && fifo.isInDroppedRange(entries.getStartOffset())) {
         if (queue.isPending(entries.getStartOffset()) && !queue.deferMessage(entries, buffer)) {
-          messages.appendMessage(fifo, new BufferedMessage(queue, entries, buffer, true));
+          messages.appendRecord(fifo, entries, buffer, true);
         }
         fifo.markRefetchedBefore(endOffset);
       }

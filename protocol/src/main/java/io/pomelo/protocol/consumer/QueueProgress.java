@@ -86,6 +86,18 @@ public record QueueProgress(long watermark, List<OffsetRange> ranges) implements
     return ranges.isEmpty() ? watermark : ranges.get(ranges.size() - 1).endOffset();
   }
 
+  /** Returns the part of this progress below {@code endOffset}. */
+  public QueueProgress truncateAt(long endOffset) {
+    return new QueueProgress(
+        Math.min(watermark, endOffset),
+        ranges.stream()
+            .filter(range -> range.startOffset() < endOffset)
+            .map(
+                range ->
+                    new OffsetRange(range.startOffset(), Math.min(range.endOffset(), endOffset)))
+            .toList());
+  }
+
   /** Returns whether {@code offset} is acknowledged. */
   public boolean containsOffset(long offset) {
     int index =
