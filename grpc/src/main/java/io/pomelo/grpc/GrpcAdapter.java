@@ -9,6 +9,7 @@ import io.pomelo.grpc.producer.GrpcSendService;
 import io.pomelo.grpc.producer.GrpcTransactionService;
 import io.pomelo.grpc.session.GrpcRouteService;
 import io.pomelo.grpc.session.TelemetryService;
+import io.pomelo.grpc.session.UpgradeStatus;
 import io.pomelo.grpc.transport.CallDispatcher;
 import io.pomelo.grpc.transport.GrpcConnections;
 import io.pomelo.grpc.transport.GrpcServer;
@@ -37,8 +38,9 @@ public final class GrpcAdapter implements AutoCloseable {
         new BatchingProducer(gateway.getCluster(), options.createProducerOptions());
     GrpcTransactionService transactions =
         new GrpcTransactionService(gateway, options.createProducerOptions());
-    telemetry = new TelemetryService(gateway, transactions);
-    consumers = new TopicConsumers(gateway, producer, options.bufferBytes());
+    UpgradeStatus upgrade = new UpgradeStatus(gateway);
+    telemetry = new TelemetryService(gateway, transactions, upgrade);
+    consumers = new TopicConsumers(gateway, producer, upgrade, options.bufferBytes());
 
     CallDispatcher dispatcher = new CallDispatcher(connections);
     new GrpcRouteService(gateway).registerHandlers(dispatcher);

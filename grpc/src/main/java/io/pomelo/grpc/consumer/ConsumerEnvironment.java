@@ -5,4 +5,9 @@ import io.pomelo.rocketmq.cluster.Gateway;
 
 /** What all {@link TopicConsumer}s of a node share. */
 record ConsumerEnvironment(
-    Gateway gateway, ConsumerFactory factory, MemberBudget budget, FailureCopier copier) {}
+    Gateway gateway,
+    ConsumerFactory factory,
+    MemberBudget budget,
+    BodyLoader loader,
+    AttemptCounts attempts,
+    FailureCopier copier) {}

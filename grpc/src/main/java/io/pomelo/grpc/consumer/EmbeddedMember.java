@@ -3,22 +3,29 @@ package io.pomelo.grpc.consumer;
 import io.pomelo.client.Consumer;
 import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.ReceivedMessage;
+import io.pomelo.client.consumer.DeferredCall;
+import io.pomelo.client.consumer.PollDemand;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.rocketmq.message.MessageProperties;
 import io.pomelo.rocketmq.message.RocketMqMessage;
 import java.time.Duration;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A native consumer of one topic, whose handler turns each message into an {@link Offer}. Leases,
  * order across queue splits, progress and failover are thus those of any member of the group.
  */
-final class EmbeddedMember {
-  /** The order key of a retry that is stored without one. */
-  static final String RETRY_KEY_PROPERTY = "rocketmq.retry_key";
+final class EmbeddedMember implements PollDemand {
 
   /** {@link WorkerGate} sets the actual limit. */
   private static final int CONCURRENCY = 100_000;
@@ -28,6 +35,10 @@ final class EmbeddedMember {
 
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(3);
 
+  /** Outlasts any invisibility. The member ends its other calls itself, after CLOSE_TIMEOUT. */
+  private static final Duration DRAIN_TIMEOUT = Duration.ofDays(1);
+
+  private final ConsumerEnvironment environment;
   private final SubscriptionName name;
   private final SubscriptionFilter filter;
   private final boolean isFifo;
@@ -36,6 +47,10 @@ final class EmbeddedMember {
   private final java.util.function.Consumer<Offer> offerListener;
   private final CompletableFuture<Consumer> consumer;
   private final CompletableFuture<Void> termination;
+  private final BooleanSupplier hasWaitingPoll;
+  private final List<Runnable> nextPollTasks = new ArrayList<>();
+  private final Set<Offer> openOffers = ConcurrentHashMap.newKeySet();
+  private boolean isLeaving;
   private boolean isStopping;
 
   /** Starts to join the group. {@code offerListener} is called on the event loop. */
@@ -44,7 +59,10 @@ final class EmbeddedMember {
       SubscriptionName name,
       SubscriptionFilter filter,
       boolean isFifo,
+      BooleanSupplier hasWaitingPoll,
       java.util.function.Consumer<Offer> offerListener) {
+    this.environment = environment;
+    this.hasWaitingPoll = hasWaitingPoll;
     this.name = name;
     this.filter = filter;
     this.isFifo = isFifo;
@@ -54,11 +72,12 @@ final class EmbeddedMember {
     gate = new WorkerGate(budget);
     ConsumerBuilder builder =
         filter
-            .subscribeTopic(environment.factory().newConsumer(name.group()), name.topic())
+            .subscribeTopic(
+                environment.factory().newEmbeddedConsumer(name.group(), this), name.topic())
             .executor(gate)
             .concurrency(CONCURRENCY)
             .commitInterval(COMMIT_INTERVAL)
-            .closeTimeout(CLOSE_TIMEOUT);
+            .closeTimeout(DRAIN_TIMEOUT);
     int prefetchBytes = budget.acquirePrefetchBytes();
     CompletableFuture<?> retryTopic =
         isFifo
@@ -96,45 +115,99 @@ final class EmbeddedMember {
     gate.startDeferredWorker();
   }
 
+  /** A consumer that has failed would otherwise wait for its calls for {@link #DRAIN_TIMEOUT}. */
+  void stopIfFailed() {
+    if (openOffers.stream()
+        .limit(1)
+        .anyMatch(offer -> offer.getHandlerCall().isConsumerStopped())) {
+      stopConsumer();
+    }
+  }
+
+  /** Returns whether the leaders have accepted the member, and thus its filter. */
+  boolean hasJoined() {
+    return consumer.state() == Future.State.SUCCESS;
+  }
+
+  @Override
+  public boolean isPollWaiting() {
+    return !isStopping && hasWaitingPoll.getAsBoolean();
+  }
+
+  @Override
+  public void runAtNextPoll(Runnable task) {
+    nextPollTasks.add(task);
+  }
+
+  /** A stopping member ignores this, because the poll may have another filter. */
+  void onPollAdded() {
+    if (!isStopping) {
+      nextPollTasks.forEach(Runnable::run);
+      nextPollTasks.clear();
+    }
+  }
+
+  void onOfferTaken() {
+    gate.removeOffer();
+  }
+
   /** Leaves the group. Clients have {@link #CLOSE_TIMEOUT} left for their acknowledgements. */
   void stopConsumer() {
     if (!isStopping) {
       isStopping = true;
-      var _ = consumer.thenCompose(Consumer::closeAsync);
+      leaveGroup(_ -> true);
     }
+  }
+
+  /**
+   * Like {@link #stopConsumer}, but keeps a retry queue for as long as a client of another topic
+   * holds one of its messages.
+   */
+  void drainConsumer() {
+    if (!isLeaving) {
+      leaveGroup(offer -> offer.getName().equals(name));
+    }
+  }
+
+  private void leaveGroup(Predicate<Offer> hasCloseTimeout) {
+    isLeaving = true;
+    var _ = consumer.thenCompose(Consumer::closeAsync);
+    runtime.schedule(
+        CLOSE_TIMEOUT,
+        () -> openOffers.stream().filter(hasCloseTimeout).forEach(Offer::withdrawMessage));
   }
 
   private void handleMessage(ReceivedMessage received)
       throws InterruptedException, ExecutionException {
-    RocketMqMessage message =
-        RocketMqMessage.fromNative(
-            received::getMessageId,
-            received.getKey(),
-            received.getTag(),
-            received.getProperties(),
-            received.getCreatedAtMs(),
-            received.getBody());
-    SubscriptionName target = name;
-    int attempt = received.getAttempt();
-    if (!received.getTopic().equals(name.topic())) {
-      // The members of all the group's topics share its retry topic.
-      Map<String, String> properties = message.getProperties();
-      target =
-          new SubscriptionName(
-              name.group(), properties.getOrDefault(MessageProperties.RETRY_TOPIC, name.topic()));
-      attempt =
-          Math.clamp(
-              (long) attempt + message.getEnvelope().reconsumeCount(), 1, Integer.MAX_VALUE - 1);
-      String key = properties.remove(RETRY_KEY_PROPERTY);
-      if (key != null) {
-        properties.put(MessageProperties.SHARDING_KEY, key);
-      }
-    } else if (!filter.matchesMessage(message)) {
+    Offer offer = createOffer(received);
+    if (offer == null) {
       return;
     }
-    Offer offer = new Offer(received, message, target, attempt, gate::removeOffer);
     gate.addOffer();
-    runtime.execute(() -> offerListener.accept(offer));
-    offer.awaitAcknowledgement();
+    openOffers.add(offer);
+    try {
+      runtime.execute(() -> offerListener.accept(offer));
+      offer.awaitAcknowledgement();
+    } finally {
+      openOffers.remove(offer);
+    }
+  }
+
+  /** Returns null if the filter skips the message. */
+  private @Nullable Offer createOffer(ReceivedMessage received) {
+    DeferredCall call = DeferredCall.ofCurrentThread();
+    RocketMqMessage message = Offer.convertMessage(received, call.hasBody());
+    if (!call.isRetry()) {
+      return filter.matchesMessage(message)
+          ? new Offer(environment, this, received, message, name)
+          : null;
+    }
+    // The members of all the group's topics share its retry topic.
+    String topic = received.getTopic();
+    if (topic.equals(TopicNames.getRetryTopic(name.group()))) {
+      topic = message.getProperties().getOrDefault(MessageProperties.RETRY_TOPIC, name.topic());
+    }
+    return new Offer(
+        environment, this, received, message, new SubscriptionName(name.group(), topic));
   }
 }

@@ -1,8 +1,13 @@
 package io.pomelo.grpc.consumer;
 
+import io.netty.buffer.ByteBufUtil;
 import io.pomelo.client.Message;
 import io.pomelo.client.Producer;
+import io.pomelo.client.ReceivedMessage;
 import io.pomelo.client.consumer.MessageOrigin;
+import io.pomelo.client.consumer.RocketMqCopies;
+import io.pomelo.grpc.session.UpgradeStatus;
+import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.rocketmq.cluster.Gateway;
@@ -11,42 +16,93 @@ import io.pomelo.rocketmq.message.RocketMqMessage;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Copies failed messages to their group's retry and dead-letter topics, in the Remoting adapter's
- * form.
+ * form. A retry also records its origin as a native consumer's does.
  */
 final class FailureCopier {
   private static final Logger LOGGER = LoggerFactory.getLogger(FailureCopier.class);
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** How often a retry has been passed on since its last delivery. */
+  static final String PASS_COUNT_PROPERTY = "rocketmq.pass_count";
+
+  /** The delay grows with each pass, because the topic may have no consumer on any node. */
+  private static final long MIN_PASS_DELAY_MS = 50;
+
+  private static final double PASS_DELAY_FACTOR = 1.2;
+  private static final long MAX_PASS_DELAY_MS = TimeUnit.MINUTES.toMillis(1);
+
+  /** An upper bound of the origin properties and the envelope. */
+  private static final int ORIGIN_BYTES = 1024;
+
+  private final UpgradeStatus upgrade;
+  private final RetryQueues retryQueues;
   private final Gateway gateway;
   private final Producer producer;
   private long nextLogNanos;
 
-  FailureCopier(Gateway gateway, Producer producer) {
+  FailureCopier(Gateway gateway, Producer producer, UpgradeStatus upgrade) {
+    this.upgrade = upgrade;
+    retryQueues = new RetryQueues(gateway);
     this.gateway = gateway;
     this.producer = producer;
     nextLogNanos = gateway.getMonotonicNanos();
   }
 
-  CompletableFuture<?> storeRetry(Offer offer, int failureCount, long delayMs) {
+  CompletableFuture<?> storeRetry(Offer offer, long delayMs) {
+    String topic = TopicNames.getRetryTopic(offer.getName().group());
     return storeCopy(
-        offer, TopicNames.getRetryTopic(offer.getName().group()), failureCount, delayMs);
+        offer,
+        topic,
+        received ->
+            buildRetry(createCopy(offer, received, offer.getAttempt()), received, topic, delayMs));
+  }
+
+  /** Moves a retry that no client of this node reads to another queue. That is no attempt. */
+  CompletableFuture<?> passRetry(Offer offer) {
+    String topic = TopicNames.getRetryTopic(offer.getName().group());
+    retryQueues.checkQueueCount(offer.getName().group());
+    return storeCopy(
+        offer,
+        topic,
+        received -> {
+          RocketMqMessage copy = createCopy(offer, received, offer.getAttempt() - 1);
+          Map<String, String> properties = copy.getProperties();
+          // With its key, the copy would return to the same queue and node.
+          String key = properties.remove(MessageProperties.SHARDING_KEY);
+          if (key != null) {
+            properties.put(RocketMqCopies.KEY, key);
+          }
+          String count = received.getProperties().getOrDefault(PASS_COUNT_PROPERTY, "");
+          int passCount = count.matches("\\d{1,9}") ? Integer.parseInt(count) : 0;
+          properties.put(PASS_COUNT_PROPERTY, Integer.toString(passCount + 1));
+          long delayMs = (long) (MIN_PASS_DELAY_MS * Math.pow(PASS_DELAY_FACTOR, passCount));
+          return buildRetry(copy, received, topic, Math.min(delayMs, MAX_PASS_DELAY_MS));
+        });
   }
 
   CompletableFuture<?> storeDeadLetter(Offer offer) {
+    String topic = TopicNames.getDeadLetterTopic(offer.getName().group());
     return storeCopy(
-        offer, TopicNames.getDeadLetterTopic(offer.getName().group()), offer.getAttempt(), 0);
+        offer,
+        topic,
+        received ->
+            createCopy(offer, received, offer.getAttempt()).toBuilder(
+                    topic, MessageRecord.NOT_DELAYED)
+                .build());
   }
 
   private CompletableFuture<?> storeCopy(
-      Offer offer, String targetTopic, int failureCount, long delayMs) {
+      Offer offer, String targetTopic, Function<ReceivedMessage, Message> copyFactory) {
     return gateway
         .createMissingTopic(targetTopic, 1)
-        .thenCompose(_ -> producer.sendAsync(createCopy(offer, targetTopic, failureCount, delayMs)))
+        .thenCompose(
+            _ -> offer.copyMessage(received -> producer.sendAsync(copyFactory.apply(received))))
         .whenComplete(
             (_, failure) -> {
               if (failure != null && gateway.getMonotonicNanos() - nextLogNanos >= 0) {
@@ -60,18 +116,46 @@ final class FailureCopier {
             });
   }
 
-  private Message createCopy(Offer offer, String targetTopic, int failureCount, long delayMs) {
+  private static RocketMqMessage createCopy(
+      Offer offer, ReceivedMessage received, int failureCount) {
     RocketMqMessage copy =
-        offer.getMessage().createRetryCopy(offer.getName().topic(), failureCount);
+        Offer.convertMessage(received, true).createRetryCopy(offer.getName().topic(), failureCount);
     Map<String, String> properties = copy.getProperties();
     // The message may itself be another group's dead letter, which names that group's topic.
     properties.keySet().retainAll(MessageOrigin.removeOriginProperties(properties).keySet());
     properties.put(MessageProperties.RETRY_TOPIC, offer.getName().topic());
-    if (failureCount < offer.getAttempt()
-        && properties.containsKey(MessageProperties.SHARDING_KEY)) {
-      // No client here took the retry. With its key, it would return to the same queue and node.
-      properties.put(
-          EmbeddedMember.RETRY_KEY_PROPERTY, properties.remove(MessageProperties.SHARDING_KEY));
+    return copy;
+  }
+
+  /** A message with the largest properties must be retried too. */
+  private static boolean hasSpaceForOrigin(Map<String, String> properties) {
+    int byteCount = ORIGIN_BYTES;
+    for (Map.Entry<String, String> entry : properties.entrySet()) {
+      byteCount +=
+          ByteBufUtil.utf8Bytes(entry.getKey())
+              + ByteBufUtil.utf8Bytes(entry.getValue())
+              + Integer.BYTES;
+    }
+    return byteCount <= Limits.MAX_PROPERTIES_BYTES;
+  }
+
+  private Message buildRetry(
+      RocketMqMessage copy, ReceivedMessage received, String targetTopic, long delayMs) {
+    Map<String, String> properties = copy.getProperties();
+    // A node of release 0.2.0 cannot route a retry that has the origin of another topic.
+    if (upgrade.isKnownComplete() && hasSpaceForOrigin(properties)) {
+      properties.putAll(
+          new MessageOrigin(
+                  copy.getProperty(MessageProperties.RETRY_TOPIC),
+                  received.getMessageId(),
+                  received.getCreatedAtMs(),
+                  received.getDeliverAtMs(),
+                  copy.getEnvelope().reconsumeCount(),
+                  "")
+              .addToProperties(Map.of()));
+      if (properties.containsKey(RocketMqCopies.KEY)) {
+        properties.put(MessageOrigin.KEY, properties.remove(RocketMqCopies.KEY));
+      }
     }
     return copy.toBuilder(
             targetTopic,

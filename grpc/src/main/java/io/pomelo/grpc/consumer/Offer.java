@@ -3,50 +3,71 @@ package io.pomelo.grpc.consumer;
 import apache.rocketmq.v2.Message;
 import io.pomelo.client.ReceivedMessage;
 import io.pomelo.client.consumer.DeferredCall;
+import io.pomelo.client.consumer.RocketMqCopies;
+import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.grpc.message.ProtobufMessages;
 import io.pomelo.grpc.message.ProtobufTimes;
 import io.pomelo.rocketmq.message.RocketMqMessage;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message whose native handler call waits for a gRPC client. While it waits, the native consumer
- * neither acknowledges the message nor, if it is ordered, starts the key's next one.
+ * neither acknowledges the message nor, if it is ordered, starts the key's next one. The content is
+ * in memory only while the offer waits for a poll, and a budget covers it.
  */
 final class Offer {
-  private final ReceivedMessage received;
-  private final RocketMqMessage message;
+  private final ConsumerEnvironment environment;
+  private final EmbeddedMember member;
+  private final DeferredCall handlerCall;
   private final SubscriptionName name;
-  private final Message.Builder protobuf;
-  private final DeferredCall handlerCall = DeferredCall.ofCurrentThread();
-  private final Runnable takeListener;
+  private final String nativeId;
+  private final int queueIndex;
+  private final int recordSize;
 
   /** Whether the message is acknowledged. */
   private final CompletableFuture<Boolean> outcome = new CompletableFuture<>();
 
+  private Message.@Nullable Builder protobuf;
   private int attempt;
+  private boolean wasTaken;
+  private boolean isLoading;
+  private boolean holdsLoaderBytes;
 
-  /**
-   * Call this in the handler. {@code takeListener} runs once the offer no longer waits for a poll.
-   */
+  /** Call this in the handler. {@code message} is the conversion of {@code received}. */
   Offer(
+      ConsumerEnvironment environment,
+      EmbeddedMember member,
       ReceivedMessage received,
       RocketMqMessage message,
-      SubscriptionName name,
-      int attempt,
-      Runnable takeListener) {
-    this.received = received;
-    this.message = message;
+      SubscriptionName name) {
+    this.environment = environment;
+    this.member = member;
     this.name = name;
-    this.attempt = attempt;
-    this.takeListener = takeListener;
-    protobuf =
-        ProtobufMessages.toProtobuf(
-            message, name.topic(), received.getCreatedAtMs(), received.getDeliverAtMs());
-    protobuf
-        .getSystemPropertiesBuilder()
-        .setQueueId(received.getQueueIndex())
-        .setQueueOffset(received.getOffset());
+    handlerCall = DeferredCall.ofCurrentThread();
+    nativeId = received.getMessageId();
+    queueIndex = received.getQueueIndex();
+    recordSize = handlerCall.getRecordSize();
+    attempt = Math.clamp(received.getAttempt(), 1, Integer.MAX_VALUE - 1);
+    protobuf = handlerCall.hasBody() ? createProtobuf(received, message, name) : null;
+  }
+
+  static RocketMqMessage convertMessage(ReceivedMessage received, boolean includesBody) {
+    RocketMqMessage message =
+        RocketMqMessage.fromNative(
+            received::getMessageId,
+            received.getKey(),
+            received.getTag(),
+            received.getProperties(),
+            received.getCreatedAtMs(),
+            includesBody ? received.getBody() : new byte[0]);
+    message.getProperties().remove(RocketMqCopies.KEY);
+    message.getProperties().remove(FailureCopier.PASS_COUNT_PROPERTY);
+    return message;
   }
 
   /** Blocks the handler's thread, and returns normally only if the message is acknowledged. */
@@ -64,20 +85,20 @@ final class Offer {
     return name;
   }
 
-  RocketMqMessage getMessage() {
-    return message;
-  }
-
   String getNativeId() {
-    return received.getMessageId();
+    return nativeId;
   }
 
-  boolean isRetry() {
-    return !received.getTopic().equals(name.topic());
+  DeferredCall getHandlerCall() {
+    return handlerCall;
   }
 
   int getQueueIndex() {
-    return received.getQueueIndex();
+    return queueIndex;
+  }
+
+  int getRecordSize() {
+    return recordSize;
   }
 
   int getAttempt() {
@@ -92,26 +113,95 @@ final class Offer {
    * Returns false once the lease has ended or the queue is to move, as for a native handler call.
    */
   boolean isDeliverable() {
-    return !hasEnded() && handlerCall.mayStart();
+    return !hasEnded() && !member.isStopping() && handlerCall.mayStart();
   }
 
-  /** An operator or a closing consumer can end the call too, by interrupting it. */
+  /** An operator or a stopping member can end the call too. */
   boolean hasEnded() {
     return outcome.isDone();
   }
 
-  /** Call this exactly once. */
-  void markTaken() {
-    takeListener.run();
+  /** Returns whether an acknowledgement would have no effect. */
+  boolean isObsolete() {
+    return hasEnded() || handlerCall.isGrantLost();
   }
 
+  /** Call this whenever the offer stops waiting for a poll. */
+  void markTaken() {
+    if (!wasTaken) {
+      wasTaken = true;
+      member.onOfferTaken();
+    }
+    unloadBody();
+    protobuf = null;
+  }
+
+  boolean hasBody() {
+    return protobuf != null;
+  }
+
+  /** Starts to load the body, unless that is in progress, and runs {@code listener} on success. */
+  void loadBody(BooleanSupplier isNeeded, Runnable listener) {
+    if (isLoading) {
+      return;
+    }
+    isLoading = true;
+    ClientRuntime runtime = environment.gateway().getRuntime();
+    CompletableFuture<ReceivedMessage> load =
+        environment
+            .loader()
+            .loadMessage(handlerCall, recordSize, () -> isDeliverable() && isNeeded.getAsBoolean());
+    var _ =
+        load.thenApplyAsync(
+                received -> createProtobuf(received, convertMessage(received, true), name),
+                runtime.getBlockingExecutor())
+            .whenCompleteAsync(
+                (loaded, failure) -> {
+                  isLoading = false;
+                  holdsLoaderBytes = !load.isCompletedExceptionally();
+                  protobuf = loaded;
+                  if (failure == null && !hasEnded()) {
+                    listener.run();
+                  } else if (!load.isCancelled()) {
+                    unloadBody();
+                    // The member refetches a released message, and notices if it has expired.
+                    handlerCall.releaseMessage();
+                    withdrawMessage();
+                  }
+                },
+                runtime);
+  }
+
+  /** Frees a body that {@link #loadBody} has loaded. */
+  void unloadBody() {
+    if (holdsLoaderBytes) {
+      holdsLoaderBytes = false;
+      protobuf = null;
+      environment.loader().releaseBytes(recordSize);
+    }
+  }
+
+  /** Loads the message, which counts against the loader's budget until {@code copy} completes. */
+  CompletableFuture<?> copyMessage(Function<ReceivedMessage, CompletableFuture<?>> copy) {
+    BodyLoader loader = environment.loader();
+    return loader
+        .loadMessage(handlerCall, recordSize, () -> !isObsolete())
+        .thenCompose(
+            received ->
+                CompletableFuture.completedFuture(received)
+                    .thenCompose(copy::apply)
+                    .whenComplete((_, _) -> loader.releaseBytes(recordSize)));
+  }
+
+  /** Requires {@link #hasBody}. */
   Message toProtobuf(String receiptHandle, long invisibleMs) {
-    protobuf
+    Message.Builder message = Objects.requireNonNull(protobuf);
+    message
         .getSystemPropertiesBuilder()
         .setReceiptHandle(receiptHandle)
         .setDeliveryAttempt(attempt)
         .setInvisibleDuration(ProtobufTimes.toDuration(invisibleMs));
-    return protobuf.build();
+    return message.build();
   }
 
   void acknowledgeMessage() {
@@ -121,5 +211,17 @@ final class Offer {
   /** Ends the call without an effect, so that the queue's owner offers the message again. */
   void withdrawMessage() {
     outcome.complete(false);
+  }
+
+  private static Message.Builder createProtobuf(
+      ReceivedMessage received, RocketMqMessage message, SubscriptionName name) {
+    Message.Builder result =
+        ProtobufMessages.toProtobuf(
+            message, name.topic(), received.getCreatedAtMs(), received.getDeliverAtMs());
+    result
+        .getSystemPropertiesBuilder()
+        .setQueueId(received.getQueueIndex())
+        .setQueueOffset(received.getOffset());
+    return result;
   }
 }

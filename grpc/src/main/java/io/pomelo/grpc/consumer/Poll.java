@@ -3,7 +3,9 @@ package io.pomelo.grpc.consumer;
 import apache.rocketmq.v2.Code;
 import apache.rocketmq.v2.ReceiveMessageResponse;
 import io.pomelo.grpc.transport.GrpcCall;
+import io.pomelo.grpc.transport.GrpcClient;
 import io.pomelo.grpc.transport.Statuses;
+import io.pomelo.rocketmq.session.FilterExpression;
 import java.util.List;
 
 /**
@@ -15,6 +17,8 @@ import java.util.List;
  */
 record Poll(
     GrpcCall<ReceiveMessageResponse> call,
+    GrpcClient client,
+    FilterExpression filter,
     int batchSize,
     long invisibleMs,
     boolean isAutoRenewed,
@@ -26,6 +30,17 @@ record Poll(
       ReceiveMessageResponse.newBuilder()
           .setStatus(Statuses.createStatus(Code.MESSAGE_NOT_FOUND, "no new message"))
           .build();
+
+  /** Returns the time after which the client discards the response. */
+  long getDeadlineNanos() {
+    return call.getStartNanos() + call.getTimeoutNanos();
+  }
+
+  void endIfDue(long nowNanos) {
+    if (nowNanos - endNanos >= 0 || client.isTerminated()) {
+      sendMessages(List.of());
+    }
+  }
 
   void sendMessages(List<apache.rocketmq.v2.Message> messages) {
     call.sendResponse(messages.isEmpty() ? NOT_FOUND : FOUND);

@@ -1,6 +1,8 @@
 package io.pomelo.grpc.consumer;
 
+import io.pomelo.grpc.transport.GrpcClient;
 import io.pomelo.grpc.transport.GrpcConnection;
+import io.pomelo.grpc.transport.PingProbe;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -14,10 +16,18 @@ final class Receipt {
   private final Offer offer;
   private final String attemptId;
 
+  private final GrpcClient client;
+
   /**
    * The connection for whose lifetime the message stays invisible, if it is renewed automatically.
    */
   private final @Nullable GrpcConnection renewingConnection;
+
+  /** A Node.js client answers no ping while its listener computes. */
+  private final boolean expectsPingAnswers;
+
+  private final long sentNanos;
+  private final long responseDeadlineNanos;
 
   private long expiryNanos;
 
@@ -26,6 +36,10 @@ final class Receipt {
     this.handle = handle;
     this.offer = offer;
     attemptId = poll.attemptId();
+    client = poll.client();
+    expectsPingAnswers = !poll.call().isFromNodeJs();
+    sentNanos = nowNanos;
+    responseDeadlineNanos = poll.getDeadlineNanos();
     renewingConnection = poll.isAutoRenewed() ? poll.call().getConnection() : null;
     expiryNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(poll.invisibleMs());
   }
@@ -38,6 +52,14 @@ final class Receipt {
     return attemptId;
   }
 
+  GrpcClient getClient() {
+    return client;
+  }
+
+  long getSentNanos() {
+    return sentNanos;
+  }
+
   Offer getOffer() {
     return offer;
   }
@@ -46,29 +68,46 @@ final class Receipt {
     table.acknowledgeReceipt(this);
   }
 
-  /** From a push consumer, this reports a failure, and {@code invisibleMs} is its retry delay. */
+  /** From a push consumer, this reports a failure, and the group's settings give the delay. */
   void changeInvisibleDuration(long invisibleMs, long nowNanos) {
-    if (renewingConnection != null && !table.isFifo()) {
-      table.retryReceipt(this, invisibleMs);
+    if (renewingConnection != null) {
+      table.failReceipt(this);
     } else {
       expiryNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(invisibleMs);
     }
   }
 
   /** {@code attempt} includes the retries that the client has made by itself. */
-  void deadLetterMessage(int attempt) {
+  void reportFailure(int attempt) {
     offer.raiseAttempt(attempt);
-    table.deadLetterReceipt(this);
+    table.failReceipt(this);
   }
 
   /**
-   * Shortens the invisibility of a disconnected client's message, and returns whether it has ended.
+   * Returns whether a push consumer that sends no attempt id has missed the deadline of its poll.
+   * It has then discarded the response, and will never return the message.
+   */
+  boolean isResponseLost(long nowNanos) {
+    return renewingConnection != null
+        && attemptId.isEmpty()
+        && nowNanos - responseDeadlineNanos >= 0
+        && renewingConnection.isOpen()
+        && !renewingConnection.getProbe().isConfirmedAfter(sentNanos);
+  }
+
+  /**
+   * Shortens the invisibility of a disconnected or silent client's message, and returns whether it
+   * has ended.
    */
   boolean checkExpiry(long nowNanos) {
-    if (renewingConnection != null
-        && !renewingConnection.isOpen()
-        && expiryNanos - nowNanos > RECONNECT_NANOS) {
-      expiryNanos = nowNanos + RECONNECT_NANOS;
+    if (renewingConnection != null && expiryNanos - nowNanos > RECONNECT_NANOS) {
+      PingProbe probe = renewingConnection.getProbe();
+      probe.sendPingIfDue(nowNanos);
+      if (!renewingConnection.isOpen() || client.isTerminated()) {
+        expiryNanos = nowNanos + RECONNECT_NANOS;
+      } else if (expectsPingAnswers && probe.getSilenceNanos(nowNanos) >= RECONNECT_NANOS) {
+        return true;
+      }
     }
     return nowNanos - expiryNanos >= 0;
   }

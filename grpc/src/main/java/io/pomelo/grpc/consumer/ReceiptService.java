@@ -13,17 +13,18 @@ import apache.rocketmq.v2.MessagingServiceGrpc;
 import apache.rocketmq.v2.ReceiveMessageRequest;
 import apache.rocketmq.v2.ReceiveMessageResponse;
 import apache.rocketmq.v2.Resource;
+import io.pomelo.client.consumer.DeferredCall;
 import io.pomelo.grpc.message.ProtobufTimes;
 import io.pomelo.grpc.transport.CallDispatcher;
 import io.pomelo.grpc.transport.CallException;
 import io.pomelo.grpc.transport.GrpcCall;
 import io.pomelo.grpc.transport.Statuses;
 import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.security.Privilege;
 import io.pomelo.rocketmq.cluster.Gateway;
-import io.pomelo.rocketmq.session.FilterExpression;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +37,8 @@ public final class ReceiptService {
 
   /** A poll ends this long before its call's deadline, so that its messages arrive in time. */
   private static final long DEADLINE_MARGIN_MS = 1500;
+
+  private static final Duration LEASE_CHECK_INTERVAL = Duration.ofMillis(50);
 
   private final Gateway gateway;
   private final TopicConsumers consumers;
@@ -73,14 +76,16 @@ public final class ReceiptService {
     Poll poll =
         new Poll(
             call,
+            call.getClient(),
+            SubscriptionFilter.convertExpression(request.getFilterExpression()),
             Math.min(request.getBatchSize(), MAX_BATCH_SIZE),
             invisibleMs,
             request.getAutoRenew(),
             request.getAttemptId(),
             computePollEndNanos(call, request));
-    FilterExpression filter = SubscriptionFilter.convertExpression(request.getFilterExpression());
+
     if (consumers.findConsumer(name) != null) {
-      consumers.addPoll(name, filter, poll);
+      consumers.addPoll(name, poll);
       return CompletableFuture.allOf();
     }
     Limits.checkName("consumer group", name.group());
@@ -98,7 +103,7 @@ public final class ReceiptService {
         .thenAccept(
             metadata -> {
               var _ = metadata.getTopic(name.topic());
-              consumers.addPoll(name, filter, poll);
+              consumers.addPoll(name, poll);
             });
   }
 
@@ -120,33 +125,80 @@ public final class ReceiptService {
       GrpcCall<?> call, AckMessageRequest request) {
     SubscriptionName name = authorizeCall(call, request.getGroup(), request.getTopic());
     Limits.checkLimit("entry count", request.getEntriesCount(), MAX_BATCH_SIZE, "entries");
-    List<AckMessageResultEntry> results = new ArrayList<>();
-    for (AckMessageEntry entry : request.getEntriesList()) {
-      Limits.checkLimit("entry size", entry.getSerializedSize(), Limits.MAX_KEY_BYTES, "bytes");
-      Receipt receipt = consumers.findReceipt(name, entry.getReceiptHandle());
-      if (receipt != null) {
-        receipt.acknowledgeMessage();
-      }
-      results.add(
-          AckMessageResultEntry.newBuilder()
-              .setMessageId(entry.getMessageId())
-              .setReceiptHandle(entry.getReceiptHandle())
-              .setStatus(
-                  receipt != null
-                      ? Statuses.OK
-                      : Statuses.convertFailure(newInvalidHandle(entry.getReceiptHandle())))
-              .build());
-    }
-    return CompletableFuture.completedFuture(
-        AckMessageResponse.newBuilder()
-            .addAllEntries(results)
-            .setStatus(
-                Statuses.findFirstFailure(results.stream().map(AckMessageResultEntry::getStatus)))
-            .build());
+    List<CompletableFuture<AckMessageResultEntry>> results =
+        request.getEntriesList().stream()
+            .map(entry -> acknowledgeEntry(call, name, entry))
+            .toList();
+    return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> results.stream().map(CompletableFuture::join).toList())
+        .thenApply(
+            entries ->
+                AckMessageResponse.newBuilder()
+                    .addAllEntries(entries)
+                    .setStatus(
+                        Statuses.findFirstFailure(
+                            entries.stream().map(AckMessageResultEntry::getStatus)))
+                    .build());
   }
 
+  private CompletableFuture<AckMessageResultEntry> acknowledgeEntry(
+      GrpcCall<?> call, SubscriptionName name, AckMessageEntry entry) {
+    Limits.checkLimit("entry size", entry.getSerializedSize(), Limits.MAX_KEY_BYTES, "bytes");
+    Receipt receipt = consumers.findReceipt(name, entry.getReceiptHandle());
+    CompletableFuture<Boolean> validity = new CompletableFuture<>();
+    if (receipt == null) {
+      validity.complete(false);
+    } else {
+      receipt.acknowledgeMessage();
+      confirmGrant(call, receipt.getOffer().getHandlerCall(), validity);
+    }
+    return validity.thenApply(
+        isValid ->
+            AckMessageResultEntry.newBuilder()
+                .setMessageId(entry.getMessageId())
+                .setReceiptHandle(entry.getReceiptHandle())
+                .setStatus(
+                    isValid
+                        ? Statuses.OK
+                        : Statuses.convertFailure(newInvalidHandle(entry.getReceiptHandle())))
+                .build());
+  }
+
+  /** Without its lease, a member learns only from the leader whether it still has the grant. */
+  private void confirmGrant(
+      GrpcCall<?> call, DeferredCall handlerCall, CompletableFuture<Boolean> validity) {
+    if (handlerCall.isGrantLost() || call.hasEnded()) {
+      validity.complete(false);
+    } else if (handlerCall.hasLease()) {
+      validity.complete(true);
+    } else {
+      gateway
+          .getRuntime()
+          .schedule(LEASE_CHECK_INTERVAL, () -> confirmGrant(call, handlerCall, validity));
+    }
+  }
+
+  /** The Java client adopts the response's handle before it checks the status. */
   private CompletableFuture<ChangeInvisibleDurationResponse> changeInvisibleDuration(
       GrpcCall<?> call, ChangeInvisibleDurationRequest request) {
+    Limits.checkLimit(
+        "receipt_handle length",
+        request.getReceiptHandle().length(),
+        Limits.MAX_KEY_BYTES,
+        "characters");
+    ChangeInvisibleDurationResponse.Builder response =
+        ChangeInvisibleDurationResponse.newBuilder()
+            .setStatus(Statuses.OK)
+            .setReceiptHandle(request.getReceiptHandle());
+    try {
+      applyInvisibleDuration(call, request);
+    } catch (CallException | PomeloException e) {
+      response.setStatus(Statuses.convertFailure(e));
+    }
+    return CompletableFuture.completedFuture(response.build());
+  }
+
+  private void applyInvisibleDuration(GrpcCall<?> call, ChangeInvisibleDurationRequest request) {
     Receipt receipt =
         consumers.findReceipt(
             authorizeCall(call, request.getGroup(), request.getTopic()),
@@ -157,16 +209,12 @@ public final class ReceiptService {
     receipt.changeInvisibleDuration(
         checkInvisibleMs(ProtobufTimes.toMillis(request.getInvisibleDuration()), 0),
         gateway.getMonotonicNanos());
-    return CompletableFuture.completedFuture(
-        ChangeInvisibleDurationResponse.newBuilder()
-            .setStatus(Statuses.OK)
-            .setReceiptHandle(request.getReceiptHandle())
-            .build());
   }
 
   /**
-   * An invalid handle succeeds too: its message is delivered again, and a client would repeat the
-   * call forever, ahead of the rest of its batch.
+   * A FIFO push consumer reports each failure with this call, and the group's attempt limit
+   * decides. An invalid handle succeeds too: its message is delivered again, and a client would
+   * repeat the call forever, ahead of the rest of its batch.
    */
   private CompletableFuture<ForwardMessageToDeadLetterQueueResponse> deadLetterMessage(
       GrpcCall<?> call, ForwardMessageToDeadLetterQueueRequest request) {
@@ -175,7 +223,7 @@ public final class ReceiptService {
             authorizeCall(call, request.getGroup(), request.getTopic()),
             request.getReceiptHandle());
     if (receipt != null) {
-      receipt.deadLetterMessage(request.getDeliveryAttempt());
+      receipt.reportFailure(request.getDeliveryAttempt());
     }
     return CompletableFuture.completedFuture(
         ForwardMessageToDeadLetterQueueResponse.newBuilder().setStatus(Statuses.OK).build());

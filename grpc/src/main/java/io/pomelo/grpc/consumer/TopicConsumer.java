@@ -1,12 +1,13 @@
 package io.pomelo.grpc.consumer;
 
 import apache.rocketmq.v2.Code;
+import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.grpc.transport.CallException;
+import io.pomelo.grpc.transport.GrpcClient;
 import io.pomelo.grpc.transport.GrpcConnection;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.session.FilterExpression;
 import io.pomelo.rocketmq.settings.GroupSettings;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -16,7 +17,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,22 +26,56 @@ final class TopicConsumer {
   /** After this long without a poll or an invisible message, its queues move to other nodes. */
   private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(15);
 
-  private static final int FULL_RESPONSE_BYTES = 1 << 20;
+  /** A push consumer that has not answered a ping for this long is given no message. */
+  private static final long MAX_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A body is loaded if a poll has waited this recently, since a busy client returns soon. */
+  private static final long RECENT_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  /**
+   * A new member's offers arrive one by one. A simple consumer's poll waits this long for a full
+   * batch, or one that polls less often than IDLE_NANOS would always get a single message.
+   */
+  private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  /**
+   * A FIFO push consumer handles its cached messages even after this node has failed, so it gets
+   * few. Those older than SLOW_CALL_NANOS do not count, or slow keys would block the others.
+   */
+  private static final int MAX_CACHED_FIFO_MESSAGES = 64;
+
+  private static final long SLOW_CALL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A client's last poll, which was waiting at {@code timeNanos}. */
+  private record LastPoll(GrpcClient client, GrpcConnection connection, long timeNanos) {
+    boolean isClientPresent() {
+      return connection.isOpen() && !client.isTerminated();
+    }
+  }
 
   private final ConsumerEnvironment environment;
   private final Gateway gateway;
   private final SubscriptionName name;
   private final BiConsumer<TopicConsumer, Offer> offerRouter;
   private final ReceiptTable receipts;
-  private final ArrayDeque<Offer> offers = new ArrayDeque<>();
+  private final OfferQueue offers;
   private final Set<Poll> polls = new LinkedHashSet<>();
 
-  /** The time at which each connection that uses {@link #filter} last had a poll waiting. */
-  private final Map<GrpcConnection, Long> pollNanosByConnection = new HashMap<>();
+  /** Polls with another filter, which wait until the leaders accept or refuse {@link #filter}. */
+  private final Set<Poll> deferredPolls = new LinkedHashSet<>();
+
+  /** The clients that use {@link #filter}. */
+  private final Map<GrpcClient, LastPoll> lastPollsByClient = new HashMap<>();
+
+  /** {@link #member}, and earlier ones that have not left the group yet. */
+  private final List<EmbeddedMember> members = new ArrayList<>();
 
   private SubscriptionFilter filter;
   private GroupSettings settings;
   private @Nullable EmbeddedMember member;
+  private long lastPollNanos;
+  private long firstOfferNanos;
+  private boolean hasMemberOffered;
   private boolean isDispatchScheduled;
   private boolean isStopped;
 
@@ -59,120 +93,197 @@ final class TopicConsumer {
     gateway = environment.gateway();
     filter = new SubscriptionFilter(expression);
     settings = readSettings();
-    receipts = new ReceiptTable(gateway.getRuntime(), environment.copier(), () -> settings);
+    receipts = new ReceiptTable(environment, () -> settings, this::scheduleDispatch);
+    offers =
+        new OfferQueue(
+            receipts,
+            () -> gateway.getMonotonicNanos() - lastPollNanos < RECENT_POLL_NANOS,
+            this::scheduleDispatch);
   }
 
   ReceiptTable getReceipts() {
     return receipts;
   }
 
-  void addPoll(FilterExpression expression, Poll poll) {
-    GrpcConnection connection = poll.call().getConnection();
-    if (!filter.isEquivalentTo(expression)) {
-      changeFilter(new SubscriptionFilter(expression), connection);
+  boolean hasClients() {
+    return !lastPollsByClient.isEmpty();
+  }
+
+  void addPoll(Poll poll) {
+    if (!filter.isEquivalentTo(poll.filter()) && !tryChangeFilter(poll)) {
+      return;
     }
-    pollNanosByConnection.put(connection, gateway.getMonotonicNanos());
+    recordPoll(poll, gateway.getMonotonicNanos());
     receipts.withdrawResponse(poll.attemptId());
     polls.add(poll);
     poll.call().setEndListener(() -> polls.remove(poll));
+    members.forEach(EmbeddedMember::onPollAdded);
     startMissingMember();
     scheduleDispatch();
   }
 
   void addOffer(Offer offer) {
-    offers.add(offer);
+    if (!hasMemberOffered) {
+      hasMemberOffered = true;
+      firstOfferNanos = gateway.getMonotonicNanos();
+    }
+    offers.addOffer(offer);
     scheduleDispatch();
   }
 
   /** Applies timeouts and changed settings, and returns whether the consumer is still in use. */
   boolean checkTimeouts(long nowNanos) {
     settings = readSettings();
-    if (member != null) {
-      member.startDeferredWorker();
-      if (member.isFifo() != settings.isFifo()) {
-        member.stopConsumer();
-      }
+    members.forEach(EmbeddedMember::startDeferredWorker);
+    members.forEach(EmbeddedMember::stopIfFailed);
+    if (members.stream().anyMatch(running -> running.isFifo() != settings.isFifo())) {
+      stopMembers();
     }
     receipts.expireReceipts(nowNanos);
-    withdrawOffers(offer -> !offer.isDeliverable());
+    receipts.takeDueOffers(nowNanos).forEach(offers::addOffer);
+    offers.withdrawOffers(offer -> !offer.isDeliverable());
     dispatchOffers();
-    for (Poll poll : List.copyOf(polls)) {
-      pollNanosByConnection.put(poll.call().getConnection(), nowNanos);
-      if (nowNanos - poll.endNanos() >= 0) {
-        poll.sendMessages(List.of());
-      }
+    if (environment.loader().hasWaitingLoads()) {
+      offers.unloadBodies();
     }
-    // A client with invisible messages need not poll, and may come back on another connection.
-    pollNanosByConnection
-        .entrySet()
-        .removeIf(
-            entry -> {
-              boolean isIdle = nowNanos - entry.getValue() > IDLE_NANOS;
-              return entry.getKey().isOpen()
-                  ? isIdle && receipts.isEmpty()
-                  : isIdle || receipts.isEmpty();
-            });
-    return !pollNanosByConnection.isEmpty();
+    resumeDeferredPolls();
+    List.copyOf(deferredPolls).forEach(poll -> poll.endIfDue(nowNanos));
+    for (Poll poll : List.copyOf(polls)) {
+      recordPoll(poll, nowNanos);
+      if (poll.isAutoRenewed()) {
+        poll.call().getConnection().getProbe().sendPingIfDue(nowNanos);
+      }
+      poll.endIfDue(nowNanos);
+    }
+    removeIdleClients(nowNanos);
+    return hasClients() || !members.isEmpty() || !deferredPolls.isEmpty();
   }
 
   /** Leaves the group for good. Receipts stay valid until the result completes. */
   CompletableFuture<Void> stopMember() {
     isStopped = true;
-    if (member != null) {
-      member.stopConsumer();
-    }
-    withdrawOffers(_ -> true);
-    return member == null ? CompletableFuture.allOf() : member.getTermination();
+    stopMembers();
+    offers.withdrawOffers(_ -> true);
+    return ClientFuture.afterAll(
+        gateway.getRuntime(), members.stream().map(EmbeddedMember::getTermination).toList());
   }
 
   void endPolls() {
     List.copyOf(polls).forEach(poll -> poll.sendMessages(List.of()));
+    List.copyOf(deferredPolls).forEach(poll -> poll.sendMessages(List.of()));
   }
 
   private GroupSettings readSettings() {
     return GroupSettings.read(gateway.getCluster().getMetadataCache().getMetadata(), name.group());
   }
 
-  /** Clients with different filters would each skip messages that the other one expects. */
-  private void changeFilter(SubscriptionFilter newFilter, GrpcConnection connection) {
-    if (!polls.isEmpty()
-        || pollNanosByConnection.keySet().stream()
-            .anyMatch(other -> other.isOpen() && !other.equals(connection))) {
-      throw new CallException(
-          Code.ILLEGAL_FILTER_EXPRESSION,
-          "consumer group '%s' reads topic '%s' with the filter '%s'; stop those consumers before using '%s'"
-              .formatted(name.group(), name.topic(), filter.getText(), newFilter.getText()));
-    }
-    filter = newFilter;
-    if (member != null) {
-      member.stopConsumer();
+  private void recordPoll(Poll poll, long nowNanos) {
+    lastPollNanos = nowNanos;
+    lastPollsByClient.put(
+        poll.client(), new LastPoll(poll.client(), poll.call().getConnection(), nowNanos));
+  }
+
+  /** A client with invisible messages need not poll, and may come back on another connection. */
+  private void removeIdleClients(long nowNanos) {
+    lastPollsByClient.keySet().forEach(client -> client.markInUse(nowNanos));
+    lastPollsByClient
+        .values()
+        .removeIf(
+            last -> {
+              boolean isIdle = nowNanos - last.timeNanos() > IDLE_NANOS;
+              return last.isClientPresent()
+                  ? isIdle && receipts.isEmpty()
+                  : isIdle || receipts.isEmpty();
+            });
+    if (!hasClients()) {
+      receipts.expireAllReceipts();
+      members.forEach(EmbeddedMember::drainConsumer);
+      member = null;
+      offers.withdrawOffers(_ -> true);
     }
   }
 
+  /**
+   * Adopts the filter of {@code poll}, or refuses or defers the poll and returns false. Clients
+   * with different filters would each skip messages that the other one expects.
+   */
+  private boolean tryChangeFilter(Poll poll) {
+    SubscriptionFilter newFilter = new SubscriptionFilter(poll.filter());
+    if (polls.isEmpty()
+        && lastPollsByClient.values().stream()
+            .noneMatch(last -> last.isClientPresent() && !last.client().equals(poll.client()))) {
+      filter = newFilter;
+      stopMembers();
+      return true;
+    }
+    // Otherwise two clients that change their filters together would refuse each other.
+    lastPollsByClient.remove(poll.client());
+    if (member != null && member.hasJoined()) {
+      poll.call()
+          .failCall(
+              new CallException(
+                  Code.ILLEGAL_FILTER_EXPRESSION,
+                  "consumer group '%s' reads topic '%s' with the filter '%s'; stop those consumers before using '%s'"
+                      .formatted(
+                          name.group(), name.topic(), filter.getText(), newFilter.getText())));
+    } else {
+      deferredPolls.add(poll);
+      poll.call().setEndListener(() -> deferredPolls.remove(poll));
+    }
+    return false;
+  }
+
+  private void resumeDeferredPolls() {
+    List<Poll> resumed = List.copyOf(deferredPolls);
+    deferredPolls.clear();
+    resumed.forEach(this::addPoll);
+  }
+
+  private void stopMembers() {
+    members.forEach(EmbeddedMember::stopConsumer);
+    member = null;
+  }
+
   private void startMissingMember() {
-    if (member != null || isStopped || polls.isEmpty()) {
+    if (member != null
+        || isStopped
+        || polls.isEmpty()
+        || members.stream().anyMatch(EmbeddedMember::isStopping)) {
       return;
     }
     EmbeddedMember started =
         new EmbeddedMember(
-            environment, name, filter, settings.isFifo(), offer -> offerRouter.accept(this, offer));
+            environment,
+            name,
+            filter,
+            settings.isFifo(),
+            () -> !polls.isEmpty(),
+            offer -> offerRouter.accept(this, offer));
     member = started;
+    members.add(started);
+    hasMemberOffered = false;
     var _ =
         started
             .getTermination()
             .whenComplete(
                 (_, failure) -> {
-                  member = null;
-                  if (failure != null && !started.isStopping()) {
-                    List.copyOf(polls).forEach(poll -> poll.call().failCall(failure));
+                  members.remove(started);
+                  if (started.equals(member)) {
+                    member = null;
+                    if (failure != null) {
+                      // The leaders may have refused the filter, which must then exclude no other.
+                      List.copyOf(polls).forEach(poll -> poll.call().failCall(failure));
+                      lastPollsByClient.clear();
+                    }
                   }
+                  resumeDeferredPolls();
                   startMissingMember();
                 });
   }
 
   /** The offers of one pass of the event loop share a response. */
   private void scheduleDispatch() {
-    if (!isDispatchScheduled && !offers.isEmpty() && !polls.isEmpty()) {
+    if (!isDispatchScheduled && offers.getOfferCount() > 0 && !polls.isEmpty()) {
       isDispatchScheduled = true;
       gateway.getRuntime().execute(this::dispatchOffers);
     }
@@ -180,53 +291,43 @@ final class TopicConsumer {
 
   private void dispatchOffers() {
     isDispatchScheduled = false;
-    while (!offers.isEmpty()) {
+    while (offers.getOfferCount() > 0) {
+      long nowNanos = gateway.getMonotonicNanos();
       Poll poll =
-          polls.stream()
-              .filter(waiting -> waiting.call().getConnection().isWritable())
-              .findFirst()
-              .orElse(null);
+          polls.stream().filter(waiting -> mayReceive(waiting, nowNanos)).findFirst().orElse(null);
       if (poll == null) {
         return;
       }
-      long nowNanos = gateway.getMonotonicNanos();
       // After a pause, this can run before the timer that cancels the call.
-      boolean isAbandoned = nowNanos - poll.call().getStartNanos() >= poll.call().getTimeoutNanos();
+      boolean isAbandoned = nowNanos - poll.getDeadlineNanos() >= 0;
+      // A FIFO push consumer handles a response serially, so one key would delay the others.
+      int maxCount = isFifoPush(poll) ? 1 : poll.batchSize();
       List<apache.rocketmq.v2.Message> messages =
-          isAbandoned ? List.of() : takeMessages(poll, nowNanos);
-      if (isAbandoned || !messages.isEmpty()) {
-        poll.sendMessages(messages);
+          isAbandoned ? List.of() : offers.takeMessages(poll, maxCount, nowNanos);
+      if (!isAbandoned && messages.isEmpty()) {
+        return;
       }
+      poll.sendMessages(messages);
     }
   }
 
-  private List<apache.rocketmq.v2.Message> takeMessages(Poll poll, long nowNanos) {
-    List<apache.rocketmq.v2.Message> messages = new ArrayList<>();
-    int byteCount = 0;
-    while (!offers.isEmpty()
-        && messages.size() < poll.batchSize()
-        && byteCount < FULL_RESPONSE_BYTES) {
-      Offer offer = offers.remove();
-      offer.markTaken();
-      if (offer.isDeliverable()) {
-        messages.add(receipts.addReceipt(offer, poll, nowNanos));
-        byteCount += messages.getLast().getSerializedSize();
-      } else {
-        offer.withdrawMessage();
-      }
-    }
-    return messages;
+  private boolean isFifoPush(Poll poll) {
+    return settings.isFifo() && poll.isAutoRenewed();
   }
 
-  private void withdrawOffers(Predicate<Offer> condition) {
-    offers.removeIf(
-        offer -> {
-          boolean isWithdrawn = condition.test(offer);
-          if (isWithdrawn) {
-            offer.markTaken();
-            offer.withdrawMessage();
-          }
-          return isWithdrawn;
-        });
+  private boolean mayReceive(Poll poll, long nowNanos) {
+    GrpcConnection connection = poll.call().getConnection();
+    if (!connection.isWritable()
+        || connection.getProbe().getSilenceNanos(nowNanos) > MAX_SILENCE_NANOS) {
+      return false;
+    }
+    if (isFifoPush(poll)) {
+      return !receipts.hasRecentReceipts(
+          poll.client(), MAX_CACHED_FIFO_MESSAGES, nowNanos - SLOW_CALL_NANOS);
+    }
+    return poll.isAutoRenewed()
+        || offers.getOfferCount() >= poll.batchSize()
+        || nowNanos - firstOfferNanos >= LINGER_NANOS
+        || nowNanos - poll.endNanos() >= 0;
   }
 }

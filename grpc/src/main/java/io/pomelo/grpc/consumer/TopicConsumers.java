@@ -5,6 +5,7 @@ import io.pomelo.client.Producer;
 import io.pomelo.client.consumer.ConsumerFactory;
 import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.client.runtime.PeriodicTask;
+import io.pomelo.grpc.session.UpgradeStatus;
 import io.pomelo.grpc.transport.CallException;
 import io.pomelo.protocol.Limits;
 import io.pomelo.rocketmq.cluster.Gateway;
@@ -13,7 +14,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,25 +22,25 @@ import org.jspecify.annotations.Nullable;
 public final class TopicConsumers {
   private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofMillis(100);
 
-  /** A retry that no client here reads waits for a tenth of its age, within these bounds. */
-  private static final long MIN_PASS_DELAY_MS = 1000;
-
-  private static final long MAX_PASS_DELAY_MS = TimeUnit.MINUTES.toMillis(1);
-
   private final ConsumerEnvironment environment;
   private final Gateway gateway;
+  private final UpgradeStatus upgrade;
   private final PeriodicTask timeoutCheck;
   private final Map<SubscriptionName, TopicConsumer> consumers = new HashMap<>();
   private boolean isStopping;
 
-  public TopicConsumers(Gateway gateway, Producer producer, long bufferBytes) {
+  public TopicConsumers(
+      Gateway gateway, Producer producer, UpgradeStatus upgrade, long bufferBytes) {
+    this.upgrade = upgrade;
     this.gateway = gateway;
     environment =
         new ConsumerEnvironment(
             gateway,
             new ConsumerFactory(gateway.getCluster(), /* isInNode= */ true),
             new MemberBudget(bufferBytes),
-            new FailureCopier(gateway, producer));
+            new BodyLoader(gateway.getRuntime(), bufferBytes),
+            new AttemptCounts(),
+            new FailureCopier(gateway, producer, upgrade));
     timeoutCheck =
         new PeriodicTask(gateway.getRuntime(), TIMEOUT_CHECK_INTERVAL, this::checkTimeouts);
   }
@@ -65,10 +65,10 @@ public final class TopicConsumers {
     return consumer == null ? null : consumer.getReceipts().findReceipt(handle);
   }
 
-  void addPoll(SubscriptionName name, FilterExpression filter, Poll poll) {
+  void addPoll(SubscriptionName name, Poll poll) {
     if (!poll.call().hasEnded()) {
       timeoutCheck.ensureScheduled();
-      consumers.computeIfAbsent(name, _ -> createConsumer(name, filter)).addPoll(filter, poll);
+      consumers.computeIfAbsent(name, _ -> createConsumer(name, poll.filter())).addPoll(poll);
     }
   }
 
@@ -81,44 +81,29 @@ public final class TopicConsumers {
         consumers.size() + 1L,
         environment.budget().getMaxMemberCount(),
         "subscriptions");
+    // The form of the first retry copy depends on the answer.
+    var _ = upgrade.loadIsComplete();
     return new TopicConsumer(environment, name, filter, this::routeOffer);
   }
 
   private void routeOffer(TopicConsumer source, Offer offer) {
     TopicConsumer target = consumers.get(offer.getName());
-    if (target != null) {
+    if (target != null && target.hasClients()) {
       target.addOffer(offer);
       return;
     }
     offer.markTaken();
-    if (!offer.isDeliverable() || !offer.isRetry()) {
+    if (!offer.isDeliverable() || !offer.getHandlerCall().isRetry()) {
       offer.withdrawMessage();
       return;
     }
     // Another queue of the retry topic may belong to a node that has a client of the topic.
-    long delayMs =
-        Math.clamp(
-            (gateway.getWallTimeMs() - offer.getMessage().getEnvelope().bornAtMs()) / 10,
-            MIN_PASS_DELAY_MS,
-            MAX_PASS_DELAY_MS);
-    source
-        .getReceipts()
-        .acknowledgeAfter(
-            environment.copier().storeRetry(offer, offer.getAttempt() - 1, delayMs), offer);
+    source.getReceipts().acknowledgeAfter(environment.copier().passRetry(offer), offer);
   }
 
   private boolean checkTimeouts() {
     long nowNanos = gateway.getMonotonicNanos();
-    consumers
-        .values()
-        .removeIf(
-            consumer -> {
-              boolean isUnused = !consumer.checkTimeouts(nowNanos);
-              if (isUnused) {
-                var _ = consumer.stopMember();
-              }
-              return isUnused;
-            });
+    consumers.values().removeIf(consumer -> !consumer.checkTimeouts(nowNanos));
     return !consumers.isEmpty();
   }
 }

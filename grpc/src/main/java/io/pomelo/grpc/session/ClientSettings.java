@@ -36,14 +36,14 @@ final class ClientSettings {
         .build();
   }
 
-  static Settings createForConsumer(Settings requested, GroupSettings group) {
+  static Settings createForConsumer(Settings requested, GroupSettings group, int maxAttempts) {
     Settings.Builder settings = requested.toBuilder().setMetric(Metric.getDefaultInstance());
     settings
         .getSubscriptionBuilder()
         .setFifo(group.isFifo())
         .setReceiveBatchSize(RECEIVE_BATCH_SIZE)
         .setLongPollingTimeout(ProtobufTimes.toDuration(LONG_POLLING_MS));
-    RetryPolicy.Builder policy = RetryPolicy.newBuilder().setMaxAttempts(group.maxAttempts());
+    RetryPolicy.Builder policy = RetryPolicy.newBuilder().setMaxAttempts(maxAttempts);
     List<Long> delaysMs = group.retryDelaysMs();
     if (requested.getUserAgent().getLanguage() == Language.NODE_JS) {
       // That client ignores a policy with a list of delays, including its max_attempts.

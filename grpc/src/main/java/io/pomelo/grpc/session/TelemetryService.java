@@ -1,5 +1,6 @@
 package io.pomelo.grpc.session;
 
+import apache.rocketmq.v2.ClientType;
 import apache.rocketmq.v2.Code;
 import apache.rocketmq.v2.HeartbeatResponse;
 import apache.rocketmq.v2.MessagingServiceGrpc;
@@ -41,10 +42,12 @@ public final class TelemetryService {
 
   private final Gateway gateway;
   private final ProducerListener producers;
+  private final UpgradeStatus upgrade;
   private final Map<GrpcCall<TelemetryCommand>, GrpcClient> clientsByStream = new HashMap<>();
   private final PeriodicTask streamCheck;
 
-  public TelemetryService(Gateway gateway, ProducerListener producers) {
+  public TelemetryService(Gateway gateway, ProducerListener producers, UpgradeStatus upgrade) {
+    this.upgrade = upgrade;
     this.gateway = gateway;
     this.producers = producers;
     streamCheck =
@@ -127,8 +130,22 @@ public final class TelemetryService {
     // A push consumer keeps the mode that it learns first, so a cached copy may be too old.
     return gateway
         .loadLatestMetadata()
-        .thenApply(
-            metadata ->
-                ClientSettings.createForConsumer(settings, GroupSettings.read(metadata, group)));
+        .thenApply(metadata -> GroupSettings.read(metadata, group))
+        .thenCompose(
+            groupSettings ->
+                loadClientAttempts(settings, groupSettings)
+                    .thenApply(
+                        attempts ->
+                            ClientSettings.createForConsumer(settings, groupSettings, attempts)));
+  }
+
+  /**
+   * A FIFO push consumer gets one attempt, so that it reports each failure instead of retrying a
+   * message that it may no longer hold. A node of release 0.2.0 would dead-letter that message.
+   */
+  private CompletableFuture<Integer> loadClientAttempts(Settings settings, GroupSettings group) {
+    return group.isFifo() && settings.getClientType() == ClientType.PUSH_CONSUMER
+        ? upgrade.loadIsComplete().thenApply(isComplete -> isComplete ? 1 : group.maxAttempts())
+        : CompletableFuture.completedFuture(group.maxAttempts());
   }
 }

@@ -1,5 +1,6 @@
 package io.pomelo.grpc.transport;
 
+import apache.rocketmq.v2.ChangeInvisibleDurationResponse;
 import apache.rocketmq.v2.Code;
 import apache.rocketmq.v2.Status;
 import com.google.protobuf.Message;
@@ -84,6 +85,11 @@ public final class GrpcCall<R extends Message> {
     return Objects.requireNonNullElse(headers.get(LANGUAGE), "");
   }
 
+  /** The Node.js client 1.0.8 calls its language HTTP. */
+  public boolean isFromNodeJs() {
+    return getLanguage().equals("HTTP") || getLanguage().equals("NODE_JS");
+  }
+
   /** Returns the monotonic time of the call's arrival. */
   public long getStartNanos() {
     return startNanos;
@@ -140,8 +146,12 @@ public final class GrpcCall<R extends Message> {
   }
 
   public void finishCall() {
+    closeCall(io.grpc.Status.OK);
+  }
+
+  private void closeCall(io.grpc.Status status) {
     if (!hasEnded) {
-      call.close(io.grpc.Status.OK, new Metadata());
+      call.close(status, new Metadata());
       markEnded();
     }
   }
@@ -154,6 +164,12 @@ public final class GrpcCall<R extends Message> {
         Objects.requireNonNull(
             ((PrototypeMarshaller<R>) call.getMethodDescriptor().getResponseMarshaller())
                 .getMessagePrototype());
+    if (status.getCode() == Code.TOO_MANY_REQUESTS
+        && prototype instanceof ChangeInvisibleDurationResponse) {
+      // The request is unread, and the Java client would adopt a response's empty receipt handle.
+      closeCall(io.grpc.Status.RESOURCE_EXHAUSTED.withDescription(status.getMessage()));
+      return;
+    }
     sendResponse(
         (R)
             prototype

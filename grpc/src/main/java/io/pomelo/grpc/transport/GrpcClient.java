@@ -9,11 +9,13 @@ public final class GrpcClient {
 
   private GrpcConnection connection;
   private long lastCallNanos;
+  private long lastUseNanos;
   private boolean isTerminated;
 
   GrpcClient(GrpcCall<?> call) {
     connection = call.getConnection();
     lastCallNanos = connection.getNowNanos();
+    lastUseNanos = lastCallNanos;
   }
 
   /** Records the client's NotifyClientTermination. Any later call but telemetry revokes it. */
@@ -26,7 +28,20 @@ public final class GrpcClient {
     return isTerminated || isSilent();
   }
 
-  boolean isSilent() {
+  public boolean isTerminated() {
+    return isTerminated;
+  }
+
+  /** Keeps this record for a consumer that holds messages, which need not call this node. */
+  public void markInUse(long nowNanos) {
+    lastUseNanos = nowNanos;
+  }
+
+  boolean isUnused() {
+    return isSilent() && connection.getNowNanos() - lastUseNanos > SILENCE_TIMEOUT_NANOS;
+  }
+
+  private boolean isSilent() {
     return connection.getNowNanos() - lastCallNanos > SILENCE_TIMEOUT_NANOS;
   }
 

@@ -37,7 +37,7 @@ final class GrpcClients {
   }
 
   void removeSilentClients() {
-    clientsByKey.values().removeIf(GrpcClient::isSilent);
+    clientsByKey.values().removeIf(GrpcClient::isUnused);
   }
 
   private static ClientKey createKey(GrpcCall<?> call) {

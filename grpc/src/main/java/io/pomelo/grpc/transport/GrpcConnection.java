@@ -28,6 +28,7 @@ public final class GrpcConnection {
   private final CallAuthenticator authenticator = new CallAuthenticator();
   private final Clock clock;
   private final PauseDetector pauses;
+  private final PingProbe probe;
   private final SendAge sendAge;
   private final HostAddress remoteHost;
   private final ByteBudget requestBudget;
@@ -50,6 +51,7 @@ public final class GrpcConnection {
     this.requestBudget = requestBudget;
     this.responseBudget = responseBudget;
     sendAge = new SendAge(clock, pauses);
+    probe = new PingProbe(channel, clock);
     remoteHost = HostAddress.of((InetSocketAddress) channel.remoteAddress());
   }
 
@@ -59,6 +61,15 @@ public final class GrpcConnection {
 
   public HostAddress getRemoteHost() {
     return remoteHost;
+  }
+
+  public PingProbe getProbe() {
+    return probe;
+  }
+
+  /** Returns false if a message of {@code byteCount} must wait for the shared response budget. */
+  public boolean hasResponseCapacity(int byteCount) {
+    return byteCount < RESERVED_BYTES || !responseBudget.isExceeded();
   }
 
   /** Returns false while messages must wait for the client to read earlier responses. */
@@ -102,6 +113,7 @@ public final class GrpcConnection {
 
   void addCall(GrpcCall<?> call) {
     calls.add(call);
+    probe.recordCall();
   }
 
   void removeCall(GrpcCall<?> call) {

@@ -1,0 +1,201 @@
+package io.pomelo.grpctests.latest;
+
+import static io.pomelo.grpctests.StockClients.awaitAssertion;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import apache.rocketmq.v2.Code;
+import apache.rocketmq.v2.HeartbeatRequest;
+import apache.rocketmq.v2.Message;
+import io.pomelo.client.AdminClient;
+import io.pomelo.client.ResetTarget;
+import io.pomelo.grpctests.StockClients;
+import io.pomelo.protocol.TopicNames;
+import io.pomelo.rocketmq.settings.GroupSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import org.apache.rocketmq.client.apis.consumer.ConsumeResult;
+import org.apache.rocketmq.client.apis.consumer.SimpleConsumer;
+import org.apache.rocketmq.client.apis.message.MessageView;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DeliveryAttemptTest extends RawConsumerScenario {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void largeInvisibleMessageDelaysNoOtherAndIsRetriedWhole(boolean isFifo) {
+    createGroup(clients.group, isFifo, 16);
+    sendMessage(buildMessage(clients.topic).key("large").body(new byte[2 << 20]));
+    RawConsumer consumer = startConsumer(0);
+    Message large = consumer.receiveMessage();
+
+    // Some of the keys share the large message's broker group.
+    for (int index = 0; index < 8; index++) {
+      sendMessage("key-" + index, "small");
+      assertThat(consumer.receiveBody()).isEqualTo("small");
+    }
+
+    consumer.failMessage(large);
+    assertThat(consumer.receiveMessage().getBody().size()).isEqualTo(2 << 20);
+  }
+
+  @Test
+  void failingFifoMessageBlocksOnlyItsKeyAndEndsWithItsDeadLetter() throws Exception {
+    createGroup(clients.group, true, 16);
+    AdminClient admin = nativeClient.newAdminClient();
+    admin.changeTopicAttributes(
+        TopicNames.getRetryTopic(clients.group),
+        new GroupSettings(true, GroupSettings.UNLIMITED_ATTEMPTS, List.of(200L)).toAttributes());
+    int keyCount = 40;
+    String blockingId = sendMessage("key-0", "paid");
+    sendMessage("key-0", "refunded");
+    for (int index = 1; index < keyCount; index++) {
+      sendMessage("key-" + index, "other");
+    }
+    Set<String> keys = ConcurrentHashMap.newKeySet();
+    List<String> bodies = new CopyOnWriteArrayList<>();
+    clients.startPushConsumer(
+        List.of(clients.topic),
+        message -> {
+          keys.add(message.getMessageGroup().orElseThrow());
+          String body = StockClients.getBody(message);
+          if (!body.equals("other")) {
+            bodies.add(body);
+          }
+          return body.equals("refunded") ? ConsumeResult.SUCCESS : ConsumeResult.FAILURE;
+        });
+    awaitAssertion(() -> assertThat(keys).hasSize(keyCount));
+
+    admin.getDeadLetters().addDeadLetter(clients.group, blockingId);
+    awaitAssertion(() -> assertThat(bodies).contains("refunded"));
+    Thread.sleep(1500);
+
+    // One delivery may have been in progress when the operator acted.
+    List<String> laterBodies =
+        List.copyOf(bodies).stream().dropWhile("paid"::equals).filter("paid"::equals).toList();
+    assertThat(laterBodies).hasSizeLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void fifoAttemptsOutliveTheirConsumer() throws Exception {
+    createGroup(clients.group, true, 16);
+    sendMessage("a", "paid");
+    RawConsumer crashing = startConsumer(0);
+    crashing.request.getInvisibleDurationBuilder().setSeconds(1);
+    crashing.receiveMessage();
+    crashing.client.close();
+    // The node's member leaves once the invisibility has ended.
+    Thread.sleep(2000);
+
+    assertThat(startConsumer(0).receiveMessage().getSystemProperties().getDeliveryAttempt())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void acknowledgementUnderAReplacedGrantIsRefused() {
+    RawConsumer consumer = startConsumer(0);
+    sendMessage("a", "created");
+    consumer.acknowledgeMessage(consumer.receiveMessage());
+    sendMessage("a", "paid");
+    Message held = consumer.receiveMessage();
+    var groups = nativeClient.newAdminClient().getConsumerGroups();
+
+    // The reset has no effect until the first acknowledgement is committed.
+    awaitAssertion(
+        () -> {
+          groups.applyReset(
+              groups.planReset(clients.group, clients.topic, ResetTarget.toEarliest()));
+          assertThat(consumer.pollMessages()).isNotEmpty();
+        });
+
+    assertThat(consumer.acknowledgeMessage(held)).isEqualTo(Code.INVALID_RECEIPT_HANDLE);
+  }
+
+  @Test
+  void refusedChangeKeepsTheReceiptHandle() throws Exception {
+    sendMessage("a", "paid");
+    SimpleConsumer consumer = clients.startSimpleConsumer();
+    MessageView message = StockClients.receiveMessages(consumer, 1, Duration.ofHours(1)).getFirst();
+
+    assertThatThrownBy(() -> consumer.changeInvisibleDuration(message, Duration.ofHours(13)))
+        .hasMessageContaining("40011");
+
+    consumer.ack(message);
+  }
+
+  @Test
+  void pushConsumerGetsTheRetryDelayOfItsGroup() {
+    sendMessage("a", "paid");
+    RawConsumer consumer = startConsumer(0);
+    consumer.request.setAutoRenew(true);
+    Message first = consumer.receiveMessage();
+    long startMs = System.currentTimeMillis();
+
+    consumer.failMessage(first);
+    consumer.receiveMessage();
+
+    assertThat(System.currentTimeMillis() - startMs).isGreaterThanOrEqualTo(1000);
+  }
+
+  @Test
+  void messageAboveTheLimitOfTheNodeJsClientIsDeadLettered() {
+    createGroup(clients.group, false, 0);
+    String deadLetterTopic = TopicNames.getDeadLetterTopic(clients.group);
+    createTopic(deadLetterTopic, 2, null);
+    List<String> deadKeys = new CopyOnWriteArrayList<>();
+    nativeClient
+        .newReader()
+        .topics(deadLetterTopic)
+        .start(message -> deadKeys.add(message.getKey()));
+    sendMessage(buildMessage(clients.topic).key("large").body(new byte[4 << 20]));
+    RawConsumer consumer = startConsumer(0);
+    consumer.client.useNewClientId("HTTP");
+
+    awaitAssertion(
+        () -> {
+          assertThat(consumer.pollMessages()).isEmpty();
+          assertThat(deadKeys).contains("large");
+        });
+  }
+
+  /** Heartbeats keep the connection open, so only the poll's deadline shows the loss. */
+  @Test
+  void messageOfALostResponseWithoutAnAttemptIdReturns() throws Exception {
+    try (ResponseDropper relay =
+        new ResponseDropper(target.getCluster().getConfigs().getFirst().rocketMqAddress().port())) {
+      RawConsumer relayed = startConsumer(relay.getAddress(), clients.topic);
+      sendMessage("a", "created");
+      relayed.acknowledgeMessage(relayed.receiveMessage());
+      sendMessage("a", "paid");
+      relay.dropResponses();
+      assertThatThrownBy(
+              () ->
+                  relayed
+                      .client
+                      .createBlockingStub()
+                      .withDeadlineAfter(2, TimeUnit.SECONDS)
+                      .receiveMessage(relayed.request.setAutoRenew(true).build())
+                      .hasNext())
+          .hasMessageContaining("DEADLINE_EXCEEDED");
+
+      RawConsumer consumer = startConsumer(0);
+      awaitAssertion(
+          () -> {
+            assertThatThrownBy(
+                    () ->
+                        relayed
+                            .client
+                            .createBlockingStub()
+                            .withDeadlineAfter(200, TimeUnit.MILLISECONDS)
+                            .heartbeat(HeartbeatRequest.getDefaultInstance()))
+                .hasMessageContaining("DEADLINE_EXCEEDED");
+            assertThat(consumer.pollMessages()).isNotEmpty();
+          });
+    }
+  }
+}
