@@ -10,11 +10,15 @@ import apache.rocketmq.v2.Message;
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.ResetTarget;
 import io.pomelo.grpctests.StockClients;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.rocketmq.settings.GroupSettings;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -83,6 +87,16 @@ class DeliveryAttemptTest extends RawConsumerScenario {
 
   @Test
   void fifoAttemptsOutliveTheirConsumer() throws Exception {
+    assertCrashCountsAsAttempt(0);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "grpc-crash-loop-never-dead-letters", message = "attempt after the crash")
+  void fifoAttemptsOutliveAChangeOfNode() throws Exception {
+    assertCrashCountsAsAttempt(1);
+  }
+
+  private void assertCrashCountsAsAttempt(int nextNodeId) throws Exception {
     createGroup(clients.group, true, 16);
     sendMessage("a", "paid");
     RawConsumer crashing = startConsumer(0);
@@ -92,7 +106,9 @@ class DeliveryAttemptTest extends RawConsumerScenario {
     // The node's member leaves once the invisibility has ended.
     Thread.sleep(2000);
 
-    assertThat(startConsumer(0).receiveMessage().getSystemProperties().getDeliveryAttempt())
+    assertThat(
+            startConsumer(nextNodeId).receiveMessage().getSystemProperties().getDeliveryAttempt())
+        .as("attempt after the crash")
         .isEqualTo(2);
   }
 
@@ -166,8 +182,7 @@ class DeliveryAttemptTest extends RawConsumerScenario {
   /** Heartbeats keep the connection open, so only the poll's deadline shows the loss. */
   @Test
   void messageOfALostResponseWithoutAnAttemptIdReturns() throws Exception {
-    try (ResponseDropper relay =
-        new ResponseDropper(target.getCluster().getConfigs().getFirst().rocketMqAddress().port())) {
+    try (ResponseDropper relay = startRelay()) {
       RawConsumer relayed = startConsumer(relay.getAddress(), clients.topic);
       sendMessage("a", "created");
       relayed.acknowledgeMessage(relayed.receiveMessage());
@@ -197,5 +212,79 @@ class DeliveryAttemptTest extends RawConsumerScenario {
             assertThat(consumer.pollMessages()).isNotEmpty();
           });
     }
+  }
+
+  @Test
+  void messageOfASilentPushConsumerReturns() throws Exception {
+    try (ResponseDropper relay = startRelay()) {
+      RawConsumer silent = startConsumer(relay.getAddress(), clients.topic);
+      silent.request.setAutoRenew(true).setAttemptId("attempt");
+      sendMessage("a", "paid");
+      silent.receiveMessage();
+
+      relay.dropResponses();
+      startConsumer(0).receiveMessage();
+
+      assertThat(relay.hasServerClosed()).as("the keep-alive has closed the connection").isFalse();
+    }
+  }
+
+  @Test
+  void firstPollOfAMemberReturnsSeveralMessages() {
+    int messageCount = 32;
+    for (int index = 0; index < messageCount; index++) {
+      sendMessage("a", "paid");
+    }
+    RawConsumer consumer = startConsumer(0);
+    consumer.request.setBatchSize(messageCount);
+
+    // A busy machine can exceed the node's wait for a full batch. Each group has a new member.
+    awaitAssertion(
+        () -> {
+          consumer.request.getGroupBuilder().setName("group-" + UUID.randomUUID());
+          assertThat(consumer.pollMessages()).hasSize(messageCount);
+        });
+  }
+
+  /** The operator's action stands for any end of a receipt, such as a node's failure. */
+  @Test
+  @ExpectedFailure(bug = "grpc-stale-fifo-copies", message = "handled bodies")
+  void fifoPushConsumerDiscardsTheCachedCopyOfADeadLetter() throws Exception {
+    createGroup(clients.group, true, 16);
+    int listenerThreadCount = 20;
+    CompletableFuture<ConsumeResult> result = new CompletableFuture<>();
+    List<String> bodies = new CopyOnWriteArrayList<>();
+    clients.configuration.setEndpoints(target.getEndpoint(0));
+    clients.startPushConsumer(
+        List.of(clients.topic),
+        message -> {
+          bodies.add(StockClients.getBody(message));
+          return result.join();
+        });
+    try {
+      for (int index = 0; index < listenerThreadCount; index++) {
+        sendMessage("key-" + index, "slow");
+      }
+      awaitAssertion(() -> assertThat(bodies).hasSize(listenerThreadCount));
+      String cachedId = sendMessage("a", "paid");
+      sendMessage("a", "refunded");
+      AdminClient admin = nativeClient.newAdminClient();
+      // The node reports a message 5 s after it has offered it.
+      awaitAssertion(
+          () ->
+              assertThat(admin.getMessages().getMessage(cachedId).deliveries())
+                  .anyMatch(delivery -> delivery.failure() != null));
+      admin.getDeadLetters().addDeadLetter(clients.group, cachedId);
+    } finally {
+      result.complete(ConsumeResult.SUCCESS);
+    }
+
+    awaitAssertion(() -> assertThat(bodies).contains("refunded"));
+    assertThat(bodies).as("handled bodies").doesNotContain("paid");
+  }
+
+  private ResponseDropper startRelay() throws IOException {
+    return new ResponseDropper(
+        target.getCluster().getConfigs().getFirst().rocketMqAddress().port());
   }
 }

@@ -11,6 +11,7 @@ final class ResponseDropper implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
   private final Socket server;
   private volatile boolean isDropping;
+  private volatile boolean hasServerClosed;
 
   ResponseDropper(int port) throws IOException {
     server = new Socket(InetAddress.getLoopbackAddress(), port);
@@ -19,6 +20,7 @@ final class ResponseDropper implements AutoCloseable {
           try (Socket client = listener.accept()) {
             Thread.startVirtualThread(() -> copyBytes(client, server));
             copyBytes(server, client);
+            hasServerClosed = true;
           } catch (IOException _) {
             // The test has ended.
           }
@@ -27,6 +29,10 @@ final class ResponseDropper implements AutoCloseable {
 
   String getAddress() {
     return "127.0.0.1:" + listener.getLocalPort();
+  }
+
+  boolean hasServerClosed() {
+    return hasServerClosed;
   }
 
   void dropResponses() {
