@@ -11,11 +11,9 @@ import io.pomelo.client.ResetTarget;
 import io.pomelo.client.Transaction;
 import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.metadata.GroupStatus;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,7 +32,8 @@ class SplitResetScenarioTest {
     split.createSubscription();
     ResetPlan plan = split.planReset(ResetTarget.toEarliest());
 
-    assertThat(runDuringCall(3000, () -> split.admin.getConsumerGroups().applyResetAsync(plan)))
+    assertThat(
+            split.runDuringCall(3000, () -> split.admin.getConsumerGroups().applyResetAsync(plan)))
         .isCompleted();
 
     assertThat(split.handledBodies).containsExactly("1", "2", "1", "2");
@@ -49,7 +48,7 @@ class SplitResetScenarioTest {
     ResetPlan plan = split.planReset(ResetTarget.toEarliest());
 
     CompletableFuture<Void> reset =
-        runDuringCall(35_000, () -> split.admin.getConsumerGroups().applyResetAsync(plan));
+        split.runDuringCall(35_000, () -> split.admin.getConsumerGroups().applyResetAsync(plan));
 
     assertThatThrownBy(() -> scenario.awaitResult(reset)).hasMessageContaining("has not released");
     assertThat(split.handledBodies).containsExactly("1", "2", "3");
@@ -64,7 +63,7 @@ class SplitResetScenarioTest {
     split.sendBodies("2");
 
     assertThat(
-            runDuringCall(
+            split.runDuringCall(
                 3000,
                 () ->
                     split
@@ -181,26 +180,5 @@ class SplitResetScenarioTest {
     scenario.awaitResult(transaction.commitAsync());
     split.sendBodies("shipped");
     assertThat(split.collectBodies()).containsExactly("created", "paid", "shipped");
-  }
-
-  /** Starts {@code operation} inside the first handler call for "2", which lasts {@code callMs}. */
-  private CompletableFuture<Void> runDuringCall(
-      long callMs, Supplier<CompletableFuture<Void>> operation) {
-    List<CompletableFuture<Void>> results = new ArrayList<>();
-    var _ =
-        split
-            .newConsumer()
-            .topics(NAME)
-            .startAsync(
-                message -> {
-                  if (message.getBodyAsString().equals("2") && results.isEmpty()) {
-                    results.add(operation.get());
-                    scenario.runForMs(callMs);
-                  }
-                  split.handledBodies.add(message.getBodyAsString());
-                });
-    // This run must outlast the one inside the handler, or the simulated time would step back.
-    scenario.runForMs(callMs + 4000);
-    return results.getFirst();
   }
 }

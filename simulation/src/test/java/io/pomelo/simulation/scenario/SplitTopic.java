@@ -20,6 +20,8 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** A topic that starts with one queue, its consumer group, and an operator who seals its queues. */
@@ -117,6 +119,25 @@ final class SplitTopic {
   List<String> collectBodies() {
     scenario.runForMs(3000);
     return handledBodies;
+  }
+
+  /** Starts {@code operation} inside the first handler call for "2", which lasts {@code callMs}. */
+  CompletableFuture<Void> runDuringCall(long callMs, Supplier<CompletableFuture<Void>> operation) {
+    List<CompletableFuture<Void>> results = new ArrayList<>();
+    var _ =
+        newConsumer()
+            .topics(NAME)
+            .startAsync(
+                message -> {
+                  if (message.getBodyAsString().equals("2") && results.isEmpty()) {
+                    results.add(operation.get());
+                    scenario.runForMs(callMs);
+                  }
+                  handledBodies.add(message.getBodyAsString());
+                });
+    // This run must outlast the one inside the handler, or the simulated time would step back.
+    scenario.runForMs(callMs + 4000);
+    return results.getFirst();
   }
 
   private void handleMessage(ReceivedMessage message) throws IOException {

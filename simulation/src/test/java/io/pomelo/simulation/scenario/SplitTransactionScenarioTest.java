@@ -9,10 +9,13 @@ import io.pomelo.client.TopicSettings;
 import io.pomelo.client.Transaction;
 import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.metadata.TransactionOrder;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What waits for a transaction that is open when its queue is sealed. */
@@ -21,9 +24,11 @@ class SplitTransactionScenarioTest {
   private final Scenario scenario = split.scenario;
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void timerPassesAMessageThatWaitsForAnEarlierGeneration(boolean isTransactional) {
-    split.startConsumer(ConsumerBuilder::ordered);
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void timerPassesAMessageThatWaitsForAnEarlierGeneration(
+      boolean isTransactional, boolean isReader) {
+    split.startHandler(
+        (isReader ? split.topic.sender.client.newReader() : split.newConsumer()).topics(NAME));
     Transaction transaction = split.prepareTransaction("created");
     split.raiseQueueCount(2);
     if (isTransactional) {
@@ -113,6 +118,31 @@ class SplitTransactionScenarioTest {
     split.sendBodies("packed");
     split.prepareTransaction("shipped");
     assertThat(listWaitingCounts()).containsExactly(2, 0);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "growth-timer-overlaps-key-across-seal", message = "order of returns")
+  void lateCommitWaitsForTheRunningTimerInTheSuccessor() {
+    Transaction transaction = split.prepareTransaction("1");
+    split.raiseQueueCount(2);
+    split.sendTimer("2");
+
+    assertThat(split.runDuringCall(3000, transaction::commitAsync)).isCompleted();
+
+    assertThat(split.handledBodies).as("order of returns").containsExactly("2", "1");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "growth-timer-overlaps-key-across-seal", message = "order of returns")
+  void timerOfASealedQueueWaitsForTheRunningCallInTheSuccessor() {
+    split.topic.sendMessages(
+        List.of(split.topic.buildMessage("timer").delay(Duration.ofSeconds(3)).build()));
+    split.raiseQueueCount(2);
+    split.sendBodies("2");
+
+    assertThat(split.runDuringCall(5000, CompletableFuture::allOf)).isCompleted();
+
+    assertThat(split.handledBodies).as("order of returns").containsExactly("2", "timer");
   }
 
   private List<Integer> listWaitingCounts() {

@@ -174,6 +174,7 @@ public final class GroupCoordinator {
     }
     state.getMembers().stream().map(Member::getMembershipId).toList().forEach(state::removeMember);
     state.getDirectory().raiseLastMembershipId(unusedId);
+    state.getRegistry().renumberEntries(unusedId);
   }
 
   private void handleJoin(Request request, TimedJoinRequest timedJoin) {

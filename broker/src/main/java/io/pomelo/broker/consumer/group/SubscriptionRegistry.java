@@ -188,6 +188,22 @@ final class SubscriptionRegistry {
     }
   }
 
+  /**
+   * Numbers all entries above {@code unusedId} after a restore, because another group may still ask
+   * for the changes after a sequence of the lost history.
+   */
+  void renumberEntries(long unusedId) {
+    if (context.log().getFormatVersion() < FormatVersion.V3) {
+      return;
+    }
+    lastSequence = Math.max(lastSequence, unusedId);
+    for (Entry entry : List.copyOf(entriesBySequence.values())) {
+      putEntry(
+          new Entry(
+              ++lastSequence, entry.history(), entry.startPosition(), entry.conditionChangedMs()));
+    }
+  }
+
   void removeTopic(int topicId) {
     provisionalIds.removeIf(id -> id.topicId() == topicId);
     entriesById.keySet().stream()

@@ -2,7 +2,9 @@ package io.pomelo.broker.consumer.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import io.pomelo.broker.BrokerFixture;
+import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.retention.TestSubscription;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.frame.FrameType;
@@ -52,6 +54,22 @@ class SubscriptionRegistryTest {
         .startsWith("group-1");
     fixture.deleteTopic("orders");
     assertThat(listHistories()).isEmpty();
+  }
+
+  @Test
+  void cursorFromALostHistoryMissesNoSubscriptionAfterARestore() {
+    new TestSubscription(fixture, orders, "stock").acknowledgeUpTo(0);
+    long lostSequence = readChanges(0).sequence() + 10;
+
+    fixture.log.propose(
+        CommandType.BEGIN_ID_EPOCH, Unpooled.buffer().writeLong(1L << 50).writeLong(1));
+    fixture.runUntilIdle();
+    fixture.advanceMs(2L * LeaseTable.LEASE_MS);
+    new TestSubscription(fixture, orders, "audit").acknowledgeUpTo(0);
+
+    assertThat(readChanges(lostSequence).histories())
+        .map(history -> history.id().consumerGroup())
+        .containsExactly("stock", "audit");
   }
 
   private List<SubscriptionHistory> listHistories() {
