@@ -96,6 +96,16 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
         : groups.getLowestWatermark(queueId);
   }
 
+  /**
+   * See {@link GroupState#getAcknowledgedShare}. It is 0 for dead letters, which also await a
+   * resolution.
+   */
+  public double getAcknowledgedShare(int queueId, long startOffset) {
+    return deadLetters.isDeadLetterQueue(queueId)
+        ? 0
+        : groups.getAcknowledgedShare(queueId, startOffset);
+  }
+
   /** Returns the subscription that determines {@link #getLowestUnacknowledgedOffset}. */
   public Optional<SubscriptionSummary> findSlowestSubscription(int queueId) {
     return deadLetters.isDeadLetterQueue(queueId)

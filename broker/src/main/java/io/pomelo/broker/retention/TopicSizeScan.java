@@ -198,13 +198,15 @@ final class TopicSizeScan {
       searchCutoff(topicId, measured.retained(), config.retentionBytes());
     }
     TopicMeasurement backlog = measured.backlog();
+    long defaultQuotaBytes =
+        computeDefaultQuotaBytes(
+            (long) (context.options().diskBudgetBytes() * TOTAL_BACKLOG_SHARE)
+                - totalBacklogBytes
+                + backlog.getTotalBytes());
     long quotaBytes =
         config.backlogQuotaBytes() > 0
-            ? config.backlogQuotaBytes()
-            : computeDefaultQuotaBytes(
-                (long) (context.options().diskBudgetBytes() * TOTAL_BACKLOG_SHARE)
-                    - totalBacklogBytes
-                    + backlog.getTotalBytes());
+            ? computeExplicitQuotaBytes(measured, defaultQuotaBytes)
+            : defaultQuotaBytes;
     boolean isRefused = evaluateBacklog(measured.topic(), backlog, quotaBytes);
     TopicMeasurement reserved = measured.reserved();
     if (isRefused || reserved == null) {
@@ -223,6 +225,26 @@ final class TopicSizeScan {
     } else {
       violations.add(new QuotaViolation(topicId, QuotaViolation.UNKNOWN_GROUP, reserveQuotaBytes));
     }
+  }
+
+  /**
+   * In a successor queue, a message that waits for a sealed queue's transaction stops the watermark
+   * of a consumer that keeps up. The acknowledged messages behind it are therefore added to the
+   * quota. They still occupy the disk, so {@code defaultQuotaBytes} limits that.
+   */
+  private long computeExplicitQuotaBytes(MeasuredTopic measured, long defaultQuotaBytes) {
+    long quotaBytes = measured.topic().config().backlogQuotaBytes();
+    if (measured.topic().sealedRanges().isEmpty() || quotaBytes >= defaultQuotaBytes) {
+      return quotaBytes;
+    }
+    double acknowledgedBytes =
+        measured.backlog().getParts().stream()
+            .mapToDouble(
+                part ->
+                    (double) part.byteCount()
+                        * consumers.getAcknowledgedShare(part.queueId(), part.firstOffset()))
+            .sum();
+    return Math.min(defaultQuotaBytes, quotaBytes + Blocks.alignUp((long) acknowledgedBytes));
   }
 
   /** Returns whether the backlog refuses the topic's sends. */

@@ -79,7 +79,6 @@ class SplitTransactionScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "growth-open-transaction-exhausts-quota", message = "backlog-quota")
   void handledMessagesBehindAWaitingOneDoNotExhaustTheQuota() {
     scenario.awaitResult(
         split.admin.alterTopicAsync(NAME, TopicSettings.NONE.withBacklogQuotaBytes(1 << 20)));

@@ -152,6 +152,28 @@ public final class GroupState {
                     subscription.getGroup().getName(), !subscription.getMembers().isEmpty()));
   }
 
+  /**
+   * Returns the lowest share of the queue's offsets from {@code startOffset} that a subscription
+   * has acknowledged.
+   */
+  public double getAcknowledgedShare(int queueId, long startOffset) {
+    TopicQueues topic = directory.findTopicOfQueue(queueId);
+    long endOffset = indexStore.getEndOffset(queueId);
+    if (topic == null || startOffset >= endOffset) {
+      return 0;
+    }
+    long unacknowledgedCount =
+        topic.getSubscriptions().stream()
+            .mapToLong(
+                subscription ->
+                    subscription
+                        .getProgress()
+                        .countUnacknowledged(directory.getSlot(queueId), startOffset, endOffset))
+            .max()
+            .orElse(endOffset - startOffset);
+    return 1 - (double) unacknowledgedCount / (double) (endOffset - startOffset);
+  }
+
   /** Returns one group's watermark, or {@link QueueDescription#NO_SUBSCRIPTION}. */
   public long getWatermark(String consumerGroup, int queueId) {
     QueueProgress progress = findProgress(consumerGroup, queueId);
