@@ -1,13 +1,17 @@
 package io.pomelo.client.consumer;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.consumer.DeliveryEntries;
+import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.record.MessageRecord;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Keeps the messages of one owned queue behind those of its sealed predecessors.
@@ -37,6 +41,7 @@ final class Handover {
 
   private final OwnedQueue queue;
   private final Ordering ordering;
+  private final boolean isReaderAtLatest;
   private final HandlerDispatcher dispatcher;
   private final Listener listener;
 
@@ -56,11 +61,12 @@ final class Handover {
   Handover(
       OwnedQueue queue,
       Predicate<Integer> isHeldInTopic,
-      Ordering ordering,
+      ConsumerOptions options,
       HandlerDispatcher dispatcher,
       Listener listener) {
     this.queue = queue;
-    this.ordering = ordering;
+    ordering = options.ordering();
+    isReaderAtLatest = options.isReader() && options.startPosition() == StartPosition.LATEST;
     this.dispatcher = dispatcher;
     this.listener = listener;
     this.isHeldInTopic = isHeldInTopic;
@@ -106,6 +112,14 @@ final class Handover {
         });
   }
 
+  /** Returns the keys whose unhandled messages are all deferred, and include no timer. */
+  Set<Integer> listTimerFreeKeys() {
+    return deferralsByKeyHash.entrySet().stream()
+        .filter(entry -> !entry.getValue().hasTimer() && queue.findFifo(entry.getKey()) == null)
+        .map(entry -> entry.getKey().intValue())
+        .collect(Collectors.toSet());
+  }
+
   long getLowestDeferredOffset() {
     return deferralsByKeyHash.values().stream()
         .mapToLong(Deferral::firstOffset)
@@ -144,12 +158,29 @@ final class Handover {
     }
     if (!open && backlogCount == 0 && (ordering == Ordering.BY_KEY || waitsOnlyForTransactions())) {
       open = true;
+      if (isReaderAtLatest) {
+        replayPendingKeys();
+      }
       listener.onHandoverOpened(queue);
     }
     resumeDeferrals();
     if (open && keysByPredecessorIndex.isEmpty()) {
       queue.setHandover(null);
       listener.onHandoverCompleted(queue);
+    }
+  }
+
+  /** A key that a predecessor has yet to deliver must skip no message here. */
+  private void replayPendingKeys() {
+    Set<Integer> keys =
+        keysByPredecessorIndex.values().stream()
+            .flatMap(
+                pending ->
+                    Stream.concat(pending.unacknowledged().stream(), pending.held().stream()))
+            .filter(key -> key != KeyHash.NO_KEY)
+            .collect(Collectors.toSet());
+    if (!keys.isEmpty()) {
+      queue.replayKeys(keys);
     }
   }
 

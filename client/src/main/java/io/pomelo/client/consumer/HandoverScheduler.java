@@ -44,7 +44,7 @@ final class HandoverScheduler {
         new Handover(
             queue,
             key -> heldKeys.containsKey(topic.topicId(), key),
-            ordering,
+            context.options(),
             dispatcher,
             listener);
     queue.setHandover(handover);

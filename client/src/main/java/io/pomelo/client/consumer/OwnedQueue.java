@@ -8,6 +8,7 @@ import io.pomelo.protocol.consumer.QueueCommit;
 import io.pomelo.protocol.consumer.QueueGrant;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.metadata.QueueMetadata;
+import io.pomelo.protocol.record.MessageRecord;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -47,6 +48,9 @@ final class OwnedQueue {
 
   /** No commit acknowledges this offset or a higher one; see {@link #limitCommits}. */
   private long commitEndOffset = Long.MAX_VALUE;
+
+  /** Null, or the keys whose messages below the watermark of the grant are delivered too. */
+  private @Nullable Set<Integer> replayedKeys;
 
   private long nextOffset;
   private int grantRangeIndex;
@@ -112,6 +116,19 @@ final class OwnedQueue {
     this.handover = handover;
   }
 
+  @Nullable Handover getHandover() {
+    return handover;
+  }
+
+  /**
+   * Makes an unread queue also deliver the earlier messages of {@code keys}, as low 32 bits of
+   * hashes.
+   */
+  void replayKeys(Set<Integer> keys) {
+    replayedKeys = keys;
+    nextOffset = 0;
+  }
+
   /** Returns false while the queue is paused or stopped, or a predecessor has a backlog. */
   boolean isReadable() {
     return !halted && (handover == null || handover.isOpen());
@@ -166,6 +183,10 @@ final class OwnedQueue {
     nextOffset = entries.getEndOffset();
     if (!entries.isRecord()
         || (hasGrantRanges && trySkipAcknowledged(offset))
+        || (replayedKeys != null
+            && offset < grantProgress.watermark()
+            && !replayedKeys.contains(
+                (int) MessageRecord.getKeyHash(buffer, entries.getRecordIndex())))
         || (hasSelector && !topic.selector().matchesRecord(buffer, entries.getRecordIndex()))) {
       markProgressChanged();
       return false;
@@ -191,7 +212,7 @@ final class OwnedQueue {
   }
 
   boolean isAcknowledgedByGrant(long offset) {
-    return grantProgress.containsOffset(offset);
+    return replayedKeys == null && grantProgress.containsOffset(offset);
   }
 
   boolean isPending(long offset) {

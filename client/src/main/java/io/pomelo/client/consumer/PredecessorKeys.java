@@ -28,7 +28,11 @@ record PredecessorKeys(Set<Integer> unacknowledged, Set<Integer> held, Set<Integ
   /** Returns the same for a reader, whose progress is that of its own {@code queue}. */
   static @Nullable PredecessorKeys forReader(
       HandoverState state, @Nullable OwnedQueue queue, Ordering ordering) {
-    if (state.handoverOffset() > (queue == null ? 0 : queue.getNextOffset())) {
+    Handover handover = queue == null ? null : queue.getHandover();
+    // The start of a queue can move back until its own handover opens.
+    long readOffset =
+        queue == null || (handover != null && !handover.isOpen()) ? 0 : queue.getNextOffset();
+    if (state.handoverOffset() > readOffset) {
       return null;
     }
     Set<Integer> pendingKeys =
@@ -36,7 +40,10 @@ record PredecessorKeys(Set<Integer> unacknowledged, Set<Integer> held, Set<Integ
     // The one FIFO of a queue that is ordered as a whole can hold any key.
     return ordering == Ordering.BY_QUEUE && pendingKeys.contains(0)
         ? null
-        : new PredecessorKeys(pendingKeys, Set.copyOf(state.heldKeys()), Set.of());
+        : new PredecessorKeys(
+            pendingKeys,
+            Set.copyOf(state.heldKeys()),
+            handover == null ? Set.of() : handover.listTimerFreeKeys());
   }
 
   boolean isEmpty() {

@@ -9,7 +9,6 @@ import io.pomelo.client.DeadLetterAdmin.Resolution;
 import io.pomelo.client.ResetPlan;
 import io.pomelo.client.ResetTarget;
 import io.pomelo.client.Transaction;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.metadata.GroupStatus;
 import java.util.List;
 import java.util.Set;
@@ -138,7 +137,6 @@ class SplitResetScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "growth-latest-reader-skips-waiting-message", message = "Expect")
   void readerAtLatestReceivesTheMessagesBehindATransaction() {
     Transaction transaction = sendBehindSealedTransaction(false);
 
