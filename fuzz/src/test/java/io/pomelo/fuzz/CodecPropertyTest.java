@@ -27,6 +27,8 @@ class CodecPropertyTest {
       Set.of(
           "AppendResponse",
           "ChangeProgressRequest",
+          "DescribeHandoverRequest",
+          "DescribeHandoverResponse",
           "DescribeQueuesResponse",
           "FindMessagesRequest",
           "GetMetadataRequest",
@@ -38,6 +40,7 @@ class CodecPropertyTest {
           "PacedProduceResponse",
           "SignedCommit",
           "SynchronizeGroupRequest",
+          "TimedJoinRequest",
           "WatchMetadataRequest");
 
   @ParameterizedTest

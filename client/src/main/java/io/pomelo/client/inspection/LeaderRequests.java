@@ -187,8 +187,8 @@ public final class LeaderRequests {
     return sendChanges(
         offsets,
         part ->
-            new ChangeProgressRequest(
-                subscription, createsSubscription, Action.ACKNOWLEDGE, List.of(), part));
+            new ChangeProgressRequest(subscription, createsSubscription, Action.ACKNOWLEDGE, part)
+                .toCheck());
   }
 
   CompletableFuture<Void> changeProgress(

@@ -12,6 +12,8 @@ import java.util.List;
  *
  * @param createsSubscription whether a missing subscription is first created, at the earliest
  *     offsets
+ * @param acceptedAtMs only a broker of version 0.2 reads it, and refuses a redelivery if the SQL
+ *     filter has changed since
  * @param checkedOffsets offsets that stay unchanged, but for which the leader refuses the request
  *     if it would refuse {@code action}. A broker before version 0.3 ignores them
  */
@@ -20,14 +22,15 @@ public record ChangeProgressRequest(
     boolean createsSubscription,
     Action action,
     List<QueueOffset> offsets,
+    long acceptedAtMs,
     List<QueueOffset> checkedOffsets)
     implements Encodable {
   public static final int MAX_OFFSETS = 512;
 
-  /**
-   * This {@code accepted_at_ms} makes a broker of version 0.2 assume that any SQL filter has
-   * changed.
-   */
+  /** The value of an absent {@code acceptedAtMs}. */
+  private static final long ALWAYS_ACCEPTED = Long.MAX_VALUE;
+
+  /** This {@code acceptedAtMs} precedes the change to any SQL filter. */
   private static final long NEVER_ACCEPTED = -1;
 
   /** What happens at each offset. */
@@ -58,7 +61,19 @@ public record ChangeProgressRequest(
       boolean createsSubscription,
       Action action,
       List<QueueOffset> offsets) {
-    this(subscription, createsSubscription, action, offsets, List.of());
+    this(
+        subscription,
+        createsSubscription,
+        action,
+        offsets,
+        action == Action.REDELIVER ? NEVER_ACCEPTED : ALWAYS_ACCEPTED,
+        List.of());
+  }
+
+  /** Returns a request that moves no offset, and is refused if this one would be. */
+  public ChangeProgressRequest toCheck() {
+    return new ChangeProgressRequest(
+        subscription, createsSubscription, action, List.of(), acceptedAtMs, offsets);
   }
 
   public static ChangeProgressRequest decode(ByteBuf source) {
@@ -67,9 +82,8 @@ public record ChangeProgressRequest(
         source.readBoolean(),
         EnumCodec.readConstant(source, Action.class),
         Wire.readList(source, MAX_OFFSETS, QueueOffset::decode),
-        source.readableBytes() > Long.BYTES
-            ? Wire.readList(source.skipBytes(Long.BYTES), MAX_OFFSETS, QueueOffset::decode)
-            : List.of());
+        source.isReadable() ? source.readLong() : ALWAYS_ACCEPTED,
+        source.isReadable() ? Wire.readList(source, MAX_OFFSETS, QueueOffset::decode) : List.of());
   }
 
   @Override
@@ -78,8 +92,8 @@ public record ChangeProgressRequest(
     target.writeBoolean(createsSubscription);
     EnumCodec.writeConstant(target, action);
     Wire.writeList(target, offsets);
-    if (action == Action.REDELIVER || !checkedOffsets.isEmpty()) {
-      target.writeLong(NEVER_ACCEPTED);
+    if (acceptedAtMs != ALWAYS_ACCEPTED || !checkedOffsets.isEmpty()) {
+      target.writeLong(acceptedAtMs);
     }
     if (!checkedOffsets.isEmpty()) {
       Wire.writeList(target, checkedOffsets);
