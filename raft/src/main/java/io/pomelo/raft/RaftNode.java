@@ -134,6 +134,10 @@ final class RaftNode implements RoleTransitions {
       divergenceDetector.forwardResponse(
           leader, sender, response, () -> handleMessage(sender, response));
     } else if (message instanceof VoteRequest request) {
+      if (request.isPreVote() && role.getLeaderId() == sender.nodeId()) {
+        // It has stepped down, and the frames of its other replica must not count as heartbeats.
+        becomeFollower(GroupView.NO_NODE);
+      }
       voteHandler.handleRequest(sender.nodeId(), request);
     } else if (message instanceof VoteResponse response && role instanceof Candidate candidate) {
       candidate.handleResponse(sender, response);

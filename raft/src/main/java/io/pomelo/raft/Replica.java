@@ -408,6 +408,11 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     return true;
   }
 
+  /** Reports that more bytes of a long frame from {@code nodeId} have arrived, for any replica. */
+  public void onPeerTransferProgress(int nodeId) {
+    node.getRoleState().onPeerTransferProgress(nodeId);
+  }
+
   /** Reports that an established connection to {@code nodeId} has closed. */
   public void onPeerDisconnected(int nodeId) {
     node.getRoleState().onPeerDisconnected(nodeId);

@@ -67,6 +67,30 @@ class ElectionTest extends ThreeNodeTestBase {
   }
 
   @Test
+  void longTransferFromLeaderCausesNoElection() {
+    group.getNetwork().blockDirection(leader.getNodeId(), follower.getNodeId());
+    group.getNetwork().blockDirection(leader.getNodeId(), otherFollower.getNodeId());
+    group.setStepListener(
+        () ->
+            group
+                .getOtherNodes(leader)
+                .forEach(node -> node.getReplica().onPeerTransferProgress(leader.getNodeId())));
+    fixture.assertLeaderStableFor(leader, 10_000);
+
+    group.setStepListener(() -> {});
+    fixture.awaitOtherLeader(leader, 2000);
+  }
+
+  /** The follower leads another group, whose entries share the connection with its responses. */
+  @Test
+  void longTransferFromFollowerCausesNoElection() {
+    otherFollower.kill();
+    group.getNetwork().blockDirection(follower.getNodeId(), leader.getNodeId());
+    group.setStepListener(() -> leader.getReplica().onPeerTransferProgress(follower.getNodeId()));
+    fixture.assertLeaderStableFor(leader, 10_000);
+  }
+
+  @Test
   void pauseOfAllNodesCausesNoElection() {
     List<VoteRequest> requests = recordMessages(VoteRequest.class);
     group.getNodes().forEach(node -> node.setPaused(true));

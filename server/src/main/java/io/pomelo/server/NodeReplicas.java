@@ -180,6 +180,10 @@ public final class NodeReplicas {
     }
   }
 
+  void onPeerTransferProgress(int nodeId) {
+    replicas.forEach(replica -> replica.onPeerTransferProgress(nodeId));
+  }
+
   void onPeerDisconnected(int nodeId) {
     replicas.forEach(replica -> replica.onPeerDisconnected(nodeId));
   }

@@ -275,6 +275,11 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
     requireReplicas().onPeerDisconnected(nodeId);
   }
 
+  @Override
+  public void onPeerTransferProgress(int nodeId) {
+    requireReplicas().onPeerTransferProgress(nodeId);
+  }
+
   private NodeReplicas requireReplicas() {
     if (replicas == null) {
       throw new PomeloException(

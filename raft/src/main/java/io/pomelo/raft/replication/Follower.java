@@ -248,6 +248,15 @@ public final class Follower implements RoleState {
     return context.getTimeMs() < stickinessDeadlineMs;
   }
 
+  /** The repeated response tells the leader that this node still follows it. */
+  @Override
+  public void onPeerTransferProgress(int nodeId) {
+    if (nodeId == leaderId) {
+      restartElectionTimer();
+      isResponseDue = true;
+    }
+  }
+
   /** A closed connection usually means a dead process. If it does not, the pre-vote fails. */
   @Override
   public void onPeerDisconnected(int nodeId) {

@@ -32,6 +32,7 @@ public final class FollowerProgress {
   private long durablePosition;
   private long responseTimeMs;
   private long responseTimeNanos;
+  private long contactTimeMs;
 
   /** The leader's log ended at {@code targetPosition} at {@code targetTimeMs}. */
   private long targetPosition;
@@ -67,6 +68,7 @@ public final class FollowerProgress {
 
   void recordResponse(AppendResponse newResponse) {
     response = newResponse;
+    recordContact();
     responseTimeMs = context.getTimeMs();
     responseTimeNanos = context.environment().clock().getMonotonicNanos();
     durablePosition = response.isRebuilding() ? 0 : response.durablePosition();
@@ -111,8 +113,17 @@ public final class FollowerProgress {
     return response.sequence();
   }
 
+  /** Records a response, or bytes of a frame behind which one may be waiting. */
+  void recordContact() {
+    contactTimeMs = context.getTimeMs();
+  }
+
   long getResponseTimeMs() {
     return responseTimeMs;
+  }
+
+  long getContactTimeMs() {
+    return contactTimeMs;
   }
 
   /** Returns the follower's clock minus the leader's at the last response, if that is recent. */

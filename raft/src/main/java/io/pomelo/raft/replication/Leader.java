@@ -355,6 +355,14 @@ public final class Leader implements RoleState {
   }
 
   @Override
+  public void onPeerTransferProgress(int nodeId) {
+    FollowerProgress progress = quorum.findProgress(nodeId);
+    if (progress != null) {
+      progress.recordContact();
+    }
+  }
+
+  @Override
   public void close() {
     openEntry.release();
     quorum.failConfirmations();

@@ -196,7 +196,7 @@ public final class Quorum {
     contactTimeMs =
         Math.max(
             contactTimeMs,
-            computeMajorityValue(context.getTimeMs(), FollowerProgress::getResponseTimeMs));
+            computeMajorityValue(context.getTimeMs(), FollowerProgress::getContactTimeMs));
     return context.getTimeMs() - contactTimeMs < RaftTimeouts.MAX_ELECTION_MS;
   }
 

@@ -25,6 +25,9 @@ public interface RoleState {
 
   default void onPeerDisconnected(int nodeId) {}
 
+  /** Called while a long frame arrives from {@code nodeId}, whose messages wait behind it. */
+  default void onPeerTransferProgress(int nodeId) {}
+
   /** Called once, after the node has left this role. */
   default void close() {}
 }

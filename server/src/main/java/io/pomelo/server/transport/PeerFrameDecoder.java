@@ -5,6 +5,8 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.pomelo.protocol.Wire;
+import io.pomelo.raft.config.RaftTimeouts;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Splits a peer connection's bytes into frames, which start at the {@link PeerFrameType}. A frame
@@ -12,11 +14,19 @@ import io.pomelo.protocol.Wire;
  * and grow one for each such frame, and with log entries that makes the pool map and unmap memory.
  */
 final class PeerFrameDecoder extends ChannelInboundHandlerAdapter {
+  /** The user event for a frame that is still arriving after another heartbeat interval. */
+  record TransferProgress() {}
+
+  private static final long PROGRESS_INTERVAL_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(RaftTimeouts.HEARTBEAT_INTERVAL_MS);
+
   /** A buffer that an unusually large frame has grown beyond this is not kept. */
   private static final int MAX_KEPT_BYTES = 2 << 20;
 
   /** The first bytes of a frame, from its length field on. */
   private ByteBuf partialFrame = Unpooled.EMPTY_BUFFER;
+
+  private long nextProgressNanos;
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
@@ -42,6 +52,7 @@ final class PeerFrameDecoder extends ChannelInboundHandlerAdapter {
     if (partialFrame.capacity() == 0) {
       partialFrame = context.alloc().directBuffer();
     }
+    reportProgress(context);
     int missingBytes = getExpectedSize(partialFrame) - partialFrame.readableBytes();
     partialFrame.writeBytes(input, Math.min(missingBytes, input.readableBytes()));
     if (partialFrame.readableBytes() == getExpectedSize(partialFrame)) {
@@ -49,6 +60,16 @@ final class PeerFrameDecoder extends ChannelInboundHandlerAdapter {
       if (partialFrame.clear().refCnt() > 1 || partialFrame.capacity() > MAX_KEPT_BYTES) {
         releaseBuffer();
       }
+    }
+  }
+
+  private void reportProgress(ChannelHandlerContext context) {
+    long nowNanos = System.nanoTime();
+    if (!partialFrame.isReadable()) {
+      nextProgressNanos = nowNanos + PROGRESS_INTERVAL_NANOS;
+    } else if (nowNanos - nextProgressNanos >= 0) {
+      nextProgressNanos = nowNanos + PROGRESS_INTERVAL_NANOS;
+      context.fireUserEventTriggered(new TransferProgress());
     }
   }
 

@@ -17,4 +17,7 @@ public interface PeerHandler {
 
   /** Called when an established connection to or from the node closes; messages may be lost. */
   void onPeerDisconnected(int nodeId);
+
+  /** Called about once in each heartbeat interval while one frame from the node keeps arriving. */
+  default void onPeerTransferProgress(int nodeId) {}
 }

@@ -130,6 +130,18 @@ final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    PeerHello source = hello;
+    if (event instanceof PeerFrameDecoder.TransferProgress
+        && source != null
+        && hasDeliveredMessage) {
+      callHandler(context, () -> handler.onPeerTransferProgress(source.sourceNodeId()));
+    } else {
+      context.fireUserEventTriggered(event);
+    }
+  }
+
+  @Override
   public void channelInactive(ChannelHandlerContext context) {
     PeerHello source = hello;
     if (source != null && hasDeliveredMessage) {

@@ -95,6 +95,23 @@ class PeerNetworkTest {
   }
 
   @Test
+  void reportsTheProgressOfAnIncompleteFrame() throws IOException {
+    Peer receiver = new Peer(1, clusterPlan);
+    try (FrameSocket socket = new FrameSocket(getAddress(1))) {
+      socket.writeBytes(encodeHelloAndMessage(new PeerHello(clusterPlan.clusterId(), 0, 1, 1)));
+      socket.writeBytes(ByteBufUtil.getBytes(Unpooled.buffer().writeInt(1 << 20)));
+
+      await()
+          .until(
+              () -> {
+                socket.writeBytes(new byte[] {1});
+                return receiver.transferringNodeIds.contains(0);
+              });
+      assertThat(receiver.messages).hasSize(1);
+    }
+  }
+
+  @Test
   void givesThePlanToANodeThatHasNone() throws IOException {
     Peer receiver = new Peer(1, null);
 
@@ -116,13 +133,17 @@ class PeerNetworkTest {
     assertThat(receiver.messages).isEmpty();
   }
 
-  /** Sends a HELLO and a message in one write. */
-  private String readRejection(Encodable hello) throws IOException {
+  private static byte[] encodeHelloAndMessage(Encodable hello) {
     ByteBuf stream = Unpooled.buffer().writeInt(0).writeByte(0);
     hello.encode(stream);
     stream.setInt(0, stream.readableBytes() - Integer.BYTES).writeInt(1).writeByte(1);
+    return ByteBufUtil.getBytes(stream);
+  }
+
+  /** Sends a HELLO and a message in one write. */
+  private String readRejection(Encodable hello) throws IOException {
     try (FrameSocket socket = new FrameSocket(getAddress(1))) {
-      socket.writeBytes(ByteBufUtil.getBytes(stream));
+      socket.writeBytes(encodeHelloAndMessage(hello));
       ByteBuf frame = socket.readFrame().skipBytes(Integer.BYTES);
       assertThat(PeerFrameType.readType(frame)).isEqualTo(PeerFrameType.REJECTION);
       assertThat(socket.isAtEndOfStream()).isTrue();
@@ -147,6 +168,7 @@ class PeerNetworkTest {
     final ReplicaThread thread = new ReplicaThread(options, () -> {}, failures::add);
     final List<Received> messages = new CopyOnWriteArrayList<>();
     final List<Integer> disconnectedNodeIds = new CopyOnWriteArrayList<>();
+    final List<Integer> transferringNodeIds = new CopyOnWriteArrayList<>();
     final PeerNetwork network;
     volatile BootstrapPlan plan;
 
@@ -178,6 +200,11 @@ class PeerNetworkTest {
     @Override
     public void handlePeerMessage(PeerFrameType type, int sourceNodeId, ByteBuf message) {
       messages.add(new Received(type, sourceNodeId, message.readableBytes()));
+    }
+
+    @Override
+    public void onPeerTransferProgress(int nodeId) {
+      transferringNodeIds.add(nodeId);
     }
 
     @Override
