@@ -272,7 +272,7 @@ public final class Controller implements StateMachine, RequestHandler {
 
   private void applyChange(MetadataChangeRequest change, @Nullable Request request) {
     try {
-      long version = catalog.applyChange(change);
+      long version = catalog.applyChange(change, log.getFormatVersion());
       if (request != null) {
         request.sendResponse(new MetadataChangeResponse(version));
       }

@@ -3,6 +3,7 @@ package io.pomelo.controller;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.RestoreGeneration;
@@ -159,12 +160,13 @@ final class MetadataCatalog implements Encodable {
    *
    * @throws PomeloException if the change is refused; the state is then unchanged
    */
-  long applyChange(MetadataChangeRequest change) {
+  long applyChange(MetadataChangeRequest change, int formatVersion) {
     Long originalVersion = versionsByOperationId.get(change.operationId());
     if (originalVersion != null) {
       return originalVersion;
     }
     checkNoUnpublishedMove();
+    long previousVersion = metadata.getVersion();
     metadata =
         switch (change) {
           case CreateTopicRequest create -> createTopic(create);
@@ -180,6 +182,13 @@ final class MetadataCatalog implements Encodable {
           case SetGroupStatusRequest set ->
               topologyEditor.setGroupStatus(metadata, set.groupId(), set.status());
         };
+    if (formatVersion >= FormatVersion.V3
+        && (change instanceof RebalanceRequest || change instanceof SetGroupStatusRequest)
+        && placer.colocateTopics(metadata)
+        && metadata.getVersion() == previousVersion) {
+      // The pending moves are computed once for each version.
+      metadata = metadata.changeLayouts(List.of());
+    }
     versionsByOperationId.put(change.operationId(), metadata.getVersion());
     if (versionsByOperationId.size() > MAX_REMEMBERED_OPERATIONS) {
       versionsByOperationId.pollFirstEntry();

@@ -141,6 +141,17 @@ final class QueuePlacer implements Encodable {
     allocator.skipLostIds(older.getVersion(), newer);
   }
 
+  /** Makes all topics with a queue per group co-located, and returns whether any was not yet. */
+  boolean colocateTopics(ClusterMetadata metadata) {
+    int groupCount = HashShare.listTargets(metadata.getGroups()).size();
+    return colocatedTopicIds.addAll(
+        metadata
+            .streamTopics()
+            .filter(topic -> topic.getQueueCount() >= groupCount)
+            .map(TopicMetadata::topicId)
+            .toList());
+  }
+
   void removeTopic(int topicId) {
     colocatedTopicIds.remove(topicId);
   }

@@ -95,6 +95,24 @@ class GrowthTest {
   }
 
   @Test
+  void smallTopicsBecomeColocatedWhenAGroupIsRemoved() {
+    startCluster(3);
+    createTopic("orders", 2);
+    createTopic("stock", 2);
+
+    changeMetadata(
+        FrameType.SET_GROUP_STATUS,
+        new SetGroupStatusRequest(newOperationId(), 2, GroupStatus.DRAINING));
+    while (moveOneGroup()) {
+      restartFromCheckpoint();
+    }
+
+    ClusterMetadata metadata = controller.getMetadata();
+    assertThat(HashShare.coverRanges(metadata.getTopic("orders").queueRanges()))
+        .isEqualTo(HashShare.coverRanges(metadata.getTopic("stock").queueRanges()));
+  }
+
+  @Test
   void topicsStayColocatedInEveryVersionAndKeepFewRanges() {
     createTopic("orders", 240);
     createTopic("single", 1);

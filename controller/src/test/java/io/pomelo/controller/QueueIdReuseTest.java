@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.Unpooled;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
@@ -127,11 +128,13 @@ class QueueIdReuseTest {
   private QueueRange createTopic(String name, int queueCount) {
     catalog.applyChange(
         new CreateTopicRequest(
-            new UUID(0, ++operationCount), name, queueCount, TopicConfig.DEFAULT));
+            new UUID(0, ++operationCount), name, queueCount, TopicConfig.DEFAULT),
+        FormatVersion.CURRENT);
     return catalog.getMetadata().getTopic(name).queueRanges().getFirst();
   }
 
   private void deleteTopic(String name) {
-    catalog.applyChange(new DeleteTopicRequest(new UUID(0, ++operationCount), name));
+    catalog.applyChange(
+        new DeleteTopicRequest(new UUID(0, ++operationCount), name), FormatVersion.CURRENT);
   }
 }
