@@ -7,10 +7,14 @@ import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.metadata.UnconfirmedSeal;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the open queues that must not accept the records of a batch. Both causes are rare. */
 final class LayoutGuard {
+  private static final int MAX_CACHED_GENERATIONS = 64;
+
   /** Whether a queue accepts a record. */
   enum Verdict {
     ACCEPTED,
@@ -26,6 +30,11 @@ final class LayoutGuard {
   private @Nullable UnconfirmedSeal seal;
   private long firstUnknownVersion;
   private boolean mayUseLostLayout;
+
+  /** The results of {@link ClusterMetadata#isOfUnknownGeneration} in one metadata version. */
+  private final Map<Long, Boolean> isUnknownByGeneration = new HashMap<>();
+
+  private long cachedMetadataVersion;
 
   /** Topics whose layout is older need no check. */
   private long minLayoutVersion;
@@ -48,8 +57,22 @@ final class LayoutGuard {
         context.log().getFormatVersion() < FormatVersion.V2
             ? Long.MAX_VALUE
             : requiredVersion == 0 ? RestoreGeneration.getFirstValue(1) : requiredVersion + 1;
+    if (mayUseLostLayout && isOfUnknownGeneration(metadata, requiredVersion)) {
+      firstUnknownVersion = 0;
+    }
     minLayoutVersion =
         seal == null ? firstUnknownVersion : Math.min(firstUnknownVersion, seal.version());
+  }
+
+  private boolean isOfUnknownGeneration(ClusterMetadata metadata, long requiredVersion) {
+    if (cachedMetadataVersion != metadata.getVersion()
+        || isUnknownByGeneration.size() >= MAX_CACHED_GENERATIONS) {
+      cachedMetadataVersion = metadata.getVersion();
+      isUnknownByGeneration.clear();
+    }
+    return isUnknownByGeneration.computeIfAbsent(
+        RestoreGeneration.getGeneration(requiredVersion),
+        _ -> metadata.isOfUnknownGeneration(requiredVersion));
   }
 
   /** Returns whether a restore may have removed queues of the batch, and kept their topic. */

@@ -144,6 +144,12 @@ public final class QueueTable implements BrokerComponent {
     deletionListeners.add(listener);
   }
 
+  /** See {@link ClusterMetadata#isOfUnknownGeneration}; false below format version 3. */
+  public boolean isOfUnknownGeneration(long layoutVersion) {
+    return context.log().getFormatVersion() >= FormatVersion.V3
+        && metadata.isOfUnknownGeneration(layoutVersion);
+  }
+
   public ClusterMetadata getMetadata() {
     return metadata;
   }

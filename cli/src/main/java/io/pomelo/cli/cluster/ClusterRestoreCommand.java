@@ -90,7 +90,7 @@ final class ClusterRestoreCommand implements Callable<Integer> {
     if (needsSecurity
         && cluster.readConfigs().stream()
             .anyMatch(
-                node -> node.security().directory() == null && !cluster.isRemoved(node.nodeId()))) {
+                node -> node.security().directory() == null && restore.hasNode(node.nodeId()))) {
       throw new CommandFailedException(
           "the backup is of a secured cluster, and the nodes in "
               + directory

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.security.CredentialTable;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.protocol.security.StoredCredential;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -180,6 +182,25 @@ public final class ClusterMetadata implements Encodable {
    */
   public Stream<TopicMetadata> streamUsedTopics() {
     return topics.getUsedTopics().stream();
+  }
+
+  /**
+   * Returns whether {@code layoutVersion} is of an earlier restore generation from which no queue
+   * remains. That includes a generation which a later restore has discarded, and whose ids name
+   * other queues here. It may visit every range.
+   */
+  public boolean isOfUnknownGeneration(long layoutVersion) {
+    long generation = RestoreGeneration.getGeneration(layoutVersion);
+    LongPredicate isSameGeneration = other -> RestoreGeneration.getGeneration(other) == generation;
+    return generation > 0
+        && generation < RestoreGeneration.getGeneration(version)
+        && streamTopics()
+            .noneMatch(
+                topic ->
+                    isSameGeneration.test(topic.layoutVersion())
+                        || topic.listAllRanges().stream()
+                            .mapToLong(QueueRange::openedVersion)
+                            .anyMatch(isSameGeneration));
   }
 
   /** Returns a new list of all topics, by name. */

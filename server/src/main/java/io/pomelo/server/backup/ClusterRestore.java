@@ -101,6 +101,10 @@ public final class ClusterRestore {
     return BackupSummary.summarizeManifest(number, manifest);
   }
 
+  public boolean hasNode(int nodeId) {
+    return manifest.decodePlan().topology().findNode(nodeId) != null;
+  }
+
   /** Returns the groups that a cluster directory needs, including removed ones below the last. */
   public int getConfiguredGroupCount() {
     return manifest.decodePlan().topology().groups().getLast().groupId() + 1;
@@ -139,6 +143,8 @@ public final class ClusterRestore {
     for (NodeConfig config : configs) {
       if (plan.topology().findNode(config.nodeId()) == null) {
         cluster.markRemoved(config.nodeId());
+      } else {
+        cluster.unmarkRemoved(config.nodeId());
       }
     }
     for (NodeConfig config : selected) {

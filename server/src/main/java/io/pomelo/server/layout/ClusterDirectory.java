@@ -62,6 +62,11 @@ public record ClusterDirectory(Path path) {
         "This node's group was removed. Its data directory can be deleted.\n");
   }
 
+  /** A restore can return a group that was removed after the backup. */
+  public void unmarkRemoved(int nodeId) throws IOException {
+    Files.deleteIfExists(getRemovalMarker(nodeId));
+  }
+
   private Path getRemovalMarker(int nodeId) {
     return getNodeDirectory(nodeId).resolve("removed");
   }

@@ -77,6 +77,17 @@ class ClusterBackupTest {
   }
 
   @Test
+  void restoredNodeNoLongerCountsAsRemoved() throws IOException {
+    takeBackup();
+    ClusterDirectory target = createClusterDirectory();
+    target.markRemoved(0);
+
+    restoreNode(target, 0);
+
+    assertThat(target.isRemoved(0)).isFalse();
+  }
+
+  @Test
   void failedBackupLeavesNoUnusedFiles() throws IOException {
     takeBackup();
     Path leftover = Files.writeString(backups.resolve("chunks/" + "0".repeat(64) + "-1"), "x");

@@ -125,6 +125,31 @@ class RestoreScenarioTest {
   }
 
   @Test
+  void clientsOfAnEarlierRestoreDoNotReachTheTopicsOfALaterBackup() {
+    Scenario scenario = createIdleScenario(1);
+    List<Disk.Image> firstBackup = createBackup(scenario);
+    ScriptedTopic payments = new ScriptedTopic(scenario, "saved-payments", 1);
+    payments.sendBodies(List.of("payment"));
+    List<Disk.Image> secondBackup = createBackup(scenario);
+    restoreCluster(scenario, firstBackup);
+    ScriptedTopic refunds = new ScriptedTopic(scenario, "refunds", 1);
+    assertThat(refunds.getFirstQueueId()).isEqualTo(payments.getFirstQueueId());
+    RecordingConsumer consumer = refunds.startConsumer();
+    refunds.sendBodies(List.of("refund"));
+    consumer.awaitBodies(1);
+    Runnable resume = refunds.sender.machine.pauseProcess();
+
+    restoreCluster(scenario, secondBackup);
+    CompletableFuture<SendResult> send = refunds.startSend("misdirected");
+    resume.run();
+
+    assertThatThrownBy(() -> scenario.awaitResult(send)).hasMessageContaining("refunds");
+    scenario.runUntil("the consumer has stopped", consumer.consumer.getTermination()::isDone);
+    assertThat(consumer.getBodies()).containsExactly("refund");
+    assertThat(payments.startConsumer().awaitBodies(1)).containsExactly("payment");
+  }
+
+  @Test
   void clientsReturnToTheLayoutOfTheBackup() {
     Scenario scenario = createIdleScenario(1);
     ScriptedTopic topic = new ScriptedTopic(scenario, "scripted", 1);

@@ -46,6 +46,15 @@ record QueueFile(
     target.writeBoolean(isSealed);
   }
 
+  /** Returns what the result of {@link #getName} tells about a file. Its end is unknown. */
+  static QueueFile parseName(String name) {
+    int separatorIndex = name.indexOf('-');
+    int queueId =
+        separatorIndex < 0 ? JOURNAL_QUEUE_ID : Integer.parseInt(name.substring(0, separatorIndex));
+    long firstOffset = Long.parseLong(name.substring(separatorIndex + 1, name.indexOf('.')));
+    return new QueueFile(queueId, firstOffset, Long.MAX_VALUE, 0, 0, 0, false);
+  }
+
   boolean isJournal() {
     return queueId == JOURNAL_QUEUE_ID;
   }

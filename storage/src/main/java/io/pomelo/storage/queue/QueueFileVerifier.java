@@ -38,12 +38,15 @@ public final class QueueFileVerifier {
   /** Verifies the blocks of a queue file or journal whose catalog is unknown. Blocks. */
   public static void verifyChecksums(FileSystem fileSystem, Path path) throws IOException {
     ByteBuffer block = ByteBuffer.allocate(Blocks.SIZE);
+    QueueFileVerifier verifier =
+        new QueueFileVerifier(path, QueueFile.parseName(String.valueOf(path.getFileName())));
     try (FileHandle handle = fileSystem.open(path, OpenMode.READ)) {
       long size = handle.getSize();
       for (long offset = 0; offset < size; offset += Blocks.SIZE) {
         handle.readFully(block.clear(), offset);
-        if (!new EntryBlock(block, 0).hasValidChecksum()) {
-          throw new CorruptionException(path, offset, "the block's checksum does not match");
+        verifier.verifyBlock((int) (offset / Blocks.SIZE), new EntryBlock(block, 0));
+        if (verifier.failure != null) {
+          throw verifier.failure;
         }
       }
     }

@@ -37,6 +37,10 @@ final class JoinValidator {
    * topic. The consumer then looks its topics up by name again.
    */
   void checkGeneration(JoinGroupRequest request) {
+    if (queueTable.isOfUnknownGeneration(request.requiredMetadataVersion())) {
+      throw new PomeloException(
+          ErrorCode.TOPIC_NOT_FOUND, "the topic ids are from before the cluster was restored");
+    }
     for (TopicSubscription requested : request.topics()) {
       TopicMetadata topic = queueTable.findTopicById(requested.topicId());
       if (topic != null
