@@ -1,5 +1,6 @@
 package io.pomelo.broker.producer;
 
+import io.pomelo.protocol.record.MessageRecord;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.admission.AdmissionScheduler;
 import io.pomelo.broker.admission.FairQueue;
@@ -211,7 +212,8 @@ public final class ProducerService implements BrokerComponent {
   private void proposeBatch(Sender sender, Request request, ByteBuf body, long arrivalNanos) {
     ProduceBatch batch = ProduceBatch.decode(body.duplicate());
     ProducerSessionState session = sessions.findSession(batch.sessionId());
-    checkAdmission(batch, session == null ? "" : session.getProducerGroup());
+    String producerGroup = session == null ? "" : session.getProducerGroup();
+checkAdmission(batch, !producerGroup.isEmpty() && containsHalfMessage(body) ? producerGroup : "");
     if (session != null && session.getEpoch() == batch.epoch()) {
       reserveSequence(sender, session, batch);
     }
@@ -220,7 +222,14 @@ public final class ProducerService implements BrokerComponent {
     metrics.recordAdmission(arrivalNanos);
   }
 
-  private void checkAdmission(ProduceBatch batch, String producerGroup) {
+  private static boolean containsHalfMessage(ByteBuf body) {
+for (int index = body.readerIndex() + ProduceBatch.HEADER_SIZE; index < body.writerIndex(); index += MessageRecord.getSize(body, index)) {
+if (MessageRecord.hasFlag(body, index, MessageRecord.FLAG_TRANSACTIONAL)) { return true; }
+}
+return false;
+}
+
+private void checkAdmission(ProduceBatch batch, String producerGroup) {
     batch.checkMetadataVersion(queues.getMetadata().getVersion());
 
     transactions.checkAdmission(producerGroup);
