@@ -33,6 +33,13 @@ class LimitsTest {
   }
 
   @Test
+void connectionsLeaveDescriptorsForFiles() {
+ConnectionLimits lowLimits = new ConnectionLimits(SecurityOptions.DEFAULT, () -> 4096);
+
+assertThat(IntStream.range(0, 3100).filter(_ -> lowLimits.admitChannel(createChannel(1))).count()).isEqualTo(3072);
+}
+
+@Test
   void trafficInEitherDirectionPreventsTheIdleTimeout() {
     EmbeddedChannel channel = createChannel(1);
     limits.admitChannel(channel);
