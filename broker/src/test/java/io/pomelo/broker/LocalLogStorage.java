@@ -27,6 +27,7 @@ public final class LocalLogStorage implements RecordReader, LogRetention {
   private long cacheStartPosition;
   private long usableDiskBytes = 1L << 40;
   private boolean damaged;
+  private long damagedEndPosition;
 
   LocalLogStorage(LocalReplicatedLog log, ManualExecutors executors) {
     this.log = log;
@@ -53,7 +54,7 @@ public final class LocalLogStorage implements RecordReader, LogRetention {
   public void readRecords(long[] positions, int[] sizes, int count, ReadCallback callback) {
     ByteBuf records = Unpooled.buffer();
     for (int i = 0; i < count; i++) {
-      if (damaged || positions[i] < startPosition) {
+      if (damaged || positions[i] < damagedEndPosition || positions[i] < startPosition) {
         IOException failure = new IOException("log position " + positions[i] + " is unreadable");
         completeRead(() -> callback.onFailure(failure));
         return;
@@ -115,6 +116,11 @@ public final class LocalLogStorage implements RecordReader, LogRetention {
   /** Makes cold reads fail. */
   public void setDamaged(boolean damaged) {
     this.damaged = damaged;
+  }
+
+  /** Makes the cold reads of the records written so far fail. */
+  public void damageStoredRecords() {
+    damagedEndPosition = log.getEndPosition();
   }
 
   public List<Long> getPrefetchedPositions() {

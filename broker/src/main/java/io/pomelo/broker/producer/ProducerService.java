@@ -1,6 +1,5 @@
 package io.pomelo.broker.producer;
 
-import io.pomelo.protocol.record.MessageRecord;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.admission.AdmissionScheduler;
 import io.pomelo.broker.admission.FairQueue;
@@ -26,6 +25,7 @@ import io.pomelo.protocol.producer.LeaderTime;
 import io.pomelo.protocol.producer.PacedProduceResponse;
 import io.pomelo.protocol.producer.ProduceBatch;
 import io.pomelo.protocol.producer.ProduceResponse;
+import io.pomelo.protocol.record.MessageRecord;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -213,7 +213,8 @@ public final class ProducerService implements BrokerComponent {
     ProduceBatch batch = ProduceBatch.decode(body.duplicate());
     ProducerSessionState session = sessions.findSession(batch.sessionId());
     String producerGroup = session == null ? "" : session.getProducerGroup();
-checkAdmission(batch, !producerGroup.isEmpty() && containsHalfMessage(body) ? producerGroup : "");
+    checkAdmission(
+        batch, !producerGroup.isEmpty() && containsHalfMessage(body) ? producerGroup : "");
     if (session != null && session.getEpoch() == batch.epoch()) {
       reserveSequence(sender, session, batch);
     }
@@ -223,13 +224,17 @@ checkAdmission(batch, !producerGroup.isEmpty() && containsHalfMessage(body) ? pr
   }
 
   private static boolean containsHalfMessage(ByteBuf body) {
-for (int index = body.readerIndex() + ProduceBatch.HEADER_SIZE; index < body.writerIndex(); index += MessageRecord.getSize(body, index)) {
-if (MessageRecord.hasFlag(body, index, MessageRecord.FLAG_TRANSACTIONAL)) { return true; }
-}
-return false;
-}
+    for (int index = body.readerIndex() + ProduceBatch.HEADER_SIZE;
+        index < body.writerIndex();
+        index += MessageRecord.getSize(body, index)) {
+      if (MessageRecord.hasFlag(body, index, MessageRecord.FLAG_TRANSACTIONAL)) {
+        return true;
+      }
+    }
+    return false;
+  }
 
-private void checkAdmission(ProduceBatch batch, String producerGroup) {
+  private void checkAdmission(ProduceBatch batch, String producerGroup) {
     batch.checkMetadataVersion(queues.getMetadata().getVersion());
 
     transactions.checkAdmission(producerGroup);

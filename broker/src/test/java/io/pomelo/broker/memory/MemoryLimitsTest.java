@@ -166,7 +166,7 @@ class MemoryLimitsTest {
 
     fixture.newProducer("checkout").prepare(TestMessage.of(orders, "new", ""));
     fixture.newProducer("").send(TestMessage.of(orders, "plain", ""));
-fixture.newProducer("abandoning").send(TestMessage.of(orders, "plain", ""));
+    fixture.newProducer("abandoning").send(TestMessage.of(orders, "plain", ""));
   }
 
   @Test

@@ -1,39 +1,45 @@
 package io.pomelo.server.security;
 
-import org.jspecify.annotations.Nullable;
 import com.sun.management.UnixOperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.LongSupplier;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.pomelo.server.config.SecurityOptions;
-import java.util.concurrent.Semaphore;
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Bounds the number and the idle time of a node's client connections. Thread-safe. */
 public final class ConnectionLimits {
   /** Kept for files and peers, because a node that cannot open a file stops. */
-private static final long RESERVED_DESCRIPTORS = 1024;
+  private static final long RESERVED_DESCRIPTORS = 1024;
 
-private final SecurityOptions options;
+  private final SecurityOptions options;
   private final LongSupplier descriptorLimit;
-private final AtomicInteger connectionCount = new AtomicInteger();
+  private final AtomicInteger connectionCount = new AtomicInteger();
   private final RefusalLog refusals = new RefusalLog();
 
   public ConnectionLimits(SecurityOptions options) {
-    this(options, ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system ? system::getMaxFileDescriptorCount : () -> Long.MAX_VALUE);
-}
+    this(
+        options,
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+            ? system::getMaxFileDescriptorCount
+            : () -> Long.MAX_VALUE);
+  }
 
-ConnectionLimits(SecurityOptions options, LongSupplier descriptorLimit) {
-this.options = options; this.descriptorLimit = descriptorLimit;
+  ConnectionLimits(SecurityOptions options, LongSupplier descriptorLimit) {
+    this.options = options;
+    this.descriptorLimit = descriptorLimit;
   }
 
   /** Starts to supervise an accepted channel, or closes it and returns false. */
   public boolean admitChannel(Channel channel) {
     String refusal = findRefusal(connectionCount.incrementAndGet());
-if (refusal != null) { connectionCount.decrementAndGet(); refusals.refuseChannel(channel, refusal);
+    if (refusal != null) {
+      connectionCount.decrementAndGet();
+      refusals.refuseChannel(channel, refusal);
       return false;
     }
     ActivityDetector detector = new ActivityDetector();
@@ -55,14 +61,18 @@ if (refusal != null) { connectionCount.decrementAndGet(); refusals.refuseChannel
   }
 
   private @Nullable String findRefusal(int newCount) {
-if (newCount > options.maxConnections()) { return "the node has reached max-connections " + options.maxConnections(); }
-// An operator can change the limit of a running process. It is negative if there is none.
-long limit = descriptorLimit.getAsLong();
-long maxCount = limit - Math.min(RESERVED_DESCRIPTORS, limit / 2);
-return limit > 0 && newCount > maxCount ? "the node's limit of " + limit + " file descriptors allows " + maxCount + " connections" : null;
-}
+    if (newCount > options.maxConnections()) {
+      return "the node has reached max-connections " + options.maxConnections();
+    }
+    // An operator can change the limit of a running process. It is negative if there is none.
+    long limit = descriptorLimit.getAsLong();
+    long maxCount = limit - Math.min(RESERVED_DESCRIPTORS, limit / 2);
+    return limit > 0 && newCount > maxCount
+        ? "the node's limit of " + limit + " file descriptors allows " + maxCount + " connections"
+        : null;
+  }
 
-/** Netty's IdleStateHandler would read the clock and allocate a promise for each write. */
+  /** Netty's IdleStateHandler would read the clock and allocate a promise for each write. */
   private static final class ActivityDetector extends ChannelDuplexHandler {
     private boolean active;
 

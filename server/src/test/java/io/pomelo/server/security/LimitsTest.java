@@ -33,13 +33,15 @@ class LimitsTest {
   }
 
   @Test
-void connectionsLeaveDescriptorsForFiles() {
-ConnectionLimits lowLimits = new ConnectionLimits(SecurityOptions.DEFAULT, () -> 4096);
+  void connectionsLeaveDescriptorsForFiles() {
+    ConnectionLimits lowLimits = new ConnectionLimits(SecurityOptions.DEFAULT, () -> 4096);
 
-assertThat(IntStream.range(0, 3100).filter(_ -> lowLimits.admitChannel(createChannel(1))).count()).isEqualTo(3072);
-}
+    assertThat(
+            IntStream.range(0, 3100).filter(_ -> lowLimits.admitChannel(createChannel(1))).count())
+        .isEqualTo(3072);
+  }
 
-@Test
+  @Test
   void trafficInEitherDirectionPreventsTheIdleTimeout() {
     EmbeddedChannel channel = createChannel(1);
     limits.admitChannel(channel);

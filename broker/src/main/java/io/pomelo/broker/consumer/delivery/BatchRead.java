@@ -84,6 +84,10 @@ final class BatchRead implements QueueCursor.EntryVisitor {
     return recordBytes >= maxBytes || scannedEntryCount >= MAX_ENTRY_COUNT;
   }
 
+  List<QueueCursor> listCursors() {
+    return cursors.stream().distinct().toList();
+  }
+
   int getRecordBytes() {
     return recordBytes;
   }

@@ -5,6 +5,8 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.consumer.StreamDelay;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.storage.index.QueueIndexStore;
+import java.util.List;
+import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,11 @@ final class DeliveryStream {
 
   /** The turn, and the largest record in it, while the node lacks memory for deliveries. */
   private static final int SMALL_TURN_BYTES = 16 << 10;
+
+  /** How long the other queues are served before an unreadable one closes the stream. */
+  private static final long FAILURE_DELAY_MS = 1000;
+
+  private record ReadFailure(String message, long deadlineMs) {}
 
   private final long membershipId;
   private final StreamOutput output;
@@ -45,6 +52,7 @@ final class DeliveryStream {
   private boolean isTurnRequested;
   private boolean needsDeliveryMemory;
   private boolean isClosed;
+  private @Nullable ReadFailure readFailure;
 
   DeliveryStream(
       long membershipId,
@@ -149,6 +157,40 @@ final class DeliveryStream {
   void onReadCompleted() {
     coldReader.submitReads();
     requestTurn();
+    reportReadFailureIfDue();
+  }
+
+  /**
+   * Closes the cursors of a failed read, so that no later read skips its records. If it had
+   * several, each queue is read again by itself, to find the unreadable one.
+   */
+  void onReadFailed(List<QueueCursor> cursors, String message) {
+    for (QueueCursor cursor : cursors) {
+      if (cursor.isClosed()) {
+        continue;
+      }
+      if (cursors.size() > 1) {
+        addQueue(cursor.getQueueId(), cursor.getOffset(), cursor.getTagFilter());
+        Objects.requireNonNull(cursorsByQueueId.get(cursor.getQueueId())).isIsolated = true;
+      } else {
+        removeQueue(cursor.getQueueId());
+        if (readFailure == null) {
+          readFailure = new ReadFailure(message, readScheduler.getMonotonicMs() + FAILURE_DELAY_MS);
+        }
+      }
+    }
+  }
+
+  /**
+   * The client then moves all queues to another replica, which may have the same damage. Closing at
+   * once would therefore let one record stall them all.
+   */
+  private void reportReadFailureIfDue() {
+    if (readFailure != null
+        && (readScheduler.getMonotonicMs() >= readFailure.deadlineMs()
+            || cursorsByQueueId.values().stream().noneMatch(cursor -> cursor.isScheduled))) {
+      fail(ErrorCode.STORAGE_FAILURE, readFailure.message());
+    }
   }
 
   /** Asks for a call of {@link #serveReadyQueues}, which a stream without credit does not need. */
@@ -213,6 +255,7 @@ final class DeliveryStream {
     if (!readyCursors.isEmpty()) {
       requestTurn();
     }
+    reportReadFailureIfDue();
   }
 
   /** Closes the stream and tells the client why. */

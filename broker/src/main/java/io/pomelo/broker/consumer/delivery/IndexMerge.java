@@ -1,7 +1,6 @@
 package io.pomelo.broker.consumer.delivery;
 
 import io.pomelo.broker.queue.QueueTable;
-import io.pomelo.protocol.ErrorCode;
 import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.index.QueueIndexStore;
 import java.io.IOException;
@@ -97,7 +96,14 @@ final class IndexMerge {
    */
   List<StreamCursor> fillRead(BatchRead read) {
     List<StreamCursor> finishedCursors = new ArrayList<>();
+    StreamCursor firstCursor = null;
     while (!read.isFull() && isReady()) {
+      StreamCursor cursor = loadedSources.element().cursor;
+      if (firstCursor == null) {
+        firstCursor = cursor;
+      } else if (!cursor.equals(firstCursor) && (cursor.isIsolated || firstCursor.isIsolated)) {
+        break;
+      }
       Source source = loadedSources.remove();
       if (!source.cursor.isClosed()) {
         selectRun(source, read);
@@ -191,7 +197,7 @@ final class IndexMerge {
             @Override
             public void onFailure(IOException failure) {
               readScheduler.addMergedCursors(-1);
-              stream.fail(ErrorCode.STORAGE_FAILURE, BatchRead.reportFailure(failure));
+              stream.onReadFailed(List.of(source.cursor), BatchRead.reportFailure(failure));
               finishIndexRead();
             }
           });

@@ -108,4 +108,8 @@ sealed class QueueCursor permits StreamCursor {
     return matchesTag(entries.getTagHash(index))
         && (keyHash == KeyHash.NO_KEY || (int) keyHash == entries.getKeyHash(index));
   }
+
+  TagFilter getTagFilter() {
+    return tagFilter;
+  }
 }

@@ -1,6 +1,5 @@
 package io.pomelo.broker.consumer.delivery;
 
-import io.pomelo.protocol.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +66,7 @@ final class ReadPipeline {
     private final @Nullable BacklogHead head;
     private final List<StreamCursor> finishedCursors;
     private boolean isComplete;
-    private boolean isLoaded;
+    private @Nullable String failureMessage;
 
     PendingRead(BatchRead read, @Nullable BacklogHead head, List<StreamCursor> finishedCursors) {
       this.read = read;
@@ -77,14 +76,13 @@ final class ReadPipeline {
 
     @Override
     public void onLoaded(BatchRead loaded) {
-      isLoaded = true;
+
       completeRead();
     }
 
-    /** Failing the stream closes its cursors, so no later read can skip these records. */
     @Override
     public void onFailed(BatchRead failed, String message) {
-      stream.fail(ErrorCode.STORAGE_FAILURE, message);
+      failureMessage = message;
       completeRead();
     }
 
@@ -97,7 +95,9 @@ final class ReadPipeline {
     }
 
     private void sendResult() {
-      if (isLoaded) {
+      if (failureMessage != null) {
+        stream.onReadFailed(read.listCursors(), failureMessage);
+      } else {
         output.consumeCredit(read.writeEntries(output.reserveFrame()));
         output.flushFrame();
       }

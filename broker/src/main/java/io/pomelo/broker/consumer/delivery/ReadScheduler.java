@@ -125,6 +125,10 @@ public final class ReadScheduler {
     return writtenRecordCount;
   }
 
+  long getMonotonicMs() {
+    return context.clock().getMonotonicMs();
+  }
+
   QueueTable getQueueTable() {
     return queueTable;
   }

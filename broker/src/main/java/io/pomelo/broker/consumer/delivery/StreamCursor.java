@@ -22,6 +22,9 @@ final class StreamCursor extends QueueCursor {
   /** See {@link BacklogHead#isDeferred}. */
   boolean isNextDeferred;
 
+  /** Whether a read that it shared has failed, so that it shares no further one. */
+  boolean isIsolated;
+
   StreamCursor(DeliveryStream stream, int queueId, long offset, TagFilter tagFilter) {
     super(queueId, offset, Long.MAX_VALUE, tagFilter, KeyHash.NO_KEY);
     this.stream = stream;

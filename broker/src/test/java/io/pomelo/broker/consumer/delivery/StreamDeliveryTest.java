@@ -26,6 +26,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StreamDeliveryTest {
   /** Where the records are when a stream reads them. */
@@ -276,6 +277,28 @@ class StreamDeliveryTest {
     assertThat(fixture.storage.getPrefetchedPositions())
         .map(position -> position / LogReadAhead.BLOCK_SIZE - LogReadAhead.LEAD_BLOCK_COUNT)
         .containsExactly(1L, 2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100_000})
+  void unreadableRecordStallsOnlyItsQueue(int bodySize) {
+    producer.send(newMessage(0, "damaged"));
+    fixture.storage.damageStoredRecords();
+    for (int index = 0; index < 30; index++) {
+      sendBacklog(index % 3, 1, bodySize);
+    }
+
+    TestStream stream = openStream(member, Source.DISK, UNLIMITED_CREDIT);
+
+    List<TestEntry> entries = stream.takeEntries();
+    assertThat(entries).map(TestEntry::queueId).hasSize(20).containsOnly(1, 2);
+    assertThat(entries)
+        .filteredOn(entry -> entry.queueId() == 1)
+        .map(TestEntry::startOffset)
+        .hasSize(10)
+        .doesNotHaveDuplicates()
+        .isSorted();
+    assertThat(stream.takeCloseCodes()).containsExactly(ErrorCode.STORAGE_FAILURE);
   }
 
   @Test
