@@ -6,5 +6,6 @@
 - **Elsewhere.** The short retry after a refused vote had the same flaw, and doubles too. A voter's own election timer expired while its vote
   was being written, so it could depose the node that it elected; that timer now waits. The controller shares this code.
 - **Tests.** `SlowSyncElectionTest`, with syncs of 350 to 2,000 ms, and `VoteStoreTest#waitingSavesShareOneWrite`. The simulation had
-  missed the bug because it delayed tasks, by at most 300 ms, and not syncs. On real processes, the send succeeded 2.5 s after the kill.
+  missed the bug because it delayed tasks, by at most 300 ms, and not syncs. On real processes, the send succeeded 2.5 s after the kill,
+  and 11.7 s after it with syncs of 600 ms on all nodes.
 - **Cost.** A repeated split vote is retried later. The first round's timeouts are unchanged.
