@@ -151,6 +151,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     scrubber = new Scrubber(context, log, persistentState, directory);
     scrubber.addMetadataTask(stateLoader.getDirectories()::repairPointer);
     generation = startGeneration(state);
+    scrubber.resumeVerification(generation.directory(), generation.machine().listStores());
     if (log.getEndPosition() > 0) {
       LOGGER.info(
           "{} has applied its log up to position {} of {}",
@@ -267,7 +268,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     }
     Path oldDirectory = generation.directory();
     replaceGeneration(directory);
-    scrubber.verifySnapshot(generation.machine().listStores());
+    scrubber.verifySnapshot(generation.directory(), generation.machine().listStores());
     LOGGER.info(
         RecoveryEvent.SNAPSHOT_INSTALLED.getMarker(),
         "{} installed the checkpoint at position {}",
@@ -537,7 +538,8 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
             node.getWitnessedCommits(),
             node.getDivergenceDetector(),
             issues)
-        .collectIssues(getStatus(), isRecovering(), repairer.hasDamage());
+        .collectIssues(
+            getStatus(), isRecovering(), scrubber.isVerifyingSnapshot(), repairer.hasDamage());
   }
 
   /** Returns whether this replica leads, and the follower {@code nodeId} could take over now. */

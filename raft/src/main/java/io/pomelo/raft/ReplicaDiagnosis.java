@@ -49,7 +49,8 @@ final class ReplicaDiagnosis {
     this.issues = issues;
   }
 
-  void collectIssues(ReplicaStatus status, boolean isRecovering, boolean hasDamage) {
+  void collectIssues(
+      ReplicaStatus status, boolean isRecovering, boolean isVerifying, boolean hasDamage) {
     if (status.role() == Role.LEARNER || isRecovering) {
       addIssue(
           HealthCause.REPLICA_RECOVERING,
@@ -57,6 +58,8 @@ final class ReplicaDiagnosis {
               + status.appliedPosition()
               + " of "
               + positions.getGroupCommitPosition());
+    } else if (isVerifying) {
+      addIssue(HealthCause.REPLICA_RECOVERING, "is verifying the files of its snapshot");
     }
     if (group.getLeaderId() == GroupView.NO_NODE && witnessedCommits.isMissingFrom(log.getLast())) {
       addIssue(

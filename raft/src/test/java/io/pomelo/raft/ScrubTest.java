@@ -83,7 +83,7 @@ class ScrubTest {
   }
 
   /** Retains the whole log. */
-  private static final class RetainingMachine implements StateMachine {
+  static class RetainingMachine implements StateMachine {
     @Override
     public boolean apply(int commandType, ByteBuf body, long position, long timestampMs) {
       return true;

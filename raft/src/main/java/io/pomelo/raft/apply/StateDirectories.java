@@ -79,6 +79,11 @@ public final class StateDirectories {
     return PREFIX + 0;
   }
 
+  /** Returns whether {@code directory} is the one that no snapshot has replaced. */
+  public static boolean isFirstDirectory(Path directory) {
+    return directory.endsWith(PREFIX + 0);
+  }
+
   private static long parseGeneration(String name) {
     return Long.parseLong(name.substring(PREFIX.length()));
   }

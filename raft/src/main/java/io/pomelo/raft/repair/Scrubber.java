@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.protocol.TokenBucket;
 import io.pomelo.protocol.Wire;
+import io.pomelo.raft.apply.StateDirectories;
 import io.pomelo.raft.state.PersistentState;
 import io.pomelo.raft.state.ReplicaContext;
 import io.pomelo.storage.CorruptionException;
@@ -42,6 +43,9 @@ public final class Scrubber {
   /** Prefixes the key in {@link #cursors} that marks a store as an unverified copy. */
   private static final String UNVERIFIED_PREFIX = "unverified/";
 
+  /** Prefixes the key that names the state directory which all other keys describe. */
+  private static final String DIRECTORY_PREFIX = "directory/";
+
   private static final class Pass {
     final String name;
     final String unverifiedKey;
@@ -70,6 +74,7 @@ public final class Scrubber {
   private Map<String, Long> savedCursors;
   private List<Pass> passes = List.of();
   private int passIndex;
+  private boolean hasCursorFile;
   private long nextSaveTimeMs = SAVE_INTERVAL_MS;
   private @Nullable Pass runningPass;
 
@@ -86,6 +91,7 @@ public final class Scrubber {
     snapshotRate = context.createTokenBucket(context.options().rebuildBytesPerSecond());
     try {
       ByteBuf payload = cursorFile.read();
+      hasCursorFile = payload != null;
       while (payload != null && payload.isReadable()) {
         cursors.put(Wire.readString(payload), payload.readLong());
       }
@@ -122,9 +128,31 @@ public final class Scrubber {
     metadataTasks.add(task);
   }
 
+  /**
+   * Verifies the state of an earlier process, unless that has saved its marks for this directory. A
+   * crash, a full disk or damage may have lost them.
+   */
+  public void resumeVerification(Path stateDirectory, List<RepairableStore> stores) {
+    String key = DIRECTORY_PREFIX + stateDirectory.getFileName();
+    // Release 0.2.0 names no directory.
+    boolean hasMarks =
+        cursors.containsKey(key)
+            || (hasCursorFile
+                && cursors.keySet().stream().noneMatch(name -> name.startsWith(DIRECTORY_PREFIX)));
+    if (hasMarks || StateDirectories.isFirstDirectory(stateDirectory)) {
+      cursors.put(key, 0L);
+      if (hasCursorFile) {
+        saveCursors();
+      }
+    } else {
+      verifySnapshot(stateDirectory, stores);
+    }
+  }
+
   /** Restarts every pass, and verifies {@code copiedStores} at the rebuild rate. */
-  public void verifySnapshot(List<RepairableStore> copiedStores) {
+  public void verifySnapshot(Path stateDirectory, List<RepairableStore> copiedStores) {
     cursors.clear();
+    cursors.put(DIRECTORY_PREFIX + stateDirectory.getFileName(), 0L);
     copiedStores.forEach(store -> cursors.put(UNVERIFIED_PREFIX + store.getName(), 0L));
     saveCursors();
   }
@@ -191,10 +219,18 @@ public final class Scrubber {
   }
 
   private void saveCursors() {
-    if (cursors.equals(savedCursors)) {
+    Map<String, Long> snapshot = new TreeMap<>(cursors);
+    for (Pass pass : passes) {
+      // A restart forgets the damage, so its pass must find that again.
+      if (cursors.containsKey(pass.unverifiedKey)
+          && pass.target instanceof RepairableStore store
+          && store.hasPendingRepair()) {
+        snapshot.remove(pass.name);
+      }
+    }
+    if (snapshot.equals(savedCursors)) {
       return;
     }
-    Map<String, Long> snapshot = new TreeMap<>(cursors);
     savedCursors = snapshot;
     submitWrite(
         () ->
