@@ -203,7 +203,12 @@ final class FakeCluster {
         request.sendError(ErrorCode.UNSUPPORTED_REQUEST, "the node is of release 0.1.0");
       } else if (request.type() == FrameType.GET_METADATA) {
         GetMetadataRequest query = GetMetadataRequest.decode(body);
-        request.sendResponse(createUpdate(brokerMetadata, query.knownVersion(), query.selection()));
+        scripts
+            .getOrDefault(request.type(), RESPOND)
+            .handleRequest(
+                request,
+                body,
+                () -> createUpdate(brokerMetadata, query.knownVersion(), query.selection()));
       } else if (request.type() == FrameType.RELAY) {
         request.sendError(ErrorCode.UNSUPPORTED_REQUEST, "no relays");
       } else if (group.leaderId != nodeId) {

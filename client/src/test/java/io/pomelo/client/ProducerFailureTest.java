@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ProducerFailureTest {
   private static final String KEY = findKey(0, 0);
@@ -164,6 +165,30 @@ class ProducerFailureTest {
     group.electLeader(1);
     sendKeylessMessages();
     assertThat(group.records).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"UNAUTHENTICATED", "PERMISSION_DENIED"})
+  void deniedSessionFailsItsSendsAtOnce(ErrorCode errorCode) {
+    cluster.scripts.put(FrameType.OPEN_SESSION, FakeCluster.refuseWith(errorCode));
+
+    CompletableFuture<SendResult> send =
+        cluster.client.newProducer().sendAsync(FakeCluster.createMessage(KEY, "first"));
+
+    assertThat(cluster.awaitCompletion(send)).isLessThan(100);
+    cluster.awaitRefusal(send, errorCode);
+  }
+
+  @Test
+  void deniedTopicLookupFailsItsSendsAtOnce() {
+    FakeCluster denying = new FakeCluster();
+    denying.scripts.put(FrameType.GET_METADATA, FakeCluster.refuseWith(ErrorCode.UNAUTHENTICATED));
+
+    CompletableFuture<SendResult> send =
+        denying.client.newProducer().sendAsync(Message.builder("payments").build());
+
+    assertThat(denying.awaitCompletion(send)).isLessThan(3000);
+    denying.awaitRefusal(send, ErrorCode.UNAUTHENTICATED);
   }
 
   private void sendKeylessMessages() {

@@ -47,8 +47,8 @@ public final class RocketMqAdapter {
    *
    * @param clientAddress the node's native port
    * @param rocketMqAddress the resolved address at which clients reach the adapter
-   * @param bufferBytes the size of each of five buffers: partial frames, requests, decoded sends,
-   *     responses and recent messages
+   * @param bufferBytes the size of each of six buffers: sessions, partial frames, requests, decoded
+   *     sends, responses and recent messages
    */
   public record Options(
       int nodeId,
@@ -90,7 +90,7 @@ public final class RocketMqAdapter {
     MessageReader reader = new MessageReader(gateway);
     hosts = new HostMonitor(gateway);
     drainer = new Drainer(gateway, brokers);
-    sessions = new SessionRegistry(gateway);
+    sessions = new SessionRegistry(gateway, options.bufferBytes());
     consumers = new ConsumerServices(gateway, brokers, sessions, reader, options.bufferBytes());
     ProducerOptions producerOptions = options.createProducerOptions();
 

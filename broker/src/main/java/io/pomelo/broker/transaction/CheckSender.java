@@ -7,6 +7,8 @@ import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Frames;
+import io.pomelo.protocol.security.Principal;
+import io.pomelo.protocol.security.Privilege;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -184,20 +186,22 @@ final class CheckSender {
     boolean isSilent = group.lastGrantNanos - grant.timeNanos() > MAX_GRANT_LAG_NANOS;
     int credits = connection.isWritable() && !isSilent ? grant.credits() : 0;
     TransactionDescriber.Batch batch = describer.newBatch();
-    for (int count = 0;
-        count < MAX_ENTRIES_PER_POLL
-            && !group.duePositions.isEmpty()
-            && batch.getSize() < credits
-            && !batch.isFull();
-        count++) {
+    int maxCount = Math.min(MAX_ENTRIES_PER_POLL, group.duePositions.size());
+    boolean hasDeniedCheck = false;
+    for (int count = 0; count < maxCount && batch.getSize() < credits && !batch.isFull(); count++) {
       int transaction = transactions.findTransaction(group.duePositions.pollLong());
-      if (transaction != NO_ROW) {
+      if (transaction != NO_ROW && !mayCheck(connection.getPrincipal(), transaction)) {
+        hasDeniedCheck = true;
+        group.duePositions.addLong(transactions.getPosition(transaction));
+      } else if (transaction != NO_ROW) {
         transactions.setCheckCount(transaction, transactions.getCheckCount(transaction) + 1);
         schedule.scheduleNextCheck(transaction, nowNanos, getAgeMs(transaction) >= LONG_OPEN_MS);
         batch.addTransaction(transaction);
       }
     }
-    setCredits(groupName, connection, credits - batch.getSize(), grant.timeNanos());
+    // Otherwise each poll would offer the member the same checks again.
+    int remainingCredits = hasDeniedCheck && batch.getSize() == 0 ? 0 : credits - batch.getSize();
+    setCredits(groupName, connection, remainingCredits, grant.timeNanos());
     if (batch.getSize() > 0) {
       readsInFlight++;
       batch.readDescriptions(
@@ -211,6 +215,18 @@ final class CheckSender {
                     checks));
           });
     }
+  }
+
+  /**
+   * A check shows the topic and key of the first message. That of a deleted topic must still be
+   * answered.
+   */
+  private boolean mayCheck(Principal principal, int transaction) {
+    if (principal.isTrusted()) {
+      return true;
+    }
+    String topic = describer.getTopicName(transactions.getFirstMessage(transaction));
+    return topic.isEmpty() || principal.isPermitted(Privilege.PRODUCE, topic);
   }
 
   private Set<String> getGroupNames(ClientConnection connection) {

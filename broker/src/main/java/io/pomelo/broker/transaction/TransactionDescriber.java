@@ -41,6 +41,13 @@ final class TransactionDescriber {
     this.messages = messages;
   }
 
+  /** Returns an empty string if the topic of the half message was deleted. */
+  String getTopicName(int message) {
+    TopicMetadata topic =
+        queues.findTopic(messages.getQueueId(message), messages.getPosition(message));
+    return topic == null ? "" : topic.name();
+  }
+
   Batch newBatch() {
     return new Batch();
   }
@@ -73,8 +80,7 @@ final class TransactionDescriber {
       positions[getSize()] = messages.getPosition(message);
       sizes[getSize()] = messages.getSize(message);
       byteCount += messages.getSize(message);
-      TopicMetadata topic =
-          queues.findTopic(messages.getQueueId(message), messages.getPosition(message));
+      String topic = getTopicName(message);
       String producerGroup = transactions.getProducerGroup(transaction);
       int messageCount = transactions.getMessageCount(transaction);
       long preparedAtMs = transactions.getPreparedAtMs(transaction);
@@ -84,7 +90,7 @@ final class TransactionDescriber {
               new TransactionDescription(
                   id,
                   producerGroup,
-                  topic == null ? "" : topic.name(),
+                  topic,
                   key,
                   messageCount,
                   preparedAtMs,

@@ -11,6 +11,9 @@ import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
+import io.pomelo.protocol.security.Permission;
+import io.pomelo.protocol.security.Principal;
+import io.pomelo.protocol.security.Privilege;
 import io.pomelo.protocol.transaction.GrantCheckCreditsRequest;
 import io.pomelo.protocol.transaction.ListTransactionsRequest;
 import io.pomelo.protocol.transaction.TransactionDescription;
@@ -140,6 +143,28 @@ class TransactionCheckerTest {
     } while (!page.isEmpty());
 
     assertThat(listed).isEqualTo(expected);
+  }
+
+  @Test
+  void checkGoesOnlyToAMemberThatMaySendToItsTopic() {
+    member.setPrincipal(
+        new Principal("payroll", List.of(new Permission(Privilege.PRODUCE, "payroll"))));
+    producer.prepare(TestMessage.of(fixture.createTopic("payroll", 1), "salary", ""));
+    prepareOrder("order-1");
+    grantCredits("checkout", 100);
+    fixture.advanceMs(3100);
+    assertThat(takeChecks()).extracting(TransactionDescription::key).containsExactly("salary");
+
+    RecordingConnection permitted = new RecordingConnection();
+    fixture.executeRequest(
+        permitted, FrameType.GRANT_CHECK_CREDITS, new GrantCheckCreditsRequest("checkout", 100));
+    grantCredits("checkout", 100);
+    fixture.advanceMs(1100);
+
+    assertThat(takeChecks()).noneMatch(check -> check.topic().equals("orders"));
+    assertThat(permitted.takePushes(FrameType.CHECK_TRANSACTIONS))
+        .flatExtracting(frame -> frame.decodeBody(TransactionList::decode).transactions())
+        .anyMatch(check -> check.topic().equals("orders"));
   }
 
   private long prepareOrder(String key) {

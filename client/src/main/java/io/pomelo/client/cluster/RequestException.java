@@ -69,6 +69,12 @@ public final class RequestException extends PomeloException {
     return Duration.ofNanos(random.nextLong(delayNanos / 2, delayNanos));
   }
 
+  /** Returns whether the credential was refused, which no retry changes. */
+  public boolean isDenial() {
+    return getErrorCode() == ErrorCode.UNAUTHENTICATED
+        || getErrorCode() == ErrorCode.PERMISSION_DENIED;
+  }
+
   int getLeaderId() {
     return leaderId;
   }

@@ -269,6 +269,9 @@ final class ProducerSession {
             sessionId = OpenSessionRequest.NEW_SESSION;
           }
           requestRetry(failure);
+          if (failure.isDenial()) {
+            refuseExpiredSends(runtime.getClock().getMonotonicNanos() + sendTimeout.toNanos());
+          }
         });
   }
 
@@ -503,6 +506,9 @@ final class ProducerSession {
   }
 
   private String describeTimeout() {
+    if (lastFailure != null && lastFailure.isDenial()) {
+      return lastFailure.getMessage();
+    }
     return "send to group "
         + groupId
         + " timed out after "

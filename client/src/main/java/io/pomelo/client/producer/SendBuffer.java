@@ -352,7 +352,8 @@ final class SendBuffer {
             routeWaitingSend(send);
             return true;
           }
-          if (send.getDeadlineNanos() - nowNanos <= LOOKUP_DEADLINE_TOLERANCE_NANOS) {
+          if (lookupFailure.isDenial()
+              || send.getDeadlineNanos() - nowNanos <= LOOKUP_DEADLINE_TOLERANCE_NANOS) {
             throw lookupFailure;
           }
           return false;

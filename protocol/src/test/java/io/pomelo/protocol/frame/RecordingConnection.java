@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.security.Principal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -31,6 +32,16 @@ public final class RecordingConnection implements ClientConnection {
   private boolean hasDeliveryMemory = true;
   private long writableFrameCount = Long.MAX_VALUE;
   private int lastRequestId;
+  private Principal principal = Principal.UNSECURED;
+
+  @Override
+  public Principal getPrincipal() {
+    return principal;
+  }
+
+  public void setPrincipal(Principal principal) {
+    this.principal = principal;
+  }
 
   @Override
   public ByteBufAllocator getAllocator() {

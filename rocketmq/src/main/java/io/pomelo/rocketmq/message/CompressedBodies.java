@@ -1,12 +1,14 @@
 package io.pomelo.rocketmq.message;
 
-import io.airlift.compress.zstd.ZstdInputStream;
+import io.airlift.compress.MalformedInputException;
+import io.airlift.compress.zstd.ZstdDecompressor;
 import io.pomelo.protocol.Limits;
 import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.zip.InflaterInputStream;
 import net.jpountz.lz4.LZ4FrameInputStream;
 
@@ -32,10 +34,8 @@ public final class CompressedBodies {
       return body;
     }
     byte[] restored;
-    try (InputStream stream =
-        openDecompressor(
-            (systemFlags >> CODEC_SHIFT) & CODEC_MASK, new ByteArrayInputStream(body))) {
-      restored = stream.readNBytes(Limits.MAX_BODY_BYTES + 1);
+    try {
+      restored = decompressBody((systemFlags >> CODEC_SHIFT) & CODEC_MASK, body);
     } catch (IOException | RuntimeException e) {
       // The libraries report some invalid input with unchecked exceptions.
       throw new RemotingException(
@@ -49,13 +49,50 @@ public final class CompressedBodies {
     return restored;
   }
 
-  private static InputStream openDecompressor(int codec, InputStream source) throws IOException {
+  /** Returns at most one byte more than a body may have. */
+  private static byte[] decompressBody(int codec, byte[] body) throws IOException {
+    InputStream source = new ByteArrayInputStream(body);
     return switch (codec) {
-      case 0, 3 -> new InflaterInputStream(source); // Clients before 4.9.4 name no codec.
-      case 1 -> new LZ4FrameInputStream(source);
-      // A native library could not be loaded from a noexec temporary directory.
-      case 2 -> new ZstdInputStream(source);
+      // Clients before 4.9.4 name no codec.
+      case 0, 3 -> readBody(new InflaterInputStream(source));
+      case 1 -> {
+        // Each frame, however short, allocates two buffers of up to 4 MiB.
+        byte[] restored = readBody(new LZ4FrameInputStream(source, /* readSingleFrame= */ true));
+        if (restored.length <= Limits.MAX_BODY_BYTES && source.available() > 0) {
+          throw new IOException("bytes follow the first LZ4 frame");
+        }
+        yield restored;
+      }
+      case 2 -> decompressZstd(body);
       default -> throw new IOException("unknown compression type " + codec);
     };
+  }
+
+  private static byte[] readBody(InputStream decompressor) throws IOException {
+    try (decompressor) {
+      return decompressor.readNBytes(Limits.MAX_BODY_BYTES + 1);
+    }
+  }
+
+  /**
+   * The library's stream would buffer the whole window that a frame declares, and a native library
+   * could not be loaded from a noexec temporary directory. Stock clients declare no content size.
+   */
+  private static byte[] decompressZstd(byte[] body) {
+    ZstdDecompressor decompressor = new ZstdDecompressor();
+    for (long capacity = 8L * body.length + 4096; ; capacity *= 4) {
+      byte[] target = new byte[(int) Math.min(capacity, Limits.MAX_BODY_BYTES + 1)];
+      try {
+        return Arrays.copyOf(
+            target, decompressor.decompress(body, 0, body.length, target, 0, target.length));
+      } catch (MalformedInputException e) {
+        if (!String.valueOf(e.getMessage()).contains("Output buffer too small")) {
+          throw e;
+        }
+        if (target.length > Limits.MAX_BODY_BYTES) {
+          return target;
+        }
+      }
+    }
   }
 }

@@ -33,7 +33,8 @@ final class BinaryHeaders {
     source.writerIndex(source.readerIndex() + fieldBytes);
     Map<String, String> fields = HashMap.newHashMap(JsonHeaders.EXPECTED_FIELD_COUNT);
     while (source.isReadable()) {
-      fields.put(readString(source, source.readShort()), readString(source, source.readInt()));
+      JsonHeaders.addField(
+          fields, readString(source, source.readShort()), readString(source, source.readInt()));
     }
     return new RemotingHeader(code, version, opaque, flags, remark, fields);
   }

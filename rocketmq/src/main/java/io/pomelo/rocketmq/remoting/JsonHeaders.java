@@ -22,6 +22,9 @@ import tools.jackson.core.json.JsonFactory;
 final class JsonHeaders {
   static final int EXPECTED_FIELD_COUNT = 20;
 
+  /** A field takes about 150 bytes of heap, and a request is charged only its size on the wire. */
+  private static final int MAX_FIELD_COUNT = 128;
+
   private static final JsonFactory FACTORY = new JsonFactory();
 
   private JsonHeaders() {}
@@ -51,6 +54,13 @@ final class JsonHeaders {
       }
       generator.writeNumberProperty("version", header.version());
       generator.writeEndObject();
+    }
+  }
+
+  static void addField(Map<String, String> fields, String name, String value) {
+    fields.put(name, value);
+    if (fields.size() > MAX_FIELD_COUNT) {
+      throw Wire.newMalformedException("the header has over " + MAX_FIELD_COUNT + " fields");
     }
   }
 
@@ -87,7 +97,7 @@ final class JsonHeaders {
       parser.nextToken();
       String value = parser.getValueAsString();
       if (value != null) {
-        fields.put(name, value);
+        addField(fields, name, value);
       }
       parser.skipChildren();
     }

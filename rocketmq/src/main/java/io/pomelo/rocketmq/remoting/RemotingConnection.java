@@ -160,9 +160,12 @@ public final class RemotingConnection {
 
   /** The result changes only between frames, when the connection holds none of the budget. */
   ByteBudget getPartialFrameBudget() {
-    return verifier == null || verifier.getLogin().isAuthenticated()
-        ? budgets.partialFrames()
-        : budgets.unauthenticatedFrames();
+    return isAuthenticated() ? budgets.partialFrames() : budgets.unauthenticatedFrames();
+  }
+
+  /** Also true on an unsecured node. */
+  boolean isAuthenticated() {
+    return verifier == null || verifier.getLogin().isAuthenticated();
   }
 
   /** Returns a request that has passed authentication, authorization and the request quota. */

@@ -3,12 +3,12 @@ package io.pomelo.rocketmq.remoting;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +24,8 @@ final class RemotingDecoder extends ByteToMessageDecoder {
   /** A partial frame up to this size is always buffered, so that heartbeats are not refused. */
   private static final int SMALL_FRAME_BYTES = 64 << 10;
 
+  private static final int SMALL_UNAUTHENTICATED_FRAME_BYTES = 4 << 10;
+
   /** Four heartbeat intervals, as in RocketMQ. It ends the group memberships of a silent client. */
   private static final long IDLE_TIMEOUT_SECONDS = 120;
 
@@ -31,9 +33,6 @@ final class RemotingDecoder extends ByteToMessageDecoder {
   private static final long IDLE_CHECK_INTERVAL_SECONDS = 10;
 
   private final RemotingConnection connection;
-
-  /** The header of the incomplete frame at the reader index, once it has arrived. */
-  private @Nullable RemotingHeader header;
 
   private int partialFrameBytes;
   private long remainingDiscardBytes;
@@ -91,28 +90,40 @@ final class RemotingDecoder extends ByteToMessageDecoder {
         Math.min(MAX_HEADER_BYTES, frameSize - HeaderFormat.PREFIX_SIZE),
         "bytes");
     int bodyOffset = HeaderFormat.PREFIX_SIZE + headerSize;
-    if (input.readableBytes() < bodyOffset) {
+    int receivedBytes = input.readableBytes();
+    setPartialFrameBytes(0);
+    if (receivedBytes < frameSize && tryBufferPartialFrame(receivedBytes)) {
       return;
     }
-    RemotingHeader decoded =
-        header != null
-            ? header
-            : format.decodeHeader(input.slice(start + HeaderFormat.PREFIX_SIZE, headerSize));
-    header = null;
-    setPartialFrameBytes(0);
-    if (input.readableBytes() >= frameSize) {
+    if (receivedBytes < bodyOffset) {
+      throw new PomeloException(
+          ErrorCode.OVERLOADED,
+          "the node has no buffer space for a header of " + headerSize + " bytes");
+    }
+    // A decoded header is much larger than its bytes, so that of a partial frame is not retained.
+    RemotingHeader header =
+        format.decodeHeader(input.slice(start + HeaderFormat.PREFIX_SIZE, headerSize));
+    if (receivedBytes >= frameSize) {
       byte[] body = new byte[(int) frameSize - bodyOffset];
       input.skipBytes(bodyOffset).readBytes(body);
-      connection.handleFrame(format, decoded, body, (int) frameSize);
-    } else if (input.readableBytes() > SMALL_FRAME_BYTES
-        && connection.getPartialFrameBudget().isExceeded()) {
+      connection.handleFrame(format, header, body, (int) frameSize);
+    } else {
       remainingDiscardBytes = frameSize;
       connection.refuseFrame(
-          format, decoded, "the node has no buffer space for a frame of " + frameSize + " bytes");
-    } else {
-      header = decoded;
-      setPartialFrameBytes(input.readableBytes() > SMALL_FRAME_BYTES ? input.readableBytes() : 0);
+          format, header, "the node has no buffer space for a frame of " + frameSize + " bytes");
     }
+  }
+
+  private boolean tryBufferPartialFrame(int byteCount) {
+    if (byteCount
+        <= (connection.isAuthenticated() ? SMALL_FRAME_BYTES : SMALL_UNAUTHENTICATED_FRAME_BYTES)) {
+      return true;
+    }
+    if (connection.getPartialFrameBudget().isExceeded()) {
+      return false;
+    }
+    setPartialFrameBytes(byteCount);
+    return true;
   }
 
   private void setPartialFrameBytes(int byteCount) {

@@ -104,13 +104,16 @@ public enum RequestCode {
   }
 
   /**
-   * Sends have quotas of their own, and refusing the others here would take a consumer's queues.
+   * Sends have quotas of their own, deliveries have none, and refusing the others here would take a
+   * consumer's queues.
    */
   boolean countsTowardRequestQuota() {
     return switch (this) {
       case SEND_MESSAGE,
           SEND_MESSAGE_V2,
           SEND_BATCH_MESSAGE,
+          PULL_MESSAGE,
+          LITE_PULL_MESSAGE,
           HEART_BEAT,
           LOCK_BATCH_MQ,
           QUERY_CONSUMER_OFFSET ->

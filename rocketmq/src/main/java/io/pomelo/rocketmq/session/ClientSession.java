@@ -3,6 +3,7 @@ package io.pomelo.rocketmq.session;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest;
 import io.pomelo.protocol.security.Principal;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What the client on one connection has declared. */
 public final class ClientSession {
+  private static final int MAX_CLIENT_ID_LENGTH = 1024;
+
   private final RemotingConnection connection;
   private final Map<String, ConsumerData> consumersByGroup = new HashMap<>();
   private final Map<String, PomeloException> denialsByGroup = new HashMap<>();
@@ -64,6 +67,7 @@ public final class ClientSession {
     if (newClientId.isEmpty()) {
       throw new RemotingException(ResponseCode.INVALID_PARAMETER, "the client id is empty");
     }
+    Limits.checkLimit("client id length", newClientId.length(), MAX_CLIENT_ID_LENGTH, "characters");
     clientId = newClientId;
     version = newVersion;
     holderId = KeyHash.hashKey(clientId.getBytes(UTF_8));

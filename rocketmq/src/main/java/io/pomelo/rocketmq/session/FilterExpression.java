@@ -1,11 +1,23 @@
 package io.pomelo.rocketmq.session;
 
+import io.pomelo.protocol.Limits;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /** The text of a {@link TopicFilter}. */
 public record FilterExpression(String type, String text) {
+  private static final int MAX_LENGTH = 65_536;
+
+  public FilterExpression {
+    checkLength(type, text);
+  }
+
+  static void checkLength(String type, String text) {
+    Limits.checkLimit(
+        "filter expression length", (long) type.length() + text.length(), MAX_LENGTH, "characters");
+  }
+
   /** Returns whether clients evaluate this expression themselves too. */
   public boolean isTagType() {
     return type.isEmpty() || type.equals("TAG");

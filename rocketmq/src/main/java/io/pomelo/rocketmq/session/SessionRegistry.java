@@ -47,6 +47,7 @@ public final class SessionRegistry {
   private static final int MAX_GROUPS_PER_CONNECTION = 1024;
 
   private final Gateway gateway;
+  private final SessionBudget budget;
   private final Map<RemotingConnection, ClientSession> sessions = new HashMap<>();
   private final Map<String, Set<ClientSession>> consumersByGroup = new HashMap<>();
   private final Map<String, Set<ClientSession>> producersByGroup = new HashMap<>();
@@ -55,7 +56,8 @@ public final class SessionRegistry {
   private final MemberReporter memberReporter;
   private Consumer<String> producerListener = _ -> {};
 
-  public SessionRegistry(Gateway gateway) {
+  public SessionRegistry(Gateway gateway, long budgetBytes) {
+    budget = new SessionBudget(budgetBytes);
     this.gateway = gateway;
     memberReporter = new MemberReporter(gateway, sessions.values());
   }
@@ -168,6 +170,7 @@ public final class SessionRegistry {
     connection.addCloseListener(
         () -> {
           sessions.remove(connection);
+          budget.releaseBytes(session);
           retainGroups(session, Set.of(), Set.of());
         });
     return session;
@@ -196,6 +199,7 @@ public final class SessionRegistry {
 
     ClientSession session = getSession(request);
     session.identifyClient(body.path("clientID").asString(""), request.getHeader().version());
+    budget.reserveBytes(session, consumers.values(), producerGroups);
     session.getDenialsByGroup().clear();
     consumers.values().removeIf(consumer -> !authorizeConsumer(session, consumer));
     retainGroups(session, producerGroups, consumers.keySet());

@@ -9,6 +9,10 @@ import tools.jackson.databind.JsonNode;
  */
 public record SubscriptionData(
     String topic, String expressionType, String subString, long subVersion) {
+  public SubscriptionData {
+    FilterExpression.checkLength(expressionType, subString);
+  }
+
   static SubscriptionData fromJson(JsonNode json) {
     return new SubscriptionData(
         json.path("topic").asString(""),

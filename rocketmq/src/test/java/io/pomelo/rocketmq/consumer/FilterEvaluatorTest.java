@@ -86,7 +86,7 @@ class FilterEvaluatorTest {
         new ClusterClient(
             runtime, List.of(ServerAddress.parse("node:7400")), Duration.ofSeconds(1));
     SessionRegistry sessions =
-        new SessionRegistry(new Gateway(cluster, 0, 0, HostAddress.UNKNOWN, () -> true));
+        new SessionRegistry(new Gateway(cluster, 0, 0, HostAddress.UNKNOWN, () -> true), 16 << 20);
     TopicMetadata topic =
         new TopicMetadata(
             1,

@@ -10,9 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class RemotingConnectionTest {
   private static final int BUDGET_BYTES = 200_000;
@@ -64,6 +68,44 @@ class RemotingConnectionTest {
     advanceSeconds(stalled, 40);
     assertThat(stalled.isOpen()).isFalse();
     assertThat(budgets.partialFrames().isExceeded()).isFalse();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void headerWithThousandsOfFieldsClosesItsConnection(HeaderFormat format) {
+    Map<String, String> fields =
+        IntStream.range(0, 5000).boxed().collect(Collectors.toMap(String::valueOf, _ -> ""));
+    ByteBuf frame = Unpooled.buffer();
+    format.writeFrame(
+        frame,
+        new RemotingHeader(RequestCode.SEND_MESSAGE_V2.getCode(), 0, 1, 0, "", fields),
+        List.of());
+    EmbeddedChannel channel = openChannel();
+
+    channel.writeInbound(frame);
+
+    assertThat(channel.isOpen()).isFalse();
+    assertThat(unansweredSends).isEmpty();
+  }
+
+  @Test
+  void incompleteHeadersCountTowardTheBudget() {
+    for (int i = 0; i < 3; i++) {
+      openChannel()
+          .writeInbound(
+              Unpooled.buffer()
+                  .writeInt(BUDGET_BYTES + 4)
+                  .writeInt(BUDGET_BYTES)
+                  .writeZero(BUDGET_BYTES * 2 / 3));
+    }
+
+    assertThat(channels).extracting(EmbeddedChannel::isOpen).containsExactly(true, true, false);
+  }
+
+  @Test
+  void pullsDoNotCountTowardTheRequestQuota() {
+    assertThat(List.of(RequestCode.PULL_MESSAGE, RequestCode.LITE_PULL_MESSAGE))
+        .noneMatch(RequestCode::countsTowardRequestQuota);
   }
 
   @Test

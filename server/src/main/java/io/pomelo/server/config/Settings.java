@@ -20,6 +20,7 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.dataformat.yaml.YAMLFactory;
+import tools.jackson.dataformat.yaml.YAMLParser;
 import tools.jackson.dataformat.yaml.YAMLWriteFeature;
 
 /** Unparsed setting values, each with its source for error messages. A later value overrides. */
@@ -90,6 +91,10 @@ public final class Settings {
     }
     if (!parser.nextToken().isScalarValue() || !hasValue(parser)) {
       throw new ConfigurationException(location + ": " + key + " must have exactly one value");
+    }
+    if (((YAMLParser) parser).isCurrentAlias()) {
+      throw new ConfigurationException(
+          location + ": " + key + " is a YAML alias; write its value instead");
     }
     set(setting, parser.getString(), location + ": " + key);
   }
@@ -168,11 +173,17 @@ public final class Settings {
   }
 
   Path resolvePath(Setting setting, String text) {
-    return Objects.requireNonNull(values.get(setting))
-        .baseDirectory()
-        .resolve(text)
-        .toAbsolutePath()
-        .normalize();
+    Path path = Objects.requireNonNull(values.get(setting)).baseDirectory().resolve(text);
+    if (Path.of(text).startsWith("~")) {
+      // Earlier releases created such a directory, which may hold the node's data.
+      if (Files.exists(path)) {
+        throw new IllegalArgumentException(
+            "'%s' is ambiguous, because %s exists; write './%s' or an absolute path"
+                .formatted(text, path, text));
+      }
+      path = Path.of(System.getProperty("user.home"), text.substring(1));
+    }
+    return path.toAbsolutePath().normalize();
   }
 
   /** Parses a value, if set. {@code parser} rejects one with IllegalArgumentException. */

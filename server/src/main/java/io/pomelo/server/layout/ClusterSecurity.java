@@ -48,9 +48,12 @@ public final class ClusterSecurity {
               + keys.getAuthorityDirectory()
               + " has no key; run this where the cluster was initialized");
     }
+    List<NodeConfig> members =
+        configs.stream().filter(config -> !directory.isRemoved(config.nodeId())).toList();
+    // A host that is refused must not leave the cluster partly secured.
+    members.forEach(config -> ClusterKeys.toCertificateName(config.clientAddress().host()));
     keys.createKeys(rotateAdminSecret);
-    return updateNodes(
-        configs.stream().filter(config -> !directory.isRemoved(config.nodeId())).toList());
+    return updateNodes(members);
   }
 
   /**

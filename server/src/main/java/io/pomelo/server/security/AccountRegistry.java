@@ -13,18 +13,28 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's current credentials and their connections, which it closes on revocation. Thread-safe.
  */
 final class AccountRegistry {
+  /**
+   * A group that has regained its leader gets the controller's changes within this time, even if it
+   * first asks a silent node.
+   */
+  private static final long SYNCHRONIZATION_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private static final StoredCredential ADMIN =
       new StoredCredential(
           StoredCredential.ADMIN_NAME, List.of(), List.of(Permission.ADMIN), Quotas.NONE);
 
+  private final Clock clock;
   private final int groupId;
   private final int defaultConnectionLimit;
   private final Map<String, Account> accounts = new ConcurrentHashMap<>();
@@ -32,7 +42,11 @@ final class AccountRegistry {
   private volatile ClusterMetadata metadata = ClusterMetadata.EMPTY;
   private volatile boolean isMetadataCurrent;
 
-  AccountRegistry(int groupId, int maxConnections) {
+  /** When the replica caught up; null while it has not. Owned by the replica thread. */
+  private @Nullable Long catchUpNanos;
+
+  AccountRegistry(int groupId, int maxConnections, Clock clock) {
+    this.clock = clock;
     this.groupId = groupId;
     // One leaking application must not take all of the node's connections.
     this.defaultConnectionLimit = maxConnections / 2;
@@ -50,13 +64,21 @@ final class AccountRegistry {
       }
       metadata = applied;
     }
-    if (isCurrent != isMetadataCurrent) {
-      isMetadataCurrent = isCurrent;
+    if (!isCurrent) {
+      isMetadataCurrent = false;
+      catchUpNanos = null;
+    } else if (!isMetadataCurrent) {
+      long nowNanos = clock.getMonotonicNanos();
+      catchUpNanos = Objects.requireNonNullElse(catchUpNanos, nowNanos);
+      // A single group has the controller's nodes, so no credential has changed during its outage.
+      isMetadataCurrent =
+          (applied.getGroups().size() == 1 && !applied.listGroupNodes(groupId).isEmpty())
+              || nowNanos - catchUpNanos >= SYNCHRONIZATION_NANOS;
     }
   }
 
   synchronized void setAdminSecretHash(String secretHash) {
-    replaceAccount(new Account(ADMIN, Set.of(secretHash), groupId, Clock.SYSTEM));
+    replaceAccount(new Account(ADMIN, Set.of(secretHash), groupId, clock));
   }
 
   List<Secret> listSecrets(String name) {
@@ -117,7 +139,7 @@ final class AccountRegistry {
       if (current == null || !current.getCredential().equals(credential)) {
         Set<String> secretHashes =
             credential.secrets().stream().map(Secret::computeHash).collect(Collectors.toSet());
-        replaceAccount(new Account(credential, secretHashes, groupId, Clock.SYSTEM));
+        replaceAccount(new Account(credential, secretHashes, groupId, clock));
       }
     }
     for (String name : deletedNames) {

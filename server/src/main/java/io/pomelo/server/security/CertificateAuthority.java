@@ -216,7 +216,7 @@ final class CertificateAuthority {
   /** The loopback names serve commands and health checks on the node's own host. */
   private static GeneralNames listHostNames(String host) {
     return new GeneralNames(
-        Stream.of(host, "localhost", NodeConfig.DEFAULT_HOST)
+        Stream.of(ClusterKeys.toCertificateName(host), "localhost", NodeConfig.DEFAULT_HOST)
             .distinct()
             .map(
                 name ->

@@ -104,6 +104,8 @@ public final class ChannelLogin implements ConnectionLogin {
       }
       // Refusing these would end leases, or stall streams, whose updates are not repeated.
       case HEARTBEAT, UPDATE_STREAM, CLOSE_STREAM -> {}
+      // Deliveries have no quota.
+      case FETCH -> {}
       default -> current.chargeRequest();
     }
   }

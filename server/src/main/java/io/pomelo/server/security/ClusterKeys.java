@@ -1,5 +1,6 @@
 package io.pomelo.server.security;
 
+import io.netty.util.NetUtil;
 import io.pomelo.client.Credentials;
 import io.pomelo.protocol.security.Secret;
 import io.pomelo.protocol.security.StoredCredential;
@@ -8,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import javax.net.ssl.SNIHostName;
 
 /**
  * The secrets of a cluster directory that stay with its operator: the authority and the admin
@@ -43,6 +45,20 @@ public record ClusterKeys(Path clusterDirectory) {
     PrivateFiles.replaceFile(
         getAdminFile(),
         new Credentials(StoredCredential.ADMIN_NAME, secret.value(), trustedPem).formatText());
+  }
+
+  /** Returns the name that TLS clients expect for {@code host}, or throws if they accept none. */
+  public static String toCertificateName(String host) {
+    String name = host.replaceFirst("\\.$", "");
+    try {
+      return NetUtil.isValidIpV6Address(name) ? name : new SNIHostName(name).getAsciiName();
+    } catch (IllegalArgumentException e) {
+      throw new ConfigurationException(
+          "host '"
+              + host
+              + "' cannot have a TLS certificate; use an IP address, or a name of letters, digits, dots and inner hyphens",
+          e);
+    }
   }
 
   /** Changes only the authority's files; the other files are then derived from them as usual. */

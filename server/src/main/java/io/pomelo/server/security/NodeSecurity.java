@@ -7,6 +7,7 @@ import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.pomelo.client.Credentials;
 import io.pomelo.client.runtime.ConnectionSecurity;
+import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.security.AuthenticateRequest;
@@ -34,7 +35,8 @@ public final class NodeSecurity implements AutoCloseable {
   private volatile String adminSecretHash = "";
 
   private NodeSecurity(NodeConfig config, Path directory) throws IOException {
-    accounts = new AccountRegistry(config.groupId(), config.security().maxConnections());
+    accounts =
+        new AccountRegistry(config.groupId(), config.security().maxConnections(), Clock.SYSTEM);
     unauthenticatedClients =
         new UnauthenticatedChannels(config.security().maxUnauthenticatedConnections());
     tls =

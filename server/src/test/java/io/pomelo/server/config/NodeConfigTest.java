@@ -188,6 +188,26 @@ class NodeConfigTest {
     assertThatThrownBy(() -> HostPort.parse("localhost")).hasMessageContaining("HOST:PORT");
   }
 
+  @Test
+  void leadingTildeIsTheHomeDirectory() throws IOException {
+    assertThat(readText("data-directory: ~/data\n").parsePath(Setting.DATA_DIRECTORY))
+        .contains(Path.of(System.getProperty("user.home"), "data"));
+  }
+
+  @Test
+  void leadingTildeIsRefusedIfADirectoryHasThatName() throws IOException {
+    Files.createDirectories(directory.resolve("~/data"));
+
+    assertThatThrownBy(() -> parseText("node-id: 4\ndata-directory: ~/data\n"))
+        .hasMessageContainingAll("line 2", "./~/data");
+  }
+
+  @Test
+  void aliasIsRefused() {
+    assertThatThrownBy(() -> readText("listen-host: &host localhost\nadvertised-host: *host\n"))
+        .hasMessageContainingAll("line 2", "alias");
+  }
+
   private NodeConfig parseText(String text) throws IOException {
     return NodeConfig.parse(readText(text));
   }
