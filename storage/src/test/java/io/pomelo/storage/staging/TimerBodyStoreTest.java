@@ -1,5 +1,8 @@
 package io.pomelo.storage.staging;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.api.Timeout;
+import io.pomelo.protocol.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -81,8 +84,23 @@ class TimerBodyStoreTest {
     assertThat(environment.fileSystem.getUsedBytes()).isZero();
   }
 
-  @Test
-  void withoutCopyingEveryBodyIsReadFromTheLogOnce() {
+  @ParameterizedTest
+  @EnumSource(names = {"WRITE", "SYNC", "SYNC_DIRECTORY"})
+  @Timeout(60)
+  @ExpectedFailure(bug = "storage-timer-body-write-error-ignored", message = "to raise a throwable")
+  void failedWriteOrSyncIsRethrown(MemoryFileSystem.Operation failingOperation) {
+    scheduleTimers(FAR_MS, 1000, 100);
+    environment.fileSystem.setFaultInjector((operation, _) -> {
+      if (operation == failingOperation) {
+        environment.fileSystem.setFaultInjector(MemoryFileSystem.FaultInjector.NONE);
+        throw new IOException("injected device failure");
+      }
+    });
+
+    assertThatThrownBy(this::publishCheckpoint).hasMessage("injected device failure");
+  }
+
+@Test void withoutCopyingEveryBodyIsReadFromTheLogOnce() {
     store = openStore(/* isCopyEnabled= */ false);
     scheduleTimers(NEAR_MS, 3000, 200);
 

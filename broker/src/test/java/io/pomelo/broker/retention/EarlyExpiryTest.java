@@ -1,0 +1,176 @@
+package io.pomelo.broker.retention;
+
+import io.pomelo.broker.BrokerFixture;
+import io.pomelo.raft.simulation.SimulatedNode;
+import io.pomelo.storage.file.MemoryFileSystem.Operation;
+import org.junit.jupiter.api.Test;
+import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import java.util.Arrays;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.broker.TestProducer;
+import java.util.List;
+import io.pomelo.broker.TestMessage;
+import io.pomelo.broker.Broker;
+import java.time.Duration;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.pomelo.protocol.metadata.TopicConfig;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.pomelo.raft.simulation.SimulatedGroup;
+import io.pomelo.broker.core.BrokerOptions;
+import io.pomelo.storage.DiskFullException;
+import io.pomelo.storage.file.MemoryFileSystem;
+/** A lack of space expires only as many acknowledged messages as the group must free. */
+@Timeout(120)
+class EarlyExpiryTest {
+  private static final long BUDGET_BYTES = BrokerGroup.DISK_BUDGET_BYTES;
+
+  private final BrokerGroup brokers = new BrokerGroup();
+  private final SimulatedGroup<Broker> group = brokers.group;
+  private final TopicMetadata orders = brokers.createTopic("orders", TopicConfig.DEFAULT);
+  private final TestSubscription stock = new TestSubscription(brokers, orders, "stock");
+
+  @Test
+  @ExpectedFailure(bug = "broker-old-timer-expires-all-history", message = "history share")
+  void firedTimerWithAnOldRecordKeepsTheHistory() {
+    brokers.producer.send(TestMessage.of(orders, "a", "timer").withDeliverAtMs(brokers.getWallTimeMs() + 60_000));
+    brokers.sendTraffic(0.45);
+    brokers.advanceWallClocks(Duration.ofMinutes(1));
+    brokers.assertBodies(orders, List.of("timer"));
+    stock.acknowledgeUpTo(1);
+
+    assertHistoryDuringTraffic(0.42);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "broker-one-unread-message-expires-most-history", message = "history share")
+  void unacknowledgedMessageKeepsTheHistory() {
+    brokers.producer.send(TestMessage.of(orders, "a", "unread"));
+    brokers.sendTraffic(0.45);
+
+    assertHistoryDuringTraffic(0.42);
+    brokers.assertBodies(orders, List.of("unread"));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "broker-one-unread-message-expires-most-history", message = "history share")
+  void backlogAtTheLogStartDisplacesOnlyItsOwnSize() {
+    sendOrders(0.25);
+    brokers.sendTraffic(0.2);
+
+    assertHistoryDuringTraffic(0.17);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "broker-one-unread-message-expires-most-history", message = "history share")
+  void compactedHistoryExpiresGradually() {
+    brokers.sendTraffic(0.45);
+    group.getNodes().forEach(node -> node.getMachine().requestRetainedPosition(BUDGET_BYTES * 2 / 5));
+    group.runFor(5000);
+    assertThat(BrokerGroup.listCompactedFiles(group.awaitLeader())).isNotEmpty();
+
+    assertHistoryDuringTraffic(0.42);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, BUDGET_BYTES / 8})
+  @ExpectedFailure(bug = "broker-foreign-file-expires-all-history", message = "history share")
+  void shortageOfTheLeaderAloneExpiresNothing(long freeBytes) {
+    brokers.sendTraffic(0.4);
+    MemoryFileSystem disk = group.awaitLeader().getFileSystem();
+
+    disk.setCapacityBytes(disk.getUsedBytes() + freeBytes);
+    group.runFor(6000);
+    disk.setCapacityBytes(1L << 40);
+    group.runFor(2500);
+
+    assertHistoryShare(0.4);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "storage-brief-full-leader-disk-erases-history", message = "history share")
+  void briefWriteFailuresOnAllDisksWithFreeSpaceExpireNothing() {
+    brokers.sendTraffic(0.4);
+    for (SimulatedNode<Broker> node : group.getNodes()) {
+      node.getFileSystem().setFaultInjector((operation, path) -> {
+        if (operation == Operation.WRITE && path.endsWith("spare")) {
+          throw new DiskFullException(path, null);
+        }
+      });
+    }
+    brokers.producer.send(TestMessage.of(orders, "a", "x".repeat(64 << 10)));
+    group.runFor(6000);
+    group.clearFaults();
+    group.runFor(2500);
+
+    assertHistoryShare(0.4);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "broker-quota-ignores-smaller-file-system", message = "disk allows")
+  void automaticQuotaFollowsFileSystemsThatAreSmallerThanTheBudget() {
+    group.getNodes().forEach(node -> node.getFileSystem().setCapacityBytes(BUDGET_BYTES / 2));
+    group.runFor(5000);
+
+    while (brokers.producer.sendBatch(TestMessage.of(orders, "a", "x".repeat(30_000))).rejections().isEmpty()) {
+      group.runFor(100);
+    }
+
+    brokers.sendTraffic(0.02);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "broker-small-message-backlog-fills-disk", message = "disk-budget allows")
+  void automaticQuotaIncludesTheIndexEntriesOfSmallMessages() {
+    try (BrokerFixture fixture = new BrokerFixture(new BrokerOptions(256L << 20, BUDGET_BYTES))) {
+      TestProducer producer = fixture.newProducer("");
+      for (String name : List.of("first", "second", "third")) {
+        TestMessage[] batch = new TestMessage[200];
+        Arrays.fill(batch, TestMessage.of(fixture.createTopic(name, 1), "a", ""));
+        while (producer.sendBatch(batch).rejections().isEmpty()) {
+          fixture.advanceMs(200);
+          fixture.publishCheckpoint();
+        }
+      }
+
+      producer.send(TestMessage.of(fixture.createTopic("healthy", 1), "a", "accepted"));
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "broker-deleted-topic-keeps-disk-space", message = "the space is free")
+  void deletedTopicFreesItsSpaceBehindOlderMessages() {
+    brokers.sendTraffic(0.03);
+    sendOrders(0.4);
+    MemoryFileSystem disk = group.awaitLeader().getFileSystem();
+    long expectedBytes = disk.getUsedBytes() - BUDGET_BYTES / 3;
+
+    ClusterMetadata metadata = brokers.getBroker().getMetadata();
+    brokers.getBroker().proposeMetadataUpdate(metadata.deleteTopic(orders.name()).getUpdateSince(metadata.getVersion()));
+
+    group.runUntil("the space is free", 60_000, () -> disk.getUsedBytes() < expectedBytes);
+    assertHistoryShare(0.03);
+  }
+
+  private void sendOrders(double budgetShare) {
+    String body = "x".repeat(60_000);
+    for (long sentBytes = 0; sentBytes < budgetShare * BUDGET_BYTES; sentBytes += body.length()) {
+      brokers.producer.send(TestMessage.of(orders, "a", body));
+      group.runFor(20);
+    }
+  }
+
+  private void assertHistoryDuringTraffic(double minShare) {
+    for (int round = 0; round < 20; round++) {
+      brokers.sendTraffic(0.02);
+      assertHistoryShare(minShare);
+    }
+  }
+
+  private void assertHistoryShare(double minShare) {
+    double historyBytes = brokers.fetchBodies(group.awaitLeader(), brokers.traffic).stream().mapToDouble(String::length).sum();
+    assertThat(historyBytes / BUDGET_BYTES).as("history share").isGreaterThanOrEqualTo(minShare);
+  }
+}
