@@ -1,26 +1,28 @@
 package io.pomelo.broker.repair;
 
-import io.pomelo.raft.simulation.SimulatedNode;
-import io.pomelo.storage.file.MemoryFileSystem.Operation;
-import org.junit.jupiter.api.Test;
-import io.pomelo.storage.file.FileDamage;
-import java.util.Collections;
-import io.pomelo.protocol.ExpectedFailure;
-import io.pomelo.protocol.metadata.ClusterMetadata;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Timeout;
-import io.pomelo.protocol.metadata.TopicMetadata;
-import java.util.List;
-import io.pomelo.broker.TestMessage;
-import io.pomelo.broker.Broker;
-import io.pomelo.raft.config.ScrubOptions;
-import io.pomelo.protocol.metadata.TopicConfig;
 import static org.assertj.core.api.Assertions.assertThat;
-import io.pomelo.raft.simulation.SimulatedGroup;
-import io.pomelo.protocol.record.MessageRecord;
+
+import io.pomelo.broker.Broker;
+import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.retention.BrokerGroup;
-import java.io.IOException;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.metadata.BacklogPolicy;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.TopicConfig;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.raft.config.ScrubOptions;
+import io.pomelo.raft.simulation.SimulatedGroup;
+import io.pomelo.raft.simulation.SimulatedNode;
+import io.pomelo.storage.file.FileDamage;
+import io.pomelo.storage.file.MemoryFileSystem.Operation;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
 /** Conditions of the disks that must not keep a replica from being rebuilt. */
 @Timeout(120)
 class BlockedRebuildTest {
@@ -28,7 +30,9 @@ class BlockedRebuildTest {
   @ExpectedFailure(bug = "storage-snapshot-fills-disk-and-never-ends", message = "has caught up")
   void snapshotThatDoesNotFitBesideTheOldStateReplacesIt() {
     BrokerGroup brokers = new BrokerGroup();
-    TopicMetadata orders = brokers.createTopic("orders", TopicConfig.DEFAULT.withBacklogQuota(Long.MAX_VALUE, BacklogPolicy.REFUSE));
+    TopicMetadata orders =
+        brokers.createTopic(
+            "orders", TopicConfig.DEFAULT.withBacklogQuota(Long.MAX_VALUE, BacklogPolicy.REFUSE));
     List<String> bodies = Collections.nCopies(80, "x".repeat(60_000));
     for (String body : bodies) {
       brokers.producer.send(TestMessage.of(orders, "a", body));
@@ -56,11 +60,14 @@ class BlockedRebuildTest {
     RepairFixture fixture = new RepairFixture(new ScrubOptions(1, 3_600_000));
     SimulatedNode<Broker> leader = fixture.group.awaitLeader();
     Path file = fixture.listFiles(leader, StoredFile.COMPACTED_FILE).getFirst();
-    leader.getFileSystem().setFaultInjector((operation, path) -> {
-      if (operation == Operation.READ && path.equals(file)) {
-        throw new IOException("Input/output error");
-      }
-    });
+    leader
+        .getFileSystem()
+        .setFaultInjector(
+            (operation, path) -> {
+              if (operation == Operation.READ && path.equals(file)) {
+                throw new IOException("Input/output error");
+              }
+            });
 
     fixture.brokers.awaitRecovery(replaceFollower(fixture.brokers));
 
@@ -72,7 +79,8 @@ class BlockedRebuildTest {
   void missingIndexFileOfTheSenderIsRepairedWithoutTheScrub() throws IOException {
     RepairFixture fixture = new RepairFixture(new ScrubOptions(1, 3_600_000));
     SimulatedNode<Broker> leader = fixture.group.awaitLeader();
-    FileDamage.DELETED.damageFile(leader.getFileSystem(), fixture.listFiles(leader, StoredFile.INDEX_FILE).getLast(), 0);
+    FileDamage.DELETED.damageFile(
+        leader.getFileSystem(), fixture.listFiles(leader, StoredFile.INDEX_FILE).getLast(), 0);
 
     fixture.brokers.awaitRecovery(replaceFollower(fixture.brokers));
 
@@ -91,7 +99,10 @@ class BlockedRebuildTest {
     long position = brokers.getBroker().getRecordIds().toPosition(recordId);
     brokers.sendTraffic(0.1);
     for (SimulatedNode<Broker> node : group.getNodes()) {
-      node.getFileSystem().flipBit(SimulatedNode.DIRECTORY.resolve("log/%020d.log".formatted(0)), position + MessageRecord.HEADER_SIZE);
+      node.getFileSystem()
+          .flipBit(
+              SimulatedNode.DIRECTORY.resolve("log/%020d.log".formatted(0)),
+              position + MessageRecord.HEADER_SIZE);
     }
     long firstTerm = group.awaitLeader().getStatus().term();
 
@@ -100,7 +111,10 @@ class BlockedRebuildTest {
     assertThat(group.awaitLeader().getStatus().term() - firstTerm).as("new terms").isLessThan(4);
 
     ClusterMetadata metadata = brokers.getBroker().getMetadata();
-    brokers.getBroker().proposeMetadataUpdate(metadata.deleteTopic(audit.name()).getUpdateSince(metadata.getVersion()));
+    brokers
+        .getBroker()
+        .proposeMetadataUpdate(
+            metadata.deleteTopic(audit.name()).getUpdateSince(metadata.getVersion()));
     brokers.awaitRecovery(follower);
     brokers.assertBodies(orders, List.of("intact"));
     group.getNodes().forEach(node -> assertThat(RepairFixture.listProblems(node)).isEmpty());

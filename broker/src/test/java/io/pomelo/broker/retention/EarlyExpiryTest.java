@@ -1,27 +1,29 @@
 package io.pomelo.broker.retention;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.broker.Broker;
 import io.pomelo.broker.BrokerFixture;
-import io.pomelo.raft.simulation.SimulatedNode;
-import io.pomelo.storage.file.MemoryFileSystem.Operation;
-import org.junit.jupiter.api.Test;
+import io.pomelo.broker.TestMessage;
+import io.pomelo.broker.TestProducer;
+import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.metadata.ClusterMetadata;
-import java.util.Arrays;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.pomelo.protocol.metadata.TopicMetadata;
-import io.pomelo.broker.TestProducer;
-import java.util.List;
-import io.pomelo.broker.TestMessage;
-import io.pomelo.broker.Broker;
-import java.time.Duration;
-import org.junit.jupiter.params.provider.ValueSource;
 import io.pomelo.protocol.metadata.TopicConfig;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.raft.simulation.SimulatedGroup;
-import io.pomelo.broker.core.BrokerOptions;
+import io.pomelo.raft.simulation.SimulatedNode;
 import io.pomelo.storage.DiskFullException;
 import io.pomelo.storage.file.MemoryFileSystem;
+import io.pomelo.storage.file.MemoryFileSystem.Operation;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** A lack of space expires only as many acknowledged messages as the group must free. */
 @Timeout(120)
 class EarlyExpiryTest {
@@ -35,7 +37,8 @@ class EarlyExpiryTest {
   @Test
   @ExpectedFailure(bug = "broker-old-timer-expires-all-history", message = "history share")
   void firedTimerWithAnOldRecordKeepsTheHistory() {
-    brokers.producer.send(TestMessage.of(orders, "a", "timer").withDeliverAtMs(brokers.getWallTimeMs() + 60_000));
+    brokers.producer.send(
+        TestMessage.of(orders, "a", "timer").withDeliverAtMs(brokers.getWallTimeMs() + 60_000));
     brokers.sendTraffic(0.45);
     brokers.advanceWallClocks(Duration.ofMinutes(1));
     brokers.assertBodies(orders, List.of("timer"));
@@ -45,7 +48,9 @@ class EarlyExpiryTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "broker-one-unread-message-expires-most-history", message = "history share")
+  @ExpectedFailure(
+      bug = "broker-one-unread-message-expires-most-history",
+      message = "history share")
   void unacknowledgedMessageKeepsTheHistory() {
     brokers.producer.send(TestMessage.of(orders, "a", "unread"));
     brokers.sendTraffic(0.45);
@@ -55,7 +60,9 @@ class EarlyExpiryTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "broker-one-unread-message-expires-most-history", message = "history share")
+  @ExpectedFailure(
+      bug = "broker-one-unread-message-expires-most-history",
+      message = "history share")
   void backlogAtTheLogStartDisplacesOnlyItsOwnSize() {
     sendOrders(0.25);
     brokers.sendTraffic(0.2);
@@ -64,10 +71,14 @@ class EarlyExpiryTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "broker-one-unread-message-expires-most-history", message = "history share")
+  @ExpectedFailure(
+      bug = "broker-one-unread-message-expires-most-history",
+      message = "history share")
   void compactedHistoryExpiresGradually() {
     brokers.sendTraffic(0.45);
-    group.getNodes().forEach(node -> node.getMachine().requestRetainedPosition(BUDGET_BYTES * 2 / 5));
+    group
+        .getNodes()
+        .forEach(node -> node.getMachine().requestRetainedPosition(BUDGET_BYTES * 2 / 5));
     group.runFor(5000);
     assertThat(BrokerGroup.listCompactedFiles(group.awaitLeader())).isNotEmpty();
 
@@ -94,11 +105,13 @@ class EarlyExpiryTest {
   void briefWriteFailuresOnAllDisksWithFreeSpaceExpireNothing() {
     brokers.sendTraffic(0.4);
     for (SimulatedNode<Broker> node : group.getNodes()) {
-      node.getFileSystem().setFaultInjector((operation, path) -> {
-        if (operation == Operation.WRITE && path.endsWith("spare")) {
-          throw new DiskFullException(path, null);
-        }
-      });
+      node.getFileSystem()
+          .setFaultInjector(
+              (operation, path) -> {
+                if (operation == Operation.WRITE && path.endsWith("spare")) {
+                  throw new DiskFullException(path, null);
+                }
+              });
     }
     brokers.producer.send(TestMessage.of(orders, "a", "x".repeat(64 << 10)));
     group.runFor(6000);
@@ -114,7 +127,11 @@ class EarlyExpiryTest {
     group.getNodes().forEach(node -> node.getFileSystem().setCapacityBytes(BUDGET_BYTES / 2));
     group.runFor(5000);
 
-    while (brokers.producer.sendBatch(TestMessage.of(orders, "a", "x".repeat(30_000))).rejections().isEmpty()) {
+    while (brokers
+        .producer
+        .sendBatch(TestMessage.of(orders, "a", "x".repeat(30_000)))
+        .rejections()
+        .isEmpty()) {
       group.runFor(100);
     }
 
@@ -148,7 +165,10 @@ class EarlyExpiryTest {
     long expectedBytes = disk.getUsedBytes() - BUDGET_BYTES / 3;
 
     ClusterMetadata metadata = brokers.getBroker().getMetadata();
-    brokers.getBroker().proposeMetadataUpdate(metadata.deleteTopic(orders.name()).getUpdateSince(metadata.getVersion()));
+    brokers
+        .getBroker()
+        .proposeMetadataUpdate(
+            metadata.deleteTopic(orders.name()).getUpdateSince(metadata.getVersion()));
 
     group.runUntil("the space is free", 60_000, () -> disk.getUsedBytes() < expectedBytes);
     assertHistoryShare(0.03);
@@ -170,7 +190,10 @@ class EarlyExpiryTest {
   }
 
   private void assertHistoryShare(double minShare) {
-    double historyBytes = brokers.fetchBodies(group.awaitLeader(), brokers.traffic).stream().mapToDouble(String::length).sum();
+    double historyBytes =
+        brokers.fetchBodies(group.awaitLeader(), brokers.traffic).stream()
+            .mapToDouble(String::length)
+            .sum();
     assertThat(historyBytes / BUDGET_BYTES).as("history share").isGreaterThanOrEqualTo(minShare);
   }
 }

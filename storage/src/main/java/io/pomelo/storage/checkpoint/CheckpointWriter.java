@@ -21,6 +21,7 @@ final class CheckpointWriter {
   private final List<CheckpointFile> files = new ArrayList<>();
   private final List<ByteBuf> buffers = new ArrayList<>();
   private long writtenBytes;
+  private boolean isRenamed;
 
   /** Runs the section writers of {@code capture}, whose sections it borrows from then on. */
   CheckpointWriter(CheckpointDirectory directory, CheckpointCapture capture) throws IOException {
@@ -63,10 +64,16 @@ final class CheckpointWriter {
     return writtenBytes == bufferStart;
   }
 
-  /** Publishes the complete file, and returns the files that it references followed by itself. */
+  /**
+   * Publishes the complete file, and returns the files that it references followed by itself. A
+   * failed call may be repeated.
+   */
   List<CheckpointFile> publishFile(long sequence) throws IOException {
     Path file = directory.getFile(sequence);
-    directory.fileSystem().rename(directory.getTemporaryFile(), file);
+    if (!isRenamed) {
+      directory.fileSystem().rename(directory.getTemporaryFile(), file);
+      isRenamed = true;
+    }
     directory.sync();
     directory.deleteOthers(sequence);
     files.add(directory.describeFile(file, writtenBytes));

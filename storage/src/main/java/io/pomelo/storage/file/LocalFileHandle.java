@@ -25,7 +25,7 @@ final class LocalFileHandle implements FileHandle {
       try {
         byteCount = channel.read(target, endOffset - target.remaining());
       } catch (IOException e) {
-        throw describeFailure("read", e);
+        throw describeFailure("read", file, e);
       }
       if (byteCount < 0) {
         throw new EOFException("file " + file + " ends before offset " + endOffset);
@@ -41,7 +41,7 @@ final class LocalFileHandle implements FileHandle {
         channel.write(source, endOffset - source.remaining());
       }
     } catch (IOException e) {
-      throw describeFailure("write", e);
+      throw describeFailure("write", file, e);
     }
   }
 
@@ -55,7 +55,7 @@ final class LocalFileHandle implements FileHandle {
     try {
       channel.force(false);
     } catch (IOException e) {
-      throw describeFailure("sync", e);
+      throw describeFailure("sync", file, e);
     }
   }
 
@@ -69,7 +69,7 @@ final class LocalFileHandle implements FileHandle {
     try {
       channel.truncate(size);
     } catch (IOException e) {
-      throw describeFailure("truncate", e);
+      throw describeFailure("truncate", file, e);
     }
   }
 
@@ -78,7 +78,7 @@ final class LocalFileHandle implements FileHandle {
     channel.close();
   }
 
-  private IOException describeFailure(String operation, IOException cause) {
+  static IOException describeFailure(String operation, Path file, IOException cause) {
     return DiskFullErrors.isDiskFull(cause)
         ? new DiskFullException(file, cause)
         : new IOException("cannot " + operation + " file " + file + ": " + cause, cause);

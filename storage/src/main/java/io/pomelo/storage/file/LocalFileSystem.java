@@ -116,7 +116,13 @@ public final class LocalFileSystem implements FileSystem {
       } catch (IOException e) {
         throw classifyFailure(directory, e);
       }
-      syncDirectory(parent);
+      try {
+        syncDirectory(parent);
+      } catch (DiskFullException e) {
+        // A repeated call would otherwise find the directory, and omit the sync.
+        delete(directory);
+        throw e;
+      }
     }
   }
 
@@ -131,13 +137,21 @@ public final class LocalFileSystem implements FileSystem {
 
   @Override
   public void delete(Path path) throws IOException {
-    Files.deleteIfExists(path);
+    try {
+      Files.deleteIfExists(path);
+    } catch (IOException e) {
+      throw classifyFailure(path, e);
+    }
   }
 
   @Override
   public void syncDirectory(Path directory) throws IOException {
     try (FileChannel channel = FileChannel.open(directory, READ)) {
-      channel.force(true);
+      try {
+        channel.force(true);
+      } catch (IOException e) {
+        throw LocalFileHandle.describeFailure("sync", directory, e);
+      }
     }
   }
 

@@ -30,6 +30,11 @@ public final class MirroredFile {
   private final Path primary;
   private final Path secondary;
 
+  /**
+   * Stays set if a write fails after creating a file, so that its repetition syncs the directory.
+   */
+  private boolean isDirectorySyncDue;
+
   public MirroredFile(FileSystem fileSystem, Path directory, String name, FileFormat format) {
     this.fileSystem = fileSystem;
     this.directory = directory;
@@ -110,7 +115,7 @@ public final class MirroredFile {
   }
 
   private void overwriteFile(Path file, ByteBuf envelope) throws IOException {
-    boolean isNew = !fileSystem.exists(file);
+    isDirectorySyncDue |= !fileSystem.exists(file);
     try (FileHandle handle = fileSystem.open(file, OpenMode.WRITE)) {
       ByteBuffer content = envelope.nioBuffer();
       if (handle.getSize() < content.remaining()) {
@@ -123,8 +128,9 @@ public final class MirroredFile {
       handle.writeFully(content, 0);
       handle.sync();
     }
-    if (isNew) {
+    if (isDirectorySyncDue) {
       fileSystem.syncDirectory(directory);
+      isDirectorySyncDue = false;
     }
   }
 }

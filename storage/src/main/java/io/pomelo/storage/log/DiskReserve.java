@@ -5,6 +5,7 @@ import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.OpenMode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
 /**
@@ -29,10 +30,15 @@ final class DiskReserve {
     this.files = files;
     file = files.directory().resolve(FILE_NAME);
     fullBytes = computeFullBytes(files.segmentSize());
-    if (files.fileSystem().exists(file)) {
-      try (FileHandle handle = files.fileSystem().open(file, OpenMode.READ)) {
-        size = handle.getSize() / Blocks.SIZE * Blocks.SIZE;
-      }
+    refreshSize();
+  }
+
+  /** Reads the size from the file, which another program may have shortened or deleted. */
+  void refreshSize() throws IOException {
+    try (FileHandle handle = files.fileSystem().open(file, OpenMode.READ)) {
+      size = handle.getSize() / Blocks.SIZE * Blocks.SIZE;
+    } catch (NoSuchFileException e) {
+      size = 0;
     }
   }
 

@@ -3,6 +3,7 @@ package io.pomelo.storage.log;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.storage.CorruptionException;
+import io.pomelo.storage.DiskFullException;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.file.Blocks;
 import io.pomelo.storage.log.EntryVerifier.DamagedEntry;
@@ -219,7 +220,7 @@ final class LogRepair implements RepairableStore {
               damagedEntries.length == 0
                   || pipeline.tryOverwriteEntries(
                       Unpooled.copiedBuffer(damagedEntries), writeEpoch);
-          files.fileSystem().syncDirectory(files.directory());
+          boolean isSynced = trySyncDirectory();
           DamagedEntry next = nextTerm < 0 ? null : verifier.findDamage(nextPosition, nextTerm);
           executors
               .replica()
@@ -229,8 +230,18 @@ final class LogRepair implements RepairableStore {
                     if (next != null && getTermAt(nextPosition) == nextTerm) {
                       addDamage(next);
                     }
-                    callback.accept(isWritten);
+                    callback.accept(isWritten && isSynced);
                   });
         });
+  }
+
+  /** Returns false if disk space is lacking. Blocks. */
+  private boolean trySyncDirectory() throws IOException {
+    try {
+      files.fileSystem().syncDirectory(files.directory());
+      return true;
+    } catch (DiskFullException e) {
+      return false;
+    }
   }
 }

@@ -80,6 +80,7 @@ final class Preallocator {
   private volatile long usableBytes;
   private volatile boolean hasReserve = true;
   private volatile boolean hasReserveForLog;
+  private volatile boolean isReserveFull;
 
   Preallocator(
       SegmentFiles files,
@@ -181,6 +182,7 @@ final class Preallocator {
           case IDLE ->
               preparedPosition < targetPosition
                   || retainedSegment != lastRetainedSegment
+                  || !isReserveFull
                   || (hasSurplus && isDeletionDue);
           case DISK_FULL -> isRetryDue;
         };
@@ -229,12 +231,26 @@ final class Preallocator {
       return false;
     }
     refreshedAtNanos = nowNanos;
-    executors.executeIo(executors.preallocation(), this::refreshUsableBytes);
+    executors.executeIo(
+        executors.preallocation(),
+        () -> {
+          refreshUsableBytes();
+          refreshReserve();
+        });
     return true;
   }
 
   private void refreshUsableBytes() throws IOException {
     usableBytes = files.fileSystem().getUsableBytes(files.directory());
+  }
+
+  private void refreshReserve() {
+    try {
+      pool.getReserve().refreshSize();
+      isReserveFull = pool.getReserve().isFull();
+    } catch (IOException e) {
+      LOGGER.debug("The size of the reserve in {} is unreadable", files.directory(), e);
+    }
   }
 
   private void startRelease(long retainedSegment, long endPosition) {
@@ -258,6 +274,7 @@ final class Preallocator {
         () -> {
           StepOutcome outcome = runStep(step);
           hasReserve = !pool.getReserve().isEmpty();
+          isReserveFull = pool.getReserve().isFull();
           hasReserveForLog = pool.getReserve().compareToHalf() > 0;
           if (wasDiskFull && outcome == StepOutcome.IDLE) {
             refreshUsableBytes();

@@ -7,6 +7,7 @@ import io.pomelo.storage.file.OpenMode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -14,8 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Creates, recycles and deletes segment files. Overwriting allocated blocks lets fdatasync skip the
- * file system's journal, so a segment is recycled, or filled with zeros as the spare file, before
- * the writer reaches it. For large writes, it is only allocated.
+ * file system's journal, so each segment is filled with zeros as the spare file before the writer
+ * reaches it. For large writes, a new one is only allocated.
+ *
+ * <p>A recycled segment always loses its content first. A record's checksum does not cover its
+ * position, so after a lost write, an old record would pass as the one that replaced it.
  *
  * <p>Methods block. The log writer contends for the monitor only when it has overtaken
  * preallocation.
@@ -39,6 +43,13 @@ final class SegmentPool implements Closeable {
 
   private @Nullable FileHandle spareHandle;
   private long spareBytes;
+
+  /** Whether the spare file may hold old entries from {@link #spareBytes} on. */
+  private boolean isSpareRecycled;
+
+  /** The segment to which the spare file has been renamed, until the directory is synced. */
+  private @Nullable Long unsyncedSegment;
+
   private boolean isClosed;
 
   /** The directory must have been synced since its last change. */
@@ -48,6 +59,7 @@ final class SegmentPool implements Closeable {
     this.spareFile = files.directory().resolve(SPARE_FILE_NAME);
     this.zeros = Blocks.allocateAligned(files.getLengthInSegment(0, MAX_CHUNK_SIZE));
     this.reserve = new DiskReserve(files);
+    this.isSpareRecycled = fileSystem.exists(spareFile);
     for (long basePosition : SegmentFiles.listBasePositions(fileSystem, files.directory())) {
       segments.add(files.getSegment(basePosition));
     }
@@ -57,14 +69,20 @@ final class SegmentPool implements Closeable {
    * Opens a segment for writing. One that is not prepared is made from the incomplete spare file.
    */
   FileHandle openSegment(long segment) throws IOException {
-    if (!segments.contains(segment)) {
+    if (!isPrepared(segment)) {
       synchronized (this) {
-        if (!segments.contains(segment)) {
+        completeInstallation();
+        if (!isPrepared(segment)) {
+          segments.remove(segment);
           installSpare(segment);
         }
       }
     }
     return fileSystem.open(files.getFile(segment), files.writeMode());
+  }
+
+  private boolean isPrepared(long segment) throws IOException {
+    return segments.contains(segment) && fileSystem.exists(files.getFile(segment));
   }
 
   /** Returns the position up to which segments from {@code position} on are prepared. */
@@ -86,9 +104,9 @@ final class SegmentPool implements Closeable {
     if (isClosed) {
       return;
     }
-    Long freeSegment = segments.headSet(firstRetainedSegment, false).pollFirst();
-    if (freeSegment != null) {
-      fileSystem.delete(files.getFile(freeSegment));
+    NavigableSet<Long> freeSegments = segments.headSet(firstRetainedSegment, false);
+    if (!freeSegments.isEmpty()) {
+      deleteSegment(freeSegments.first());
     } else if (!reserve.isEmpty()) {
       reserve.releasePart();
     }
@@ -112,11 +130,12 @@ final class SegmentPool implements Closeable {
       return false;
     }
     NavigableSet<Long> freeSegments = segments.headSet(firstRetainedSegment, false);
+    completeInstallation();
     if (getPreparedPosition(position) < targetPosition) {
-      if (!freeSegments.isEmpty()) {
-        installFile(files.getFile(freeSegments.first()), findMissingSegment(position));
-        freeSegments.removeFirst();
-      } else if (isDiskFull && reserve.compareToHalf() < 0) {
+      boolean needsSpace = spareHandle == null || spareHandle.getSize() < files.segmentSize();
+      if (needsSpace && !freeSegments.isEmpty()) {
+        recycleSegment(freeSegments.first());
+      } else if (needsSpace && isDiskFull && reserve.compareToHalf() < 0) {
         // Space that checkpoints and indexes have returned stays theirs.
         reserve.extendFile(zeros);
       } else {
@@ -125,7 +144,7 @@ final class SegmentPool implements Closeable {
       return true;
     }
     if (freeSegments.size() > (isDiskFull ? 0 : maxFreeSegments)) {
-      fileSystem.delete(files.getFile(freeSegments.removeFirst()));
+      deleteSegment(freeSegments.first());
       return true;
     }
     if (!reserve.isFull()) {
@@ -145,7 +164,7 @@ final class SegmentPool implements Closeable {
 
   private void extendSpare(long nextSegment, int chunkBytes, boolean mayOmitZeros)
       throws IOException {
-    if (mayOmitZeros && openSpare().tryAllocate(0, files.segmentSize())) {
+    if (mayOmitZeros && !isSpareRecycled && openSpare().tryAllocate(0, files.segmentSize())) {
       openSpare().sync();
       spareBytes = files.segmentSize();
     }
@@ -169,24 +188,71 @@ final class SegmentPool implements Closeable {
     return spareHandle;
   }
 
-  private void installSpare(long segment) throws IOException {
-    openSpare().close();
-    spareHandle = null;
-    installFile(spareFile, segment);
-    spareBytes = 0;
+  private void deleteSegment(long segment) throws IOException {
+    fileSystem.delete(files.getFile(segment));
+    segments.remove(segment);
   }
 
-  private void installFile(Path source, long segment) throws IOException {
-    fileSystem.rename(source, files.getFile(segment));
-    fileSystem.syncDirectory(files.directory());
-    segments.add(segment);
+  /**
+   * Replaces the spare file with the free {@code segment}, or drops that if its file is missing.
+   */
+  private void recycleSegment(long segment) throws IOException {
+    boolean isRenamed = tryRenameFile(files.getFile(segment), spareFile);
+    segments.remove(segment);
+    if (isRenamed) {
+      closeSpare();
+      spareBytes = 0;
+      isSpareRecycled = true;
+      openSpare();
+    }
+  }
+
+  /** A spare file that has been deleted is replaced with an empty one. */
+  private void installSpare(long segment) throws IOException {
+    boolean isRenamed = false;
+    while (!isRenamed) {
+      FileHandle handle = openSpare();
+      if (isSpareRecycled && spareBytes < files.segmentSize()) {
+        handle.truncate(spareBytes);
+        handle.sync();
+      }
+      closeSpare();
+      isRenamed = tryRenameFile(spareFile, files.getFile(segment));
+      spareBytes = 0;
+      isSpareRecycled = false;
+    }
+    unsyncedSegment = segment;
+    completeInstallation();
+  }
+
+  private void completeInstallation() throws IOException {
+    if (unsyncedSegment != null) {
+      fileSystem.syncDirectory(files.directory());
+      segments.add(unsyncedSegment);
+      unsyncedSegment = null;
+    }
+  }
+
+  /** Returns false if {@code source} is missing. */
+  private boolean tryRenameFile(Path source, Path target) throws IOException {
+    try {
+      fileSystem.rename(source, target);
+      return true;
+    } catch (NoSuchFileException e) {
+      return false;
+    }
+  }
+
+  private void closeSpare() throws IOException {
+    if (spareHandle != null) {
+      spareHandle.close();
+      spareHandle = null;
+    }
   }
 
   @Override
   public synchronized void close() throws IOException {
     isClosed = true;
-    if (spareHandle != null) {
-      spareHandle.close();
-    }
+    closeSpare();
   }
 }

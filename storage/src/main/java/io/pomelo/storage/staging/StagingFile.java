@@ -1,6 +1,7 @@
 package io.pomelo.storage.staging;
 
 import io.pomelo.protocol.RecoveryEvent;
+import io.pomelo.storage.DiskFullException;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.file.Blocks;
 import io.pomelo.storage.file.FileHandle;
@@ -25,7 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Stores pages in the slots of one file. A page is served only if it matches the checksum of its
- * {@link Slot}, so a failure only loses pages, whose records are then read from the log.
+ * {@link Slot}, so a failed read or a full disk only loses pages, whose records are then read from
+ * the log.
  *
  * <p>Methods and callbacks run on the replica thread. Changes run in order on the background
  * executor, so a slot may be reused while its previous write is still queued. Reads run on the cold
@@ -152,6 +154,7 @@ final class StagingFile {
     List<BodyPage> intactPages = new ArrayList<>();
     submitTask(
         executors.coldRead(),
+        IOException.class,
         () -> {
           try (FileHandle handle = openPageFile()) {
             for (int first = 0; first < slots.size(); ) {
@@ -197,7 +200,7 @@ final class StagingFile {
     submitWrites();
     List<SlotTable.Update> updates = table.takeUpdates(fileSlotCount);
     if (!updates.isEmpty()) {
-      submitTask(executors.background(), () -> writeTable(updates), () -> {});
+      submitChange(() -> writeTable(updates), () -> {});
     }
   }
 
@@ -210,8 +213,7 @@ final class StagingFile {
   private void truncateFiles() {
     int slotCount = table.getEndIndex();
     fileSlotCount = slotCount;
-    submitTask(
-        executors.background(),
+    submitChange(
         () -> {
           try (FileHandle entries = fileSystem.open(tablePath, OpenMode.WRITE);
               FileHandle pages = openPageFile()) {
@@ -243,8 +245,7 @@ final class StagingFile {
     runningWrites.addAll(slots);
     // Views of their own, because the replica thread may read the same buffers meanwhile.
     List<ByteBuffer> contents = pages.stream().map(page -> page.getBuffer().nioBuffer()).toList();
-    submitTask(
-        executors.background(),
+    submitChange(
         () -> writePages(slots, contents),
         () -> {
           slots.forEach(runningWrites::remove);
@@ -308,19 +309,32 @@ final class StagingFile {
     return fileSystem.open(path, OpenMode.DIRECT_WRITE);
   }
 
-  private void submitTask(Executor executor, StorageExecutors.IoTask task, Runnable onFinished) {
+  private void submitChange(StorageExecutors.IoTask change, Runnable onFinished) {
+    submitTask(executors.background(), DiskFullException.class, change, onFinished);
+  }
+
+  /** A failure of another type than {@code toleratedType} is rethrown on the replica thread. */
+  private void submitTask(
+      Executor executor,
+      Class<? extends IOException> toleratedType,
+      StorageExecutors.IoTask task,
+      Runnable onFinished) {
     executors.executeIo(
         executor,
         () -> {
           try {
             task.run();
           } catch (IOException e) {
+            if (!toleratedType.isInstance(e)) {
+              throw e;
+            }
             if (!hasReportedFailure.getAndSet(true)) {
               LOGGER.warn("Some timer bodies will be read from the log: {}", e.getMessage());
             }
+          } finally {
+            executors.replica().execute(onFinished);
           }
-        },
-        onFinished);
+        });
   }
 
   private long getFileOffset(int slotIndex) {

@@ -1,29 +1,29 @@
 package io.pomelo.storage.log;
 
-import io.pomelo.storage.file.MemoryFileSystem.Operation;
-import io.pomelo.storage.file.FileDamage;
-import org.junit.jupiter.api.Test;
-import io.netty.buffer.Unpooled;
-import io.pomelo.protocol.ExpectedFailure;
-import java.util.Arrays;
-import io.pomelo.storage.StorageExecutors;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Timeout;
-import io.pomelo.storage.file.OpenMode;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.List;
-import java.nio.ByteBuffer;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.pomelo.storage.DiskFullException;
-import io.pomelo.storage.file.FileHandle;
-import io.pomelo.storage.file.MemoryFileSystem;
-import java.io.IOException;
-import org.junit.jupiter.params.provider.EnumSource;
-import io.pomelo.storage.checkpoint.CheckpointStore;
 import static io.pomelo.storage.log.LogFixture.DIRECTORY;
 import static io.pomelo.storage.log.LogFixture.SEGMENT_SIZE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.pomelo.storage.DiskFullException;
+import io.pomelo.storage.StorageExecutors;
+import io.pomelo.storage.checkpoint.CheckpointStore;
+import io.pomelo.storage.file.FileDamage;
+import io.pomelo.storage.file.FileHandle;
+import io.pomelo.storage.file.MemoryFileSystem;
+import io.pomelo.storage.file.MemoryFileSystem.Operation;
+import io.pomelo.storage.file.OpenMode;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults that strike segments while they are free or being prepared. */
 @Timeout(60)
@@ -41,16 +41,16 @@ class SegmentFaultTest {
   /** A lost write exposes the previous content, in which an old record would match its checksum. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(bug = "storage-stale-block-served-as-another-message", message = "unwritten bytes")
   void recycledSegmentHasNoPreviousContent(boolean isErasureFailing) throws IOException {
     log.deletePrefix(log.getEndPosition());
-    fileSystem.setFaultInjector((operation, path) -> {
-      if (isErasureFailing && operation == Operation.WRITE && path.endsWith("spare")) {
-        fixture.executors.preallocation.setPaused(true);
-        fixture.executors.logWriter.setPaused(false);
-        throw new DiskFullException(path, null);
-      }
-    });
+    fileSystem.setFaultInjector(
+        (operation, path) -> {
+          if (isErasureFailing && operation == Operation.WRITE && path.endsWith("spare")) {
+            fixture.executors.preallocation.setPaused(true);
+            fixture.executors.logWriter.setPaused(false);
+            throw new DiskFullException(path, null);
+          }
+        });
     fixture.runUntilIdle();
 
     // The writer resumes after the erasure, or overtakes it at its failure.
@@ -66,13 +66,14 @@ class SegmentFaultTest {
       long offset = fixture.files.getFileOffset(last.endPosition());
       byte[] content = new byte[(int) (handle.getSize() - offset)];
       handle.readFully(ByteBuffer.wrap(content), offset);
-      assertThat(Arrays.mismatch(content, new byte[content.length])).as("first of the unwritten bytes that is not zero").isEqualTo(-1);
+      assertThat(Arrays.mismatch(content, new byte[content.length]))
+          .as("first of the unwritten bytes that is not zero")
+          .isEqualTo(-1);
     }
   }
 
   @ParameterizedTest
   @EnumSource(names = {"DELETED", "TRUNCATED"})
-  @ExpectedFailure(bug = "storage-deleted-segment-stops-node", message = "[0-9]{20}.log")
   void damagedFreeSegmentIsReplaced(FileDamage damage) throws IOException {
     for (long segment = 0; segment < 4; segment++) {
       damage.damageFile(fileSystem, fixture.files.getFile(segment), 100);
@@ -80,7 +81,7 @@ class SegmentFaultTest {
     log.deletePrefix(log.getEndPosition());
 
     fixture.runUntilIdle();
-fixture.writeEntries(1, 8);
+    fixture.writeEntries(1, 8);
 
     for (long segment : List.of(6L, 7L)) {
       Path file = fixture.files.getFile(segment);
@@ -92,7 +93,6 @@ fixture.writeEntries(1, 8);
   }
 
   @Test
-  @ExpectedFailure(bug = "storage-deleted-segment-stops-node", message = "last point")
   void deletedPreparedSegmentIsCreatedDurably() throws IOException {
     FileDamage.DELETED.damageFile(fileSystem, fixture.files.getFile(5), 0);
     fixture.executors.preallocation.setPaused(true);
@@ -101,7 +101,6 @@ fixture.writeEntries(1, 8);
   }
 
   @Test
-  @ExpectedFailure(bug = "storage-deleted-segment-stops-node", message = "spare")
   void deletedSpareFileIsReplaced() throws IOException {
     injectFaultOnce(Operation.RENAME, () -> fileSystem.delete(DIRECTORY.resolve("spare")));
 
@@ -110,7 +109,6 @@ fixture.writeEntries(1, 8);
 
   @ParameterizedTest
   @EnumSource(names = {"DELETED", "TRUNCATED"})
-  @ExpectedFailure(bug = "storage-deleted-reserve-is-not-restored", message = "used bytes")
   void damagedReserveIsRestored(FileDamage damage) throws IOException {
     long usedBytes = fileSystem.getUsedBytes();
     damage.damageFile(fileSystem, DIRECTORY.resolve("reserve"), 100);
@@ -122,7 +120,6 @@ fixture.writeEntries(1, 8);
   }
 
   @Test
-  @ExpectedFailure(bug = "storage-directory-sync-enospc-stops-node", message = "[0-9]{20}.log")
   void segmentInstallationIsRepeatedIfItsDirectorySyncLacksSpace() throws IOException {
     log.deletePrefix(log.getEndPosition());
     fixture.runUntilIdle();
@@ -132,7 +129,6 @@ fixture.writeEntries(1, 8);
   }
 
   @Test
-  @ExpectedFailure(bug = "storage-directory-sync-enospc-stops-node", message = "section")
   void checkpointPublicationIsRepeatedIfItsDirectorySyncLacksSpace() throws IOException {
     Path directory = Path.of("/data/state");
     StorageExecutors executors = fixture.executors.getExecutors();
@@ -143,21 +139,30 @@ fixture.writeEntries(1, 8);
     fixture.runUntilIdle();
 
     fixture.restartLog(LogPoint.ORIGIN);
-    assertThat(CheckpointStore.open(directory, fileSystem, executors).takeRecovered().getSection("number"))
-        .as("section").isEqualTo(Unpooled.copyLong(7));
+    assertThat(
+            CheckpointStore.open(directory, fileSystem, executors)
+                .takeRecovered()
+                .getSection("number"))
+        .as("section")
+        .isEqualTo(Unpooled.copyLong(7));
   }
 
   private void failNextDirectorySync() {
-    injectFaultOnce(Operation.SYNC_DIRECTORY, () -> { throw new DiskFullException(DIRECTORY, null); });
+    injectFaultOnce(
+        Operation.SYNC_DIRECTORY,
+        () -> {
+          throw new DiskFullException(DIRECTORY, null);
+        });
   }
 
   private void injectFaultOnce(Operation faultyOperation, StorageExecutors.IoTask fault) {
-    fileSystem.setFaultInjector((operation, _) -> {
-      if (operation == faultyOperation) {
-        fileSystem.setFaultInjector(MemoryFileSystem.FaultInjector.NONE);
-        fault.run();
-      }
-    });
+    fileSystem.setFaultInjector(
+        (operation, _) -> {
+          if (operation == faultyOperation) {
+            fileSystem.setFaultInjector(MemoryFileSystem.FaultInjector.NONE);
+            fault.run();
+          }
+        });
   }
 
   private void assertNewEntriesSurviveRestart() throws IOException {

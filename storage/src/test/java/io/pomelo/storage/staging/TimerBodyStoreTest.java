@@ -1,9 +1,7 @@
 package io.pomelo.storage.staging;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.Timeout;
-import io.pomelo.protocol.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -34,6 +32,7 @@ import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,20 +86,21 @@ class TimerBodyStoreTest {
   @ParameterizedTest
   @EnumSource(names = {"WRITE", "SYNC", "SYNC_DIRECTORY"})
   @Timeout(60)
-  @ExpectedFailure(bug = "storage-timer-body-write-error-ignored", message = "to raise a throwable")
   void failedWriteOrSyncIsRethrown(MemoryFileSystem.Operation failingOperation) {
     scheduleTimers(FAR_MS, 1000, 100);
-    environment.fileSystem.setFaultInjector((operation, _) -> {
-      if (operation == failingOperation) {
-        environment.fileSystem.setFaultInjector(MemoryFileSystem.FaultInjector.NONE);
-        throw new IOException("injected device failure");
-      }
-    });
+    environment.fileSystem.setFaultInjector(
+        (operation, _) -> {
+          if (operation == failingOperation) {
+            environment.fileSystem.setFaultInjector(MemoryFileSystem.FaultInjector.NONE);
+            throw new IOException("injected device failure");
+          }
+        });
 
     assertThatThrownBy(this::publishCheckpoint).hasMessage("injected device failure");
   }
 
-@Test void withoutCopyingEveryBodyIsReadFromTheLogOnce() {
+  @Test
+  void withoutCopyingEveryBodyIsReadFromTheLogOnce() {
     store = openStore(/* isCopyEnabled= */ false);
     scheduleTimers(NEAR_MS, 3000, 200);
 
