@@ -160,7 +160,7 @@ public final class Broker implements StateMachine, RequestHandler {
             consumers,
             new InspectionService(context, queues, timers, transactions, consumers),
             growth,
-            new RetentionService(context, queues, consumers, diskUsage, quotas),
+            new RetentionService(context, queues, consumers, diskUsage, liveRecords, quotas),
             quotas,
             // Last, so that a snapshot sends its large, long-lived files after the others.
             compaction);
@@ -259,6 +259,7 @@ public final class Broker implements StateMachine, RequestHandler {
 
   @Override
   public void poll() {
+    diskUsage.sampleCapacity();
     timerBodies.setFileEnabled(!isShortOfSpace());
     components.forEach(BrokerComponent::poll);
   }
@@ -301,7 +302,7 @@ public final class Broker implements StateMachine, RequestHandler {
         return true;
       }
     }
-    return queues.needsCheckpoint();
+    return compaction.needsCheckpoint() || queues.needsCheckpoint();
   }
 
   @Override
@@ -327,6 +328,11 @@ public final class Broker implements StateMachine, RequestHandler {
   @Override
   public long getHeadroomBytes() {
     return diskUsage.getHeadroomBytes();
+  }
+
+  @Override
+  public long getDiskCapacityBytes() {
+    return diskUsage.getRecentCapacityBytes();
   }
 
   @Override

@@ -449,6 +449,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
       scrubber.poll();
     }
     health.setBacklogDelayMs(generation.machine().getBacklogDelayMs());
+    health.setDiskCapacityBytes(generation.machine().getDiskCapacityBytes());
     node.endPoll();
     leadershipTransfer.poll();
     announceLeadership();
@@ -675,6 +676,14 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   public boolean isMajorityDiskFull() {
     Leader leader = findLeader();
     return leader != null && leader.getQuorum().isMajorityDiskFull();
+  }
+
+  @Override
+  public long getMajorityCapacityBytes() {
+    Leader leader = findLeader();
+    return leader == null
+        ? Long.MAX_VALUE
+        : leader.getQuorum().computeCapacityBytes(health.getDiskCapacityBytes());
   }
 
   @Override

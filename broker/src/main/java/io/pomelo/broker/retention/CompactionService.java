@@ -56,8 +56,8 @@ public final class CompactionService implements BrokerComponent {
    */
   private static final long DELETION_PASS_DELAY_MS = 10_000;
 
-  /** Without a shortage, such a pass frees only log and files that are almost entirely dead. */
-  private static final double DELETION_COPY_COST = 64;
+  /** Without a shortage, such a pass copies at most as much as it frees. */
+  private static final double DELETION_COPY_COST = 1;
 
   private static final long NO_PASS = Long.MAX_VALUE;
 
@@ -79,6 +79,7 @@ public final class CompactionService implements BrokerComponent {
   private long maintainedPosition = -1;
 
   private long deletionPassMs = NO_PASS;
+  private long deletionPosition;
   private boolean followsDeletion;
   private long nextCheckMs;
   private long releasedPosition;
@@ -96,7 +97,10 @@ public final class CompactionService implements BrokerComponent {
     nextCheckMs = readMonotonicMs();
     passEndMs = nextCheckMs;
     liveRecords.addDeletionListener(
-        () -> deletionPassMs = readMonotonicMs() + DELETION_PASS_DELAY_MS);
+        () -> {
+          deletionPassMs = readMonotonicMs() + DELETION_PASS_DELAY_MS;
+          deletionPosition = context.dispatcher().getCommandPosition();
+        });
     releaseTimeMs = nextCheckMs - RECENT_RELEASE_MS;
   }
 
@@ -109,15 +113,22 @@ public final class CompactionService implements BrokerComponent {
     return pass != null;
   }
 
+  /** Returns whether a pass needs both checkpoints to be above the records of a deleted topic. */
+  public boolean needsCheckpoint() {
+    return store.getOlderCheckpointPosition() < deletionPosition;
+  }
+
   /** Keeps replaced files for a few more seconds. */
   public void postponeDeletions() {
     deletionResumeMs = readMonotonicMs() + DELETION_DELAY_MS;
     store.setDeletionPaused(true);
+    diskUsage.setQueueDeletionPaused(true);
   }
 
   @Override
   public void poll() {
     long nowMs = readMonotonicMs();
+    diskUsage.setQueueDeletionPaused(nowMs < deletionResumeMs);
     if (pass == null && nowMs >= nextCheckMs) {
       store.setDeletionPaused(nowMs < deletionResumeMs);
       nextCheckMs = nowMs + CHECK_INTERVAL_MS;
@@ -148,21 +159,20 @@ public final class CompactionService implements BrokerComponent {
     if (store.needsCheckpoint() || nowMs - passEndMs < retryDelayMs) {
       return;
     }
+    followsDeletion = false;
     Level level = findLevel(nowMs);
     long appliedPosition = context.dispatcher().getCommandPosition();
     if (level != null) {
       startPass(
-          Math.max(requiredPosition, diskUsage.getReclaimPosition()), level.copyCost(), nowMs);
+          Math.max(requiredPosition, diskUsage.getSearchEndPosition()), level.copyCost(), nowMs);
     } else if (requiredPosition > startPosition) {
       startPass(requiredPosition, LEVELS.getFirst().copyCost(), nowMs);
     } else if (store.hasDamagedFiles()) {
       startPass(startPosition, LEVELS.getFirst().copyCost(), nowMs);
-    } else if (nowMs >= deletionPassMs) {
-      // A deleted topic's timers hold the log until they are due. Ending below the indexed records
-      // keeps the pass from reading the indexes.
+    } else if (nowMs >= deletionPassMs && !needsCheckpoint()) {
       deletionPassMs = NO_PASS;
-      startPass(liveRecords.getLowestIndexedPosition(), DELETION_COPY_COST, nowMs);
       followsDeletion = true;
+      startPass(deletionPosition, DELETION_COPY_COST, nowMs);
     } else if (store.getDiskBytes() > 0
         && appliedPosition != maintainedPosition
         && nowMs - passEndMs >= MAINTENANCE_DELAY_FACTOR * computeDelayMs()) {
@@ -190,18 +200,21 @@ public final class CompactionService implements BrokerComponent {
             requiredPosition,
             Math.max(releasedPosition, Math.min(endPosition, store.getOlderCheckpointPosition())),
             copyCost,
-            /* minFreedBytes= */ (long) (diskUsage.getCapacityBytes() * MIN_FREED_SHARE),
+            /* minFreedBytes= */ followsDeletion
+                ? segmentSize
+                : (long) (diskUsage.getCapacityBytes() * MIN_FREED_SHARE),
             /* maxCopiedBytes= */ Math.max(
                 segmentSize / 4, diskUsage.getCompactionSpaceBytes() / 2),
             /* maxCopiedRecords= */ context.options().getCompactionMemoryBytes() / REFERENCE_BYTES,
             /* fileBytes= */ segmentSize);
+    // No later pass would repeat a postponed one that follows a deletion.
+    throttle.setPostponingAllowed(!followsDeletion);
     // A peer waits for the required position.
     CompactionPolicy policy =
         requiredPosition > releasedPosition ? CompactionPolicy.IMMEDIATE : throttle;
     pass =
         new CompactionPass(store, goal, policy, liveRecords::scanReferences, context.executors());
     passStartMs = nowMs;
-    followsDeletion = false;
   }
 
   private void finishPass(long nowMs) {

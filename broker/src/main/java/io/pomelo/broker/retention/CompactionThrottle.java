@@ -15,7 +15,7 @@ final class CompactionThrottle implements CompactionPolicy {
   private static final double URGENT_SHARE = 0.85;
 
   /** Fewer live bytes are cheaper to copy than to count again. */
-  private static final double SMALL_COPY_SHARE = 0.01;
+  private static final double SMALL_COPY_SHARE = 0.001;
 
   // Two counts are compared once consumers have had time to commit their progress, or the log has
   // grown by this share.
@@ -39,10 +39,15 @@ final class CompactionThrottle implements CompactionPolicy {
   private long batchStartNanos;
   private long pauseEndNanos;
   private boolean isPausing;
+  private boolean isPostponingAllowed = true;
 
   CompactionThrottle(BrokerContext context, DiskUsage diskUsage) {
     this.context = context;
     this.diskUsage = diskUsage;
+  }
+
+  void setPostponingAllowed(boolean isAllowed) {
+    isPostponingAllowed = isAllowed;
   }
 
   @Override
@@ -57,7 +62,8 @@ final class CompactionThrottle implements CompactionPolicy {
             liveBytesBelow.applyAsLong(boundary),
             context.logRetention().getEndPosition(),
             nowMs);
-    if (headroomBytes <= 0
+    if (!isPostponingAllowed
+        || headroomBytes <= 0
         || (double) current.liveBytes() < SMALL_COPY_SHARE * capacityBytes
         || nowMs < stallEndMs) {
       return true;

@@ -38,8 +38,8 @@ public final class DiskUsage {
 
   /**
    * Normally expiry releases the log at once, and the excess stays below this share. Behind a live
-   * record it grows. The reclaimed range then grows with its cube, which gives compaction a long
-   * expired range well before sends are refused.
+   * record it grows. The range that is searched for space then grows with its cube, so that it
+   * passes any backlog well before sends are refused.
    */
   private static final double NORMAL_EXCESS_SHARE = 0.01;
 
@@ -54,6 +54,7 @@ public final class DiskUsage {
   private final CompactedStore compacted;
   private final LiveRecords liveRecords;
   private final long budgetBytes;
+  private final GroupCapacity groupCapacity;
 
   private long lastStartPosition;
   private long progressDeadlineMs = Long.MIN_VALUE;
@@ -73,6 +74,20 @@ public final class DiskUsage {
     this.compacted = compacted;
     this.liveRecords = liveRecords;
     budgetBytes = context.options().diskBudgetBytes();
+    groupCapacity = new GroupCapacity(replica, budgetBytes);
+  }
+
+  /** Call it at each poll. */
+  public void sampleCapacity() {
+    long usedBytes = getUsedBytes();
+    long capacityBytes = computeCapacityBytes(usedBytes, log.getAvailableDiskBytes());
+    groupCapacity.recordSample(
+        capacityBytes, usedBytes > (long) (capacityBytes * SHORTAGE_SHARE), clock.getMonotonicMs());
+  }
+
+  /** Returns this replica's highest capacity of the last few seconds. */
+  public long getRecentCapacityBytes() {
+    return groupCapacity.getLocalBytes();
   }
 
   /** Throws {@link ErrorCode#DISK_FULL} if only the reserved space is left. */
@@ -116,19 +131,31 @@ public final class DiskUsage {
     return Math.max(log.getStartPosition(), liveRecords.getReleasedPosition());
   }
 
-  /**
-   * Returns the position below which acknowledged records should be reclaimed at any age; 0 if
-   * there is enough space.
-   */
-  long getReclaimPosition() {
-    double excessShare = getRetainedShare() - RECLAIM_SHARE;
-    if (excessShare <= 0) {
-      return 0;
-    }
-    double reclaimedShare =
+  GroupCapacity getGroupCapacity() {
+    return groupCapacity;
+  }
+
+  /** Returns, on the leader, how much should be freed by expiry at any age; it may be negative. */
+  long getExcessBytes() {
+    return getRetainedBytes() - (long) (groupCapacity.getCapacityBytes() * RECLAIM_SHARE);
+  }
+
+  /** Returns the excess above which expiry has evidently released no log. */
+  long getNormalExcessBytes() {
+    return (long) (groupCapacity.getCapacityBytes() * NORMAL_EXCESS_SHARE);
+  }
+
+  /** Returns the position below which expiry and compaction search for space. */
+  long getSearchEndPosition() {
+    double excessShare = Math.max(0, getRetainedShare() - RECLAIM_SHARE);
+    double searchedShare =
         excessShare * Math.max(1, Math.pow(excessShare / NORMAL_EXCESS_SHARE, 2));
-    long reclaimedBytes =
-        (long) Math.min(reclaimedShare * getCapacityBytes(), (double) getRetainedBytes());
+    return findPrefixEnd(
+        (long) Math.min(searchedShare * getCapacityBytes(), (double) getRetainedBytes()));
+  }
+
+  /** Returns the position below which the log must be deleted to free {@code reclaimedBytes}. */
+  long findPrefixEnd(long reclaimedBytes) {
     // Space is freed in whole segments, and never in the last one.
     return Math.clamp(
         log.getEndPosition() - log.getSegmentSize(),
@@ -138,7 +165,7 @@ public final class DiskUsage {
 
   /** Returns the space that remains for topics whose expiry another group's outage has stopped. */
   long getOutageSpaceBytes() {
-    return (long) (getCapacityBytes() * OUTAGE_SHARE) - getRetainedBytes();
+    return (long) (groupCapacity.getQuotaCapacityBytes() * OUTAGE_SHARE) - getRetainedBytes();
   }
 
   double getRetainedShare() {
@@ -152,6 +179,18 @@ public final class DiskUsage {
 
   long getCapacityBytes() {
     return computeCapacityBytes(getUsedBytes());
+  }
+
+  /**
+   * Keeps replaced index and schedule files while {@code isPaused}, unless sends need their space.
+   */
+  void setQueueDeletionPaused(boolean isPaused) {
+    boolean isKept =
+        isPaused
+            && getRetainedBytes() + indexes.getRetiredDiskBytes() + timers.getRetiredDiskBytes()
+                < (long) (getCapacityBytes() * OUTAGE_SHARE);
+    indexes.getRepairableStore().setDeletionPaused(isKept);
+    timers.getRepairableStore().setDeletionPaused(isKept);
   }
 
   /** Reports that compaction is copying records, or that segments have been released. */
@@ -173,7 +212,11 @@ public final class DiskUsage {
   }
 
   private long computeCapacityBytes(long usedBytes) {
-    return usedBytes + Math.min(budgetBytes - usedBytes, log.getUsableDiskBytes());
+    return computeCapacityBytes(usedBytes, log.getUsableDiskBytes());
+  }
+
+  private long computeCapacityBytes(long usedBytes, long freeBytes) {
+    return usedBytes + Math.min(budgetBytes - usedBytes, freeBytes);
   }
 
   private long getUsedBytes() {

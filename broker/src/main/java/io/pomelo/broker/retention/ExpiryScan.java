@@ -38,7 +38,7 @@ final class ExpiryScan {
   private final QueueTable queues;
   private final ConsumerService consumers;
   private final long nowMs;
-  private final long reclaimCutoff;
+  private final ReclaimCutoffs reclaimCutoffs;
   private final Long2LongHashMap sizeCutoffsByTopicId;
   private final long[] positions;
   private final long[] acknowledgedPositions;
@@ -52,7 +52,7 @@ final class ExpiryScan {
   private final BitSet advancingRows = new BitSet();
 
   /**
-   * The cutoffs are visible positions. Acknowledged messages below {@code reclaimCutoff} expire at
+   * The cutoffs are visible positions. Acknowledged messages below {@code reclaimCutoffs} expire at
    * any age.
    *
    * @param acknowledgedPositions by row, a visible position below which all subscriptions have
@@ -62,14 +62,14 @@ final class ExpiryScan {
       QueueTable queues,
       ConsumerService consumers,
       long nowMs,
-      long reclaimCutoff,
+      ReclaimCutoffs reclaimCutoffs,
       Long2LongHashMap sizeCutoffsByTopicId,
       long[] acknowledgedPositions) {
     this.acknowledgedPositions = acknowledgedPositions;
     this.queues = queues;
     this.consumers = consumers;
     this.nowMs = nowMs;
-    this.reclaimCutoff = reclaimCutoff;
+    this.reclaimCutoffs = reclaimCutoffs;
     this.sizeCutoffsByTopicId = sizeCutoffsByTopicId;
     positions = new long[queues.getRowLimit()];
   }
@@ -122,7 +122,7 @@ final class ExpiryScan {
 
   private void scanQueue(int queueId, TopicMetadata topic) {
     long topicCutoff = getTopicCutoff(topic);
-    long cutoff = Math.max(topicCutoff, reclaimCutoff);
+    long cutoff = Math.max(topicCutoff, reclaimCutoffs.getCutoff(queueId));
     if (!queues.hasRetainedMessages(queueId) || cutoff <= queues.getExpiredPosition(queueId)) {
       // An empty queue advances too, or its next message would retain the log from long ago.
       positions[QueueIds.getRow(queueId)] = cutoff;

@@ -60,17 +60,19 @@ public final class LiveRecords {
     queues.addDeletionListener(_ -> listener.run());
   }
 
-  /** Returns a position below which only timers and held messages can have references. */
-  long getLowestIndexedPosition() {
-    return queues.getLowestRecordPosition();
+  CompactedStore getCompactedStore() {
+    return compacted;
+  }
+
+  /** Scans the references of held messages and pending timers. */
+  ReferenceScan scanHiddenReferences(long endPosition) {
+    return ReferenceScan.concatenateScans(
+        List.of(transactions::scanReferences, () -> timers.scanReferences(endPosition)));
   }
 
   /** Scans the sources in the one direction in which references move between them. */
   ReferenceScan scanReferences(long endPosition) {
     return ReferenceScan.concatenateScans(
-        List.of(
-            transactions::scanReferences,
-            () -> timers.scanReferences(endPosition),
-            () -> queues.scanReferences(endPosition)));
+        List.of(() -> scanHiddenReferences(endPosition), () -> queues.scanReferences(endPosition)));
   }
 }

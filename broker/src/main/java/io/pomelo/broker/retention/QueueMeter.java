@@ -130,6 +130,11 @@ final class QueueMeter implements IndexWalk {
     return queues.getPublishedBytes(queueId) - marks.getFirst().precedingBytes();
   }
 
+  /** Returns the count of messages that the completed measurement includes. */
+  long getMeasuredCount() {
+    return queues.getIndexStore().getEndOffset(queueId) - getFirstOffset();
+  }
+
   /** Returns the offset of the first message that the completed measurement includes. */
   long getFirstOffset() {
     return marks.getFirst().offset();

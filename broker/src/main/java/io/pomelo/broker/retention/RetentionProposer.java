@@ -6,7 +6,6 @@ import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.FormatVersion;
-import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -38,6 +37,7 @@ final class RetentionProposer {
   private final DiskUsage diskUsage;
   private final BacklogQuotas quotas;
   private final TopicSizeScan.Meters meters;
+  private final ReclaimPlanner reclaimPlanner;
 
   private @Nullable TopicSizeScan sizeScan;
   private @Nullable ExpiryScan expiryScan;
@@ -62,6 +62,7 @@ final class RetentionProposer {
   // What the last size scan began with, and its result.
   private long sizeScanPolicyVersion;
   private long sizeScanPublishedBytes;
+  private long sizeScanCapacityBytes;
   private long headroomBytes;
 
   private long expiryScanEndNanos;
@@ -71,6 +72,7 @@ final class RetentionProposer {
       QueueTable queues,
       ConsumerService consumers,
       DiskUsage diskUsage,
+      LiveRecords liveRecords,
       BacklogQuotas quotas) {
     this.context = context;
     this.queues = queues;
@@ -78,11 +80,14 @@ final class RetentionProposer {
     this.diskUsage = diskUsage;
     this.quotas = quotas;
     meters = new TopicSizeScan.Meters(queues);
+    reclaimPlanner = new ReclaimPlanner(context, queues, consumers, diskUsage, liveRecords);
+    sizeScanCapacityBytes = getQuotaCapacityBytes();
     expiryScanEndNanos = context.clock().getMonotonicNanos();
     sizeScanEndNanos = expiryScanEndNanos;
   }
 
   void poll() {
+    reclaimPlanner.poll();
     long nowNanos = context.clock().getMonotonicNanos();
     if (sizeScan == null && expiryScan == null && !isAwaitingRound) {
       startScanIfDue(nowNanos);
@@ -143,8 +148,13 @@ final class RetentionProposer {
     long minAppliedBytes =
         nowNanos - sizeScanEndNanos >= SIZE_SCAN_INTERVAL_NANOS
             ? 1
-            : context.options().diskBudgetBytes() / SIZE_SCANS_PER_BUDGET;
-    if (appliedPosition - sizeScanPosition < minAppliedBytes || areTopicsWithinLimits(nowNanos)) {
+            : sizeScanCapacityBytes / SIZE_SCANS_PER_BUDGET;
+    boolean hasCapacityChanged =
+        Math.abs(getQuotaCapacityBytes() - sizeScanCapacityBytes)
+            > sizeScanCapacityBytes / SIZE_SCANS_PER_BUDGET;
+    if (!hasCapacityChanged
+        && (appliedPosition - sizeScanPosition < minAppliedBytes
+            || areTopicsWithinLimits(nowNanos))) {
       if (isExpiryScanDue(nowNanos)) {
         startExpiryScan(new Long2LongHashMap(0));
       }
@@ -152,9 +162,20 @@ final class RetentionProposer {
       sizeScanPosition = appliedPosition;
       sizeScanPolicyVersion = policyVersion;
       sizeScanPublishedBytes = queues.getTotalPublishedBytes();
+      sizeScanCapacityBytes = getQuotaCapacityBytes();
       sizeScan =
-          new TopicSizeScan(context, queues, consumers, meters, diskUsage.getOutageSpaceBytes());
+          new TopicSizeScan(
+              context,
+              queues,
+              consumers,
+              meters,
+              sizeScanCapacityBytes,
+              diskUsage.getOutageSpaceBytes());
     }
+  }
+
+  private long getQuotaCapacityBytes() {
+    return diskUsage.getGroupCapacity().getQuotaCapacityBytes();
   }
 
   /** Unless a topic or a subscription changes, no backlog grows by more than what is published. */
@@ -168,7 +189,7 @@ final class RetentionProposer {
   private boolean isExpiryScanDue(long nowNanos) {
     long elapsedNanos = nowNanos - expiryScanEndNanos;
     return elapsedNanos >= AGE_SCAN_INTERVAL_NANOS
-        || (elapsedNanos >= RECLAIM_SCAN_INTERVAL_NANOS && diskUsage.getReclaimPosition() > 0);
+        || (elapsedNanos >= RECLAIM_SCAN_INTERVAL_NANOS && diskUsage.getExcessBytes() > 0);
   }
 
   private void finishSizeScan(TopicSizeScan scan, long nowNanos) {
@@ -193,12 +214,7 @@ final class RetentionProposer {
   private void startExpiryScan(Long2LongHashMap cutoffsByTopicId) {
     long nowMs = context.log().getMajorityWallTimeMs();
     if (nowMs != Long.MIN_VALUE) {
-      long reclaimPosition =
-          queues.getGroupStatus() == GroupStatus.DRAINING
-              ? Long.MAX_VALUE
-              : diskUsage.getReclaimPosition();
-      long reclaimCutoff =
-          reclaimPosition == 0 ? 0 : queues.getTimeline().findPositionByRecord(reclaimPosition);
+      ReclaimCutoffs reclaimCutoffs = reclaimPlanner.takeCutoffs();
       // policyVersion precedes the size scan, during which a topic may have been created.
       if (acknowledgedPolicyVersion != policyVersion
           || acknowledgedPositions.length != queues.getRowLimit()) {
@@ -207,7 +223,7 @@ final class RetentionProposer {
       }
       expiryScan =
           new ExpiryScan(
-              queues, consumers, nowMs, reclaimCutoff, cutoffsByTopicId, acknowledgedPositions);
+              queues, consumers, nowMs, reclaimCutoffs, cutoffsByTopicId, acknowledgedPositions);
     }
   }
 }

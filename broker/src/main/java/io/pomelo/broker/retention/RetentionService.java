@@ -24,6 +24,7 @@ public final class RetentionService implements BrokerComponent {
   private final QueueTable queues;
   private final ConsumerService consumers;
   private final DiskUsage diskUsage;
+  private final LiveRecords liveRecords;
   private final BacklogQuotas quotas;
 
   /** Present while this replica leads. */
@@ -34,11 +35,13 @@ public final class RetentionService implements BrokerComponent {
       QueueTable queues,
       ConsumerService consumers,
       DiskUsage diskUsage,
+      LiveRecords liveRecords,
       BacklogQuotas quotas) {
     this.context = context;
     this.queues = queues;
     this.consumers = consumers;
     this.diskUsage = diskUsage;
+    this.liveRecords = liveRecords;
     this.quotas = quotas;
     context.dispatcher().registerCommandHandler(CommandType.EXPIRE_MESSAGES, this::applyExpiry);
     context
@@ -55,7 +58,7 @@ public final class RetentionService implements BrokerComponent {
 
   @Override
   public void onLeadershipGained() {
-    proposer = new RetentionProposer(context, queues, consumers, diskUsage, quotas);
+    proposer = new RetentionProposer(context, queues, consumers, diskUsage, liveRecords, quotas);
   }
 
   @Override

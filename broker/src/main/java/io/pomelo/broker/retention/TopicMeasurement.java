@@ -21,6 +21,7 @@ final class TopicMeasurement implements IndexWalk {
   private int queueIndex;
   private boolean isMeasuring;
   private long totalBytes;
+  private long messageCount;
   private long minOffsetSum;
 
   TopicMeasurement(
@@ -60,6 +61,7 @@ final class TopicMeasurement implements IndexWalk {
               meter.getFirstVisiblePosition(),
               meter.getMeasuredBytes()));
       totalBytes += meter.getMeasuredBytes();
+      messageCount += meter.getMeasuredCount();
     }
     queueIndex++;
     return ScanStatus.YIELDED;
@@ -79,6 +81,10 @@ final class TopicMeasurement implements IndexWalk {
   /** Returns the sum, which is a lower bound if a step has failed. */
   long getTotalBytes() {
     return totalBytes;
+  }
+
+  long getMessageCount() {
+    return messageCount;
   }
 
   List<QueuePart> getParts() {

@@ -9,6 +9,8 @@ import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.storage.compaction.ScanStatus;
 import io.pomelo.storage.file.Blocks;
+import io.pomelo.storage.queue.EntryBatch;
+import io.pomelo.storage.queue.QueueLimits;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -35,8 +37,8 @@ final class TopicSizeScan {
 
   private static final int STEPS_PER_POLL = 128;
 
-  // The default quota is a part of what the other topics' backlogs leave of a share of the disk
-  // budget.
+  // The default quota is a part of what the other topics' backlogs leave of a share of the
+  // capacity.
   // The largest backlogs therefore stop first, and leave space for the other topics.
   private static final double TOTAL_BACKLOG_SHARE = 0.70;
   private static final double AVAILABLE_SHARE_PER_TOPIC = 2.0 / 3;
@@ -70,6 +72,7 @@ final class TopicSizeScan {
   private final QueueTable queues;
   private final ConsumerService consumers;
   private final ReplayAllowances replays;
+  private final long capacityBytes;
   private final long outageSpaceBytes;
   private final Deque<IndexWalk> walks = new ArrayDeque<>();
   private final List<MeasuredTopic> unevaluatedTopics = new ArrayList<>();
@@ -82,12 +85,14 @@ final class TopicSizeScan {
       QueueTable queues,
       ConsumerService consumers,
       Meters meters,
+      long capacityBytes,
       long outageSpaceBytes) {
+    this.capacityBytes = capacityBytes;
     this.outageSpaceBytes = outageSpaceBytes;
     this.context = context;
     this.queues = queues;
     this.consumers = consumers;
-    headroomBytes = context.options().diskBudgetBytes();
+    headroomBytes = capacityBytes;
     replays = meters.replays();
     replays.removeDeletedTopics(queues);
     meters.backlog().removeDeletedQueues();
@@ -177,16 +182,30 @@ final class TopicSizeScan {
 
   private void evaluateTopics() {
     long totalBacklogBytes =
-        unevaluatedTopics.stream().mapToLong(measured -> measured.backlog().getTotalBytes()).sum();
+        unevaluatedTopics.stream()
+            .mapToLong(measured -> estimateDiskBytes(measured.backlog()))
+            .sum();
     unevaluatedTopics.forEach(measured -> evaluateTopic(measured, totalBacklogBytes));
     unevaluatedTopics.clear();
   }
 
-  private long computeDefaultQuotaBytes(long availableBytes) {
-    long budgetBytes = context.options().diskBudgetBytes();
+  /** Returns a size of records like those in {@code measurement}, without their index entries. */
+  private long computeDefaultQuotaBytes(TopicMeasurement measurement, long unusedDiskBytes) {
+    long usedBytes = estimateDiskBytes(measurement);
+    double recordShare =
+        usedBytes == 0 ? 1 : (double) measurement.getTotalBytes() / (double) usedBytes;
+    long availableBytes = unusedDiskBytes + usedBytes;
+    double diskBytes =
+        Math.max(capacityBytes * MIN_QUOTA_SHARE, availableBytes * AVAILABLE_SHARE_PER_TOPIC);
+    return Blocks.alignUp((long) (diskBytes * recordShare));
+  }
 
-    return Blocks.alignUp(
-        (long) Math.max(budgetBytes * MIN_QUOTA_SHARE, availableBytes * AVAILABLE_SHARE_PER_TOPIC));
+  /** Includes each message's index entry, and its copy in the journal, whose size is bounded. */
+  private long estimateDiskBytes(TopicMeasurement measurement) {
+    long indexBytes = measurement.getMessageCount() * EntryBatch.ENTRY_BYTES;
+    long maxJournalBytes =
+        QueueLimits.computeMaxJournalBytes(context.options().getIndexMemoryBytes());
+    return measurement.getTotalBytes() + indexBytes + Math.min(indexBytes, maxJournalBytes);
   }
 
   private void evaluateTopic(MeasuredTopic measured, long totalBacklogBytes) {
@@ -200,9 +219,7 @@ final class TopicSizeScan {
     TopicMeasurement backlog = measured.backlog();
     long defaultQuotaBytes =
         computeDefaultQuotaBytes(
-            (long) (context.options().diskBudgetBytes() * TOTAL_BACKLOG_SHARE)
-                - totalBacklogBytes
-                + backlog.getTotalBytes());
+            backlog, (long) (capacityBytes * TOTAL_BACKLOG_SHARE) - totalBacklogBytes);
     long quotaBytes =
         config.backlogQuotaBytes() > 0
             ? computeExplicitQuotaBytes(measured, defaultQuotaBytes)
@@ -214,9 +231,7 @@ final class TopicSizeScan {
     }
     // A small explicit quota limits the consumers' lag, which reserved messages are no part of.
     long reserveQuotaBytes =
-        Math.max(
-            config.backlogQuotaBytes(),
-            computeDefaultQuotaBytes(outageSpaceBytes + reserved.getTotalBytes()));
+        Math.max(config.backlogQuotaBytes(), computeDefaultQuotaBytes(reserved, outageSpaceBytes));
     if (reserved.getTotalBytes() <= reserveQuotaBytes) {
       return;
     }

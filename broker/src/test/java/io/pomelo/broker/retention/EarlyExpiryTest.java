@@ -7,7 +7,6 @@ import io.pomelo.broker.BrokerFixture;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.broker.core.BrokerOptions;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -35,7 +34,6 @@ class EarlyExpiryTest {
   private final TestSubscription stock = new TestSubscription(brokers, orders, "stock");
 
   @Test
-  @ExpectedFailure(bug = "broker-old-timer-expires-all-history", message = "history share")
   void firedTimerWithAnOldRecordKeepsTheHistory() {
     brokers.producer.send(
         TestMessage.of(orders, "a", "timer").withDeliverAtMs(brokers.getWallTimeMs() + 60_000));
@@ -48,9 +46,6 @@ class EarlyExpiryTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "broker-one-unread-message-expires-most-history",
-      message = "history share")
   void unacknowledgedMessageKeepsTheHistory() {
     brokers.producer.send(TestMessage.of(orders, "a", "unread"));
     brokers.sendTraffic(0.45);
@@ -60,9 +55,6 @@ class EarlyExpiryTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "broker-one-unread-message-expires-most-history",
-      message = "history share")
   void backlogAtTheLogStartDisplacesOnlyItsOwnSize() {
     sendOrders(0.25);
     brokers.sendTraffic(0.2);
@@ -71,9 +63,6 @@ class EarlyExpiryTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "broker-one-unread-message-expires-most-history",
-      message = "history share")
   void compactedHistoryExpiresGradually() {
     brokers.sendTraffic(0.45);
     group
@@ -87,7 +76,6 @@ class EarlyExpiryTest {
 
   @ParameterizedTest
   @ValueSource(longs = {0, BUDGET_BYTES / 8})
-  @ExpectedFailure(bug = "broker-foreign-file-expires-all-history", message = "history share")
   void shortageOfTheLeaderAloneExpiresNothing(long freeBytes) {
     brokers.sendTraffic(0.4);
     MemoryFileSystem disk = group.awaitLeader().getFileSystem();
@@ -101,7 +89,6 @@ class EarlyExpiryTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "storage-brief-full-leader-disk-erases-history", message = "history share")
   void briefWriteFailuresOnAllDisksWithFreeSpaceExpireNothing() {
     brokers.sendTraffic(0.4);
     for (SimulatedNode<Broker> node : group.getNodes()) {
@@ -122,7 +109,6 @@ class EarlyExpiryTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "broker-quota-ignores-smaller-file-system", message = "disk allows")
   void automaticQuotaFollowsFileSystemsThatAreSmallerThanTheBudget() {
     group.getNodes().forEach(node -> node.getFileSystem().setCapacityBytes(BUDGET_BYTES / 2));
     group.runFor(5000);
@@ -139,7 +125,6 @@ class EarlyExpiryTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "broker-small-message-backlog-fills-disk", message = "disk-budget allows")
   void automaticQuotaIncludesTheIndexEntriesOfSmallMessages() {
     try (BrokerFixture fixture = new BrokerFixture(new BrokerOptions(256L << 20, BUDGET_BYTES))) {
       TestProducer producer = fixture.newProducer("");
@@ -157,7 +142,6 @@ class EarlyExpiryTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "broker-deleted-topic-keeps-disk-space", message = "the space is free")
   void deletedTopicFreesItsSpaceBehindOlderMessages() {
     brokers.sendTraffic(0.03);
     sendOrders(0.4);

@@ -90,6 +90,14 @@ public interface ReplicatedLog {
   /** Returns, on the leader, whether every majority includes a follower whose disk is full. */
   boolean isMajorityDiskFull();
 
+  /**
+   * Returns, on the leader, the highest {@link StateMachine#getDiskCapacityBytes} that a majority
+   * may have. A voter without a current report counts as Long.MAX_VALUE.
+   */
+  default long getMajorityCapacityBytes() {
+    return 0;
+  }
+
   /** Reports whether a majority still followed this leader at some time after this call. */
   void confirmLeadership(ConfirmationCallback callback);
 }

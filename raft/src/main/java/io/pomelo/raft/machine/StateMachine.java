@@ -94,6 +94,13 @@ public interface StateMachine {
     return UNKNOWN_DELAY;
   }
 
+  /**
+   * Returns the disk space that the replica's files may use. A follower reports it to its leader.
+   */
+  default long getDiskCapacityBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** Returns the stores that the replica scrubs and repairs. */
   default List<RepairableStore> listStores() {
     return List.of();

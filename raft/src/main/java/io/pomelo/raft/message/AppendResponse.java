@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     log that may match the leader's
  * @param maxFormatVersion the highest version that the follower supports
  * @param backlogDelayMs see {@link StateMachine#getBacklogDelayMs}
+ * @param diskCapacityBytes see {@link StateMachine#getDiskCapacityBytes}
  */
 public record AppendResponse(
     long sequence,
@@ -28,7 +29,8 @@ public record AppendResponse(
     boolean isUsingDiskReserve,
     @Nullable LogPoint conflictHint,
     int maxFormatVersion,
-    long backlogDelayMs)
+    long backlogDelayMs,
+    long diskCapacityBytes)
     implements PeerMessage {
   @Override
   public MessageType getType() {
@@ -46,7 +48,7 @@ public record AppendResponse(
     if (conflictHint != null) {
       conflictHint.encode(target);
     }
-    target.writeByte(maxFormatVersion).writeLong(backlogDelayMs);
+    target.writeByte(maxFormatVersion).writeLong(backlogDelayMs).writeLong(diskCapacityBytes);
   }
 
   public AppendResponse withConflictHint(LogPoint hint) {
@@ -59,19 +61,28 @@ public record AppendResponse(
         isUsingDiskReserve,
         hint,
         maxFormatVersion,
-        backlogDelayMs);
+        backlogDelayMs,
+        diskCapacityBytes);
   }
 
   static AppendResponse decode(ByteBuf source) {
+    long sequence = source.readLong();
+    long durablePosition = source.readLong();
+    long wallTimeMs = source.readLong();
+    boolean isRebuilding = source.readBoolean();
+    boolean isIneligibleAsLeader = source.readBoolean();
+    // A release before 0.3.0 shows a lack of space only by that flag.
+    long defaultCapacityBytes = isIneligibleAsLeader ? 0 : Long.MAX_VALUE;
     return new AppendResponse(
-        source.readLong(),
-        source.readLong(),
-        source.readLong(),
-        source.readBoolean(),
-        source.readBoolean(),
+        sequence,
+        durablePosition,
+        wallTimeMs,
+        isRebuilding,
+        isIneligibleAsLeader,
         source.readBoolean(),
         source.readBoolean() ? LogPoint.decode(source) : null,
         FormatVersion.readOptional(source),
-        source.isReadable() ? source.readLong() : StateMachine.UNKNOWN_DELAY);
+        source.isReadable() ? source.readLong() : StateMachine.UNKNOWN_DELAY,
+        source.isReadable() ? source.readLong() : defaultCapacityBytes);
   }
 }

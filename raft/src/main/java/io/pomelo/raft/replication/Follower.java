@@ -216,7 +216,8 @@ public final class Follower implements RoleState {
               log.isDiskFull(),
               conflictHint,
               context.options().maxFormatVersion(),
-              health.getBacklogDelayMs()));
+              health.getBacklogDelayMs(),
+              health.getDiskCapacityBytes()));
     }
   }
 

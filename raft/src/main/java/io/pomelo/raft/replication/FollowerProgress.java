@@ -149,6 +149,13 @@ public final class FollowerProgress {
         : StateMachine.UNKNOWN_DELAY;
   }
 
+  /** Returns the reported capacity, or Long.MAX_VALUE if it is not current. */
+  long getDiskCapacityBytes() {
+    return context.getTimeMs() - responseTimeMs < RaftTimeouts.MAX_ELECTION_MS && !isRebuilding()
+        ? response.diskCapacityBytes()
+        : Long.MAX_VALUE;
+  }
+
   long getCaughtUpTimeMs() {
     return caughtUpTimeMs;
   }

@@ -179,6 +179,20 @@ public final class Quorum {
         .orElse(0);
   }
 
+  /** See {@link ReplicatedLog#getMajorityCapacityBytes}. */
+  public long computeCapacityBytes(long ownCapacityBytes) {
+    return group
+        .getMembership()
+        .computeMajorityValue(
+            voter -> {
+              if (voter.nodeId() == context.identity().nodeId()) {
+                return ownCapacityBytes;
+              }
+              FollowerProgress progress = findProgress(voter.nodeId());
+              return progress == null ? Long.MAX_VALUE : progress.getDiskCapacityBytes();
+            });
+  }
+
   /** Returns whether every majority includes a follower that has only its disk reserve left. */
   public boolean isMajorityDiskFull() {
     int fullCount = 0;

@@ -13,6 +13,7 @@ public final class LocalHealth {
   private boolean isBlockedByDamage;
   private long nextHandoverTimeMs;
   private long backlogDelayMs = StateMachine.UNKNOWN_DELAY;
+  private long diskCapacityBytes = Long.MAX_VALUE;
 
   public LocalHealth(CommitLog log, ReplicaOptions options) {
     this.log = log;
@@ -43,6 +44,15 @@ public final class LocalHealth {
   /** Sets the value that a follower reports to its leader. */
   public void setBacklogDelayMs(long backlogDelayMs) {
     this.backlogDelayMs = backlogDelayMs;
+  }
+
+  /** See {@link StateMachine#getDiskCapacityBytes}. */
+  public long getDiskCapacityBytes() {
+    return diskCapacityBytes;
+  }
+
+  public void setDiskCapacityBytes(long diskCapacityBytes) {
+    this.diskCapacityBytes = diskCapacityBytes;
   }
 
   /** Returns when this node may next give up leadership because its disk is slow. */

@@ -123,6 +123,13 @@ public final class CompactedStore {
     return diskBytes;
   }
 
+  /** Returns the size of each file's records, by the position of its first one. */
+  public NavigableMap<Long, Long> listRecordBytes() {
+    NavigableMap<Long, Long> recordBytes = new TreeMap<>();
+    filesByPosition.forEach((position, file) -> recordBytes.put(position, file.recordBytes()));
+    return recordBytes;
+  }
+
   /** Returns the size of the files that await deletion. */
   public long getRetiredDiskBytes() {
     return retiredDiskBytes;

@@ -115,7 +115,7 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
   /** A prefix that exceeds the limits takes several passes, of which the first may free nothing. */
   private void selectLogPrefix(CompactionPolicy policy) {
     long targetPosition = Math.min(goal.requiredPosition(), goal.endPosition());
-    long bestBoundary = findBestBoundary();
+    long bestBoundary = findCheapestBoundary();
     if (bestBoundary > Math.max(targetPosition, goal.startPosition())
         && policy.shouldCopyPrefix(bestBoundary, this::countLiveBytesBelow)) {
       targetPosition = bestBoundary;
@@ -140,7 +140,24 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
     return byteCount;
   }
 
-  private long findBestBoundary() {
+  /**
+   * Prefers a prefix without live records, and then one that is mostly dead, because the records
+   * after it may expire before their space is needed. An urgent pass does not stop at the former.
+   */
+  private long findCheapestBoundary() {
+    long position =
+        goal.copyCost() >= 1
+            ? findBestBoundary(Double.MAX_VALUE, goal.fileBytes())
+            : goal.startPosition();
+    if (position == goal.startPosition()) {
+      position = findBestBoundary(Math.max(1, goal.copyCost()), goal.minFreedBytes());
+    }
+    return position > goal.startPosition()
+        ? position
+        : findBestBoundary(goal.copyCost(), goal.minFreedBytes());
+  }
+
+  private long findBestBoundary(double copyCost, long minFreedBytes) {
     long bestBoundary = goal.startPosition();
     double bestGain = 0;
     long prefixLiveBytes = 0;
@@ -148,8 +165,8 @@ final class CompactionPlanner implements ReferenceScan.Visitor {
       prefixLiveBytes += liveBytes[region];
       long endPosition = getLogPosition(region + 1);
       long freedBytes = endPosition - goal.startPosition() - prefixLiveBytes;
-      double gain = freedBytes - prefixLiveBytes * goal.copyCost();
-      if (gain > bestGain && freedBytes >= goal.minFreedBytes()) {
+      double gain = freedBytes - prefixLiveBytes * copyCost;
+      if (gain > bestGain && freedBytes >= minFreedBytes) {
         bestGain = gain;
         bestBoundary = endPosition;
       }

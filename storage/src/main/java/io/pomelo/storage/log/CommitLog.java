@@ -363,6 +363,11 @@ public final class CommitLog implements LogRetention, AutoCloseable {
     return preallocator.getUsableBytes();
   }
 
+  @Override
+  public long getAvailableDiskBytes() {
+    return preallocator.getAvailableBytes();
+  }
+
   /**
    * Waits for running writes and releases all resources. Entries that are not durable may be lost.
    */

@@ -20,4 +20,12 @@ public interface LogRetention {
    * Returns the device's free space as of about a second ago; 0 while preallocation lacks space.
    */
   long getUsableDiskBytes();
+
+  /**
+   * As {@link #getUsableDiskBytes}, but includes free segments, and ignores a brief series of
+   * failed writes.
+   */
+  default long getAvailableDiskBytes() {
+    return getUsableDiskBytes();
+  }
 }

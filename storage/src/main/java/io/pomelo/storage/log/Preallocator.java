@@ -47,6 +47,9 @@ final class Preallocator {
 
   private static final int AVERAGED_WRITE_COUNT = 16;
 
+  /** Writes that lack space for this long disprove the reported free space, as under a quota. */
+  private static final long PERSISTENT_SHORTAGE_NANOS = TimeUnit.SECONDS.toNanos(60);
+
   private enum StepOutcome {
     PROGRESS,
     IDLE,
@@ -69,8 +72,9 @@ final class Preallocator {
   private StepOutcome lastOutcome = StepOutcome.PROGRESS;
   private boolean isStepRunning;
   private boolean isDiskFull;
+  private long diskFullStartNanos;
   private long preparedPosition;
-  private long lastRetainedSegment;
+  private volatile long lastRetainedSegment;
   private long refreshedAtNanos;
   private long nextDeletionNanos;
   private boolean hasSurplus;
@@ -78,6 +82,7 @@ final class Preallocator {
   private long stepStartNanos;
   private int chunkDivisor = 1;
   private volatile long usableBytes;
+  private volatile long availableBytes;
   private volatile boolean hasReserve = true;
   private volatile boolean hasReserveForLog;
   private volatile boolean isReserveFull;
@@ -154,6 +159,13 @@ final class Preallocator {
 
   long getUsableBytes() {
     return isDiskFull ? 0 : usableBytes;
+  }
+
+  /** See {@link LogRetention#getAvailableDiskBytes}. */
+  long getAvailableBytes() {
+    return isDiskFull && clock.getMonotonicNanos() - diskFullStartNanos >= PERSISTENT_SHORTAGE_NANOS
+        ? 0
+        : availableBytes;
   }
 
   /** Returns false if writing up to {@code endPosition} is expected to fail for lack of space. */
@@ -242,6 +254,8 @@ final class Preallocator {
 
   private void refreshUsableBytes() throws IOException {
     usableBytes = files.fileSystem().getUsableBytes(files.directory());
+    availableBytes =
+        usableBytes + pool.countFreeSegments(lastRetainedSegment) * files.segmentSize();
   }
 
   private void refreshReserve() {
@@ -300,6 +314,7 @@ final class Preallocator {
     preparedPosition = newPreparedPosition;
     if (outcome == StepOutcome.DISK_FULL && !isDiskFull) {
       isDiskFull = true;
+      diskFullStartNanos = clock.getMonotonicNanos();
       LOGGER.warn(
           "The disk of {} is full; the log is prepared up to position {}",
           files.directory(),

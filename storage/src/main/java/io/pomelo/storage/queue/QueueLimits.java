@@ -3,10 +3,10 @@ package io.pomelo.storage.queue;
 import io.pomelo.storage.file.Blocks;
 
 /** The sizes that a store derives from its memory budget. */
-record QueueLimits(long memoryBudgetBytes) {
+public record QueueLimits(long memoryBudgetBytes) {
   private static final long MIN_MEMORY_BUDGET_BYTES = 8 << 10;
 
-  QueueLimits {
+  public QueueLimits {
     if (memoryBudgetBytes < MIN_MEMORY_BUDGET_BYTES) {
       throw new IllegalArgumentException(
           "memoryBudgetBytes is "
@@ -41,7 +41,11 @@ record QueueLimits(long memoryBudgetBytes) {
    * Returns the journal length that forces the oldest tail to be written. It bounds restart time.
    */
   long getMaxJournalEntries() {
-    return Math.min(3 * memoryBudgetBytes, 1 << 30) / EntryBatch.ENTRY_BYTES;
+    return computeMaxJournalBytes(memoryBudgetBytes) / EntryBatch.ENTRY_BYTES;
+  }
+
+  public static long computeMaxJournalBytes(long memoryBudgetBytes) {
+    return Math.min(3 * memoryBudgetBytes, 1 << 30);
   }
 
   /** Returns how many journal entries may wait, on the heap, for the background executor. */

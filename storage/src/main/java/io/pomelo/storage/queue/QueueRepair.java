@@ -78,6 +78,11 @@ final class QueueRepair implements RepairableStore {
     return requiredCheckpointCount > 0 && !cache.isReplacingJournal();
   }
 
+  @Override
+  public void setDeletionPaused(boolean isPaused) {
+    deleter.setPaused(isPaused);
+  }
+
   /** Asks for the replacement of all retained checkpoints. */
   void requireCheckpoints() {
     requiredCheckpointCount = CheckpointStore.RETAINED_COUNT;

@@ -15,6 +15,7 @@ final class RetiredFileDeleter {
   private List<QueueFile> protectedFiles;
 
   private boolean isDeleting;
+  private boolean isPaused;
   private long totalDeletedBytes;
 
   RetiredFileDeleter(QueueDirectory directory, List<QueueFile> protectedFiles) {
@@ -36,8 +37,12 @@ final class RetiredFileDeleter {
     return protectedFiles;
   }
 
+  void setPaused(boolean isPaused) {
+    this.isPaused = isPaused;
+  }
+
   void startDeletion() {
-    if (isDeleting || deletableFiles.isEmpty()) {
+    if (isPaused || isDeleting || deletableFiles.isEmpty()) {
       return;
     }
     List<QueueFile> files = new ArrayList<>();

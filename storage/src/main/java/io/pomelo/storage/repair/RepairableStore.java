@@ -38,6 +38,9 @@ public interface RepairableStore extends ScrubTarget {
     return !getDamageQueue().isEmpty() || needsCheckpoint();
   }
 
+  /** Keeps all replaced files while {@code isPaused}, because a snapshot may still include them. */
+  default void setDeletionPaused(boolean isPaused) {}
+
   /** Returns whether a further checkpoint is needed before a replaced file can be deleted. */
   default boolean needsCheckpoint() {
     return false;
