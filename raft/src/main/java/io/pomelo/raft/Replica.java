@@ -236,7 +236,8 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
         loaded.machine(),
         applier,
         checkpointer,
-        new SnapshotSender(context, messenger, checkpointer, directory),
+        new SnapshotSender(
+            context, messenger, checkpointer, directory, loaded.machine().listStores()),
         new ReplicaExport(context, log, checkpointer, directory));
   }
 
@@ -424,7 +425,8 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     node.beginPoll();
     if (persistentState.isRebuilding()) {
       log.setRecyclableBytes(0, /* isReuseExpected= */ false);
-      snapshotReceiver.poll(generation.machine().getHeadroomBytes());
+      snapshotReceiver.poll(
+          generation.machine().getHeadroomBytes(), /* hasOldState= */ getAppliedPosition() > 0);
     } else if (repairer.isRecovered()) {
       if (!applyPause.isActive()) {
         generation.applier().applyEntries();

@@ -61,6 +61,9 @@ public final class CompactionService implements BrokerComponent {
 
   private static final long NO_PASS = Long.MAX_VALUE;
 
+  /** A live record that no replica can read fails each pass toward a required position. */
+  private static final long MAX_REQUIRED_DELAY_MS = 20_000;
+
   /** A collected reference, and its copy for sorting. */
   private static final int REFERENCE_BYTES = 16;
 
@@ -85,6 +88,8 @@ public final class CompactionService implements BrokerComponent {
   private long releasedPosition;
   private long releaseTimeMs;
   private long requiredPosition;
+  private long requiredDelayMs;
+  private long nextRequiredPassMs;
   private long deletionResumeMs = Long.MIN_VALUE;
 
   public CompactionService(
@@ -96,6 +101,7 @@ public final class CompactionService implements BrokerComponent {
     throttle = new CompactionThrottle(context, diskUsage);
     nextCheckMs = readMonotonicMs();
     passEndMs = nextCheckMs;
+    nextRequiredPassMs = nextCheckMs;
     liveRecords.addDeletionListener(
         () -> {
           deletionPassMs = readMonotonicMs() + DELETION_PASS_DELAY_MS;
@@ -165,7 +171,9 @@ public final class CompactionService implements BrokerComponent {
     if (level != null) {
       startPass(
           Math.max(requiredPosition, diskUsage.getSearchEndPosition()), level.copyCost(), nowMs);
-    } else if (requiredPosition > startPosition) {
+    } else if (requiredPosition > startPosition && nowMs >= nextRequiredPassMs) {
+      nextRequiredPassMs = nowMs + requiredDelayMs;
+      requiredDelayMs = Math.clamp(2 * requiredDelayMs, CHECK_INTERVAL_MS, MAX_REQUIRED_DELAY_MS);
       startPass(requiredPosition, LEVELS.getFirst().copyCost(), nowMs);
     } else if (store.hasDamagedFiles()) {
       startPass(startPosition, LEVELS.getFirst().copyCost(), nowMs);
@@ -225,6 +233,8 @@ public final class CompactionService implements BrokerComponent {
     if (hasChanged) {
       // The limits of one pass may have left work for the next.
       maintainedPosition = -1;
+      requiredDelayMs = 0;
+      nextRequiredPassMs = nowMs;
       if (followsDeletion) {
         deletionPassMs = Math.min(deletionPassMs, nowMs);
       }

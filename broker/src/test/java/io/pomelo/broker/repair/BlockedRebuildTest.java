@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pomelo.broker.Broker;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.retention.BrokerGroup;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.TopicConfig;
@@ -27,7 +26,6 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(120)
 class BlockedRebuildTest {
   @Test
-  @ExpectedFailure(bug = "storage-snapshot-fills-disk-and-never-ends", message = "has caught up")
   void snapshotThatDoesNotFitBesideTheOldStateReplacesIt() {
     BrokerGroup brokers = new BrokerGroup();
     TopicMetadata orders =
@@ -55,7 +53,6 @@ class BlockedRebuildTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "storage-compacted-read-error-never-repaired", message = "has caught up")
   void unreadableCompactedFileOfTheSenderIsRepairedWithoutTheScrub() throws IOException {
     RepairFixture fixture = new RepairFixture(new ScrubOptions(1, 3_600_000));
     SimulatedNode<Broker> leader = fixture.group.awaitLeader();
@@ -75,7 +72,6 @@ class BlockedRebuildTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "storage-compacted-read-error-never-repaired", message = "has caught up")
   void missingIndexFileOfTheSenderIsRepairedWithoutTheScrub() throws IOException {
     RepairFixture fixture = new RepairFixture(new ScrubOptions(1, 3_600_000));
     SimulatedNode<Broker> leader = fixture.group.awaitLeader();
@@ -88,7 +84,6 @@ class BlockedRebuildTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "storage-damaged-range-not-released-election-storm", message = "new terms")
   void entryThatIsDamagedEverywhereCausesFewElectionsAndEndsWithItsTopic() throws IOException {
     BrokerGroup brokers = new BrokerGroup();
     SimulatedGroup<Broker> group = brokers.group;

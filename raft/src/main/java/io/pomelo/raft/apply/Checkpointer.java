@@ -206,11 +206,19 @@ public final class Checkpointer {
     long catchUpBytes = position - positions.getCatchUpPosition();
     if (catchUpBytes > 0
         && catchUpBytes <= context.options().catchUpRetentionBytes()
-        && !machine.isShortOfSpace()) {
+        && !machine.isShortOfSpace()
+        && !hasDamageBelow(position)) {
       position = positions.getCatchUpPosition();
     }
     log.deletePrefix(position);
     log.setRecyclableBytes(machine.getHeadroomBytes() / 2, isLogBusy());
+  }
+
+  /** A follower cannot catch up through a damaged entry, and would keep it forever. */
+  private boolean hasDamageBelow(long position) {
+    return log.getRepairableStore()
+        .getDamageQueue()
+        .hasDamage(damage -> damage.getReleasePosition() <= position);
   }
 
   /**

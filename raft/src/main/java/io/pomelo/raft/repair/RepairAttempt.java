@@ -117,6 +117,16 @@ final class RepairAttempt {
         && statusesByPeerId.values().stream().allMatch(status -> status == Status.DAMAGED);
   }
 
+  /**
+   * As {@link #isDamagedEverywhere}, but a peer may lack the range, as one that is being rebuilt.
+   */
+  boolean isDamagedWhereStored() {
+    return isDamagedEverywhere()
+        || (hasAllResponses()
+            && statusesByPeerId.containsValue(Status.DAMAGED)
+            && !statusesByPeerId.containsValue(Status.INTACT));
+  }
+
   String describeResponses() {
     return peerIds.stream()
         .map(

@@ -33,6 +33,9 @@ public final class Repairer {
   private static final long RETRY_INTERVAL_MS = 500;
   private static final long FAILURE_LOG_INTERVAL_MS = 10_000;
 
+  /** Each request to release a damaged entry causes a checkpoint, and none may ever succeed. */
+  private static final long RELEASE_INTERVAL_MS = 5000;
+
   /** Gives the peers time to repair their own copies. */
   private static final int MAX_CONCLUSIVE_FAILURES = 20;
 
@@ -56,6 +59,7 @@ public final class Repairer {
   private long applyProgressTimeMs;
   private long nextLogTimeMs;
   private long nextFailureLogTimeMs;
+  private long nextReleaseTimeMs;
   private long repairCount;
 
   public Repairer(
@@ -94,7 +98,7 @@ public final class Repairer {
   }
 
   public boolean hasDamage() {
-    return stores.stream().anyMatch(store -> !store.getDamageQueue().isEmpty());
+    return stores.stream().anyMatch(RepairableStore::hasDamage);
   }
 
   /** Returns whether the damage that interrupted the recovery is repaired. */
@@ -218,9 +222,19 @@ public final class Repairer {
         handleBlockingFailure(failed, damage.getCause());
       } else if (isResolvedByCompaction) {
         logReleaser.accept(damage.getReleasePosition());
+      } else if (failed.isDamagedWhereStored()) {
+        requestRelease(damage.getReleasePosition());
       }
     }
     damage.onAttemptFailed();
+  }
+
+  /** Compaction removes an unrepairable entry as soon as none of its damaged records is live. */
+  private void requestRelease(long position) {
+    if (position > 0 && position <= appliedPosition && context.getTimeMs() >= nextReleaseTimeMs) {
+      nextReleaseTimeMs = context.getTimeMs() + RELEASE_INTERVAL_MS;
+      logReleaser.accept(position);
+    }
   }
 
   private void handleBlockingFailure(RepairAttempt failed, CorruptionException cause) {

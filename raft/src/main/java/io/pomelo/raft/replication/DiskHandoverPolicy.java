@@ -9,6 +9,8 @@ import java.util.concurrent.TimeUnit;
 
 /** Decides when a leader's disk is so slow that another node should lead. */
 final class DiskHandoverPolicy {
+  private static final long READ_HANDOVER_INTERVAL_MS = 30_000;
+
   private final ReplicaContext context;
   private final CommitLog log;
   private final LogPositions positions;
@@ -49,6 +51,19 @@ final class DiskHandoverPolicy {
 
   void recordHandover() {
     health.setNextHandoverTimeMs(context.getTimeMs() + RaftTimeouts.DISK_HANDOVER_INTERVAL_MS);
+  }
+
+  /**
+   * Two nodes that cannot read the same entry would otherwise hand over to each other endlessly.
+   */
+  boolean isReadHandoverAllowed() {
+    return health.isBlockedByDamage()
+        || health.isDiskFull()
+        || context.getTimeMs() >= health.getNextReadHandoverTimeMs();
+  }
+
+  void recordReadHandover() {
+    health.setNextReadHandoverTimeMs(context.getTimeMs() + READ_HANDOVER_INTERVAL_MS);
   }
 
   private boolean isStallTooLong() {

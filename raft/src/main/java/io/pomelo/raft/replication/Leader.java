@@ -243,7 +243,9 @@ public final class Leader implements RoleState {
     } else if (quorum.getReplicators().stream().anyMatch(Replicator::hasReadFailure)) {
       String reason = "it cannot read entries that a follower needs";
       // If the damaged entry is uncommitted, the followers can elect a leader without it.
-      if (!transferLeadership(GroupView.NO_NODE, reason) && health.isBlockedByDamage()) {
+      if (diskHandover.isReadHandoverAllowed() && transferLeadership(GroupView.NO_NODE, reason)) {
+        diskHandover.recordReadHandover();
+      } else if (health.isBlockedByDamage()) {
         stepDown(reason);
       }
     } else if (health.isBlockedByDamage()) {

@@ -1,11 +1,14 @@
 package io.pomelo.raft.snapshot;
 
+import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.checkpoint.CheckpointFile;
 import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.file.OpenMode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +66,11 @@ public final class SnapshotFiles {
         (file, content, fileOffset) -> {
           try (FileHandle handle = fileSystem.open(file, OpenMode.READ)) {
             handle.readFully(content, fileOffset);
+          } catch (IOException e) {
+            // A lack of descriptors or permissions is no damage.
+            boolean isDamage =
+                e instanceof NoSuchFileException || !(e instanceof FileSystemException);
+            throw isDamage ? CorruptionException.fromReadFailure(file, fileOffset, e) : e;
           }
         });
     return chunk;

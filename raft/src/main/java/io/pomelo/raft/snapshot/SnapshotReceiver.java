@@ -36,7 +36,8 @@ public final class SnapshotReceiver {
   private enum Phase {
     AWAITING_CHUNK,
     WRITING,
-    AWAITING_LOG
+    AWAITING_LOG,
+    INSTALLING
   }
 
   private final ReplicaContext context;
@@ -53,6 +54,7 @@ public final class SnapshotReceiver {
   private @Nullable Download download;
   private long nextRequestTimeMs;
   private boolean wasLogPaused;
+  private boolean isDiscardingState;
 
   /** {@code onInstalled} receives the new state directory once it is durably the current one. */
   public SnapshotReceiver(
@@ -79,9 +81,15 @@ public final class SnapshotReceiver {
 
   /**
    * Called only while the node is rebuilding. {@code headroomBytes} does not account for the
-   * download.
+   * download. {@code hasOldState} is false if the current state has no checkpoint.
    */
-  public void poll(long headroomBytes) {
+  public void poll(long headroomBytes, boolean hasOldState) {
+    if (hasOldState && !isDiscardingState && needsSpaceOfOldState()) {
+      discardOldState();
+    }
+    if (isDiscardingState) {
+      return;
+    }
     if (download != null) {
       download.limitLogGrowth(headroomBytes);
       download.poll();
@@ -98,6 +106,34 @@ public final class SnapshotReceiver {
         && context.getTimeMs() >= nextRequestTimeMs) {
       sendRequest(leaderId, new ManifestRequest(log.getStartPosition()));
     }
+  }
+
+  /** With a log from position 0, an empty state would replay that instead of being rebuilt. */
+  private boolean needsSpaceOfOldState() {
+    if (log.getStartPosition() == 0 || (download != null && download.phase == Phase.INSTALLING)) {
+      return false;
+    }
+    long missingBytes = download == null ? 0 : download.files.getSize() - download.offset;
+    return log.isDiskFull()
+        || log.getAvailableDiskBytes() < missingBytes + context.options().minFreeDiskBytes();
+  }
+
+  /**
+   * Installs an empty state, after which the rebuild continues as on an erased disk. The write has
+   * its own queue, because a chunk may be waiting for the space that it frees.
+   */
+  private void discardOldState() {
+    LOGGER.warn(
+        "{} deletes its old state, because the disk cannot also hold the snapshot", context.name());
+    isDiscardingState = true;
+    Path directory = directories.allocatePath();
+    new WriteQueue(executors, executors.background())
+        .submitTask(
+            () -> directories.makeCurrent(directory),
+            () -> {
+              isDiscardingState = false;
+              onInstalled.accept(directory);
+            });
   }
 
   public void handleManifest(int senderId, Manifest manifest) {
@@ -226,7 +262,7 @@ public final class SnapshotReceiver {
     }
 
     private void installFiles() {
-      phase = Phase.WRITING;
+      phase = Phase.INSTALLING;
       writes.submitTask(
           () -> directories.makeCurrent(files.getDirectory()),
           () -> {

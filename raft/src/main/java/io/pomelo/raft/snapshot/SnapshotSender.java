@@ -9,8 +9,10 @@ import io.pomelo.raft.message.SnapshotMessage.Manifest;
 import io.pomelo.raft.message.SnapshotMessage.ManifestRequest;
 import io.pomelo.raft.state.PeerMessenger;
 import io.pomelo.raft.state.ReplicaContext;
+import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.checkpoint.CheckpointFile;
+import io.pomelo.storage.repair.RepairableStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -29,10 +31,16 @@ public final class SnapshotSender {
   private final PeerMessenger messenger;
   private final Checkpointer checkpointer;
   private final Path directory;
+  private final List<RepairableStore> stores;
   private final Map<Integer, Transfer> transfersByNodeId = new HashMap<>();
 
   public SnapshotSender(
-      ReplicaContext context, PeerMessenger messenger, Checkpointer checkpointer, Path directory) {
+      ReplicaContext context,
+      PeerMessenger messenger,
+      Checkpointer checkpointer,
+      Path directory,
+      List<RepairableStore> stores) {
+    this.stores = stores;
     this.context = context;
     this.messenger = messenger;
     this.checkpointer = checkpointer;
@@ -84,6 +92,11 @@ public final class SnapshotSender {
                 context.name(),
                 receiverId,
                 e.toString());
+            if (e instanceof CorruptionException damage) {
+              executors
+                  .replica()
+                  .execute(() -> stores.forEach(store -> store.reportDamage(damage)));
+            }
           }
         });
   }

@@ -12,6 +12,7 @@ public final class LocalHealth {
   private final ReplicaOptions options;
   private boolean isBlockedByDamage;
   private long nextHandoverTimeMs;
+  private long nextReadHandoverTimeMs;
   private long backlogDelayMs = StateMachine.UNKNOWN_DELAY;
   private long diskCapacityBytes = Long.MAX_VALUE;
 
@@ -62,5 +63,14 @@ public final class LocalHealth {
 
   public void setNextHandoverTimeMs(long timeMs) {
     nextHandoverTimeMs = timeMs;
+  }
+
+  /** Returns when this node may next give up leadership because it cannot read an old entry. */
+  public long getNextReadHandoverTimeMs() {
+    return nextReadHandoverTimeMs;
+  }
+
+  public void setNextReadHandoverTimeMs(long timeMs) {
+    nextReadHandoverTimeMs = timeMs;
   }
 }

@@ -10,7 +10,6 @@ import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.file.OpenMode;
 import io.pomelo.storage.log.LogRangeException;
 import io.pomelo.storage.repair.ScrubResult;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -23,6 +22,10 @@ import java.util.stream.IntStream;
 public final class CompactedFileReader {
   /** Asks for the record at {@code position} to be copied to {@code targetOffset}. */
   record RecordRequest(long position, int size, int targetOffset) {}
+
+  private interface ReadTask {
+    void run(CompactedFileReader reader) throws IOException;
+  }
 
   private static final int VERIFIED_BYTES = 1 << 20;
 
@@ -47,11 +50,19 @@ public final class CompactedFileReader {
       ByteBuf target)
       throws IOException {
     requests.sort(Comparator.comparingLong(RecordRequest::position));
+    readFile(fileSystem, path, reader -> reader.copyFromPages(file, requests, target));
+  }
+
+  /** A missing file or a failed read is damage, but a lack of descriptors or permissions is not. */
+  private static void readFile(FileSystem fileSystem, Path path, ReadTask task) throws IOException {
+    boolean isOpen = false;
     try (FileHandle handle = fileSystem.open(path, OpenMode.READ)) {
-      new CompactedFileReader(handle, path).copyFromPages(file, requests, target);
-    } catch (NoSuchFileException | EOFException e) {
-      throw new CorruptionException(
-          path, 0, "the file is missing, or shorter than " + file.length() + " bytes");
+      isOpen = true;
+      task.run(new CompactedFileReader(handle, path));
+    } catch (IOException e) {
+      boolean isDamage =
+          isOpen ? !(e instanceof LogRangeException) : e instanceof NoSuchFileException;
+      throw isDamage ? CorruptionException.fromReadFailure(path, 0, e) : e;
     }
   }
 
@@ -62,19 +73,21 @@ public final class CompactedFileReader {
    */
   static ByteBuf readRecord(FileSystem fileSystem, Path path, CompactedFile file, long position)
       throws IOException {
-    try (FileHandle handle = fileSystem.open(path, OpenMode.READ)) {
-      PositionMap directory =
-          CompactedFile.DIRECTORY_FORMAT.readValue(
-              handle, path, file.directoryOffset(), PositionMap::decode);
-      long pageOffset = directory.getOffset(Math.max(0, directory.findFloorIndex(position)));
-      PositionMap page =
-          CompactedFile.PAGE_FORMAT.readValue(handle, path, pageOffset, PositionMap::decode);
-      int size = page.getSize(Math.max(0, page.findFloorIndex(position)));
-      ByteBuf record = Unpooled.wrappedBuffer(new byte[size]);
-      new CompactedFileReader(handle, path)
-          .copyFromPage(pageOffset, List.of(new RecordRequest(position, size, 0)), record);
-      return record;
-    }
+    ByteBuf record = Unpooled.buffer();
+    readFile(fileSystem, path, reader -> reader.appendRecord(file, position, record));
+    return record;
+  }
+
+  private void appendRecord(CompactedFile file, long position, ByteBuf target) throws IOException {
+    PositionMap directory =
+        CompactedFile.DIRECTORY_FORMAT.readValue(
+            handle, path, file.directoryOffset(), PositionMap::decode);
+    long pageOffset = directory.getOffset(Math.max(0, directory.findFloorIndex(position)));
+    PositionMap page =
+        CompactedFile.PAGE_FORMAT.readValue(handle, path, pageOffset, PositionMap::decode);
+    int size = page.getSize(Math.max(0, page.findFloorIndex(position)));
+    RecordRequest request = new RecordRequest(position, size, target.writerIndex());
+    copyFromPage(pageOffset, List.of(request), target.writeZero(size));
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.pomelo.storage.compaction;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.storage.CorruptionException;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.log.LogEntry;
@@ -47,8 +48,13 @@ final class CompactedRepair implements RepairableStore {
 
   /** A damaged file has no item in the damage queue until a compaction pass reads it. */
   @Override
-  public boolean hasPendingRepair() {
-    return store.hasDamagedFiles() || RepairableStore.super.hasPendingRepair();
+  public boolean hasDamage() {
+    return store.hasDamagedFiles() || RepairableStore.super.hasDamage();
+  }
+
+  @Override
+  public void reportDamage(CorruptionException failure) {
+    store.reportDamage(failure);
   }
 
   @Override

@@ -92,7 +92,13 @@ final class ReadThroughReader implements RecordReader {
                     fileSystem, store.resolveFile(file.fileId()), file, position);
             executors.replica().execute(() -> callback.onRead(record));
           } catch (IOException e) {
-            executors.replica().execute(() -> callback.onFailure(e));
+            executors
+                .replica()
+                .execute(
+                    () -> {
+                      reportIfDamage(e);
+                      callback.onFailure(e);
+                    });
           }
         },
         unpinFile);
@@ -112,6 +118,12 @@ final class ReadThroughReader implements RecordReader {
       }
     }
     read.prefetchInto(Unpooled.buffer(maxSize), onComplete);
+  }
+
+  private void reportIfDamage(IOException failure) {
+    if (failure instanceof CorruptionException corruption) {
+      store.reportDamage(corruption);
+    }
   }
 
   private boolean hasCompactedRecord(long[] positions, int count) {
@@ -173,9 +185,7 @@ final class ReadThroughReader implements RecordReader {
                           .replica()
                           .execute(
                               () -> {
-                                if (e instanceof CorruptionException corruption) {
-                                  store.reportDamage(corruption);
-                                }
+                                reportIfDamage(e);
                                 content.release();
                                 onFailure(e);
                               });

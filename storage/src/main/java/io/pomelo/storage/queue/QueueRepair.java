@@ -123,6 +123,13 @@ final class QueueRepair implements RepairableStore {
     return file.endOffset() > catalog.getStartOffset(file.queueId());
   }
 
+  @Override
+  public void reportDamage(CorruptionException failure) {
+    catalog.listLiveFiles().stream()
+        .filter(file -> directory.resolveFile(file).equals(failure.getFile()))
+        .forEach(this::inspectFile);
+  }
+
   /** Finds the damage that has failed a read of {@code file}, unless it is known. */
   void inspectFile(QueueFile file) {
     Path path = directory.resolveFile(file);

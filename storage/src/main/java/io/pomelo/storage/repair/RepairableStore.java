@@ -1,6 +1,7 @@
 package io.pomelo.storage.repair;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.storage.CorruptionException;
 import java.util.function.Consumer;
 
 /**
@@ -33,9 +34,17 @@ public interface RepairableStore extends ScrubTarget {
     return true;
   }
 
+  /** Returns whether damage has been found that is not yet repaired. */
+  default boolean hasDamage() {
+    return !getDamageQueue().isEmpty();
+  }
+
+  /** Reports that another reader has met damage in a file, which need not belong to this store. */
+  default void reportDamage(CorruptionException failure) {}
+
   /** Returns whether damage has been found whose repair is not yet durable. */
   default boolean hasPendingRepair() {
-    return !getDamageQueue().isEmpty() || needsCheckpoint();
+    return hasDamage() || needsCheckpoint();
   }
 
   /** Keeps all replaced files while {@code isPaused}, because a snapshot may still include them. */
