@@ -78,6 +78,9 @@ public final class Scrubber {
   private long nextSaveTimeMs = SAVE_INTERVAL_MS;
   private @Nullable Pass runningPass;
 
+  /** Counts the removed marks that a restart would still find. */
+  private int unsavedRemovalCount;
+
   /** Resumes the passes of the previous process. Blocks. */
   public Scrubber(
       ReplicaContext context, CommitLog log, PersistentState persistentState, Path directory)
@@ -159,7 +162,8 @@ public final class Scrubber {
 
   /** Returns whether the files of a snapshot may still share damage with those of their sender. */
   public boolean isVerifyingSnapshot() {
-    return passes.stream().anyMatch(pass -> cursors.containsKey(pass.unverifiedKey));
+    return unsavedRemovalCount > 0
+        || passes.stream().anyMatch(pass -> cursors.containsKey(pass.unverifiedKey));
   }
 
   /** Ends the interval of every target that is between two passes. */
@@ -181,6 +185,9 @@ public final class Scrubber {
           && !store.hasPendingRepair()
           && cursors.remove(pass.unverifiedKey) != null) {
         saveCursors();
+        unsavedRemovalCount++;
+        StorageExecutors executors = context.environment().executors();
+        executors.executeIo(executors.background(), () -> {}, () -> unsavedRemovalCount--);
       }
       if (nowMs >= pass.startTimeMs && selectRate(pass).hasTokens(nowMs)) {
         runningPass = pass;
