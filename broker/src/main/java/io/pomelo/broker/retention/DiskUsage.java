@@ -85,10 +85,8 @@ public final class DiskUsage {
         capacityBytes, usedBytes > (long) (capacityBytes * SHORTAGE_SHARE), clock.getMonotonicMs());
   }
 
-  /** Returns this replica's highest capacity of the last few seconds. */
-  public long getRecentCapacityBytes() {
-    return groupCapacity.getLocalBytes();
-  }
+  /** Returns this replica's highest recent capacity, or Long.MAX_VALUE if that is its budget. */
+public long getRecentCapacityBytes() { return groupCapacity.getLocalBytes() < budgetBytes ? groupCapacity.getLocalBytes() : Long.MAX_VALUE; }
 
   /** Throws {@link ErrorCode#DISK_FULL} if only the reserved space is left. */
   public void checkSendSpace() {

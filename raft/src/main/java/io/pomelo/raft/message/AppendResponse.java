@@ -48,7 +48,8 @@ public record AppendResponse(
     if (conflictHint != null) {
       conflictHint.encode(target);
     }
-    target.writeByte(maxFormatVersion).writeLong(backlogDelayMs).writeLong(diskCapacityBytes);
+    target.writeByte(maxFormatVersion).writeLong(backlogDelayMs);
+if (diskCapacityBytes != getDefaultCapacityBytes(isIneligibleAsLeader)) { target.writeLong(diskCapacityBytes); }
   }
 
   public AppendResponse withConflictHint(LogPoint hint) {
@@ -71,8 +72,7 @@ public record AppendResponse(
     long wallTimeMs = source.readLong();
     boolean isRebuilding = source.readBoolean();
     boolean isIneligibleAsLeader = source.readBoolean();
-    // A release before 0.3.0 shows a lack of space only by that flag.
-    long defaultCapacityBytes = isIneligibleAsLeader ? 0 : Long.MAX_VALUE;
+    
     return new AppendResponse(
         sequence,
         durablePosition,
@@ -83,6 +83,8 @@ public record AppendResponse(
         source.readBoolean() ? LogPoint.decode(source) : null,
         FormatVersion.readOptional(source),
         source.isReadable() ? source.readLong() : StateMachine.UNKNOWN_DELAY,
-        source.isReadable() ? source.readLong() : defaultCapacityBytes);
-  }
+        source.isReadable() ? source.readLong() : getDefaultCapacityBytes(isIneligibleAsLeader)); }
+
+/** A release before 0.3.0 shows a lack of space only by {@code isIneligibleAsLeader}. */
+private static long getDefaultCapacityBytes(boolean isIneligibleAsLeader) { return isIneligibleAsLeader ? 0 : Long.MAX_VALUE; }
 }
