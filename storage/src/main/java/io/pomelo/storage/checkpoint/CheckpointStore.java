@@ -185,11 +185,6 @@ public final class CheckpointStore implements ScrubTarget, AutoCloseable {
       return;
     }
     capture.releaseSections();
-    executeStep(capture, () -> publishFile(capture, writer, sequence));
-  }
-
-  private void publishFile(CheckpointCapture capture, CheckpointWriter writer, long sequence)
-      throws IOException {
     List<CheckpointFile> files = writer.publishFile(sequence);
     executors
         .replica()

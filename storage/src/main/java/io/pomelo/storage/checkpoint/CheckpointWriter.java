@@ -21,6 +21,10 @@ final class CheckpointWriter {
   private final List<CheckpointFile> files = new ArrayList<>();
   private final List<ByteBuf> buffers = new ArrayList<>();
   private long writtenBytes;
+
+/** From then on, the sections may have been released. */
+private boolean isWritten;
+
   private boolean isRenamed;
 
   /** Runs the section writers of {@code capture}, whose sections it borrows from then on. */
@@ -43,6 +47,7 @@ final class CheckpointWriter {
 
   /** Writes the next chunk, and returns whether it was the last. A failed call may be repeated. */
   boolean writeChunk() throws IOException {
+if (isWritten) { return true; }
     long chunkEnd = writtenBytes + CHUNK_SIZE;
     long bufferStart = 0;
     try (FileHandle handle =
@@ -61,7 +66,7 @@ final class CheckpointWriter {
       handle.sync();
     }
     writtenBytes = Math.min(chunkEnd, bufferStart);
-    return writtenBytes == bufferStart;
+    isWritten = writtenBytes == bufferStart; return isWritten;
   }
 
   /**
