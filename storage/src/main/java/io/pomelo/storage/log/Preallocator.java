@@ -26,6 +26,8 @@ final class Preallocator {
   /** The interval of free space queries, and of retries on a full disk. */
   private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+private static final long RESERVE_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   /** How far spare disk space can raise the number of segments that are kept for reuse. */
   private static final int RECYCLING_FACTOR = 8;
 
@@ -76,6 +78,7 @@ final class Preallocator {
   private long preparedPosition;
   private volatile long lastRetainedSegment;
   private long refreshedAtNanos;
+private long reserveCheckedAtNanos;
   private long nextDeletionNanos;
   private boolean hasSurplus;
   private long meanWriteBytes;
@@ -101,6 +104,7 @@ final class Preallocator {
     this.clock = clock;
     this.refreshedAtNanos = clock.getMonotonicNanos();
     nextDeletionNanos = refreshedAtNanos;
+reserveCheckedAtNanos = refreshedAtNanos;
     refreshUsableBytes();
   }
 
@@ -243,12 +247,10 @@ final class Preallocator {
       return false;
     }
     refreshedAtNanos = nowNanos;
-    executors.executeIo(
-        executors.preallocation(),
-        () -> {
-          refreshUsableBytes();
-          refreshReserve();
-        });
+    executors.executeIo(executors.preallocation(), this::refreshUsableBytes);
+if (nowNanos - reserveCheckedAtNanos >= RESERVE_CHECK_INTERVAL_NANOS) {
+reserveCheckedAtNanos = nowNanos;
+executors.executeIo(executors.preallocation(), this::refreshReserve); }
     return true;
   }
 

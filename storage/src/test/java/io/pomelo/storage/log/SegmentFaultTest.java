@@ -113,8 +113,7 @@ class SegmentFaultTest {
     long usedBytes = fileSystem.getUsedBytes();
     damage.damageFile(fileSystem, DIRECTORY.resolve("reserve"), 100);
 
-    fixture.clock.advanceMs(1000);
-    fixture.runUntilIdle();
+    fixture.clock.advanceMs(30_000); fixture.runUntilIdle();
 
     assertThat(fileSystem.getUsedBytes()).as("used bytes").isEqualTo(usedBytes);
   }
