@@ -86,7 +86,11 @@ public final class DiskUsage {
   }
 
   /** Returns this replica's highest recent capacity, or Long.MAX_VALUE if that is its budget. */
-public long getRecentCapacityBytes() { return groupCapacity.getLocalBytes() < budgetBytes ? groupCapacity.getLocalBytes() : Long.MAX_VALUE; }
+  public long getRecentCapacityBytes() {
+    return groupCapacity.getLocalBytes() < budgetBytes
+        ? groupCapacity.getLocalBytes()
+        : Long.MAX_VALUE;
+  }
 
   /** Throws {@link ErrorCode#DISK_FULL} if only the reserved space is left. */
   public void checkSendSpace() {

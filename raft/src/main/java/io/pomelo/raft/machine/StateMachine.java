@@ -95,7 +95,8 @@ public interface StateMachine {
   }
 
   /**
-   * Returns the size to which the device limits the replica's files, or Long.MAX_VALUE if it has room for their budget. A follower reports it to its leader.
+   * Returns the size to which the device limits the replica's files, or Long.MAX_VALUE if it has
+   * room for their budget. A follower reports it to its leader.
    */
   default long getDiskCapacityBytes() {
     return Long.MAX_VALUE;

@@ -49,7 +49,9 @@ public record AppendResponse(
       conflictHint.encode(target);
     }
     target.writeByte(maxFormatVersion).writeLong(backlogDelayMs);
-if (diskCapacityBytes != getDefaultCapacityBytes(isIneligibleAsLeader)) { target.writeLong(diskCapacityBytes); }
+    if (diskCapacityBytes != getDefaultCapacityBytes(isIneligibleAsLeader)) {
+      target.writeLong(diskCapacityBytes);
+    }
   }
 
   public AppendResponse withConflictHint(LogPoint hint) {
@@ -72,7 +74,7 @@ if (diskCapacityBytes != getDefaultCapacityBytes(isIneligibleAsLeader)) { target
     long wallTimeMs = source.readLong();
     boolean isRebuilding = source.readBoolean();
     boolean isIneligibleAsLeader = source.readBoolean();
-    
+
     return new AppendResponse(
         sequence,
         durablePosition,
@@ -83,8 +85,11 @@ if (diskCapacityBytes != getDefaultCapacityBytes(isIneligibleAsLeader)) { target
         source.readBoolean() ? LogPoint.decode(source) : null,
         FormatVersion.readOptional(source),
         source.isReadable() ? source.readLong() : StateMachine.UNKNOWN_DELAY,
-        source.isReadable() ? source.readLong() : getDefaultCapacityBytes(isIneligibleAsLeader)); }
+        source.isReadable() ? source.readLong() : getDefaultCapacityBytes(isIneligibleAsLeader));
+  }
 
-/** A release before 0.3.0 shows a lack of space only by {@code isIneligibleAsLeader}. */
-private static long getDefaultCapacityBytes(boolean isIneligibleAsLeader) { return isIneligibleAsLeader ? 0 : Long.MAX_VALUE; }
+  /** A release before 0.3.0 shows a lack of space only by {@code isIneligibleAsLeader}. */
+  private static long getDefaultCapacityBytes(boolean isIneligibleAsLeader) {
+    return isIneligibleAsLeader ? 0 : Long.MAX_VALUE;
+  }
 }

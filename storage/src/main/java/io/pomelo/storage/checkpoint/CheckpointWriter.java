@@ -22,8 +22,8 @@ final class CheckpointWriter {
   private final List<ByteBuf> buffers = new ArrayList<>();
   private long writtenBytes;
 
-/** From then on, the sections may have been released. */
-private boolean isWritten;
+  /** From then on, the sections may have been released. */
+  private boolean isWritten;
 
   private boolean isRenamed;
 
@@ -47,7 +47,9 @@ private boolean isWritten;
 
   /** Writes the next chunk, and returns whether it was the last. A failed call may be repeated. */
   boolean writeChunk() throws IOException {
-if (isWritten) { return true; }
+    if (isWritten) {
+      return true;
+    }
     long chunkEnd = writtenBytes + CHUNK_SIZE;
     long bufferStart = 0;
     try (FileHandle handle =
@@ -66,7 +68,8 @@ if (isWritten) { return true; }
       handle.sync();
     }
     writtenBytes = Math.min(chunkEnd, bufferStart);
-    isWritten = writtenBytes == bufferStart; return isWritten;
+    isWritten = writtenBytes == bufferStart;
+    return isWritten;
   }
 
   /**

@@ -29,7 +29,10 @@ final class DiskReserve {
   DiskReserve(SegmentFiles files) throws IOException {
     this.files = files;
     file = files.directory().resolve(FILE_NAME);
-    fullBytes = computeFullBytes(files.segmentSize()); if (files.fileSystem().exists(file)) { refreshSize(); }
+    fullBytes = computeFullBytes(files.segmentSize());
+    if (files.fileSystem().exists(file)) {
+      refreshSize();
+    }
   }
 
   /** Reads the size from the file, which another program may have shortened or deleted. */

@@ -35,6 +35,12 @@ final class LogRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
   private static final int MAX_READ_SIZE = 4 << 20;
 
+  /**
+   * Segments that are neither in the manifest nor scanned have no point, and are deleted only
+   * together.
+   */
+  private static final int MAX_SKIPPED_SEGMENTS = 4;
+
   /** An open log directory, whose {@code manifest} is durable and describes the whole log. */
   record RecoveredLog(
       SegmentFiles files,
@@ -145,7 +151,9 @@ final class LogRecovery {
       index.truncateAfter(checkpointPoint);
     } else if (checkpointPoint.term() == last.term()
         && checkpointPoint.index() > last.index()
-        && checkpointPoint.index() <= marker.point().index()) {
+        && checkpointPoint.index() <= marker.point().index()
+        && checkpointPoint.endPosition() - last.endPosition()
+            <= MAX_SKIPPED_SEGMENTS * files.segmentSize()) {
       index.append(checkpointPoint);
     } else {
       index.truncateAfter(

@@ -26,7 +26,7 @@ final class Preallocator {
   /** The interval of free space queries, and of retries on a full disk. */
   private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-private static final long RESERVE_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long RESERVE_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** How far spare disk space can raise the number of segments that are kept for reuse. */
   private static final int RECYCLING_FACTOR = 8;
@@ -78,7 +78,7 @@ private static final long RESERVE_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNano
   private long preparedPosition;
   private volatile long lastRetainedSegment;
   private long refreshedAtNanos;
-private long reserveCheckedAtNanos;
+  private long reserveCheckedAtNanos;
   private long nextDeletionNanos;
   private boolean hasSurplus;
   private long meanWriteBytes;
@@ -104,7 +104,7 @@ private long reserveCheckedAtNanos;
     this.clock = clock;
     this.refreshedAtNanos = clock.getMonotonicNanos();
     nextDeletionNanos = refreshedAtNanos;
-reserveCheckedAtNanos = refreshedAtNanos;
+    reserveCheckedAtNanos = refreshedAtNanos;
     refreshUsableBytes();
   }
 
@@ -248,9 +248,10 @@ reserveCheckedAtNanos = refreshedAtNanos;
     }
     refreshedAtNanos = nowNanos;
     executors.executeIo(executors.preallocation(), this::refreshUsableBytes);
-if (nowNanos - reserveCheckedAtNanos >= RESERVE_CHECK_INTERVAL_NANOS) {
-reserveCheckedAtNanos = nowNanos;
-executors.executeIo(executors.preallocation(), this::refreshReserve); }
+    if (nowNanos - reserveCheckedAtNanos >= RESERVE_CHECK_INTERVAL_NANOS) {
+      reserveCheckedAtNanos = nowNanos;
+      executors.executeIo(executors.preallocation(), this::refreshReserve);
+    }
     return true;
   }
 

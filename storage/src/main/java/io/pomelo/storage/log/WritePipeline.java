@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,7 @@ final class WritePipeline implements Closeable {
   private final Consumer<SyncMarker> onDurable;
   private final Queue<Batch> batches = new ConcurrentLinkedQueue<>();
   private final AtomicReference<@Nullable MarkerPayload> unwrittenMarker = new AtomicReference<>();
+  private final AtomicBoolean isGroupQueued = new AtomicBoolean();
   private volatile boolean isStopped;
 
   // Owned by the replica thread.
@@ -83,7 +85,10 @@ final class WritePipeline implements Closeable {
     }
     unsyncedBatchCount++;
     batches.add(new Batch(buffers, marker, payload != null));
-    executeStage(entryWrites, segmentWriter, this::writeGroup);
+    // One task per batch would accumulate under load, and delay the manifest without a bound.
+    if (!isGroupQueued.getAndSet(true)) {
+      executeStage(entryWrites, segmentWriter, this::writeGroup);
+    }
   }
 
   /**
@@ -138,6 +143,7 @@ final class WritePipeline implements Closeable {
   }
 
   private void writeGroup() throws IOException {
+    isGroupQueued.set(false);
     // Batches that arrive meanwhile wait for the next group, or they could postpone the sync
     // forever.
     List<Batch> group = List.copyOf(batches);

@@ -113,7 +113,8 @@ class SegmentFaultTest {
     long usedBytes = fileSystem.getUsedBytes();
     damage.damageFile(fileSystem, DIRECTORY.resolve("reserve"), 100);
 
-    fixture.clock.advanceMs(30_000); fixture.runUntilIdle();
+    fixture.clock.advanceMs(30_000);
+    fixture.runUntilIdle();
 
     assertThat(fileSystem.getUsedBytes()).as("used bytes").isEqualTo(usedBytes);
   }
@@ -144,6 +145,17 @@ class SegmentFaultTest {
                 .getSection("number"))
         .as("section")
         .isEqualTo(Unpooled.copyLong(7));
+  }
+
+  @Test
+  void segmentsThatTheManifestLackedAtACrashAreDeletedOneByOne() throws IOException {
+    fixture.executors.preallocation.setPaused(true);
+    LogPoint checkpointPoint = fixture.writeEntries(1, 80).getLast();
+    log = fixture.restartLog(checkpointPoint);
+
+    log.deletePrefix(10L * SEGMENT_SIZE + 1);
+
+    assertThat(log.getStartPosition()).isEqualTo(10L * SEGMENT_SIZE);
   }
 
   private void failNextDirectorySync() {
