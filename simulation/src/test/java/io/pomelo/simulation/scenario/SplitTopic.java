@@ -40,7 +40,11 @@ final class SplitTopic {
 
   /** With several broker groups, the first split also moves some of the new queues. */
   SplitTopic(int groupCount) {
-    scenario = new Scenario(groupCount);
+    this(new Scenario(groupCount));
+  }
+
+  SplitTopic(Scenario scenario) {
+    this.scenario = scenario;
     topic = new ScriptedTopic(scenario, NAME, 1);
     sourceGroupId = topic.metadata.queueRanges().getFirst().groupId();
     admin = topic.sender.client.newAdminClient();

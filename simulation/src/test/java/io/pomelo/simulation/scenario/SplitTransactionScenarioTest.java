@@ -1,13 +1,19 @@
 package io.pomelo.simulation.scenario;
 
 import static io.pomelo.simulation.scenario.SplitTopic.NAME;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.OpenTransaction;
 import io.pomelo.client.TopicSettings;
 import io.pomelo.client.Transaction;
 import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.metadata.HashRange;
+import io.pomelo.protocol.metadata.QueueMetadata;
+import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.metadata.TransactionOrder;
 import java.time.Duration;
 import java.util.Collections;
@@ -82,15 +88,7 @@ class SplitTransactionScenarioTest {
   void handledMessagesBehindAWaitingOneDoNotExhaustTheQuota() {
     scenario.awaitResult(
         split.admin.alterTopicAsync(NAME, TopicSettings.NONE.withBacklogQuotaBytes(1 << 20)));
-    split.startConsumer(ConsumerBuilder::ordered);
-    split.prepareTransaction("created");
-    split.sealQueue(true);
-    split.sendBodies("paid");
-
-    for (int round = 1; round <= 5; round++) {
-      split.topic.sendBodies("other", Collections.nCopies(100, "x".repeat(4000)));
-      assertThat(split.collectBodies()).hasSize(100 * round);
-    }
+    sendBehindWaitingMessage(split, 4000);
   }
 
   @ParameterizedTest
@@ -142,6 +140,44 @@ class SplitTransactionScenarioTest {
     assertThat(split.runDuringCall(5000, CompletableFuture::allOf)).isCompleted();
 
     assertThat(split.handledBodies).as("order of returns").containsExactly("2", "timer");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "growth-open-transaction-exhausts-quota", message = "backlog-quota")
+  void handledMessagesBehindAWaitingOneDoNotExhaustTheAutomaticQuota() {
+    BrokerOptions options = new BrokerOptions(64 << 20, 32 << 20);
+    sendBehindWaitingMessage(
+        new SplitTopic(new Scenario(1, options, Scenario.REPLICA_OPTIONS)), 40_000);
+  }
+
+  /** Sends 500 messages of another key, in rounds that the consumer finishes one by one. */
+  private static void sendBehindWaitingMessage(SplitTopic target, int bodyBytes) {
+    target.startConsumer(ConsumerBuilder::ordered);
+    target.prepareTransaction("created");
+    target.raiseQueueCount(2);
+    target.sendBodies("paid");
+    TopicMetadata layout = target.scenario.awaitResult(target.admin.describeTopicAsync(NAME));
+    HashRange hashes =
+        layout.listQueues().stream()
+            .filter(queue -> !queue.isSealed())
+            .map(QueueMetadata::hashRange)
+            .filter(range -> containsKey(range, "order"))
+            .findFirst()
+            .orElseThrow();
+    String otherKey =
+        ScriptedTopic.listBodies(0, 100).stream()
+            .filter(key -> containsKey(hashes, key))
+            .findFirst()
+            .orElseThrow();
+
+    for (int round = 1; round <= 10; round++) {
+      target.topic.sendBodies(otherKey, Collections.nCopies(50, "x".repeat(bodyBytes)));
+      assertThat(target.collectBodies()).hasSize(50 * round);
+    }
+  }
+
+  private static boolean containsKey(HashRange range, String key) {
+    return range.contains(KeyHash.getRoutingHash(KeyHash.hashKey(key.getBytes(UTF_8))));
   }
 
   private List<Integer> listWaitingCounts() {
