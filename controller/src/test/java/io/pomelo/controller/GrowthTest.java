@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.ManualClock;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
@@ -110,6 +111,30 @@ class GrowthTest {
     ClusterMetadata metadata = controller.getMetadata();
     assertThat(HashShare.coverRanges(metadata.getTopic("orders").queueRanges()))
         .isEqualTo(HashShare.coverRanges(metadata.getTopic("stock").queueRanges()));
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "recovery-promoted-controller-awaits-removed-group",
+      message = "waits for the metadata of groups \\[1]")
+  void promotedControllerCanRemoveAGroupThatNoLongerExists() {
+    log.setRestoreGeneration(1);
+    startCluster(2);
+    synchronizeGroup(0, 1);
+
+    changeMetadata(
+        FrameType.SET_GROUP_STATUS,
+        new SetGroupStatusRequest(newOperationId(), 1, GroupStatus.DRAINING));
+  }
+
+  @Test
+  void promotedControllerAwaitsAnUnknownGroupWithNewerMetadata() {
+    log.setRestoreGeneration(1);
+    synchronizeGroup(0, 1);
+    synchronizeGroup(1, 2);
+
+    assertThatThrownBy(() -> createTopic("orders", 1))
+        .hasMessageContaining("waits for the metadata of groups [1]");
   }
 
   @Test

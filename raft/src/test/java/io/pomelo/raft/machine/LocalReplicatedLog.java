@@ -22,6 +22,7 @@ public final class LocalReplicatedLog implements ReplicatedLog {
   private long endPosition = FIRST_POSITION;
   private long appliedPosition = FIRST_POSITION;
   private int formatVersion = FormatVersion.CURRENT;
+  private long restoreGeneration;
   private boolean leader;
   private boolean leaderContact = true;
   private long applyLagBytes;
@@ -166,6 +167,15 @@ public final class LocalReplicatedLog implements ReplicatedLog {
   public boolean hasBytes(long position, int size) {
     var entry = commands.floorEntry(position);
     return entry != null && position - entry.getKey() <= entry.getValue().body().capacity() - size;
+  }
+
+  @Override
+  public long getRestoreGeneration() {
+    return restoreGeneration;
+  }
+
+  public void setRestoreGeneration(long restoreGeneration) {
+    this.restoreGeneration = restoreGeneration;
   }
 
   public void setLeaderContact(boolean leaderContact) {
