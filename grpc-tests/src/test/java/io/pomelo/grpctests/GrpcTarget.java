@@ -1,5 +1,7 @@
 package io.pomelo.grpctests;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.cluster.LocalClusterBuilder;
 import io.pomelo.server.config.Setting;
@@ -22,10 +24,23 @@ public final class GrpcTarget implements AutoCloseable {
 
   GrpcTarget() throws IOException, InterruptedException {
     cluster = isPomelo() ? buildCluster(directory).start() : null;
+    if (cluster != null) {
+      cluster.listNodeIds().parallelStream().forEach(this::startAdapter);
+    }
+  }
+
+  /** On a busy machine, a node's first gRPC call can outlast a client's default timeout of 3 s. */
+  private void startAdapter(int nodeId) {
+    StockClients clients = new StockClients(getEndpoint(nodeId));
+    StockClients.awaitAssertion(
+        () ->
+            assertThatThrownBy(clients::startProducer)
+                .as("the topic is missing")
+                .hasStackTraceContaining("40402"));
   }
 
   /** Nodes inherit the class path property, and must not load the client's protobuf classes. */
-  static synchronized LocalClusterBuilder buildCluster(Path directory) {
+  public static synchronized LocalClusterBuilder buildCluster(Path directory) {
     System.setProperty(
         "java.class.path",
         Pattern.compile(File.pathSeparator)

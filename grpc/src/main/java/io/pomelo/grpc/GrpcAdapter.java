@@ -8,6 +8,7 @@ import io.pomelo.grpc.consumer.TopicConsumers;
 import io.pomelo.grpc.producer.GrpcSendService;
 import io.pomelo.grpc.producer.GrpcTransactionService;
 import io.pomelo.grpc.session.GrpcRouteService;
+import io.pomelo.grpc.session.IsolationMonitor;
 import io.pomelo.grpc.session.TelemetryService;
 import io.pomelo.grpc.session.UpgradeStatus;
 import io.pomelo.grpc.transport.CallDispatcher;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class GrpcAdapter implements AutoCloseable {
   private final Gateway gateway;
   private final GrpcServer server;
+  private final IsolationMonitor isolation;
   private final TelemetryService telemetry;
   private final TopicConsumers consumers;
 
@@ -38,6 +40,7 @@ public final class GrpcAdapter implements AutoCloseable {
         new BatchingProducer(gateway.getCluster(), options.createProducerOptions());
     GrpcTransactionService transactions =
         new GrpcTransactionService(gateway, options.createProducerOptions());
+    isolation = new IsolationMonitor(gateway, connections);
     UpgradeStatus upgrade = new UpgradeStatus(gateway);
     telemetry = new TelemetryService(gateway, transactions, upgrade);
     consumers = new TopicConsumers(gateway, producer, upgrade, options.bufferBytes());
@@ -57,6 +60,10 @@ public final class GrpcAdapter implements AutoCloseable {
    * @param login null on a node without security
    */
   public void serveChannel(Channel channel, @Nullable ConnectionLogin login) {
+    if (!isolation.admitConnection()) {
+      var _ = channel.close();
+      return;
+    }
     server.serveChannel(channel, login);
     gateway.startMetadataRefresh();
   }

@@ -214,8 +214,10 @@ class DeliveryAttemptTest extends RawConsumerScenario {
     }
   }
 
-  @Test
-  void messageOfASilentPushConsumerReturns() throws Exception {
+  /** A consumer on another node also needs the queue to move. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void messageOfASilentPushConsumerReturns(int nextNodeId) throws Exception {
     try (ResponseDropper relay = startRelay()) {
       RawConsumer silent = startConsumer(relay.getAddress(), clients.topic);
       silent.request.setAutoRenew(true).setAttemptId("attempt");
@@ -223,7 +225,7 @@ class DeliveryAttemptTest extends RawConsumerScenario {
       silent.receiveMessage();
 
       relay.dropResponses();
-      startConsumer(0).receiveMessage();
+      startConsumer(nextNodeId).receiveMessage();
 
       assertThat(relay.hasServerClosed()).as("the keep-alive has closed the connection").isFalse();
     }

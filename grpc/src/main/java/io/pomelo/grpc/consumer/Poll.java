@@ -36,6 +36,11 @@ record Poll(
     return call.getStartNanos() + call.getTimeoutNanos();
   }
 
+  /** A Node.js client answers no ping while its listener computes. */
+  boolean expectsPingAnswers() {
+    return isAutoRenewed && !call.isFromNodeJs();
+  }
+
   void endIfDue(long nowNanos) {
     if (nowNanos - endNanos >= 0 || client.isTerminated()) {
       sendMessages(List.of());

@@ -23,7 +23,6 @@ final class Receipt {
    */
   private final @Nullable GrpcConnection renewingConnection;
 
-  /** A Node.js client answers no ping while its listener computes. */
   private final boolean expectsPingAnswers;
 
   private final long sentNanos;
@@ -37,7 +36,7 @@ final class Receipt {
     this.offer = offer;
     attemptId = poll.attemptId();
     client = poll.client();
-    expectsPingAnswers = !poll.call().isFromNodeJs();
+    expectsPingAnswers = poll.expectsPingAnswers();
     sentNanos = nowNanos;
     responseDeadlineNanos = poll.getDeadlineNanos();
     renewingConnection = poll.isAutoRenewed() ? poll.call().getConnection() : null;

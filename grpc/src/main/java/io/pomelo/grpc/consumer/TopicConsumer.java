@@ -46,10 +46,17 @@ final class TopicConsumer {
 
   private static final long SLOW_CALL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** A client that has not answered a ping for this long keeps no queue on this node. */
+  private static final long ABSENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   /** A client's last poll, which was waiting at {@code timeNanos}. */
-  private record LastPoll(GrpcClient client, GrpcConnection connection, long timeNanos) {
-    boolean isClientPresent() {
-      return connection.isOpen() && !client.isTerminated();
+  private record LastPoll(
+      GrpcClient client, GrpcConnection connection, boolean expectsPingAnswers, long timeNanos) {
+    boolean isClientPresent(long nowNanos) {
+      return connection.isOpen()
+          && !client.isTerminated()
+          && (!expectsPingAnswers
+              || connection.getProbe().getSilenceNanos(nowNanos) < ABSENCE_NANOS);
     }
   }
 
@@ -149,11 +156,11 @@ final class TopicConsumer {
     resumeDeferredPolls();
     List.copyOf(deferredPolls).forEach(poll -> poll.endIfDue(nowNanos));
     for (Poll poll : List.copyOf(polls)) {
-      recordPoll(poll, nowNanos);
-      if (poll.isAutoRenewed()) {
-        poll.call().getConnection().getProbe().sendPingIfDue(nowNanos);
+      if (recordPoll(poll, nowNanos).isClientPresent(nowNanos)) {
+        poll.endIfDue(nowNanos);
+      } else {
+        poll.sendMessages(List.of());
       }
-      poll.endIfDue(nowNanos);
     }
     removeIdleClients(nowNanos);
     return hasClients() || !members.isEmpty() || !deferredPolls.isEmpty();
@@ -177,21 +184,32 @@ final class TopicConsumer {
     return GroupSettings.read(gateway.getCluster().getMetadataCache().getMetadata(), name.group());
   }
 
-  private void recordPoll(Poll poll, long nowNanos) {
+  private LastPoll recordPoll(Poll poll, long nowNanos) {
     lastPollNanos = nowNanos;
-    lastPollsByClient.put(
-        poll.client(), new LastPoll(poll.client(), poll.call().getConnection(), nowNanos));
+    LastPoll last =
+        new LastPoll(
+            poll.client(), poll.call().getConnection(), poll.expectsPingAnswers(), nowNanos);
+    lastPollsByClient.put(poll.client(), last);
+    if (poll.isAutoRenewed()) {
+      last.connection().getProbe().sendPingIfDue(nowNanos);
+    }
+    return last;
   }
 
   /** A client with invisible messages need not poll, and may come back on another connection. */
   private void removeIdleClients(long nowNanos) {
-    lastPollsByClient.keySet().forEach(client -> client.markInUse(nowNanos));
+    for (LastPoll last : lastPollsByClient.values()) {
+      last.client().markInUse(nowNanos);
+      if (last.expectsPingAnswers()) {
+        last.connection().getProbe().sendPingIfDue(nowNanos);
+      }
+    }
     lastPollsByClient
         .values()
         .removeIf(
             last -> {
               boolean isIdle = nowNanos - last.timeNanos() > IDLE_NANOS;
-              return last.isClientPresent()
+              return last.isClientPresent(nowNanos)
                   ? isIdle && receipts.isEmpty()
                   : isIdle || receipts.isEmpty();
             });
@@ -211,7 +229,10 @@ final class TopicConsumer {
     SubscriptionFilter newFilter = new SubscriptionFilter(poll.filter());
     if (polls.isEmpty()
         && lastPollsByClient.values().stream()
-            .noneMatch(last -> last.isClientPresent() && !last.client().equals(poll.client()))) {
+            .noneMatch(
+                last ->
+                    last.isClientPresent(gateway.getMonotonicNanos())
+                        && !last.client().equals(poll.client()))) {
       filter = newFilter;
       stopMembers();
       return true;

@@ -40,6 +40,8 @@ import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.message.RocketMqMessage;
 import io.pomelo.rocketmq.producer.CheckRelay;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -63,7 +65,9 @@ public final class GrpcTransactionService implements TelemetryService.ProducerLi
     final TransactionDecider decider;
     final Set<GrpcCall<TelemetryCommand>> streams = new HashSet<>();
 
-    /** The streams whose client has sent a half message, and therefore has a checker. */
+    /**
+     * The streams whose client has sent a half message or a decision, and therefore has a checker.
+     */
     final Set<GrpcCall<TelemetryCommand>> checkerStreams = new HashSet<>();
 
     TopicProducers(String topic) {
@@ -149,7 +153,15 @@ public final class GrpcTransactionService implements TelemetryService.ProducerLi
           "the node already serves the producers of " + MAX_TOPICS + " topics");
     }
     TopicProducers producers = getProducers(topic);
-    // A client announces a topic that it was not started with only minutes later.
+    registerChecker(call, producers);
+    return producers
+        .producer
+        .prepareBefore(message, deadline)
+        .thenApply(transaction -> transaction.getSendResults().getFirst());
+  }
+
+  /** A client announces a topic that it was not started with only minutes later. */
+  private void registerChecker(GrpcCall<?> call, TopicProducers producers) {
     for (GrpcCall<TelemetryCommand> stream :
         streamsByConnection.getOrDefault(call.getConnection(), Set.of())) {
       if (!producers.checkerStreams.contains(stream)
@@ -158,10 +170,6 @@ public final class GrpcTransactionService implements TelemetryService.ProducerLi
         producers.checkerStreams.add(stream);
       }
     }
-    return producers
-        .producer
-        .prepareBefore(message, deadline)
-        .thenApply(transaction -> transaction.getSendResults().getFirst());
   }
 
   private boolean hasCapacityFor(String topic) {
@@ -212,6 +220,10 @@ public final class GrpcTransactionService implements TelemetryService.ProducerLi
     }
     checks.recordAnswer(transactionId);
     TopicProducers producers = producersByTopic.get(topic);
+    // A check contains the body, so a credential that may only decide gets none.
+    if (producers != null && call.getPrincipal().isPermitted(Privilege.PRODUCE, topic)) {
+      registerChecker(call, producers);
+    }
     return (producers == null ? createDecider(topic) : producers.decider)
         .decideTransaction(transactionId, isCommit)
         .thenApply(_ -> EndTransactionResponse.newBuilder().setStatus(Statuses.OK).build());
@@ -239,29 +251,42 @@ public final class GrpcTransactionService implements TelemetryService.ProducerLi
             });
   }
 
+  /**
+   * Returns whether to wait for an answer. A producer without a checker ignores a check, and its
+   * settings do not show that. Until a checker is known, all producers therefore get the check.
+   */
   private boolean sendCheck(MessageDetails half, RocketMqMessage message) {
     TopicProducers producers = producersByTopic.get(half.topic());
     if (producers == null) {
       return false;
     }
+    boolean hasChecker = !producers.checkerStreams.isEmpty();
     List<GrpcCall<TelemetryCommand>> streams =
-        (producers.checkerStreams.isEmpty() ? producers.streams : producers.checkerStreams)
-            .stream().filter(stream -> stream.getConnection().isWritable()).toList();
-    if (streams.isEmpty()) {
-      return false;
+        new ArrayList<>(hasChecker ? producers.checkerStreams : producers.streams);
+    Collections.shuffle(streams, gateway.getRuntime().getRandom());
+    TelemetryCommand command =
+        TelemetryCommand.newBuilder()
+            .setStatus(Statuses.OK)
+            .setRecoverOrphanedTransactionCommand(
+                RecoverOrphanedTransactionCommand.newBuilder()
+                    .setTransactionId(half.messageId())
+                    .setMessage(
+                        ProtobufMessages.toProtobuf(
+                            message, half.topic(), half.createdAtMs(), half.deliverAtMs())))
+            .build();
+    Set<String> askedClientIds = new HashSet<>();
+    for (GrpcCall<TelemetryCommand> stream : streams) {
+      GrpcConnection connection = stream.getConnection();
+      if (connection.isWritable()
+          && (askedClientIds.isEmpty()
+              || connection.hasResponseCapacity(command.getSerializedSize()))
+          && askedClientIds.add(stream.getClientId())) {
+        stream.sendResponse(command);
+        if (hasChecker) {
+          return true;
+        }
+      }
     }
-    streams
-        .get(gateway.getRuntime().getRandom().nextInt(streams.size()))
-        .sendResponse(
-            TelemetryCommand.newBuilder()
-                .setStatus(Statuses.OK)
-                .setRecoverOrphanedTransactionCommand(
-                    RecoverOrphanedTransactionCommand.newBuilder()
-                        .setTransactionId(half.messageId())
-                        .setMessage(
-                            ProtobufMessages.toProtobuf(
-                                message, half.topic(), half.createdAtMs(), half.deliverAtMs())))
-                .build());
-    return true;
+    return false;
   }
 }

@@ -33,7 +33,7 @@ import java.util.stream.IntStream;
 /**
  * Answers route and assignment queries. Every node serves every queue, so a route's "queues" only
  * select nodes. Each lists all addresses that the client was configured with, in its own rotation,
- * and the client uses the first that accepts a connection. Routes thus never become outdated.
+ * and the client uses one that accepts a connection. Routes thus never become outdated.
  */
 public final class GrpcRouteService {
   /** The nodes that one client uses at a time. The others serve it while one is paused. */
@@ -84,6 +84,8 @@ public final class GrpcRouteService {
 
   /**
    * All members of a group get the same nodes, which divide the topic's queues among themselves.
+   * The Java client shuffles each list, so lists alone can all lead to one paused node. Only one
+   * assignment therefore has the whole list, and each other has one address.
    */
   private CompletableFuture<QueryAssignmentResponse> queryAssignment(
       GrpcCall<?> call, QueryAssignmentRequest request) {
@@ -93,18 +95,21 @@ public final class GrpcRouteService {
             types -> {
               QueryAssignmentResponse.Builder response =
                   QueryAssignmentResponse.newBuilder().setStatus(Statuses.OK);
-              selectRotations(endpoints, request.getGroup().getName())
-                  .forEach(
-                      rotation ->
-                          response
-                              .addAssignmentsBuilder()
-                              .setMessageQueue(
-                                  createQueue(
-                                      request.getTopic(),
-                                      endpoints,
-                                      rotation,
-                                      Permission.READ,
-                                      types)));
+              List<MessageQueue> queues =
+                  selectRotations(endpoints, request.getGroup().getName())
+                      .mapToObj(
+                          rotation ->
+                              createQueue(
+                                  request.getTopic(), endpoints, rotation, Permission.READ, types))
+                      .toList();
+              response.addAssignmentsBuilder().setMessageQueue(queues.getFirst());
+              if (queues.size() > 1) {
+                queues.forEach(
+                    queue ->
+                        response
+                            .addAssignmentsBuilder()
+                            .setMessageQueue(restrictToFirstAddress(queue)));
+              }
               return response.build();
             });
   }
@@ -134,6 +139,18 @@ public final class GrpcRouteService {
                   .map(List::of)
                   .orElse(MESSAGE_TYPES);
             });
+  }
+
+  private static MessageQueue restrictToFirstAddress(MessageQueue queue) {
+    Broker broker = queue.getBroker();
+    MessageQueue.Builder restricted = queue.toBuilder();
+    restricted
+        .getBrokerBuilder()
+        .setName(broker.getName() + "-only")
+        .getEndpointsBuilder()
+        .clearAddresses()
+        .addAddresses(broker.getEndpoints().getAddresses(0));
+    return restricted.build();
   }
 
   private static IntStream selectRotations(Endpoints endpoints, String seed) {

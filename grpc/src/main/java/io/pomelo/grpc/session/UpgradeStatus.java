@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * reach a node of release 0.2.0. A group that does not answer counts as not upgraded.
  */
 public final class UpgradeStatus {
-  private static final Call<NodeStatus> STATUS_QUERY =
+  static final Call<NodeStatus> STATUS_QUERY =
       new Call<>(FrameType.GET_NODE_STATUS, new NodeStatusRequest(false), NodeStatus::decode);
 
   private final Gateway gateway;

@@ -43,6 +43,10 @@ public final class GrpcConnections {
     return connections.isEmpty();
   }
 
+  public void closeConnections() {
+    List.copyOf(connections.values()).forEach(GrpcConnection::close);
+  }
+
   GrpcClients getClients() {
     return clients;
   }
