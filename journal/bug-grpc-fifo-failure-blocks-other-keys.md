@@ -3,7 +3,9 @@
 - **Found by:** an independent model that tested the gRPC connector.
 - **Symptom:** Up to 7 of 97 healthy keys did not continue.
 - **Cause:** `FifoConsumeService.consumeIteratively` handles a response serially, including all retries.
-- **Fix:** A FIFO push consumer gets one message in each response.
+- **Fix:** From format version 3, the client makes one attempt, and the node retries. A client that is behind gets one message in each response.
 - **Test:** `DeliveryAttemptTest#failingFifoMessageBlocksOnlyItsKeyAndEndsWithItsDeadLetter`.
-- **Elsewhere:** That also covers a slow listener, which one attempt for each delivery would not.
-- **Cost:** One poll for each message. The throughput was not measured.
+- **Elsewhere:** A listener that hangs still blocks the other keys of a larger response. Withdrawing those would create stale copies.
+- **Failed attempt:** always one message in a response. On four shared cores, `GrpcFailoverTest` then failed in 4 of 5 runs, with timers up to 9.6 s late.
+  Batching only after offers had waited for 20 ms failed in 2 of 3 runs.
+- **Cost:** More polls for a slow client.

@@ -266,8 +266,9 @@ class DeliveryAttemptTest extends RawConsumerScenario {
     try {
       for (int index = 0; index < listenerThreadCount; index++) {
         sendMessage("key-" + index, "slow");
+        int sentCount = index + 1;
+        awaitAssertion(() -> assertThat(bodies).hasSize(sentCount));
       }
-      awaitAssertion(() -> assertThat(bodies).hasSize(listenerThreadCount));
       String cachedId = sendMessage("a", "paid");
       sendMessage("a", "refunded");
       AdminClient admin = nativeClient.newAdminClient();

@@ -83,6 +83,11 @@ final class ReceiptTable {
     return receipt;
   }
 
+  int countReceipts(GrpcClient client) {
+    SequencedSet<Receipt> receipts = receiptsByClient.get(client);
+    return receipts == null ? 0 : receipts.size();
+  }
+
   /** Returns whether {@code client} holds {@code count} messages sent after {@code sinceNanos}. */
   boolean hasRecentReceipts(GrpcClient client, int count, long sinceNanos) {
     SequencedSet<Receipt> receipts = receiptsByClient.get(client);

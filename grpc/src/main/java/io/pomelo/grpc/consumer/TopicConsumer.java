@@ -321,8 +321,12 @@ final class TopicConsumer {
       }
       // After a pause, this can run before the timer that cancels the call.
       boolean isAbandoned = nowNanos - poll.getDeadlineNanos() >= 0;
-      // A FIFO push consumer handles a response serially, so one key would delay the others.
-      int maxCount = isFifoPush(poll) ? 1 : poll.batchSize();
+      // A FIFO push consumer handles a response serially. One that is behind gets single messages,
+      // so that its few cached ones use all its threads, and a slow key delays no other.
+      int maxCount =
+          isFifoPush(poll) && receipts.countReceipts(poll.client()) > poll.batchSize()
+              ? 1
+              : poll.batchSize();
       List<apache.rocketmq.v2.Message> messages =
           isAbandoned ? List.of() : offers.takeMessages(poll, maxCount, nowNanos);
       if (!isAbandoned && messages.isEmpty()) {
