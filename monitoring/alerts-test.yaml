@@ -334,3 +334,33 @@ tests:
             exp_annotations:
               summary: The group of node 0 has lost acknowledged messages.
               runbook: docs/runbooks.md#pomelovolumerolledback
+
+  - interval: 1m
+    input_series:
+      - {series: 'pomelo_replica_term{job="pomelo", group_id="0"}', values: 1 1 9x5}
+      - {series: 'pomelo_replica_term{job="pomelo", group_id="1", node_id="3"}', values: 50x7}
+      - {series: 'pomelo_replica_term{job="pomelo", group_id="1", node_id="4"}', values: 0 0 50x5}
+    alert_rule_test:
+      - alertname: PomeloFrequentElections
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: "pomelo", group_id: "0"}
+            exp_annotations:
+              summary: Group 0 has had over 5 elections in 15 minutes.
+              runbook: docs/runbooks.md#pomelofrequentelections
+
+  # Group 0 is down, and group 1 was removed from the scrape configuration.
+  - interval: 1m
+    input_series:
+      - {series: 'pomelo_replica_is_leader{job="pomelo", group_id="0", instance="a:7403"}', values: 1 stale}
+      - {series: 'pomelo_replica_is_leader{job="pomelo", group_id="1", instance="b:7403"}', values: 1 stale}
+      - {series: 'up{job="pomelo", instance="a:7403"}', values: 1 0x30}
+      - {series: 'up{job="pomelo", instance="b:7403"}', values: 1 stale}
+    alert_rule_test:
+      - alertname: PomeloGroupWithoutLeader
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: "pomelo", group_id: "0"}
+            exp_annotations:
+              summary: Group 0 has no leader, and refuses sends.
+              runbook: docs/runbooks.md#pomelogroupwithoutleader

@@ -20,7 +20,12 @@ groups:
           runbook: docs/runbooks.md#pomelonodenotready
 
       - alert: PomeloGroupWithoutLeader
-        expr: max by (job, group_id) (pomelo_replica_is_leader) == 0
+        # A node that is down has no series, so its last one counts as 0 while it is a target.
+        expr: |
+          max by (job, group_id) (
+            pomelo_replica_is_leader
+            or (0 * last_over_time(pomelo_replica_is_leader[1d]) and on (job, instance) up == 0)
+          ) == 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -44,7 +49,10 @@ groups:
           runbook: docs/runbooks.md#pomelocontrollerwithoutleader
 
       - alert: PomeloFrequentElections
-        expr: max by (job, group_id) (changes(pomelo_replica_term[15m])) > 5
+        # A restore raises the term by far more than elections can.
+        expr: |
+          max by (job, group_id) (pomelo_replica_term)
+          - min_over_time((max by (job, group_id) (pomelo_replica_term))[15m:15s]) > 5 < 1e6
         labels: {severity: warning}
         annotations:
           summary: Group {{ $labels.group_id }} has had over 5 elections in 15 minutes.

@@ -1,5 +1,6 @@
 package io.pomelo.cli;
 
+import io.pomelo.cli.common.CommandFailedException;
 import io.pomelo.server.support.Failures;
 import java.io.PrintWriter;
 import org.slf4j.LoggerFactory;
@@ -23,6 +24,17 @@ final class ErrorReporter {
       writer.println("Run '" + command.getCommandSpec().qualifiedName() + " --help' for usage.");
     }
     return ExitCode.USAGE;
+  }
+
+  /** A {@link PrintWriter} throws nothing, so a truncated result would otherwise be a success. */
+  static int executeAndCheckOutput(CommandLine.ParseResult arguments) {
+    CommandLine command = arguments.commandSpec().commandLine();
+    int exitCode = new CommandLine.RunLast().execute(arguments);
+    return exitCode == ExitCode.OK && command.getOut().checkError()
+        ? reportFailure(
+            new CommandFailedException("the command has run, but cannot write to standard output"),
+            command)
+        : exitCode;
   }
 
   static int reportFailure(Exception failure, CommandLine command) {

@@ -110,6 +110,7 @@ public final class PomeloCommand {
         // A message body or key may start with '@'.
         .setExpandAtFiles(false)
         .setUsageHelpWidth(100)
+        .setExecutionStrategy(ErrorReporter::executeAndCheckOutput)
         .setParameterExceptionHandler(ErrorReporter::reportUsageError)
         .setExecutionExceptionHandler(
             (failure, command, _) -> ErrorReporter.reportFailure(failure, command));

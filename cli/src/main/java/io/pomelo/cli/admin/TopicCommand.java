@@ -8,6 +8,7 @@ import io.pomelo.cli.common.SizeConverter;
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.TopicSettings;
+import io.pomelo.client.admin.ClusterAdminClient;
 import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -185,6 +186,8 @@ public final class TopicCommand {
       throw newUsageError(
           "alter", "Missing required argument(s): pass --queues, --retention or another setting");
     }
+    // A split cannot be undone.
+    ClusterAdminClient.checkSettings(name, settings.toSettings());
     try (PomeloClient client = clientOptions.openClient()) {
       AdminClient admin = client.newAdminClient();
       TopicMetadata topic =

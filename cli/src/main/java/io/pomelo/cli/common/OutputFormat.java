@@ -73,10 +73,9 @@ public enum OutputFormat {
     if (value.isNull()) {
       return "-";
     }
-    // JSON quoting keeps a line break or escape sequence in user text from altering the table.
-    boolean isPlainText =
-        value.isString() && value.asString().chars().noneMatch(Character::isISOControl);
-    return isPlainText ? value.asString() : value.toString();
+    return value.isString()
+        ? TerminalText.quoteIfNeeded(value.asString())
+        : TerminalText.escapeJson(value.toString());
   }
 
   private static String alignColumns(List<List<String>> lines) {

@@ -2,6 +2,7 @@ package io.pomelo.cli.consume;
 
 import io.pomelo.cli.common.ClientOptions;
 import io.pomelo.cli.common.OutputOption;
+import io.pomelo.cli.common.ShutdownHook;
 import io.pomelo.client.Consumer;
 import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.PomeloClient;
@@ -101,20 +102,17 @@ public final class ConsumeCommand implements Callable<Integer> {
       if (startAtLatest) {
         builder.startAtLatest();
       }
-      Thread shutdownHook =
-          new Thread(
+      ShutdownHook shutdownHook =
+          new ShutdownHook(
               () ->
                   client
                       .closeAsync()
                       .completeOnTimeout(null, SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                       .join());
-      Runtime.getRuntime().addShutdownHook(shutdownHook);
-      try {
+      try (shutdownHook) {
         Consumer consumer = builder.start(printer);
         awaitEnd(consumer, printer);
         consumer.closeAsync().get();
-      } finally {
-        removeShutdownHook(shutdownHook);
       }
     }
     return ExitCode.OK;
@@ -158,14 +156,6 @@ public final class ConsumeCommand implements Callable<Integer> {
           && Duration.ofNanos(nowNanos - lastActivityNanos).compareTo(idleTimeout) >= 0) {
         return;
       }
-    }
-  }
-
-  private static void removeShutdownHook(Thread hook) {
-    try {
-      Runtime.getRuntime().removeShutdownHook(hook);
-    } catch (IllegalStateException _) {
-      // The JVM is shutting down, and the hook is what closed the consumer.
     }
   }
 }

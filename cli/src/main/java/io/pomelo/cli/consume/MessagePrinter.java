@@ -2,6 +2,7 @@ package io.pomelo.cli.consume;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.pomelo.cli.common.TerminalText;
 import io.pomelo.client.MessageHandler;
 import io.pomelo.client.ReceivedMessage;
 import io.pomelo.client.StopConsumingException;
@@ -14,7 +15,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
-import tools.jackson.core.io.JsonStringEncoder;
 import tools.jackson.core.json.JsonFactory;
 
 /** Prints one buffered line per message. One thread at a time prints; any may call the getters. */
@@ -129,12 +129,7 @@ final class MessagePrinter implements MessageHandler, Flushable {
     for (int column = 0; column < cells.length; column++) {
       String text = cells[column].isEmpty() ? "-" : cells[column];
       int cellStart = line.length();
-      if (text.chars().anyMatch(Character::isISOControl)) {
-        JsonStringEncoder.getInstance().quoteAsString(text, line.append('"'));
-        line.append('"');
-      } else {
-        line.append(text);
-      }
+      line.append(TerminalText.quoteIfNeeded(text));
       if (column < COLUMN_WIDTHS.length) {
         line.repeat(' ', Math.max(0, cellStart + COLUMN_WIDTHS[column] - line.length()) + 2);
       }

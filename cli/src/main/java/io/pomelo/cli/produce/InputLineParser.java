@@ -129,13 +129,28 @@ final class InputLineParser {
     for (int count = 1; parser.nextName() != null; count++) {
       Limits.checkLimit("property count", count, Limits.MAX_PROPERTIES_BYTES / 2, "properties");
       parser.nextToken();
-      message.property(parser.currentName(), readString(parser));
+      message.property(checkUnicode(parser.currentName()), readString(parser));
     }
   }
 
   private static String readString(JsonParser parser) {
     checkType(parser, JsonToken.VALUE_STRING, "a string");
-    return parser.getString();
+    return checkUnicode(parser.getString());
+  }
+
+  /** JSON can escape a lone surrogate, which encoding as UTF-8 would replace by a question mark. */
+  private static String checkUnicode(String text) {
+    for (int index = 0;
+        index < text.length();
+        index += Character.charCount(text.codePointAt(index))) {
+      if (Character.isSurrogate(text.charAt(index))
+          && Character.isBmpCodePoint(text.codePointAt(index))) {
+        throw new PomeloException(
+            ErrorCode.INVALID_ARGUMENT,
+            "a string has a lone surrogate at index " + index + ", which UTF-8 cannot encode");
+      }
+    }
+    return text;
   }
 
   private static byte[] readBase64(JsonParser parser) {

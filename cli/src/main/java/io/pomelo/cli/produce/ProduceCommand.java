@@ -3,6 +3,7 @@ package io.pomelo.cli.produce;
 import io.pomelo.cli.common.ClientOptions;
 import io.pomelo.cli.common.OutputFormat;
 import io.pomelo.cli.common.OutputOption;
+import io.pomelo.cli.common.ShutdownHook;
 import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.Producer;
@@ -14,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -77,12 +79,19 @@ public final class ProduceCommand implements Callable<Integer> {
     try (PomeloClient client = clientOptions.openClient()) {
       LineSender sender = new LineSender(openProducer(client));
       ResultPrinter printer = new ResultPrinter(output.getOut(), output.isJson());
-      CompletableFuture<Void> input =
-          CompletableFuture.runAsync(
-              () -> sendInput(sender, printer),
-              Thread.ofPlatform().name("produce-input").daemon()::start);
-      printer.printResults();
-      input.join();
+      InputGate gate = new InputGate(sender, printer);
+      CompletableFuture<Void> printing = new CompletableFuture<>();
+      try (ShutdownHook _ = new ShutdownHook(() -> finishSentLines(gate, printing))) {
+        CompletableFuture<Void> input =
+            CompletableFuture.runAsync(
+                () -> sendInput(gate), Thread.ofPlatform().name("produce-input").daemon()::start);
+        try {
+          printer.printResults();
+        } finally {
+          printing.complete(null);
+        }
+        input.join();
+      }
       printer.checkAllAcknowledged();
       return ExitCode.OK;
     }
@@ -97,23 +106,35 @@ public final class ProduceCommand implements Callable<Integer> {
         : client.newTransactionProducer(producerGroup, _ -> TransactionState.UNKNOWN, options);
   }
 
-  private void sendInput(LineSender sender, ResultPrinter printer) {
+  /**
+   * A line needs a send and a decision. The wait is bounded, because standard output may be
+   * blocked.
+   */
+  private void finishSentLines(InputGate gate, CompletableFuture<Void> printing) {
+    Thread.ofPlatform().daemon().start(gate::close);
+    printing
+        .completeOnTimeout(null, 2 * clientOptions.getTimeout().toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+  }
+
+  private void sendInput(InputGate gate) {
     try {
       SingleMessageOptions message = singleMessage;
       if (message != null) {
-        printer.addResult(sender.sendLine(1, () -> message.toInputLine(topic)));
+        gate.trySendLine(1, () -> message.toInputLine(topic));
         return;
       }
       LineReader reader = new LineReader(System.in, InputLineParser.MAX_LINE_BYTES);
       InputLineParser parser = new InputLineParser(topic);
       while (reader.readNextLine()) {
-        printer.addResult(
-            sender.sendLine(reader.getLineNumber(), () -> parser.parseLine(reader.getLine())));
+        if (!gate.trySendLine(reader.getLineNumber(), () -> parser.parseLine(reader.getLine()))) {
+          return;
+        }
       }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read standard input: " + e.getMessage(), e);
     } finally {
-      printer.markEndOfInput();
+      gate.close();
     }
   }
 }

@@ -1,12 +1,12 @@
 package io.pomelo.cli.produce;
 
 import io.pomelo.cli.common.CommandFailedException;
+import io.pomelo.cli.common.TerminalText;
 import java.io.PrintWriter;
 import java.util.ArrayDeque;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
@@ -18,8 +18,6 @@ import tools.jackson.core.json.JsonFactory;
  */
 final class ResultPrinter {
   private static final int MAX_PENDING_RESULTS = 1 << 16;
-
-  private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
 
   private static final class EndOfInput extends CompletableFuture<LineResult> {}
 
@@ -116,6 +114,6 @@ final class ResultPrinter {
   }
 
   private static String toPlainText(@Nullable String value) {
-    return value == null ? "-" : CONTROL_CHARACTER.matcher(value).replaceAll("?");
+    return value == null ? "-" : TerminalText.replaceControlCharacters(value);
   }
 }

@@ -20,6 +20,14 @@ class OutputFormatTest {
   }
 
   @Test
+  void escapesC1AndBidirectionalControlCharacters() {
+    String text = new String(new int[] {0x7f, 0x9b, 0x202e}, 0, 3);
+
+    assertThat(OutputFormat.TABLE.formatObject(new Row(text, 1)))
+        .contains("\"\\u007F\\u009B\\u202E\"");
+  }
+
+  @Test
   void writesJsonOnOneLine() {
     assertThat(OutputFormat.JSON.formatRows("topics", ROWS))
         .isEqualTo(

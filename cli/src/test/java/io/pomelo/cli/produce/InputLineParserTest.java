@@ -16,6 +16,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InputLineParserTest {
   private final InputLineParser parser = new InputLineParser("orders");
@@ -95,6 +96,17 @@ class InputLineParserTest {
     assertThat(line.length()).isLessThan(InputLineParser.MAX_LINE_BYTES);
     assertThat(parseLine(line).message().getContent().getRecordSize())
         .isEqualTo(MessageRecord.HEADER_SIZE + Limits.MAX_BODY_BYTES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'body':'\\ud800'}",
+        "{'body':'','key':'\\udc00'}",
+        "{'body':'','properties':{'\\ud800':''}}"
+      })
+  void refusesALoneSurrogate(String line) {
+    assertThatThrownBy(() -> parseLine(line.replace("'", "\""))).hasMessageContaining("surrogate");
   }
 
   private InputLine parseLine(String line) {

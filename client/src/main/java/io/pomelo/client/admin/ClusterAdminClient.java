@@ -91,6 +91,11 @@ public final class ClusterAdminClient implements AdminClient {
         .thenApply(metadata -> metadata.getTopic(name));
   }
 
+  /** Throws what {@link #alterTopic} would for an invalid value. */
+  public static void checkSettings(String name, TopicSettings settings) {
+    var unused = toAlterRequest(new UUID(0, 0), name, settings);
+  }
+
   @Override
   public void deleteTopic(String name) {
     runBlocking(() -> deleteTopicAsync(name));

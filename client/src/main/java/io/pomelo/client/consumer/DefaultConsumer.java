@@ -36,7 +36,7 @@ final class DefaultConsumer implements Consumer {
    * Closing idles the member's queues, so it waits only this long for calls that have already
    * outlasted the close timeout. That covers a handler that closes its own consumer.
    */
-  private static final Duration HUNG_CALL_CLOSE_TIMEOUT = Duration.ofSeconds(1);
+  static final Duration HUNG_CALL_CLOSE_TIMEOUT = Duration.ofSeconds(1);
 
   /**
    * A closing consumer then serves the queues that it cannot release, or their timers would be

@@ -15,6 +15,7 @@ import io.pomelo.protocol.consumer.StartPosition;
 import java.io.Flushable;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -145,7 +146,8 @@ final class DefaultConsumerBuilder implements ConsumerBuilder {
   @Override
   public ConsumerBuilder closeTimeout(Duration closeTimeout) {
     checkDuration("closeTimeout", closeTimeout, 1);
-    this.closeTimeout = closeTimeout;
+    this.closeTimeout =
+        Collections.max(List.of(closeTimeout, DefaultConsumer.HUNG_CALL_CLOSE_TIMEOUT));
     return this;
   }
 

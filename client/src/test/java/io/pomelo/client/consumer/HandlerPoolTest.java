@@ -286,6 +286,24 @@ class HandlerPoolTest {
     assertThat(fixture.brokers.getProgress(0).watermark()).isPositive();
   }
 
+  @Test
+  void closeWaitsOneSecondDespiteAShorterTimeout() {
+    CompletableFuture<Consumer> consumer = new CompletableFuture<>();
+    consumer.complete(
+        fixture.startConsumer(
+            fixture.newBuilder().closeTimeout(Duration.ofMillis(100)),
+            message -> {
+              consumer.join().close();
+              fixture.advanceMs(700);
+            }));
+
+    fixture.appendMessages("a1");
+    fixture.advanceMs(500);
+
+    assertThat(consumer.join().getTermination()).isCompleted();
+    assertThat(fixture.brokers.getProgress(0).watermark()).isOne();
+  }
+
   private void appendDistinctKeys(int count, String body) {
     IntStream.range(0, count).forEach(i -> fixture.brokers.appendMessage(0, "key-" + i, "", body));
   }
