@@ -64,6 +64,7 @@ final class HandlerPool {
   private final AtomicBoolean collectionScheduled = new AtomicBoolean();
 
   private final WorkerCounts workerCounts;
+  private final StarvationProbe starvationProbe;
 
   private volatile long meanTaskNanos = WorkerCounts.MIN_WAIT_NANOS;
   private volatile boolean closing;
@@ -92,6 +93,7 @@ final class HandlerPool {
     this.handler = handler;
     this.workerCounts = new WorkerCounts(options.concurrency());
     this.clock = clock;
+    this.starvationProbe = new StarvationProbe(options.executor(), clock);
     this.longestCallExpiry = new Deadline(clock);
     this.eventLoop = eventLoop;
     this.stopListener = stopListener;
@@ -187,6 +189,7 @@ final class HandlerPool {
     hasBacklog =
         readyTasks.getCount() * meanTaskNanos
             > MIN_BACKLOG_NANOS * Math.max(1, workerCounts.getRunningCount());
+    starvationProbe.poll(oldestTask >= 0 && workerCounts.getRunningCount() > 0);
     workers.removeIf(HandlerWorker::hasEnded);
     exchangeTasks();
     // Neither a partial batch nor a flush may wait for a worker whose handler call hangs.
@@ -275,6 +278,9 @@ final class HandlerPool {
 
   /** Raises the number of starting workers toward {@code startingCount}. */
   private void startWorkers(long startingCount) {
+    if (starvationProbe.isStarving()) {
+      return;
+    }
     for (int count = workerCounts.reserveStarts(startingCount); count > 0; count--) {
       executeWorker();
     }
@@ -306,8 +312,7 @@ final class HandlerPool {
     HandlerWorker.CURRENT.set(worker);
     try {
       long unflushedNanos = 0;
-      for (HandlerTask task = readyTasks.takeTask(); task != null; task = readyTasks.takeTask()) {
-        CarrierRelease.awaitPauseEnd();
+      for (HandlerTask task = takeWorkerTask(); task != null; task = takeWorkerTask()) {
         BatchHandler batchHandler = handler.batchHandler();
         unflushedNanos +=
             batchHandler == null || task.isIsolated()
@@ -316,7 +321,6 @@ final class HandlerPool {
         if (unflushedNanos >= HandlerTask.TIME_SLICE_NANOS) {
           unflushedNanos = 0;
           flushOutput(worker);
-          CarrierRelease.beginPauseIfDue();
         }
       }
       flushOutput(worker);
@@ -327,6 +331,10 @@ final class HandlerPool {
     }
     // A task may have been queued while this worker still counted toward the limit.
     startWorkerForReadyTasks();
+  }
+
+  private @Nullable HandlerTask takeWorkerTask() {
+    return starvationProbe.isStarving() ? null : readyTasks.takeTask();
   }
 
   /** Returns the duration of the task's calls. */

@@ -3,10 +3,10 @@ package io.pomelo.client.consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -62,7 +62,12 @@ class BacklogFairnessTest {
     fixture.advanceUntil(
         () -> workers.size() >= carrierCount && handledCount.get() > 50 * carrierCount);
 
-    Future<Integer> countAtOtherThread = executor.submit(handledCount::get);
+    CompletableFuture<Integer> countAtOtherThread = new CompletableFuture<>();
+    ConsumerFixture other = new ConsumerFixture();
+    other.appendMessages("a1");
+    other.startConsumer(
+        other.newBuilder().executor(executor),
+        message -> countAtOtherThread.complete(handledCount.get()));
     fixture.advanceUntil(countAtOtherThread::isDone);
     isBusy.set(false);
     executor.shutdown();
