@@ -11,6 +11,7 @@ import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.raft.config.ScrubOptions;
+import io.pomelo.raft.message.SnapshotMessage;
 import io.pomelo.raft.simulation.SimulatedGroup;
 import io.pomelo.raft.simulation.SimulatedNode;
 import io.pomelo.storage.file.FileDamage;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -113,6 +115,28 @@ class BlockedRebuildTest {
     brokers.awaitRecovery(follower);
     brokers.assertBodies(orders, List.of("intact"));
     group.getNodes().forEach(node -> assertThat(RepairFixture.listProblems(node)).isEmpty());
+  }
+
+  @Test
+  void chunksThatTakeLongerThanTheRetryIntervalAreNotRequestedEverMoreOften() {
+    RepairFixture fixture = new RepairFixture(new ScrubOptions(1, 3_600_000));
+    SimulatedGroup<Broker> group = fixture.group;
+    SimulatedNode<Broker> leader = group.awaitLeader();
+    AtomicLong busyUntilMs = new AtomicLong();
+    // Each chunk occupies the sender's disk for 1.2 s.
+    group
+        .getNetwork()
+        .setFilter(
+            (_, _, message) -> {
+              if (message instanceof SnapshotMessage.Chunk) {
+                busyUntilMs.set(Math.max(busyUntilMs.get(), group.getTimeMs()) + 1200);
+              }
+              return true;
+            });
+    group.setStepListener(
+        () -> leader.getExecutors().coldRead.setPaused(group.getTimeMs() < busyUntilMs.get()));
+
+    fixture.brokers.awaitRecovery(replaceFollower(fixture.brokers));
   }
 
   private static SimulatedNode<Broker> replaceFollower(BrokerGroup brokers) {

@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class SnapshotReceiver {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotReceiver.class);
   private static final long RETRY_INTERVAL_MS = 500;
+  private static final long MAX_RETRY_INTERVAL_MS = 8000;
   private static final int MAX_CHUNK_ATTEMPTS = 10;
 
   private enum Phase {
@@ -53,6 +54,13 @@ public final class SnapshotReceiver {
   private final TokenBucket rate;
   private @Nullable Download download;
   private long nextRequestTimeMs;
+  private long retryIntervalMs = RETRY_INTERVAL_MS;
+
+  /** When the awaited manifest or chunk was first requested. */
+private long firstRequestTimeMs = Long.MAX_VALUE;
+
+private long lastLatencyMs;
+
   private boolean wasLogPaused;
   private boolean isDiscardingState;
 
@@ -137,6 +145,7 @@ public final class SnapshotReceiver {
   }
 
   public void handleManifest(int senderId, Manifest manifest) {
+    recordResponse(/* isExpected= */ download == null);
     if (download == null && persistentState.isRebuilding()) {
       download = new Download(senderId, manifest);
       nextRequestTimeMs = 0;
@@ -152,13 +161,21 @@ public final class SnapshotReceiver {
   }
 
   public void handleChunk(Chunk chunk) {
-    if (download != null) {
-      download.handleChunk(chunk);
-    }
+    recordResponse(download != null && download.tryAcceptChunk(chunk));
   }
 
+  /**
+   * An unexpected response shows that a request was repeated although its response was only slow. The interval then follows the latency, or duplicates would fill the link.
+ */
+private void recordResponse(boolean isExpected) {
+long latencyMs = Math.max(0, context.getTimeMs() - firstRequestTimeMs);
+if (isExpected) { lastLatencyMs = latencyMs; firstRequestTimeMs = Long.MAX_VALUE; } else {
+retryIntervalMs = Math.clamp(2 * Math.max(latencyMs, lastLatencyMs), retryIntervalMs, Math.min(2 * retryIntervalMs, MAX_RETRY_INTERVAL_MS));
+} }
+
   private void sendRequest(int senderId, SnapshotMessage request) {
-    nextRequestTimeMs = context.getTimeMs() + RETRY_INTERVAL_MS;
+    nextRequestTimeMs = context.getTimeMs() + retryIntervalMs;
+firstRequestTimeMs = Math.min(firstRequestTimeMs, context.getTimeMs());
     messenger.sendMessage(senderId, request);
   }
 
@@ -217,17 +234,18 @@ public final class SnapshotReceiver {
       }
     }
 
-    void handleChunk(Chunk chunk) {
+    boolean tryAcceptChunk(Chunk chunk) {
       if (phase != Phase.AWAITING_CHUNK
           || chunk.snapshotId() != manifest.snapshotId()
           || chunk.offset() != offset) {
-        return;
+        return false;
       }
       byte[] content = ByteBufUtil.getBytes(chunk.content());
       phase = Phase.WRITING;
       offset += content.length;
       rate.removeTokens(content.length);
       writes.submitTask(() -> files.writeChunk(chunk.offset(), content), this::finishChunk);
+      return true;
     }
 
     private void finishChunk() {
@@ -263,6 +281,7 @@ public final class SnapshotReceiver {
 
     private void installFiles() {
       phase = Phase.INSTALLING;
+      retryIntervalMs = RETRY_INTERVAL_MS;
       writes.submitTask(
           () -> directories.makeCurrent(files.getDirectory()),
           () -> {

@@ -121,7 +121,9 @@ public record CheckpointDirectory(FileSystem fileSystem, Path path) {
     byte[] content = new byte[section.length()];
     // The JDK reads a heap buffer through a direct one of the same size, which it then caches.
     for (int start = 0; start < content.length; start += CheckpointWriter.CHUNK_SIZE) {
-      handle.readFully(
+      FileFormat.readStoredBytes(
+          handle,
+          file,
           ByteBuffer.wrap(
               content, start, Math.min(CheckpointWriter.CHUNK_SIZE, content.length - start)),
           offset + start);

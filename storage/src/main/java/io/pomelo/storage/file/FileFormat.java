@@ -55,7 +55,7 @@ public record FileFormat(String magic, int version) {
   /**
    * Returns a heap buffer with the payload of the envelope at {@code offset} in {@code file}.
    *
-   * @throws CorruptionException if the envelope is incomplete or damaged
+   * @throws CorruptionException if the envelope is incomplete, unreadable or damaged
    */
   public ByteBuf readPayload(FileHandle handle, Path file, long offset) throws IOException {
     long availableBytes = handle.getSize() - offset - HEADER_SIZE;
@@ -63,7 +63,7 @@ public record FileFormat(String magic, int version) {
       throw new CorruptionException(file, offset, "the header is incomplete");
     }
     ByteBuffer header = ByteBuffer.allocate(HEADER_SIZE);
-    handle.readFully(header, offset);
+    readStoredBytes(handle, file, header, offset);
     if (!magic.equals(
         new String(header.array(), MAGIC_OFFSET, MAGIC_LENGTH, StandardCharsets.US_ASCII))) {
       throw new CorruptionException(file, offset, "the magic is not '" + magic + "'");
@@ -76,7 +76,7 @@ public record FileFormat(String magic, int version) {
           "payload length " + length + " does not fit the " + availableBytes + " remaining bytes");
     }
     ByteBuf buffer = Unpooled.wrappedBuffer(new byte[HEADER_SIZE + length]);
-    handle.readFully(buffer.nioBuffer(), offset);
+    readStoredBytes(handle, file, buffer.nioBuffer(), offset);
     if (buffer.getInt(0) != computeChecksum(buffer)) {
       throw new CorruptionException(file, offset, "the checksum does not match");
     }
@@ -90,6 +90,16 @@ public record FileFormat(String magic, int version) {
               + version);
     }
     return buffer.slice(HEADER_SIZE, length);
+  }
+
+  /** As {@link FileHandle#readFully}, but reports a failure, such as a bad sector, as damage. */
+  public static void readStoredBytes(FileHandle handle, Path file, ByteBuffer target, long offset)
+      throws CorruptionException {
+    try {
+      handle.readFully(target, offset);
+    } catch (IOException e) {
+      throw CorruptionException.fromReadFailure(file, offset, e);
+    }
   }
 
   /** Combines {@link #readPayload} and {@link #decodePayload}. */

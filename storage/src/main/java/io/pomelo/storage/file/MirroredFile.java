@@ -117,15 +117,14 @@ public final class MirroredFile {
   private void overwriteFile(Path file, ByteBuf envelope) throws IOException {
     isDirectorySyncDue |= !fileSystem.exists(file);
     try (FileHandle handle = fileSystem.open(file, OpenMode.WRITE)) {
-      ByteBuffer content = envelope.nioBuffer();
-      if (handle.getSize() < content.remaining()) {
+      int length = envelope.readableBytes();
+      if (handle.getSize() < length) {
         // Reserves space for later, larger values.
-        content =
-            ByteBuffer.allocate(Math.max(MIN_FILE_SIZE, 2 * content.remaining()))
-                .put(content)
-                .clear();
+        length = Math.max(MIN_FILE_SIZE, 2 * length);
       }
-      handle.writeFully(content, 0);
+      // The kernel reads a block before it writes a part of it, which fails for a bad sector.
+      ByteBuffer content = ByteBuffer.allocate((int) Blocks.alignUp(length));
+      handle.writeFully(content.put(envelope.nioBuffer()).clear(), 0);
       handle.sync();
     }
     if (isDirectorySyncDue) {

@@ -9,6 +9,7 @@ import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.file.MirroredFile;
 import io.pomelo.storage.file.OpenMode;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -28,7 +29,7 @@ import org.slf4j.LoggerFactory;
  *   <li>Entries above the marker were never acknowledged, and are dropped. They cannot be trusted
  *       even if they validate: after a failed sync, they may exist only in the page cache.
  *   <li>If one marker slot is unreadable, it may have covered more entries. Those of the current
- *       write epoch that validate are kept.
+ *       write epoch that validate are kept, and written again.
  * </ul>
  */
 final class LogRecovery {
@@ -132,7 +133,7 @@ final class LogRecovery {
       try (EntryScanner scanner = openScanner(allocator)) {
         scanAboveMarker(scanner);
       }
-      syncAboveMarker();
+      rewriteAboveMarker();
     }
     LogPoint last = index.getLast();
     return new LogManifest(
@@ -223,14 +224,22 @@ final class LogRecovery {
     }
   }
 
-  private void syncAboveMarker() throws IOException {
+  /** A failed sync leaves its pages clean, so only writing them again makes them durable. */
+  private void rewriteAboveMarker() throws IOException {
     long position = marker.point().endPosition();
     while (position < index.getLast().endPosition()) {
-      long segment = files.getSegment(position);
-      try (FileHandle handle = files.fileSystem().open(files.getFile(segment), OpenMode.WRITE)) {
+      int maxLength = (int) Math.min(MAX_READ_SIZE, index.getLast().endPosition() - position);
+      ByteBuffer content = ByteBuffer.allocate(files.getLengthInSegment(position, maxLength));
+      try (FileHandle handle =
+          files.fileSystem().open(files.getFile(files.getSegment(position)), OpenMode.WRITE)) {
+        // A torn write may have left the file without the last entry's padding.
+        long offset = files.getFileOffset(position);
+        handle.readFully(
+            content.limit(Math.clamp(handle.getSize() - offset, 0, content.capacity())), offset);
+        handle.writeFully(content.clear(), offset);
         handle.sync();
       }
-      position = (segment + 1) * files.segmentSize();
+      position += content.capacity();
     }
   }
 }

@@ -1,0 +1,75 @@
+package io.pomelo.broker.retention;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.broker.Broker;
+import io.pomelo.broker.TestMessage;
+import io.pomelo.broker.TestProducer;
+import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.protocol.metadata.BacklogPolicy;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.TopicConfig;
+import io.pomelo.raft.config.ReplicaOptions;
+import io.pomelo.raft.simulation.SimulatedGroup;
+import io.pomelo.storage.log.LogOptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Conditions in which the disk has room for a send, or should have. */
+@Timeout(120)
+class SendRefusalTest {
+  private static final long BUDGET_BYTES = BrokerGroup.DISK_BUDGET_BYTES;
+  private static final String BODY = "x".repeat(60_000);
+
+  private final BrokerGroup brokers = new BrokerGroup();
+
+  @Test
+  @ExpectedFailure(bug = "broker-pending-timers-fill-disk", message = "disk-budget allows")
+  void pendingTimersOfOneTopicLeaveOtherTopicsWritable() {
+    TestMessage timer =
+        TestMessage.of(brokers.createTopic("reminders", TopicConfig.DEFAULT), "a", BODY)
+            .withDeliverAtMs(brokers.getWallTimeMs() + 3_600_000);
+    while (brokers.producer.sendBatch(timer).rejections().isEmpty()) {
+      brokers.group.runFor(100);
+    }
+
+    brokers.sendTraffic(0.01);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "broker-leader-change-ends-replay-allowance",
+      message = "BACKLOG_QUOTA_EXCEEDED")
+  void replayKeepsItsAllowanceUnderANewLeader() {
+    ClusterMetadata metadata = brokers.getBroker().getMetadata();
+    TopicConfig config =
+        TopicConfig.DEFAULT.withBacklogQuota(BUDGET_BYTES / 16, BacklogPolicy.REFUSE);
+    brokers
+        .getBroker()
+        .proposeMetadataUpdate(
+            metadata.alterTopic("traffic", config).getUpdateSince(metadata.getVersion()));
+    brokers.sendTraffic(0.2);
+    new TestSubscription(brokers, brokers.traffic, "analytics").resetToOffset(0);
+    brokers.group.runFor(2000);
+
+    brokers.group.awaitLeader().kill();
+    brokers.group.runFor(6000);
+
+    assertThat(
+            new TestProducer(brokers, "")
+                .sendBatch(TestMessage.of(brokers.traffic, "a", "live"))
+                .rejections())
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "storage-lowered-disk-budget-refuses-sends", message = "Sends are refused")
+  void segmentsOfALargerBudgetLeaveSpaceForSends() {
+    LogOptions log = new LogOptions(BUDGET_BYTES / 8, 128 << 10, 4, /* directIo= */ true);
+    SimulatedGroup<Broker> group =
+        new SimulatedGroup<>(
+            1, 1, new ReplicaOptions(log, 1 << 20, 1 << 20, 1 << 20), BrokerGroup::createFactory);
+
+    assertThat(group.awaitLeader().getMachine().listHealthIssues()).isEmpty();
+  }
+}

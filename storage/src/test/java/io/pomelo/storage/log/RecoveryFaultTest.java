@@ -1,0 +1,80 @@
+package io.pomelo.storage.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.storage.DiskFullException;
+import io.pomelo.storage.file.FileDamage;
+import io.pomelo.storage.file.MemoryFileSystem;
+import io.pomelo.storage.file.MemoryFileSystem.Operation;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Failures of the device that recovery meets. */
+@Timeout(60)
+class RecoveryFaultTest {
+  private final LogFixture fixture = new LogFixture();
+  private final MemoryFileSystem fileSystem = fixture.fileSystem;
+
+  @BeforeEach
+  void fillLog() throws IOException {
+    fixture.options = new LogOptions(LogFixture.SEGMENT_SIZE, 16 << 10, 2, /* directIo= */ false);
+    fixture.openLog(LogPoint.ORIGIN);
+    fixture.writeEntries(1, 3);
+  }
+
+  @Test
+  void entryAboveAnInexactMarkerIsWrittenAgainAfterItsSyncHasFailed() throws IOException {
+    fileSystem.setFaultInjector(
+        (operation, path) -> {
+          if (operation == Operation.SYNC && path.toString().endsWith(".log")) {
+            throw new IOException("Input/output error");
+          }
+        });
+    LogPoint last = fixture.appendEntry(1, 3000);
+    assertThatThrownBy(fixture::runUntilIdle).hasMessage("Input/output error");
+    fileSystem.setFaultInjector(MemoryFileSystem.FaultInjector.NONE);
+    fixture.killProcess();
+    FileDamage.ZEROED_BLOCK.damageFile(fileSystem, LogFixture.MARKER_FILE, 0);
+    assertThat(fixture.openLog(LogPoint.ORIGIN).getDurable()).isEqualTo(last);
+
+    assertThat(fixture.restartLog(LogPoint.ORIGIN).getDurable())
+        .as("after a power loss")
+        .isEqualTo(last);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"manifest.0", "marker"})
+  void readErrorInOneCopyIsDamage(String fileName) throws IOException {
+    LogPoint last = fixture.log.getLast();
+    fileSystem.setFaultInjector(
+        (operation, path) -> {
+          if (operation == Operation.READ && path.endsWith(fileName)) {
+            fileSystem.setFaultInjector(MemoryFileSystem.FaultInjector.NONE);
+            throw new IOException("Input/output error");
+          }
+        });
+
+    assertThat(fixture.restartLog(LogPoint.ORIGIN).getLast()).isEqualTo(last);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "storage-start-fails-on-full-btrfs", message = "no disk space is left")
+  void startReleasesTheReserveIfOverwritesNeedSpace() throws IOException {
+    long usedBytes = fileSystem.getUsedBytes();
+    fileSystem.setFaultInjector(
+        (operation, path) -> {
+          if (operation == Operation.WRITE && fileSystem.getUsedBytes() >= usedBytes) {
+            throw new DiskFullException(path, null);
+          }
+        });
+fixture.killProcess();
+
+fixture.openLog(LogPoint.ORIGIN);
+  }
+}
