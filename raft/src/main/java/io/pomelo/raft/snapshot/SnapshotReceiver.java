@@ -57,9 +57,9 @@ public final class SnapshotReceiver {
   private long retryIntervalMs = RETRY_INTERVAL_MS;
 
   /** When the awaited manifest or chunk was first requested. */
-private long firstRequestTimeMs = Long.MAX_VALUE;
+  private long firstRequestTimeMs = Long.MAX_VALUE;
 
-private long lastLatencyMs;
+  private long lastLatencyMs;
 
   private boolean wasLogPaused;
   private boolean isDiscardingState;
@@ -165,17 +165,26 @@ private long lastLatencyMs;
   }
 
   /**
-   * An unexpected response shows that a request was repeated although its response was only slow. The interval then follows the latency, or duplicates would fill the link.
- */
-private void recordResponse(boolean isExpected) {
-long latencyMs = Math.max(0, context.getTimeMs() - firstRequestTimeMs);
-if (isExpected) { lastLatencyMs = latencyMs; firstRequestTimeMs = Long.MAX_VALUE; } else {
-retryIntervalMs = Math.clamp(2 * Math.max(latencyMs, lastLatencyMs), retryIntervalMs, Math.min(2 * retryIntervalMs, MAX_RETRY_INTERVAL_MS));
-} }
+   * An unexpected response shows that a request was repeated although its response was only slow.
+   * The interval then follows the latency, or duplicates would fill the link.
+   */
+  private void recordResponse(boolean isExpected) {
+    long latencyMs = Math.max(0, context.getTimeMs() - firstRequestTimeMs);
+    if (isExpected) {
+      lastLatencyMs = latencyMs;
+      firstRequestTimeMs = Long.MAX_VALUE;
+    } else {
+      retryIntervalMs =
+          Math.clamp(
+              2 * Math.max(latencyMs, lastLatencyMs),
+              retryIntervalMs,
+              Math.min(2 * retryIntervalMs, MAX_RETRY_INTERVAL_MS));
+    }
+  }
 
   private void sendRequest(int senderId, SnapshotMessage request) {
     nextRequestTimeMs = context.getTimeMs() + retryIntervalMs;
-firstRequestTimeMs = Math.min(firstRequestTimeMs, context.getTimeMs());
+    firstRequestTimeMs = Math.min(firstRequestTimeMs, context.getTimeMs());
     messenger.sendMessage(senderId, request);
   }
 

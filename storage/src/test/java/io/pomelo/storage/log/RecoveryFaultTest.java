@@ -73,8 +73,8 @@ class RecoveryFaultTest {
             throw new DiskFullException(path, null);
           }
         });
-fixture.killProcess();
+    fixture.killProcess();
 
-fixture.openLog(LogPoint.ORIGIN);
+    fixture.openLog(LogPoint.ORIGIN);
   }
 }

@@ -1,0 +1,11 @@
+# A deleted topic kept its disk space
+
+- **Found by** an independent model that tested the broker.
+- **Symptom:** One older message of another topic retained 100 MiB.
+- **Cause:** The pass after a deletion ended at the oldest indexed record.
+- **Fix:** It waits for two checkpoints, covers the log up to the deletion, and copies up to as much as it frees. The reproducer's files shrink after
+  17 s.
+- **Test:** `EarlyExpiryTest#deletedTopicFreesItsSpaceBehindOlderMessages`.
+
+Cost: each series of deletions scans all indexes. Open, by reading: log that is more than half live stays, and so does all of it on a node that
+restarts within 10 s. Both are freed under disk pressure.
