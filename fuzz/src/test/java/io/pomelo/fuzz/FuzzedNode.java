@@ -52,6 +52,7 @@ final class FuzzedNode implements AutoCloseable {
               body.readableBytes() > LeaderTime.SIZE
                   && ProduceBodies.repairAndValidate(
                       body.slice().skipBytes(LeaderTime.SIZE).slice());
+          case PRODUCE_ATTEMPTS -> ProduceBodies.isValid(type, body);
           default -> true;
         };
     if (isAdmitted) {

@@ -3,6 +3,7 @@ package io.pomelo.fuzz;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.producer.ProduceBatch;
 import io.pomelo.protocol.record.MessageRecord;
 
@@ -30,8 +31,12 @@ final class ProduceBodies {
       }
       ChecksumLayout.RECORD.repairChecksum(body, index);
     }
+    return isValid(FrameType.PRODUCE, body);
+  }
+
+  static boolean isValid(FrameType type, ByteBuf body) {
     try {
-      ProduceBatch.validate(body);
+      ProduceBatch.validateFrame(type, body);
       return true;
     } catch (PomeloException e) {
       return false;

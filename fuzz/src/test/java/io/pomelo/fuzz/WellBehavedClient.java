@@ -46,7 +46,7 @@ final class WellBehavedClient {
   boolean isNamedBy(FrameType type, ByteBuf body) {
     return switch (type) {
       case OPEN_SESSION, CLOSE_SESSION -> containsId(body, producer.getSessionId());
-      case PRODUCE, PRODUCE_BEFORE ->
+      case PRODUCE, PRODUCE_BEFORE, PRODUCE_ATTEMPTS ->
           containsId(body, producer.getSessionId()) || containsName(body);
       case DECIDE_TRANSACTIONS -> containsId(body, transactionPosition);
       case CANCEL_TIMERS -> containsId(body, timerPosition);

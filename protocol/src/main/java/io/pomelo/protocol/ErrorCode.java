@@ -62,6 +62,8 @@ public enum ErrorCode {
   KEY_BACKLOG_FULL(64),
   /** The topic's unacknowledged messages exceed its backlog quota. */
   BACKLOG_QUOTA_EXCEEDED(65),
+  /** Another attempt of the send call has stored the message. Only PRODUCE_ATTEMPTS gets this. */
+  ALREADY_STORED(66),
 
   /** The transaction already has the opposite decision. */
   TRANSACTION_CONFLICT(80),

@@ -5,6 +5,7 @@ import io.pomelo.client.ProducerOptions;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.client.runtime.ServerAddress;
+import io.pomelo.protocol.node.TimerSendQuery;
 import io.pomelo.protocol.security.ConnectionLogin;
 import io.pomelo.rocketmq.admin.ConnectionAdminService;
 import io.pomelo.rocketmq.admin.GroupAdminService;
@@ -117,6 +118,10 @@ public final class RocketMqAdapter {
     channel.closeFuture().addListener(_ -> connectionCount--);
     gateway.startMetadataRefresh();
     hosts.addConnection(RemotingConnection.serveChannel(channel, login, budgets, dispatcher));
+  }
+
+  public CompletableFuture<Boolean> confirmTimerSend(TimerSendQuery query) {
+    return sends.confirmTimerSend(query);
   }
 
   /**

@@ -23,6 +23,7 @@ import io.pomelo.protocol.node.NodeStatusRequest;
 import io.pomelo.protocol.node.NodeVersion;
 import io.pomelo.protocol.node.RelayRequest;
 import io.pomelo.protocol.node.SignedCommit;
+import io.pomelo.protocol.node.TimerSendQuery;
 import io.pomelo.protocol.node.TransferLeadershipRequest;
 import io.pomelo.raft.Replica;
 import io.pomelo.server.environment.NodeEnvironment;
@@ -35,6 +36,8 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +56,8 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
   private final LeaderWatch brokerWatch;
   private final LeaderWatch controllerWatch;
   private ClientHosts clientHosts = ClientHosts.NONE;
+  private Function<TimerSendQuery, CompletableFuture<Boolean>> timerSendHandler =
+      _ -> CompletableFuture.completedFuture(false);
   private @Nullable BootstrapPlan plan;
   private @Nullable NodeReplicas replicas;
 
@@ -63,6 +68,11 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
     processId = environment.processId();
     brokerWatch = new LeaderWatch(clock, () -> getStatus(false));
     controllerWatch = new LeaderWatch(clock, () -> getStatus(false));
+  }
+
+  /** Sets what answers CONFIRM_TIMER_SEND. Its futures must complete on the replica thread. */
+  void setTimerSendHandler(Function<TimerSendQuery, CompletableFuture<Boolean>> handler) {
+    timerSendHandler = handler;
   }
 
   /** Returns nothing until the node has been bootstrapped. */
@@ -170,6 +180,14 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
           requireReplicas()
               .handleTransferRequest(
                   request, request.decodeBody(body, TransferLeadershipRequest::decode));
+      case CONFIRM_TIMER_SEND -> {
+        var _ =
+            timerSendHandler
+                .apply(request.decodeBody(body, TimerSendQuery::decode))
+                .thenAccept(
+                    isConfirmed ->
+                        request.sendResponse(target -> target.writeBoolean(isConfirmed)));
+      }
       case GET_CLIENT_HOSTS -> request.sendResponse(clientHosts);
       case REPORT_CLIENT_HOSTS -> {
         clientHosts = request.decodeBody(body, ClientHosts::decode);

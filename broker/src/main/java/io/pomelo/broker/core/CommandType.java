@@ -78,6 +78,9 @@ public final class CommandType {
   /** The body is a ProgressReplacement. */
   public static final int REPLACE_PROGRESS = 211;
 
+  /** The body is that of PRODUCE, and a trailer with a SendAttempt for each record. */
+  public static final int PRODUCE_ATTEMPTS = 232;
+
   private static final int FIRST_V2_TYPE = 96;
   private static final int FIRST_V3_TYPE = 210;
 

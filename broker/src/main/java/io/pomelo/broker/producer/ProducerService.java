@@ -21,10 +21,12 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.metrics.Metric;
 import io.pomelo.protocol.metrics.MetricSample;
+import io.pomelo.protocol.producer.ClockReading;
 import io.pomelo.protocol.producer.LeaderTime;
 import io.pomelo.protocol.producer.PacedProduceResponse;
 import io.pomelo.protocol.producer.ProduceBatch;
 import io.pomelo.protocol.producer.ProduceResponse;
+import io.pomelo.protocol.producer.SendAttempt;
 import io.pomelo.protocol.record.MessageRecord;
 import java.util.HashMap;
 import java.util.List;
@@ -107,6 +109,7 @@ public final class ProducerService implements BrokerComponent {
         new RecordRouter(
             context.recordIds(),
             new LayoutGuard(context),
+            sessions.getAttemptHistory(),
             queues,
             timers,
             transactions,
@@ -122,12 +125,31 @@ public final class ProducerService implements BrokerComponent {
     context
         .dispatcher()
         .registerLeaderHandler(
+            FrameType.PRODUCE_ATTEMPTS, BatchWithDeadline::decode, this::handleProduceBefore);
+    context
+        .dispatcher()
+        .registerLeaderHandler(
             FrameType.READ_CLOCK,
             Function.identity(),
             (request, _) ->
-                request.sendResponse(new LeaderTime(clockId, context.clock().getMonotonicNanos())));
+                request.sendResponse(
+                    new ClockReading(
+                        new LeaderTime(clockId, context.clock().getMonotonicNanos()),
+                        context.log().getFormatVersion())));
 
-    context.dispatcher().registerCommandHandler(CommandType.PRODUCE, this::applyProduce);
+    context
+        .dispatcher()
+        .registerCommandHandler(
+            CommandType.PRODUCE, command -> applyProduce(command, command.body(), List.of()));
+    context
+        .dispatcher()
+        .registerCommandHandler(
+            CommandType.PRODUCE_ATTEMPTS,
+            command ->
+                applyProduce(
+                    command,
+                    SendAttempt.sliceBatch(command.body()),
+                    SendAttempt.readTrailer(command.body())));
   }
 
   @Override
@@ -218,7 +240,14 @@ public final class ProducerService implements BrokerComponent {
     if (session != null && session.getEpoch() == batch.epoch()) {
       reserveSequence(sender, session, batch);
     }
-    context.proposer().proposeRequest(request, CommandType.PRODUCE, body);
+    context
+        .proposer()
+        .proposeRequest(
+            request,
+            request.type() == FrameType.PRODUCE_ATTEMPTS
+                ? CommandType.PRODUCE_ATTEMPTS
+                : CommandType.PRODUCE,
+            body);
     context.log().recordProposedMessages(ProduceBatch.getRecordCount(body));
     metrics.recordAdmission(arrivalNanos);
   }
@@ -278,7 +307,7 @@ public final class ProducerService implements BrokerComponent {
     return sender;
   }
 
-  private boolean applyProduce(Command command) {
+  private boolean applyProduce(Command command, ByteBuf body, List<SendAttempt> attempts) {
     if (!router.hasCapacity()) {
       return false;
     }
@@ -288,7 +317,7 @@ public final class ProducerService implements BrokerComponent {
       arrivalNanos = metrics.takeArrivalNanos();
       Objects.requireNonNull(scheduler).recordApply(command.body());
     }
-    ProduceBatch batch = ProduceBatch.decode(command.body());
+    ProduceBatch batch = ProduceBatch.decode(body);
     ProducerSessionState session = sessions.renewSession(command, batch.sessionId());
     if (session == null) {
       return true;
@@ -303,15 +332,15 @@ public final class ProducerService implements BrokerComponent {
           router.routeRecords(
               session,
               batch,
-              command.body(),
+              body,
+              attempts,
               command.position() + ProduceBatch.HEADER_SIZE,
               command.timestampMs());
       session.endBatch(response);
       sessions.addRejectionCount(session.getRejectionCount() - previousRejectionCount);
       if (wasAdmittedHere) {
         command.sendResponse(new PacedProduceResponse(response, computeBatchIntervalNanos()));
-        metrics.recordResponse(
-            arrivalNanos, batch.recordCount(), command.body().readableBytes(), response);
+        metrics.recordResponse(arrivalNanos, batch.recordCount(), body.readableBytes(), response);
       }
     } else {
       session

@@ -15,6 +15,8 @@ import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.producer.ProduceBatch;
 import io.pomelo.protocol.producer.ProduceResponse;
 import io.pomelo.protocol.producer.ProduceResponse.Rejection;
+import io.pomelo.protocol.producer.SendAttempt;
+import io.pomelo.protocol.producer.StoredAttempt;
 import io.pomelo.protocol.record.MessageRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,7 +82,12 @@ final class RecordRouter {
           ErrorCode.LIMIT_EXCEEDED,
           "the due time is more than " + Limits.MAX_DELAY_MS + " ms ahead of the broker's clock");
 
+  private static final Refusal ATTEMPT_EXPIRED =
+      new Refusal(
+          ErrorCode.TIMEOUT, "it arrived after its timeout, behind a later send of its client");
+
   private final RecordIds recordIds;
+  private final AttemptHistory history;
   private final LayoutGuard layoutGuard;
   private final QueueTable queues;
   private final TimerService timers;
@@ -96,6 +103,7 @@ final class RecordRouter {
   RecordRouter(
       RecordIds recordIds,
       LayoutGuard layoutGuard,
+      AttemptHistory history,
       QueueTable queues,
       TimerService timers,
       TransactionService transactions,
@@ -104,6 +112,7 @@ final class RecordRouter {
     this.keyUsage = keyUsage;
     this.recordIds = recordIds;
     this.layoutGuard = layoutGuard;
+    this.history = history;
     this.queues = queues;
     this.timers = timers;
     this.transactions = transactions;
@@ -115,11 +124,15 @@ final class RecordRouter {
     return queues.hasCapacity() && timers.hasCapacity();
   }
 
-  /** Routes the readable bytes of {@code records}, which are stored from log {@code position}. */
+  /**
+   * Routes the readable bytes of {@code records}, which are stored from log {@code position}.
+   * {@code attempts} is empty, or has an element for each record.
+   */
   ProduceResponse routeRecords(
       ProducerSessionState session,
       ProduceBatch batch,
       ByteBuf records,
+      List<SendAttempt> attempts,
       long position,
       long timestampMs) {
     layoutGuard.beginBatch(queues.getMetadata(), batch.requiredMetadataVersion());
@@ -144,8 +157,23 @@ final class RecordRouter {
         recordIndex++;
       } while (continues);
 
-      if (refusal == null) {
-        acceptRecord(session, records, start, position + (start - records.readerIndex()));
+      SendAttempt attempt =
+          attempts.isEmpty() ? SendAttempt.ANONYMOUS : attempts.get(firstRecordIndex);
+      StoredAttempt stored =
+          history.findStoredAttempt(
+              attempt,
+              MessageRecord.hasFlag(records, start, MessageRecord.FLAG_TRANSACTIONAL),
+              timestampMs);
+      if (refusal == null && history.hasExpired(attempt, timestampMs)) {
+        refusal = ATTEMPT_EXPIRED;
+      }
+      if (stored != null) {
+        rejections.add(stored.toRejection(firstRecordIndex));
+      } else if (refusal == null) {
+        long recordPosition = position + (start - records.readerIndex());
+        acceptRecord(session, records, start, recordPosition);
+        history.addStoredAttempt(
+            attempt, recordPosition, MessageRecord.getDeliverAtMs(records, start), timestampMs);
         keyUsage.recordMessages(records, start, end);
       } else {
         rejectKeys(session, records, start, end);

@@ -62,6 +62,7 @@ final class SendMetrics {
     acknowledgementLatency.recordDuration(clock.getMonotonicNanos() - arrivalNanos, acceptedCount);
     if (acceptedCount < recordCount) {
       response.rejections().stream()
+          .filter(rejection -> rejection.errorCode() != ErrorCode.ALREADY_STORED)
           .collect(Collectors.groupingBy(rejection -> rejection.errorCode(), Collectors.counting()))
           .forEach(this::recordRefusal);
     }

@@ -178,6 +178,10 @@ public final class TransactionService implements BrokerComponent {
     return transaction == NO_ROW ? 0 : transactions.getFirstMessage(transaction);
   }
 
+  public boolean isOpen(long position) {
+    return transactions.findTransaction(position) != NO_ROW;
+  }
+
   /** Returns whether the transaction at {@code position} is remembered as rolled back. */
   public boolean wasRolledBack(long position) {
     return history.containsDecision(position, false);

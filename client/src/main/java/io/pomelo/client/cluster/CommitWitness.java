@@ -29,6 +29,7 @@ final class CommitWitness {
       EnumSet.of(
           FrameType.PRODUCE,
           FrameType.PRODUCE_BEFORE,
+          FrameType.PRODUCE_ATTEMPTS,
           FrameType.HEARTBEAT,
           FrameType.DESCRIBE_QUEUES);
 

@@ -6,6 +6,7 @@ import io.pomelo.client.SendRefusedException;
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.FramedBody;
 import io.pomelo.client.cluster.MessageId;
+import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Frames;
@@ -13,6 +14,7 @@ import io.pomelo.protocol.producer.PacedProduceResponse;
 import io.pomelo.protocol.producer.ProduceBatch;
 import io.pomelo.protocol.producer.ProduceResponse;
 import io.pomelo.protocol.producer.ProduceResponse.Rejection;
+import io.pomelo.protocol.producer.StoredAttempt;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -139,14 +141,23 @@ final class Batch {
       if (rejectionIndex < rejections.size()
           && rejections.get(rejectionIndex).recordIndex() == recordIndex) {
         Rejection rejection = rejections.get(rejectionIndex);
-        send.setFailure(
-            new SendRefusedException(
-                rejection.errorCode(),
-                "send to topic '"
-                    + send.getMessages().get(0).getTopic()
-                    + "' was refused: "
-                    + rejection.message()));
-        failedSends.add(send);
+        if (rejection.errorCode() == ErrorCode.ALREADY_STORED) {
+          StoredAttempt stored = StoredAttempt.fromRejection(rejection);
+          send.reportStored(
+              new StoredMessage(
+                  new MessageId(
+                      firstMessageId.clusterPrefix(), firstMessageId.groupId(), stored.recordId()),
+                  stored.deliverAtMs()));
+        } else {
+          send.setFailure(
+              new SendRefusedException(
+                  rejection.errorCode(),
+                  "send to topic '"
+                      + send.getMessages().get(0).getTopic()
+                      + "' was refused: "
+                      + rejection.message()));
+          failedSends.add(send);
+        }
         rejectionIndex += messageCount; // A transaction is rejected whole.
       } else {
         send.reportStored(firstMessageId.addOffset(byteOffset));

@@ -25,17 +25,20 @@ final class BatchQueue extends SendQueue {
   private Demand demand = Demand.ANY_BATCH;
   private int previousBatchBytes;
   private boolean groupFailing;
+  private long failingSinceNanos;
 
   BatchQueue(Condition stateChanged, ByteBufAllocator allocator) {
     super(stateChanged);
     this.allocator = allocator;
   }
 
-  boolean isGroupFailing() {
-    return groupFailing;
+  /** Returns whether the group has been failing since {@code timeNanos} or earlier. */
+  boolean isGroupFailingSince(long timeNanos) {
+    return groupFailing && timeNanos - failingSinceNanos >= 0;
   }
 
-  void setGroupFailing(boolean groupFailing) {
+  void setGroupFailing(boolean groupFailing, long nowNanos) {
+    failingSinceNanos = nowNanos;
     this.groupFailing = groupFailing;
   }
 

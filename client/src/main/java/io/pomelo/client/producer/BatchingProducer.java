@@ -127,7 +127,7 @@ public sealed class BatchingProducer implements Producer permits BatchingTransac
             List.of(message),
             transactional,
             Math.min(sendTimeout.toNanos(), remainingNanos));
-    send.setAbandonmentCheck(deadline.isAbandoned());
+    send.setForwardingDeadline(deadline);
     buffer.addSend(send);
     return send;
   }

@@ -2,8 +2,11 @@ package io.pomelo.client.producer;
 
 import io.pomelo.client.cluster.Call;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.producer.ClockReading;
 import io.pomelo.protocol.producer.LeaderTime;
+import io.pomelo.protocol.producer.SendAttempt;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -11,11 +14,11 @@ import org.jspecify.annotations.Nullable;
  * One reading of a leader's clock, which translates deadlines for that leader. The leader took it
  * before it was received, so a translated deadline is early, and the wall clocks need not agree.
  *
- * @param time null if the leader's release does not check deadlines
+ * @param reading null if the leader's release does not check deadlines
  */
-record LeaderClock(int nodeId, @Nullable LeaderTime time, long receivedAtNanos) {
-  static final Call<LeaderTime> READ_CALL =
-      new Call<>(FrameType.READ_CLOCK, Encodable.EMPTY, LeaderTime::decode);
+record LeaderClock(int nodeId, @Nullable ClockReading reading, long receivedAtNanos) {
+  static final Call<ClockReading> READ_CALL =
+      new Call<>(FrameType.READ_CLOCK, Encodable.EMPTY, ClockReading::decode);
 
   private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -26,19 +29,30 @@ record LeaderClock(int nodeId, @Nullable LeaderTime time, long receivedAtNanos) 
     return leaderId == nodeId && nowNanos - receivedAtNanos < MAX_AGE_NANOS;
   }
 
-  /** Returns a form of the PRODUCE call that the leader refuses from {@code deadlineNanos} on. */
-  <T> Call<T> addDeadline(Call<T> produce, long deadlineNanos) {
-    if (time == null) {
+  /** Returns a form of the PRODUCE call that the leader refuses once {@code batch} has expired. */
+  <T> Call<T> addDeadline(Call<T> produce, Batch batch) {
+    if (reading == null) {
       return produce;
     }
+    LeaderTime time = reading.time();
+    boolean hasAttempts =
+        reading.formatVersion() >= FormatVersion.V3
+            && batch.getSends().stream()
+                .map(PendingSend::getAttempt)
+                .anyMatch(attempt -> attempt.callId() != null || attempt.timing() != null);
     LeaderTime deadline =
         new LeaderTime(
-            time.clockId(), time.nanos() + (deadlineNanos - receivedAtNanos) - DRIFT_MARGIN_NANOS);
+            time.clockId(),
+            time.nanos() + (batch.getDeadlineNanos() - receivedAtNanos) - DRIFT_MARGIN_NANOS);
     return new Call<>(
-        FrameType.PRODUCE_BEFORE,
+        hasAttempts ? FrameType.PRODUCE_ATTEMPTS : FrameType.PRODUCE_BEFORE,
         target -> {
           deadline.encode(target);
           produce.body().encode(target);
+          if (hasAttempts) {
+            SendAttempt.writeTrailer(
+                target, batch.getSends().stream().map(PendingSend::getAttempt).toList());
+          }
         },
         produce.decoder());
   }

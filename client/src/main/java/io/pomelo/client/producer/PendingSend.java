@@ -11,12 +11,12 @@ import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.producer.SendAttempt;
 import io.pomelo.protocol.record.MessageRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +40,7 @@ final class PendingSend extends ClientFuture<SendResult> {
   private long callIndex;
 
   /** Null unless a node forwards the send. */
-  private @Nullable BooleanSupplier isAbandoned;
+  private @Nullable SendDeadline forwardingDeadline;
 
   /** Set before the future fails, while the key's later sends are being removed. */
   private @Nullable PomeloException failure;
@@ -80,8 +80,12 @@ final class PendingSend extends ClientFuture<SendResult> {
     return deadlineNanos;
   }
 
-  void setAbandonmentCheck(BooleanSupplier isAbandoned) {
-    this.isAbandoned = isAbandoned;
+  void setForwardingDeadline(SendDeadline deadline) {
+    forwardingDeadline = deadline;
+  }
+
+  SendAttempt getAttempt() {
+    return forwardingDeadline == null ? SendAttempt.ANONYMOUS : forwardingDeadline.attempt();
   }
 
   static boolean hasAbandonedSend(List<PendingSend> sends) {
@@ -94,7 +98,7 @@ final class PendingSend extends ClientFuture<SendResult> {
   }
 
   boolean isAbandoned() {
-    return isAbandoned != null && isAbandoned.getAsBoolean();
+    return forwardingDeadline != null && forwardingDeadline.isAbandoned().getAsBoolean();
   }
 
   /** Returns the size of the encoded records of a send that has passed {@link #checkLimits}. */
@@ -135,7 +139,11 @@ final class PendingSend extends ClientFuture<SendResult> {
   }
 
   void reportStored(MessageId firstMessageId) {
-    complete(new StoredMessage(firstMessageId, getDeliverAtMs(0)));
+    reportStored(new StoredMessage(firstMessageId, getDeliverAtMs(0)));
+  }
+
+  void reportStored(StoredMessage firstMessage) {
+    complete(firstMessage);
     finishReport();
   }
 

@@ -16,8 +16,8 @@ import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Units;
 import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.producer.ClockReading;
 import io.pomelo.protocol.producer.CloseSessionRequest;
-import io.pomelo.protocol.producer.LeaderTime;
 import io.pomelo.protocol.producer.OpenSessionRequest;
 import io.pomelo.protocol.producer.OpenSessionResponse;
 import io.pomelo.protocol.producer.PacedProduceResponse;
@@ -279,7 +279,7 @@ final class ProducerSession {
     int leaderId = leader.getLeaderId();
     sendRequest(
         LeaderClock.READ_CALL,
-        time -> setLeaderClock(leaderId, time),
+        reading -> setLeaderClock(leaderId, reading),
         failure -> {
           if (failure.getErrorCode() == ErrorCode.UNSUPPORTED_REQUEST) {
             setLeaderClock(leaderId, null);
@@ -289,8 +289,8 @@ final class ProducerSession {
         });
   }
 
-  private void setLeaderClock(int leaderId, @Nullable LeaderTime time) {
-    leaderClock = new LeaderClock(leaderId, time, runtime.getClock().getMonotonicNanos());
+  private void setLeaderClock(int leaderId, @Nullable ClockReading reading) {
+    leaderClock = new LeaderClock(leaderId, reading, runtime.getClock().getMonotonicNanos());
   }
 
   private SequencedBatch assignSequence(Batch batch) {
@@ -308,9 +308,7 @@ final class ProducerSession {
     batchPacer.recordTransmission(entry.batch.getSends().size(), nowNanos);
     entry.hasTarget = leader.getLeaderId() != ErrorResponse.NO_LEADER;
     sendRequest(
-        leaderClock == null
-            ? entry.call
-            : leaderClock.addDeadline(entry.call, entry.batch.getDeadlineNanos()),
+        leaderClock == null ? entry.call : leaderClock.addDeadline(entry.call, entry.batch),
         response -> handleResponse(entry, response),
         failure -> handleFailure(entry, failure));
   }

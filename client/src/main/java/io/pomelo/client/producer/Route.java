@@ -9,7 +9,9 @@ import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.IntPredicate;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The group and queues of one send. A producer reuses one instance, under its buffer's lock. */
 final class Route {
@@ -18,16 +20,26 @@ final class Route {
 
   private static final int NO_GROUP = -1;
 
-  private final IntPredicate isGroupAvailable;
+  /** The attempts of a call stay with one group through an election, or each would be stored. */
+  private static final long ELECTION_TOLERANCE_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  @FunctionalInterface
+  interface GroupHealth {
+    /** Returns false if the group has been failing for at least {@code toleranceNanos}. */
+    boolean isAvailable(int groupId, long toleranceNanos);
+  }
+
+  private final GroupHealth groupHealth;
   private final int[] queueIds = new int[Limits.MAX_TRANSACTION_MESSAGES];
   private long keylessHash;
+  private @Nullable UUID callId;
   private int groupId;
   private long requiredMetadataVersion;
   private long metadataVersion;
 
   /** Different values of {@code seed} keep short-lived producers from all using the same queue. */
-  Route(long seed, IntPredicate isGroupAvailable) {
-    this.isGroupAvailable = isGroupAvailable;
+  Route(long seed, GroupHealth groupHealth) {
+    this.groupHealth = groupHealth;
     keylessHash = seed * KEYLESS_HASH_STEP;
   }
 
@@ -49,12 +61,13 @@ final class Route {
   }
 
   /**
-   * Routes {@code messages}.
+   * Routes {@code messages}. If they have no key, a {@code callId} selects their queue.
    *
    * @throws io.pomelo.protocol.PomeloException if {@code metadata} lacks one of their topics
    * @throws CrossGroupTransactionException if they cannot share a group
    */
-  void routeMessages(ClusterMetadata metadata, List<Message> messages) {
+  void routeMessages(ClusterMetadata metadata, List<Message> messages, @Nullable UUID callId) {
+    this.callId = callId;
     groupId = NO_GROUP;
     requiredMetadataVersion = 0;
     metadataVersion = metadata.getVersion();
@@ -106,8 +119,9 @@ final class Route {
       return selectQueue(index, range, range.getQueueId(keyHash));
     }
     keylessHash += KEYLESS_HASH_STEP;
-    QueueRange range = topic.routeKey(keylessHash);
-    int queueIndex = range.getQueueId(keylessHash) - range.firstQueueId();
+    long hash = callId == null ? keylessHash : callId.getLeastSignificantBits();
+    QueueRange range = topic.routeKey(hash);
+    int queueIndex = range.getQueueId(hash) - range.firstQueueId();
     if (!acceptsKeylessMessage(range)) {
       range =
           topic.queueRanges().stream()
@@ -127,7 +141,7 @@ final class Route {
   /** A message without a key follows its transaction, and otherwise avoids a failing group. */
   private boolean acceptsKeylessMessage(QueueRange range) {
     return groupId == NO_GROUP
-        ? isGroupAvailable.test(range.groupId())
+        ? groupHealth.isAvailable(range.groupId(), callId == null ? 0 : ELECTION_TOLERANCE_NANOS)
         : range.groupId() == groupId;
   }
 }

@@ -58,7 +58,10 @@ final class SendBuffer {
     metadataCache = cluster.getMetadataCache();
     route =
         new Route(
-            runtime.getClock().getMonotonicNanos(), groupId -> !getQueue(groupId).isGroupFailing());
+            runtime.getClock().getMonotonicNanos(),
+            (groupId, toleranceNanos) ->
+                !getQueue(groupId)
+                    .isGroupFailingSince(runtime.getClock().getMonotonicNanos() - toleranceNanos));
   }
 
   /** Queues {@code send} or fails it. Any thread may call this, and may wait for capacity. */
@@ -138,7 +141,8 @@ final class SendBuffer {
 
   /** Sets whether messages without a key avoid the group. */
   void setGroupFailing(int groupId, boolean failing) {
-    runLocked(() -> getQueue(groupId).setGroupFailing(failing));
+    runLocked(
+        () -> getQueue(groupId).setGroupFailing(failing, runtime.getClock().getMonotonicNanos()));
   }
 
   /**
@@ -244,7 +248,7 @@ final class SendBuffer {
 
   /** Sets {@link #route}, and returns the group whose queue must take {@code send}. */
   private int routeSend(PendingSend send) {
-    route.routeMessages(layout.getMetadata(), send.getMessages());
+    route.routeMessages(layout.getMetadata(), send.getMessages(), send.getAttempt().callId());
     return layout.selectGroup(send, route.getGroupId());
   }
 

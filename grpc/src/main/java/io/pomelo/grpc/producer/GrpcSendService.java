@@ -21,13 +21,14 @@ import io.pomelo.grpc.transport.CallException;
 import io.pomelo.grpc.transport.GrpcCall;
 import io.pomelo.grpc.transport.Statuses;
 import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.producer.SendAttempt;
 import io.pomelo.protocol.security.Privilege;
 import io.pomelo.rocketmq.cluster.BrokerDirectory;
 import io.pomelo.rocketmq.cluster.Gateway;
-import io.pomelo.rocketmq.message.DueTimes;
 import io.pomelo.rocketmq.message.MessageProperties;
 import io.pomelo.rocketmq.message.RocketMqMessage;
 import io.pomelo.rocketmq.message.StoreLocation;
+import io.pomelo.rocketmq.producer.Fingerprints;
 import io.pomelo.rocketmq.producer.RecallHandle;
 import io.pomelo.rocketmq.producer.SendAge;
 import java.util.ArrayList;
@@ -52,7 +53,8 @@ public final class GrpcSendService {
    */
   private static final int TIMEOUT_MARGIN_DIVISOR = 6;
 
-  private record ConvertedSend(Message message, String messageId, boolean isTransactional) {}
+  private record ConvertedSend(
+      Message message, String messageId, boolean isTransactional, SendAttempt attempt) {}
 
   private final Gateway gateway;
   private final BatchingProducer producer;
@@ -81,8 +83,9 @@ public final class GrpcSendService {
     for (ConvertedSend send : convertMessages(call, request)) {
       CompletableFuture<SendResult> result =
           send.isTransactional()
-              ? transactions.prepareMessage(call, send.message(), deadline)
-              : producer.sendBefore(send.message(), deadline);
+              ? transactions.prepareMessage(
+                  call, send.message(), deadline.withAttempt(send.attempt()))
+              : producer.sendBefore(send.message(), deadline.withAttempt(send.attempt()));
       entries.add(
           result.handle(
               (stored, failure) ->
@@ -109,9 +112,10 @@ public final class GrpcSendService {
           "the send arrived %d ms after its born time, above the limit of %d ms"
               .formatted(ageMs, SendAge.MAX_AGE_MS));
     }
-    long timeoutNanos = call.getTimeoutNanos() - call.getTimeoutNanos() / TIMEOUT_MARGIN_DIVISOR;
+
     return new SendDeadline(
-        call.getStartNanos() - TimeUnit.MILLISECONDS.toNanos(ageMs) + timeoutNanos, call::hasEnded);
+        call.getStartNanos() - TimeUnit.MILLISECONDS.toNanos(ageMs) + computeTimeoutNanos(call),
+        call::hasEnded);
   }
 
   /** Checks all messages, so that an invalid one refuses its batch before any is sent. */
@@ -137,11 +141,13 @@ public final class GrpcSendService {
                 MessageProperties.CHECK_IMMUNITY_SECONDS,
                 Long.toString(system.getOrphanedTransactionRecoveryDuration().getSeconds()));
       }
-      long dueTimeMs =
-          DueTimes.convertDeliveryTime(ProtobufTimes.toMillis(system.getDeliveryTimestamp()));
+      long dueTimeMs = ProtobufTimes.toMillis(system.getDeliveryTimestamp());
       sends.add(
           new ConvertedSend(
-              message.toBuilder(topic, dueTimeMs).build(), system.getMessageId(), isTransactional));
+              message.toBuilder(topic, dueTimeMs).build(),
+              system.getMessageId(),
+              isTransactional,
+              describeAttempt(call, sent, message)));
     }
     // A body exists in its message and in the producer's batch. The call has counted its wire form.
     call.reserveBytes(
@@ -149,6 +155,37 @@ public final class GrpcSendService {
             + (long) MESSAGE_OVERHEAD_BYTES * sends.size());
     call.getConnection().chargeSend(sends.size(), bodyBytes);
     return sends;
+  }
+
+  /** A client generates a message id for each call, and keeps it for that call's attempts. */
+  private static SendAttempt describeAttempt(
+      GrpcCall<?> call, apache.rocketmq.v2.Message sent, RocketMqMessage message) {
+    SystemProperties system = sent.getSystemProperties();
+    long bornAtMs = ProtobufTimes.toMillis(system.getBornTimestamp());
+    SendAttempt.Timing timing = null;
+    if (ATTEMPT_TIME_LANGUAGES.contains(call.getLanguage())
+        && bornAtMs > 0
+        && !call.getClientId().isEmpty()) {
+      timing =
+          new SendAttempt.Timing(
+              Fingerprints.hashFields(call.getPrincipal().getName(), call.getClientId()),
+              Fingerprints.hashFields(call.getConnection().getRemoteHost().formatHex()),
+              0,
+              Math.clamp(
+                  TimeUnit.NANOSECONDS.toMillis(computeTimeoutNanos(call)),
+                  (int) SendAge.MAX_AGE_MS,
+                  Integer.MAX_VALUE));
+    }
+    return new SendAttempt(
+        system.getMessageId().isEmpty()
+            ? null
+            : Fingerprints.hashMessage(sent.getTopic().getName(), message),
+        bornAtMs,
+        timing);
+  }
+
+  private static long computeTimeoutNanos(GrpcCall<?> call) {
+    return call.getTimeoutNanos() - call.getTimeoutNanos() / TIMEOUT_MARGIN_DIVISOR;
   }
 
   private SendResultEntry createEntry(ConvertedSend send, SendResult result) {
@@ -169,7 +206,8 @@ public final class GrpcSendService {
                             send.message().getTopic(),
                             BrokerDirectory.formatBrokerName(gateway.getGroupId()),
                             timerHandle,
-                            send.messageId())
+                            send.messageId(),
+                            null)
                         .formatText()));
     return entry.build();
   }

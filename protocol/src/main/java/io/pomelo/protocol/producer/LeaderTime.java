@@ -4,8 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 
 /**
- * A time on a leader's monotonic clock: the response to READ_CLOCK, and the deadline that precedes
- * the batch in a PRODUCE_BEFORE body.
+ * A time on a leader's monotonic clock: part of a {@link ClockReading}, and the deadline that
+ * precedes the batch in a PRODUCE_BEFORE body.
  *
  * @param clockId identifies the clock, and changes with each term of leadership
  */

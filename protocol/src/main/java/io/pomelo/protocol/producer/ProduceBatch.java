@@ -113,6 +113,21 @@ public record ProduceBatch(
       validate(body);
     } else if (type == FrameType.PRODUCE_BEFORE) {
       validate(body.slice().skipBytes(Math.min(LeaderTime.SIZE, body.readableBytes())));
+    } else if (type == FrameType.PRODUCE_ATTEMPTS) {
+      validateFrame(FrameType.PRODUCE_BEFORE, SendAttempt.sliceBatch(body));
+      validateTrailer(body.slice().skipBytes(LeaderTime.SIZE));
+    }
+  }
+
+  private static void validateTrailer(ByteBuf body) {
+    try {
+      if (SendAttempt.readTrailer(body).size() != getRecordCount(body)) {
+        throw Wire.newMalformedException(
+            "the trailer does not have " + getRecordCount(body) + " attempts");
+      }
+    } catch (IndexOutOfBoundsException e) {
+      throw new PomeloException(
+          ErrorCode.MALFORMED_FRAME, "malformed frame: the trailer is truncated", e);
     }
   }
 

@@ -162,6 +162,12 @@ class FieldParityTest extends Scenario {
       case byte[] bytes -> bytes.length + " bytes";
       case Collection<?> elements -> elements.size() + " elements";
       case SocketAddress _ -> "ADDRESS";
+      // The hash of a half message selects its broker group, which this value then names.
+      case Long offset
+          when path.equals("send.queueOffset")
+              && offset < 0
+              && offset >= -1 - TestCluster.GROUP_COUNT ->
+          "-1";
       default ->
           path.matches(
                   ".*(CLUSTER|brokerName|storeSize|commitLogOffset|TransactionOffset|recallHandle|HostString|HostNameString)")

@@ -27,10 +27,10 @@ import java.util.concurrent.TimeUnit;
  * Finds the RocketMQ addresses of broker groups, by asking their nodes when a client needs them.
  */
 public final class BrokerDirectory {
-  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
+  static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
   private static final long MAX_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long MAX_STORE_HOST_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
-  private static final Call<NodeStatus> PROBE =
+  static final Call<NodeStatus> PROBE =
       new Call<>(FrameType.GET_NODE_STATUS, new NodeStatusRequest(false), NodeStatus::decode);
   private static final Call<ClientHosts> HOST_QUERY =
       new Call<>(FrameType.GET_CLIENT_HOSTS, Encodable.EMPTY, ClientHosts::decode);

@@ -40,6 +40,8 @@ public final class Gateway {
   private final HostAddress storeHost;
   private final PeriodicTask metadataRefresh;
   private final Map<String, LocalTopic> topicsByName = new HashMap<>();
+  private final GroupClock clock;
+  private final ClockPoller clockPoller;
   private long topicsVersion;
 
   /** {@code storeHost} is the address of this node's RocketMQ port. */
@@ -54,12 +56,15 @@ public final class Gateway {
     this.groupId = groupId;
     this.storeHost = storeHost;
     metadataCache = cluster.getMetadataCache();
+    clock = new GroupClock(cluster.getRuntime().getClock());
+    clockPoller = new ClockPoller(this, clock);
     metadataRefresh =
         new PeriodicTask(
             cluster.getRuntime(),
             METADATA_REFRESH_INTERVAL,
             () -> {
               cluster.getMetadataCache().requestRefresh();
+              clockPoller.startPoll();
               boolean isInUse = hasClients.getAsBoolean();
               // Otherwise the queues of deleted topics would stay until the next request.
               if (!isInUse || topicsVersion != metadataCache.getMetadata().getVersion()) {
@@ -69,9 +74,13 @@ public final class Gateway {
             });
   }
 
-  /** Refreshes the metadata every second, for as long as clients are connected. */
+  /**
+   * Refreshes the metadata and the peers' clocks every second, for as long as clients are
+   * connected.
+   */
   public void startMetadataRefresh() {
     metadataRefresh.ensureScheduled();
+    var _ = clockPoller.awaitFirstPoll();
   }
 
   public ClusterClient getCluster() {
@@ -94,8 +103,14 @@ public final class Gateway {
     return storeHost;
   }
 
+  /** Returns the time of this broker group, which one wrong clock does not affect. */
   public long getWallTimeMs() {
-    return getRuntime().getClock().getWallTimeMs();
+    return clock.getWallTimeMs();
+  }
+
+  /** Completes, in call order, once {@link #getWallTimeMs} includes the peers' clocks. */
+  public CompletableFuture<Void> awaitPeerClocks() {
+    return clockPoller.awaitFirstPoll();
   }
 
   public long getMonotonicNanos() {
@@ -209,7 +224,7 @@ public final class Gateway {
     return callNode(nodeId, call, cluster.getRequestTimeout());
   }
 
-  <T> CompletableFuture<T> callNode(int targetNodeId, Call<T> call, Duration timeout) {
+  public <T> CompletableFuture<T> callNode(int targetNodeId, Call<T> call, Duration timeout) {
     return startOperation(
         callback -> cluster.getConnections().sendRequest(targetNodeId, call, timeout, callback));
   }

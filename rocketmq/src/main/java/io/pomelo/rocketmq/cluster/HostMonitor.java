@@ -5,11 +5,13 @@ import io.pomelo.client.runtime.PeriodicTask;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.node.ClientHosts;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
+import io.pomelo.rocketmq.remoting.ResponseCode;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Finds the client hosts that can no longer reach this node, and reports them to it for the {@link
@@ -104,6 +106,15 @@ public final class HostMonitor {
   }
 
   private static void sendProbe(RemotingConnection connection) {
-    var _ = connection.sendRequest(GET_CONSUMER_STATUS_FROM_CLIENT, PROBE_FIELDS);
+    var _ = probeConnection(connection);
+  }
+
+  /** Returns whether the client answers, and has thus read all earlier responses. */
+  public static CompletableFuture<Boolean> probeConnection(RemotingConnection connection) {
+    return connection
+        .sendRequest(GET_CONSUMER_STATUS_FROM_CLIENT, PROBE_FIELDS)
+        .thenApply(
+            response ->
+                connection.isOpen() && response.code() != ResponseCode.SERVICE_NOT_AVAILABLE);
   }
 }

@@ -1,9 +1,12 @@
 package io.pomelo.rocketmq.cluster;
 
+import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.ResponseCode;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,13 +16,18 @@ import org.jspecify.annotations.Nullable;
 public final class LocalTopic {
   private final String name;
   private final int topicId;
+  private final TopicMetadata topic;
+  private final int groupId;
   private final TopicAges ages;
   private final boolean hasSuccessors;
   private final List<LocalQueue> queues;
   private final List<LocalQueue> openQueues;
   private final @Nullable LocalQueue[] queuesByNumber;
+  private final Map<Integer, LocalTopic> otherGroups = new HashMap<>();
 
   LocalTopic(TopicMetadata topic, int groupId) {
+    this.topic = topic;
+    this.groupId = groupId;
     name = topic.name();
     topicId = topic.topicId();
     ages = TopicAges.of(topic, groupId);
@@ -79,16 +87,32 @@ public final class LocalTopic {
 
   /**
    * Returns the open queue that stores the sends to {@code number}. A sealed queue's removal does
-   * not change the result.
+   * not change the result. If the topic has left this group, the queue is in another one: a client
+   * repeats only synchronous sends without a selector at another broker.
    */
   public LocalQueue selectOpenQueue(int number) {
-    if (openQueues.isEmpty() || !hasNumber(number)) {
-      // The client's route and this node's metadata differ, so it should try another broker.
+    if (!acceptsSendsTo(number)) {
       throw new RemotingException(
           ResponseCode.SERVICE_NOT_AVAILABLE,
           "topic '%s' has no writable queue %d on this broker".formatted(name, number));
     }
-    LocalQueue queue = queuesByNumber[number];
+    return mapToOpenQueue(number);
+  }
+
+  /** Returns false if only a route that is newer than this metadata can have {@code number}. */
+  public boolean acceptsSendsTo(int number) {
+    return openQueues.isEmpty() || number < queuesByNumber.length;
+  }
+
+  private LocalQueue mapToOpenQueue(int number) {
+    if (openQueues.isEmpty()) {
+      QueueRange range =
+          topic.queueRanges().get(Math.floorMod(groupId + number, topic.queueRanges().size()));
+      return otherGroups
+          .computeIfAbsent(range.groupId(), id -> new LocalTopic(topic, id))
+          .mapToOpenQueue(number);
+    }
+    LocalQueue queue = hasNumber(number) ? queuesByNumber[number] : null;
     return queue != null && !queue.metadata().isSealed()
         ? queue
         : openQueues.get(number % openQueues.size());

@@ -50,7 +50,7 @@ public final class HostAddress {
     return NetUtil.bytesToIpAddress(bytes, 0, bytes.length - Integer.BYTES);
   }
 
-  String formatHex() {
+  public String formatHex() {
     return HEX.formatHex(bytes);
   }
 

@@ -10,6 +10,7 @@ import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.remoting.RequestCode;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A decoded send.
@@ -42,8 +43,21 @@ record SendRequest(
     String properties =
         isBatch(request)
             ? new String(request.getBody(), StandardCharsets.ISO_8859_1)
-            : request.getString(isVerbose(request) ? "properties" : "i", "");
+            : readProperties(request);
     return properties.contains(MessageProperties.SHARDING_KEY);
+  }
+
+  /**
+   * Returns whether another node may have forwarded an earlier attempt to the same broker group.
+   */
+  static boolean mayRepeatAttemptInSameGroup(RemotingRequest request) {
+    Map<String, String> properties = MessageProperties.parseProperties(readProperties(request));
+    UniqueKey key =
+        UniqueKey.tryParse(
+            properties.getOrDefault(MessageProperties.UNIQUE_KEY, ""), readBornTimeMs(request));
+    return key != null
+        && key.mayBeRepeated()
+        && (mayHaveOrderKey(request) || properties.containsKey(MessageProperties.TRANSACTIONAL));
   }
 
   static SendRequest decode(RemotingRequest request) {
@@ -57,8 +71,7 @@ record SendRequest(
     RocketMqMessage message =
         new RocketMqMessage(
             envelope,
-            MessageProperties.parseProperties(
-                request.getString(isVerbose ? "properties" : "i", "")),
+            MessageProperties.parseProperties(readProperties(request)),
             CompressedBodies.restoreBody(request.getBody(), readSystemFlags(request)));
     int maxReconsumeCount =
         Math.max(
@@ -90,6 +103,10 @@ record SendRequest(
   /** Only the oldest of the three send requests spells out its field names. */
   private static boolean isVerbose(RemotingRequest request) {
     return request.getCode() == RequestCode.SEND_MESSAGE;
+  }
+
+  private static String readProperties(RemotingRequest request) {
+    return request.getString(isVerbose(request) ? "properties" : "i", "");
   }
 
   private static boolean isBatch(RemotingRequest request) {

@@ -36,7 +36,10 @@ final class SendScheduler {
    * This much is left to the last one, since no keyed send is told to retry after {@link
    * #MAX_RETRYABLE_AGE_NANOS}.
    */
-  private static final long ATTEMPT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
+  static final int ATTEMPT_TIMEOUT_MS = 2500;
+
+  private static final long ATTEMPT_TIMEOUT_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(ATTEMPT_TIMEOUT_MS);
 
   private static final long MAX_RETRYABLE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long MAX_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(SendAge.MAX_AGE_MS);
@@ -112,15 +115,26 @@ final class SendScheduler {
 
   /**
    * The client's retry of a send without a key has no order to keep, and may find a healthy group.
+   * The client reports only its last attempt, so the refusal of a repeated one must not claim that
+   * the message is not stored.
    */
   private RemotingResponse convertFailure(
       RemotingRequest request, long bornNanos, Throwable failure) {
     RemotingResponse response = RequestDispatcher.convertFailure(failure);
-    return response.code() == ResponseCode.SERVICE_NOT_AVAILABLE
-            && getNowNanos() - bornNanos > MAX_RETRYABLE_AGE_NANOS
-            && SendRequest.mayHaveOrderKey(request)
-        ? RemotingResponse.ofError(ResponseCode.REFUSED_WITHOUT_RETRY, response.remark())
-        : response;
+    if (response.code() != ResponseCode.SERVICE_NOT_AVAILABLE) {
+      return response;
+    }
+    boolean isRetryable =
+        getNowNanos() - bornNanos <= MAX_RETRYABLE_AGE_NANOS
+            || !SendRequest.mayHaveOrderKey(request);
+    if (SendRequest.mayRepeatAttemptInSameGroup(request)) {
+      return RemotingResponse.ofError(
+          isRetryable ? ResponseCode.SYSTEM_ERROR : ResponseCode.OUTCOME_UNKNOWN,
+          "an earlier attempt may be stored, but this one was refused: " + response.remark());
+    }
+    return isRetryable
+        ? response
+        : RemotingResponse.ofError(ResponseCode.REFUSED_WITHOUT_RETRY, response.remark());
   }
 
   private CompletableFuture<RemotingResponse> admitSend(

@@ -11,6 +11,8 @@ import io.pomelo.client.producer.SendDeadline;
 import io.pomelo.client.producer.StoredMessage;
 import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.protocol.TopicNames;
+import io.pomelo.protocol.node.TimerSendQuery;
+import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.protocol.security.Privilege;
 import io.pomelo.rocketmq.cluster.BrokerDirectory;
 import io.pomelo.rocketmq.cluster.Gateway;
@@ -33,6 +35,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Serves sends and recalls. All connections share one native producer, which batches their
@@ -46,6 +49,7 @@ public final class SendService {
   private final TransactionRelay transactions;
   private final RetryService retries;
   private final SendScheduler scheduler;
+  private final RecentTimers recentTimers;
 
   public SendService(
       Gateway gateway,
@@ -58,6 +62,7 @@ public final class SendService {
     this.gateway = gateway;
     this.brokers = brokers;
     this.sessions = sessions;
+    recentTimers = new RecentTimers(gateway);
     producer = new BatchingProducer(gateway.getCluster(), options);
     transactions = new TransactionRelay(gateway, sessions, reader, options);
     scheduler = new SendScheduler(gateway.getRuntime(), pauses, decodedBytes, this::storeSend);
@@ -82,6 +87,10 @@ public final class SendService {
     return scheduler.hasSenders();
   }
 
+  public CompletableFuture<Boolean> confirmTimerSend(TimerSendQuery query) {
+    return recentTimers.confirmSend(query);
+  }
+
   /** Gives later sends a certain outcome, which a closed connection would not. */
   public void refuseFurtherSends() {
     scheduler.refuseFurtherSends();
@@ -90,27 +99,48 @@ public final class SendService {
   private CompletableFuture<RemotingResponse> storeSend(
       RemotingRequest request, SendRequest send, SendDeadline deadline) {
     request.getConnection().chargeSend(send.messages().size(), send.bodyBytes());
-    CompletableFuture<List<SendResult>> results;
     if (TopicNames.isRetryTopic(send.topic())) {
-      results = retries.storeResentMessage(send).thenApply(List::of);
-    } else {
-      RocketMqMessage first = send.messages().getFirst();
-      if (first.getProperties().containsKey(MessageProperties.REPLY_TO_CLIENT)) {
-        throw new RemotingException(
-            ResponseCode.REQUEST_CODE_NOT_SUPPORTED,
-            "request-reply is not supported; send the reply to a topic that the requester consumes");
-      }
-      if (first.isTransactional()) {
-        checkTransaction(send, first);
-        request.getPrincipal().checkPermission(Privilege.PRODUCER_GROUP, send.producerGroup());
-        sessions.addProducer(request, send.producerGroup());
-      }
-      results =
-          gateway
-              .loadMetadataWithTopic(send.topic())
-              .thenCompose(_ -> storeMessages(send, deadline));
+      return retries
+          .storeResentMessage(send)
+          .thenCompose(stored -> createResponse(send, List.of(stored), 0));
     }
-    return results.thenCompose(stored -> createResponse(send, stored));
+
+    RocketMqMessage first = send.messages().getFirst();
+    if (first.getProperties().containsKey(MessageProperties.REPLY_TO_CLIENT)) {
+      throw new RemotingException(
+          ResponseCode.REQUEST_CODE_NOT_SUPPORTED,
+          "request-reply is not supported; send the reply to a topic that the requester consumes");
+    }
+    if (first.isTransactional()) {
+      checkTransaction(send, first);
+      request.getPrincipal().checkPermission(Privilege.PRODUCER_GROUP, send.producerGroup());
+      sessions.addProducer(request, send.producerGroup());
+    }
+    return gateway
+        .awaitPeerClocks()
+        .thenCompose(_ -> gateway.loadMetadataWithTopic(send.topic()))
+        .thenCompose(
+            metadata ->
+                send.queueNumber() < 0
+                        || gateway.getTopic(send.topic()).acceptsSendsTo(send.queueNumber())
+                    ? CompletableFuture.completedFuture(metadata)
+                    : gateway.loadLatestMetadata())
+        .thenCompose(_ -> storeAndRespond(request, send, deadline));
+  }
+
+  private CompletableFuture<RemotingResponse> storeAndRespond(
+      RemotingRequest request, SendRequest send, SendDeadline deadline) {
+    CompletableFuture<List<SendResult>> results =
+        storeMessages(
+            send,
+            message -> deadline.withAttempt(SendAttempts.describeAttempt(request, send, message)));
+    RocketMqMessage first = send.messages().getFirst();
+    CompletableFuture<Long> retryAgeMs =
+        DueTimes.computeDueTimeMs(first.getProperties(), 0) == MessageRecord.NOT_DELAYED
+            ? CompletableFuture.completedFuture(0L)
+            : recentTimers.recordSend(request.getConnection(), first, results);
+    return results.thenCompose(
+        stored -> retryAgeMs.thenCompose(ageMs -> createResponse(send, stored, ageMs)));
   }
 
   private static void checkTransaction(SendRequest send, RocketMqMessage message) {
@@ -125,25 +155,32 @@ public final class SendService {
   }
 
   private CompletableFuture<List<SendResult>> storeMessages(
-      SendRequest send, SendDeadline deadline) {
+      SendRequest send, Function<RocketMqMessage, SendDeadline> deadlines) {
     RocketMqMessage first = send.messages().getFirst();
     if (first.isTransactional()) {
       return transactions.prepareMessage(
-          send.producerGroup(), convertMessage(send, first), deadline);
+          send.producerGroup(), convertMessage(send, first), deadlines.apply(first));
     }
     if (send.messages().size() == 1) {
-      return producer.sendBefore(convertMessage(send, first), deadline).thenApply(List::of);
+      return producer
+          .sendBefore(convertMessage(send, first), deadlines.apply(first))
+          .thenApply(List::of);
     }
     // Converting checks the limits, so an invalid message refuses its batch before any is sent.
     List<Message> converted =
         send.messages().stream().map(message -> convertMessage(send, message)).toList();
+    SendDeadline deadline = deadlines.apply(first);
     List<CompletableFuture<SendResult>> results =
         converted.stream().map(message -> producer.sendBefore(message, deadline)).toList();
     return ClientFuture.afterAll(gateway.getRuntime(), results)
         .thenApply(_ -> collectResults(results));
   }
 
-  /** A message with an order key is routed by that key, whatever queue the client selected. */
+  /**
+   * A message with an order key is routed by that key, whatever queue the client selected. A half
+   * message, for which the client accepts no selector, is otherwise routed by its call id, so that
+   * all attempts reach one broker group.
+   */
   private Message convertMessage(SendRequest send, RocketMqMessage message) {
     if (send.messages().size() > 1 && message.isTransactional()) {
       throw new RemotingException(
@@ -153,7 +190,9 @@ public final class SendService {
         message.toBuilder(
             send.topic(),
             DueTimes.computeDueTimeMs(message.getProperties(), gateway.getWallTimeMs()));
-    if (send.queueNumber() >= 0 && message.getProperty(MessageProperties.SHARDING_KEY).isEmpty()) {
+    if (send.queueNumber() >= 0
+        && !SendAttempts.hasCallId(message)
+        && message.getProperty(MessageProperties.SHARDING_KEY).isEmpty()) {
       builder.queue(gateway.getTopic(send.topic()).selectOpenQueue(send.queueNumber()).metadata());
     }
     return builder.build();
@@ -179,8 +218,9 @@ public final class SendService {
     return results.stream().map(CompletableFuture::join).toList();
   }
 
+  /** {@code retryAgeMs} is 0 unless an attempt that much earlier may have stored the same timer. */
   private CompletableFuture<RemotingResponse> createResponse(
-      SendRequest send, List<SendResult> results) {
+      SendRequest send, List<SendResult> results, long retryAgeMs) {
     return formatOffsetIds(results)
         .thenApply(
             ids -> {
@@ -208,7 +248,14 @@ public final class SendService {
                                       send.topic(),
                                       BrokerDirectory.formatBrokerName(gateway.getGroupId()),
                                       timerHandle,
-                                      uniqueKey)
+                                      uniqueKey,
+                                      retryAgeMs == 0
+                                          ? null
+                                          : TimerCopies.describeCopies(
+                                              send.topic(),
+                                              message,
+                                              result.getDeliverAtMs(),
+                                              retryAgeMs))
                                   .formatText()));
               return RemotingResponse.ofFields(fields);
             });

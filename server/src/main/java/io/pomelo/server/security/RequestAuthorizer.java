@@ -93,7 +93,8 @@ public final class RequestAuthorizer {
       case EXCHANGE_COMMIT -> () -> {};
       // The target authorizes each relayed request.
       case RELAY -> () -> {};
-      case REPORT_CLIENT_HOSTS, GET_CLIENT_HOSTS, REPORT_PULL_DELAY -> this::denyRequest;
+      case REPORT_CLIENT_HOSTS, GET_CLIENT_HOSTS, CONFIRM_TIMER_SEND, REPORT_PULL_DELAY ->
+          this::denyRequest;
       // A stream belongs to its connection, and StreamService checks the queues that it gains.
       case UPDATE_STREAM, CLOSE_STREAM -> () -> {};
       // Only nodes and their RocketMQ adapters send these.
@@ -107,6 +108,7 @@ public final class RequestAuthorizer {
           MARK_NEW_CONSUMER,
           CHECK_NEW_CONSUMER,
           PRODUCE_BEFORE,
+          PRODUCE_ATTEMPTS,
           REPORT_MEMBERS ->
           this::denyRequest;
       case REPORT_BUDGET, RESERVE_QUEUES -> this::denyRequest;

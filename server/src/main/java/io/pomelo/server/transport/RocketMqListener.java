@@ -9,6 +9,7 @@ import io.pomelo.client.runtime.NettyRuntime;
 import io.pomelo.client.runtime.ServerAddress;
 import io.pomelo.grpc.GrpcAdapter;
 import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.node.TimerSendQuery;
 import io.pomelo.protocol.security.ConnectionLogin;
 import io.pomelo.rocketmq.RocketMqAdapter;
 import io.pomelo.rocketmq.producer.PauseDetector;
@@ -124,6 +125,15 @@ public final class RocketMqListener implements AutoCloseable {
     Channel channel = Sockets.createChannel(adapterThread);
     channel.config().setOption(ChannelOption.SO_LINGER, 0);
     return channel;
+  }
+
+  /** Answers {@code query} on the adapters' thread. */
+  public CompletableFuture<Boolean> confirmTimerSend(TimerSendQuery query) {
+    RocketMqAdapter started = adapter;
+    return started == null
+        ? CompletableFuture.completedFuture(false)
+        : CompletableFuture.completedFuture(query)
+            .thenComposeAsync(started::confirmTimerSend, adapterThread);
   }
 
   /** Returns whether a client has ever connected. */

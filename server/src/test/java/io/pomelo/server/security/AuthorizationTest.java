@@ -73,6 +73,7 @@ import io.pomelo.protocol.producer.LeaderTime;
 import io.pomelo.protocol.producer.OpenSessionRequest;
 import io.pomelo.protocol.producer.OpenSessionResponse;
 import io.pomelo.protocol.producer.ProduceBatch;
+import io.pomelo.protocol.producer.SendAttempt;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.protocol.record.RecordContent;
 import io.pomelo.protocol.security.AuthenticateRequest;
@@ -428,6 +429,12 @@ class AuthorizationTest {
     bodies.put(FrameType.CLOSE_SESSION, new CloseSessionRequest(sessionId));
     bodies.put(FrameType.PRODUCE, createBatch(sessionId));
     bodies.put(FrameType.GET_KEY_USAGE, target -> target.writeInt(MessageFilter.ANY));
+    bodies.put(
+        FrameType.PRODUCE_ATTEMPTS,
+        target -> {
+          bodies.get(FrameType.PRODUCE_BEFORE).encode(target);
+          SendAttempt.writeTrailer(target, List.of(SendAttempt.ANONYMOUS));
+        });
     bodies.put(
         FrameType.PRODUCE_BEFORE,
         target -> {

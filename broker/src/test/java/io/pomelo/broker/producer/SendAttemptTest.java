@@ -1,0 +1,156 @@
+package io.pomelo.broker.producer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.pomelo.broker.BrokerFixture;
+import io.pomelo.broker.TestMessage;
+import io.pomelo.broker.TestProducer;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.producer.LeaderTime;
+import io.pomelo.protocol.producer.ProduceBatch;
+import io.pomelo.protocol.producer.ProduceResponse;
+import io.pomelo.protocol.producer.SendAttempt;
+import io.pomelo.protocol.producer.StoredAttempt;
+import io.pomelo.protocol.record.MessageRecord;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Each attempt uses a session of its own, as one that passes through another node does. */
+class SendAttemptTest {
+  private static final UUID CALL_ID = new UUID(1, 2);
+
+  private final BrokerFixture fixture = new BrokerFixture();
+  private final TopicMetadata topic = fixture.createTopic("orders", 1);
+
+  @AfterEach
+  void closeFixture() {
+    fixture.close();
+  }
+
+  @Test
+  void retryAfterARestartGetsTheFirstTimer() {
+    long dueTimeMs = fixture.getWallTimeMs() + 1000;
+    ProduceResponse first =
+        sendAttempt(
+            createMessage("timer").withDeliverAtMs(dueTimeMs), new SendAttempt(CALL_ID, 1, null));
+    fixture.publishCheckpoint();
+    fixture.restart();
+    ProduceResponse retry =
+        sendAttempt(
+            createMessage("timer").withDeliverAtMs(dueTimeMs + 5),
+            new SendAttempt(CALL_ID, 6, null));
+    fixture.advanceMs(3000);
+
+    assertThat(fixture.readBodies("orders")).containsExactly("timer");
+    assertThat(StoredAttempt.fromRejection(retry.rejections().getFirst()))
+        .isEqualTo(new StoredAttempt(first.firstRecordPosition(), dueTimeMs));
+  }
+
+  @Test
+  void attemptsShareOneTransaction() {
+    long transactionId = prepareAttempt(10);
+    assertThat(prepareAttempt(20)).isEqualTo(transactionId);
+    fixture.newProducer("shop").commit(transactionId);
+
+    assertThat(prepareAttempt(5)).isEqualTo(transactionId);
+    assertThat(fixture.readBodies("orders")).containsExactly("half");
+  }
+
+  @Test
+  void retryNeverJoinsATransactionThatACheckCanRollBack() {
+    long rolledBackId = prepareAttempt(10);
+    fixture.newProducer("shop").rollback(rolledBackId);
+    long openId = prepareAttempt(20);
+    fixture.advanceMs(6000);
+
+    assertThat(List.of(rolledBackId, openId, prepareAttempt(6020))).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void expiredAttemptIsNotStoredBehindALaterSend() {
+    sendTimedAttempt("later", 2, Integer.MIN_VALUE, 13_000);
+    fixture.publishCheckpoint();
+    fixture.restart();
+    sendTimedAttempt("concurrent", 3, Integer.MAX_VALUE, 12_000);
+    sendTimedAttempt("expired", 1, Integer.MAX_VALUE - 1, 10_000);
+
+    assertThat(fixture.readBodies("orders")).containsExactly("later", "concurrent");
+  }
+
+  @Test
+  void clientCanSetItsClockBack() {
+    sendTimedAttempt("first", 1, 0, 900_000);
+    sendTimedAttempt("same connection", 1, 0, 600_000);
+    sendTimedAttempt("next connection", 2, 0, 600_001);
+    sendTimedAttempt("higher request id", 3, 1, 300_000);
+
+    assertThat(fixture.readBodies("orders")).hasSize(4);
+  }
+
+  @Test
+  void restoredTableEvictsTheSameCalls() {
+    StoredCalls calls = new StoredCalls();
+    StoredCalls.Entry entry = new StoredCalls.Entry(1, 2, 3, 4);
+    for (int i = 0; i < StoredCalls.MAX_CALLS + 5; i++) {
+      calls.addCall(new UUID(i, i), entry);
+    }
+    ByteBuf state = Unpooled.buffer();
+    calls.captureState().encode(state);
+    StoredCalls restored = new StoredCalls();
+    restored.restoreState(state);
+
+    for (StoredCalls table : List.of(calls, restored)) {
+      table.addCall(new UUID(-1, 0), entry);
+      assertThat(table.findCall(new UUID(-1, 0))).isEqualTo(entry);
+      assertThat(table.findCall(new UUID(5, 5))).isNull();
+      assertThat(table.findCall(new UUID(6, 6))).isEqualTo(entry);
+      assertThat(table.findCall(new UUID(6, 7))).isNull();
+    }
+  }
+
+  private TestMessage createMessage(String body) {
+    return TestMessage.of(topic, "order-1", body);
+  }
+
+  private void sendTimedAttempt(String body, int connectionId, int requestId, long bornAtMs) {
+    sendAttempt(
+        createMessage(body),
+        new SendAttempt(null, bornAtMs, new SendAttempt.Timing(7, connectionId, requestId, 2500)));
+  }
+
+  private long prepareAttempt(long bornAtMs) {
+    ProduceResponse response =
+        sendAttempt(
+            createMessage("half").withFlags(MessageRecord.FLAG_TRANSACTIONAL),
+            new SendAttempt(CALL_ID, bornAtMs, null));
+    return response.rejections().isEmpty()
+        ? response.firstRecordPosition()
+        : StoredAttempt.fromRejection(response.rejections().getFirst()).recordId();
+  }
+
+  private ProduceResponse sendAttempt(TestMessage message, SendAttempt attempt) {
+    TestProducer producer = fixture.newProducer(message.flags() == 0 ? "" : "shop");
+    LeaderTime now =
+        fixture
+            .executeRequest(producer.connection, FrameType.READ_CLOCK, Encodable.EMPTY)
+            .decodeBody(LeaderTime::decode);
+    ByteBuf batch = Unpooled.buffer();
+    producer.encodeBatch(0, 1, 0, message).encode(batch);
+    return fixture
+        .executeRequest(
+            producer.connection,
+            FrameType.PRODUCE_ATTEMPTS,
+            target -> {
+              new LeaderTime(now.clockId(), now.nanos() + 1_000_000_000).encode(target);
+              SendAttempt.writeTrailer(target.writeBytes(batch), List.of(attempt));
+              ProduceBatch.validateFrame(FrameType.PRODUCE_ATTEMPTS, target);
+            })
+        .decodeBody(ProduceResponse::decode);
+  }
+}

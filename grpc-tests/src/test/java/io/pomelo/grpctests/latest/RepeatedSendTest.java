@@ -1,0 +1,90 @@
+package io.pomelo.grpctests.latest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import apache.rocketmq.v2.Code;
+import apache.rocketmq.v2.Encoding;
+import apache.rocketmq.v2.Message;
+import apache.rocketmq.v2.MessageType;
+import apache.rocketmq.v2.Resource;
+import apache.rocketmq.v2.SendMessageRequest;
+import apache.rocketmq.v2.SendMessageResponse;
+import apache.rocketmq.v2.SystemProperties;
+import io.pomelo.grpctests.GrpcScenario;
+import io.pomelo.grpctests.StockClients;
+import io.pomelo.protocol.ExpectedFailure;
+import java.util.UUID;
+import org.apache.rocketmq.shaded.com.google.protobuf.ByteString;
+import org.apache.rocketmq.shaded.com.google.protobuf.Timestamp;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Test;
+
+class RepeatedSendTest extends GrpcScenario {
+  @Test
+  void attemptsThroughDifferentNodesStoreOneTimer() throws Exception {
+    SendMessageRequest request = createTimerRequest("");
+
+    // The handle names the stored record, and the broker group of the node.
+    assertThat(sendUntilStored(1, request).getEntries(0).getRecallHandle())
+        .isEqualTo(sendUntilStored(2, request).getEntries(0).getRecallHandle());
+  }
+
+  @Test
+  void dueTimeInEpochSecondsIsRefused() throws Exception {
+    var producer = clients.startProducer();
+    var timer =
+        clients
+            .buildMessage("timer")
+            .setDeliveryTimestamp(System.currentTimeMillis() / 1000 + 1800)
+            .build();
+
+    assertThatThrownBy(() -> producer.send(timer)).hasMessageContaining("not epoch seconds");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "namespaces-share-topics", message = "(?s).*send of a second namespace.*")
+  void namespacesDoNotShareATopic() {
+    sendUntilStored(1, createTimerRequest("production"));
+    try (RawClient client = new RawClient(target.getEndpoint(1))) {
+      assertThat(
+              client
+                  .createBlockingStub()
+                  .sendMessage(createTimerRequest("staging"))
+                  .getStatus()
+                  .getCode())
+          .as("send of a second namespace")
+          .isIn(Code.BAD_REQUEST, Code.TOPIC_NOT_FOUND);
+    }
+  }
+
+  private SendMessageRequest createTimerRequest(String namespace) {
+    return SendMessageRequest.newBuilder()
+        .addMessages(
+            Message.newBuilder()
+                .setTopic(
+                    Resource.newBuilder().setResourceNamespace(namespace).setName(clients.topic))
+                .setBody(ByteString.copyFromUtf8("timer"))
+                .setSystemProperties(
+                    SystemProperties.newBuilder()
+                        .setMessageId(UUID.randomUUID().toString())
+                        .setMessageType(MessageType.DELAY)
+                        .setBodyEncoding(Encoding.IDENTITY)
+                        .setDeliveryTimestamp(
+                            Timestamp.newBuilder()
+                                .setSeconds(System.currentTimeMillis() / 1000 + 600))))
+        .build();
+  }
+
+  private SendMessageResponse sendUntilStored(int nodeId, SendMessageRequest request) {
+    try (RawClient client = new RawClient(target.getEndpoint(nodeId))) {
+      return Awaitility.await()
+          .atMost(StockClients.TIMEOUT)
+          .pollInSameThread()
+          .dontCatchUncaughtExceptions()
+          .until(
+              () -> client.createBlockingStub().sendMessage(request),
+              response -> response.getStatus().getCode() == Code.OK);
+    }
+  }
+}

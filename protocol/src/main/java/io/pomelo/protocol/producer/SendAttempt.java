@@ -1,0 +1,88 @@
+package io.pomelo.protocol.producer;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Describes one attempt of a RocketMQ client's send call. The attempts of a call can pass through
+ * different nodes, so only the broker group that stores them can compare them.
+ *
+ * @param callId equal in all attempts of the call and in no other call, or null if no such value
+ *     exists
+ * @param bornAtMs the message's born time, by the client's clock
+ * @param timing null unless the message must not be stored behind its client's later ones
+ */
+public record SendAttempt(@Nullable UUID callId, long bornAtMs, @Nullable Timing timing)
+    implements Encodable {
+  public static final SendAttempt ANONYMOUS = new SendAttempt(null, 0, null);
+
+  /**
+   * The position of an attempt among those of its client.
+   *
+   * @param requestId increases with each request of the client and wraps around, or is always 0
+   * @param timeoutMs the age from which the attempt must not be stored
+   */
+  public record Timing(long clientId, long connectionId, int requestId, int timeoutMs)
+      implements Encodable {
+    public static Timing decode(ByteBuf source) {
+      return new Timing(source.readLong(), source.readLong(), source.readInt(), source.readInt());
+    }
+
+    @Override
+    public void encode(ByteBuf target) {
+      target.writeLong(clientId).writeLong(connectionId).writeInt(requestId).writeInt(timeoutMs);
+    }
+  }
+
+  /** Appends the attempts of a batch's records, in their order, to its PRODUCE body. */
+  public static void writeTrailer(ByteBuf target, List<SendAttempt> attempts) {
+    int startIndex = target.writerIndex();
+    Wire.writeList(target, attempts);
+    target.writeInt(target.writerIndex() - startIndex + Integer.BYTES);
+  }
+
+  /** Returns the attempts at the end of {@code body}, without moving its indexes. */
+  public static List<SendAttempt> readTrailer(ByteBuf body) {
+    int size = getTrailerSize(body);
+    return Wire.readList(
+        body.slice(body.writerIndex() - size, size - Integer.BYTES), SendAttempt::decode);
+  }
+
+  /** Returns the readable bytes of {@code body} that precede its trailer. */
+  public static ByteBuf sliceBatch(ByteBuf body) {
+    return body.slice(body.readerIndex(), body.readableBytes() - getTrailerSize(body));
+  }
+
+  private static int getTrailerSize(ByteBuf body) {
+    int size =
+        body.readableBytes() < Integer.BYTES ? 0 : body.getInt(body.writerIndex() - Integer.BYTES);
+    if (size <= Integer.BYTES || size > body.readableBytes()) {
+      throw Wire.newMalformedException(
+          "trailer size " + size + " is invalid in a body of " + body.readableBytes() + " bytes");
+    }
+    return size;
+  }
+
+  private static SendAttempt decode(ByteBuf source) {
+    return new SendAttempt(
+        source.readBoolean() ? new UUID(source.readLong(), source.readLong()) : null,
+        source.readLong(),
+        source.readBoolean() ? Timing.decode(source) : null);
+  }
+
+  @Override
+  public void encode(ByteBuf target) {
+    target.writeBoolean(callId != null);
+    if (callId != null) {
+      target.writeLong(callId.getMostSignificantBits()).writeLong(callId.getLeastSignificantBits());
+    }
+    target.writeLong(bornAtMs).writeBoolean(timing != null);
+    if (timing != null) {
+      timing.encode(target);
+    }
+  }
+}

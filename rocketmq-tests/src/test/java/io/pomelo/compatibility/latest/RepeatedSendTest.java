@@ -1,0 +1,178 @@
+package io.pomelo.compatibility.latest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.client.MessageDetails;
+import io.pomelo.client.MessageQuery;
+import io.pomelo.compatibility.Scenario;
+import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.rocketmq.remoting.ResponseCode;
+import java.util.List;
+import java.util.Map;
+import org.apache.rocketmq.client.producer.DefaultMQProducer;
+import org.apache.rocketmq.common.message.Message;
+import org.apache.rocketmq.common.message.MessageAccessor;
+import org.apache.rocketmq.common.message.MessageClientIDSetter;
+import org.apache.rocketmq.common.message.MessageDecoder;
+import org.apache.rocketmq.remoting.protocol.RemotingCommand;
+import org.apache.rocketmq.remoting.protocol.RequestCode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Replays the attempts of a stock client whose connection breaks before an acknowledgement. */
+@Isolated
+class RepeatedSendTest extends Scenario {
+  private static final int FIRST_GROUP_NODE = 0;
+  private static final int SECOND_GROUP_NODE = 3;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void recallCancelsTheTimerOfAnEarlierAttempt(boolean hasKey) throws Exception {
+    DefaultMQProducer producer = createTopic(1);
+    Message timer = createMessage("timer", "TIMER_DELAY_SEC", 600);
+    if (hasKey) {
+      timer = createMessage("timer", SHARDING_KEY, "order 1");
+      timer.setDeliverTimeMs(System.currentTimeMillis() + 600_000);
+    }
+    long bornAtMs = beginCall(timer);
+    sendAttempt(FIRST_GROUP_NODE, createAttempt(timer, bornAtMs));
+    RemotingCommand response =
+        sendAttempt(SECOND_GROUP_NODE, createAttempt(timer, bornAtMs + 20_000));
+    producer.recallMessage(topic, response.getExtFields().get("recallHandle"));
+
+    assertThat(listScheduledTimers()).isEmpty();
+  }
+
+  @Test
+  void recallKeepsTheTimerOfAnEarlierSendOfTheSameObject() throws Exception {
+    DefaultMQProducer producer = createTopic(1);
+    Message timer = createMessage("timer", "TIMER_DELAY_SEC", 600);
+    long bornAtMs = beginCall(timer);
+    try (RawClient client = openClient(FIRST_GROUP_NODE)) {
+      sendAttempt(client, createAttempt(timer, bornAtMs));
+      RemotingCommand response = sendAttempt(client, createAttempt(timer, bornAtMs + 10));
+      producer.recallMessage(topic, response.getExtFields().get("recallHandle"));
+    }
+
+    assertThat(listScheduledTimers()).hasSize(1);
+  }
+
+  @Test
+  void attemptsOfAHalfMessageShareOneTransaction() throws Exception {
+    createTopic(1);
+    Message half = createMessage("half", "TRAN_MSG", true);
+    MessageAccessor.putProperty(half, "PGROUP", group);
+    long bornAtMs = beginCall(half);
+    RemotingCommand delayedAttempt = createAttempt(half, bornAtMs);
+    sendAttempt(FIRST_GROUP_NODE, createAttempt(half, bornAtMs + 10));
+    sendAttempt(SECOND_GROUP_NODE, delayedAttempt);
+    assertThat(listMessages()).hasSize(1);
+
+    half.putUserProperty("__transactionId__", MessageClientIDSetter.getUniqID(half));
+    sendAttempt(FIRST_GROUP_NODE, createAttempt(half, bornAtMs + 20));
+    sendAttempt(FIRST_GROUP_NODE, createAttempt(half, bornAtMs + 30));
+    assertThat(listMessages()).hasSize(3);
+  }
+
+  @Test
+  void attemptThatArrivesAfterItsTimeoutIsNotStored() throws Exception {
+    createTopic(1);
+    Message late = createMessage("late", SHARDING_KEY, "order-1");
+    long bornAtMs = beginCall(late);
+    RemotingCommand repeatedAttempt = createAttempt(late, bornAtMs + 10);
+    Message next = createMessage("next", SHARDING_KEY, "order-1");
+    beginCall(next);
+    sendAttempt(SECOND_GROUP_NODE, createAttempt(next, bornAtMs + 3010));
+
+    try (RawClient client = new RawClient(SECOND_GROUP_NODE)) {
+      // Codes 14 and 7401 would also claim that the call's first attempt is not stored.
+      assertThat(client.invokeRequest(repeatedAttempt).getCode())
+          .isIn(ResponseCode.SYSTEM_ERROR, ResponseCode.OUTCOME_UNKNOWN);
+    }
+    assertThat(listMessages()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "retried-stock-send-stored-twice",
+      message = "(?s).*copies of the plain message.*")
+  void attemptsOfAPlainMessageAreStoredOnce() throws Exception {
+    createTopic(1);
+    Message message = createMessage("plain", SHARDING_KEY, "order-1");
+    long bornAtMs = beginCall(message);
+    sendAttempt(FIRST_GROUP_NODE, createAttempt(message, bornAtMs));
+    sendAttempt(SECOND_GROUP_NODE, createAttempt(message, bornAtMs + 10));
+
+    assertThat(listMessages()).as("copies of the plain message").hasSize(1);
+  }
+
+  /** Returns the born time. The key names a process of its own, which other tests do not affect. */
+  private long beginCall(Message message) {
+    String key = MessageClientIDSetter.createUniqID();
+    MessageAccessor.putProperty(
+        message, "UNIQ_KEY", "%08X%s".formatted(topic.hashCode(), key.substring(8)));
+    return System.currentTimeMillis();
+  }
+
+  private RemotingCommand createAttempt(Message message, long bornAtMs) {
+    return RawClient.createRequest(
+        RequestCode.SEND_MESSAGE_V2,
+        Map.of(
+            "a",
+            group,
+            "b",
+            topic,
+            "e",
+            0,
+            "g",
+            bornAtMs,
+            "i",
+            MessageDecoder.messageProperties2String(message.getProperties())),
+        getBody(message));
+  }
+
+  /** Starts the node's adapter first, so that this does not count against a send's deadline. */
+  private RawClient openClient(int nodeId) throws Exception {
+    RawClient client = new RawClient(nodeId);
+    awaitAssertion(
+        () ->
+            assertThat(
+                    client
+                        .invokeRequest(
+                            RequestCode.GET_ROUTEINFO_BY_TOPIC, Map.of("topic", topic), "")
+                        .getCode())
+                .isZero());
+    return client;
+  }
+
+  private RemotingCommand sendAttempt(int nodeId, RemotingCommand attempt) throws Exception {
+    try (RawClient client = openClient(nodeId)) {
+      return sendAttempt(client, attempt);
+    }
+  }
+
+  private static RemotingCommand sendAttempt(RawClient client, RemotingCommand attempt)
+      throws Exception {
+    RemotingCommand response = client.invokeRequest(attempt);
+    assertThat(response.getCode()).as(response.getRemark()).isEqualTo(ResponseCode.SUCCESS);
+    return response;
+  }
+
+  private List<MessageDetails> listMessages() {
+    return openNativeClient()
+        .newAdminClient()
+        .getMessages()
+        .findMessages(MessageQuery.ALL.withTopic(topic))
+        .readPage(10);
+  }
+
+  private List<MessageDetails> listScheduledTimers() {
+    return openNativeClient()
+        .newAdminClient()
+        .getMessages()
+        .findScheduledTimers(MessageQuery.ALL.withTopic(topic))
+        .readPage(10);
+  }
+}

@@ -1,0 +1,60 @@
+package io.pomelo.rocketmq.producer;
+
+import io.pomelo.protocol.producer.SendAttempt;
+import io.pomelo.rocketmq.message.RocketMqMessage;
+import io.pomelo.rocketmq.remoting.RemotingRequest;
+import java.net.InetSocketAddress;
+
+/** Describes a Remoting send, so that its broker group can relate it to the client's other ones. */
+final class SendAttempts {
+  /** The client adds this to a transactional message object once a send of it has succeeded. */
+  private static final String ACKNOWLEDGED_PROPERTY = "__transactionId__";
+
+  /** The client adds this to a received message, which an application can forward with its key. */
+  private static final String RECEIVED_PROPERTY = "MAX_OFFSET";
+
+  private SendAttempts() {}
+
+  /**
+   * Only a half message gets a call id. For any other, a retry after a lost acknowledgement equals
+   * a second send of the same object, which must be stored.
+   */
+  static boolean hasCallId(RocketMqMessage message) {
+    return message.isTransactional()
+        && UniqueKey.tryParse(message) != null
+        && !message.getProperties().containsKey(ACKNOWLEDGED_PROPERTY)
+        && !message.getProperties().containsKey(RECEIVED_PROPERTY);
+  }
+
+  static SendAttempt describeAttempt(
+      RemotingRequest request, SendRequest send, RocketMqMessage message) {
+    UniqueKey key = UniqueKey.tryParse(message);
+    if (key == null
+        || request.getHeader().isOneWay()
+        || message.getProperties().containsKey(RECEIVED_PROPERTY)) {
+      return SendAttempt.ANONYMOUS;
+    }
+
+    return new SendAttempt(
+        hasCallId(message) ? Fingerprints.hashMessage(send.topic(), message) : null,
+        message.getEnvelope().bornAtMs(),
+        describeTiming(request, key));
+  }
+
+  /**
+   * The request does not show whether a selector chose its queue, so every send keeps its order.
+   */
+  private static SendAttempt.Timing describeTiming(RemotingRequest request, UniqueKey key) {
+    InetSocketAddress client = request.getConnection().getRemoteAddress();
+    return new SendAttempt.Timing(
+        // Containers on different hosts can have the same process id.
+        Fingerprints.hashFields(
+            request.getPrincipal().getName(),
+            client.getHostString(),
+            key.processId(),
+            request.getGroup()),
+        client.getPort(),
+        request.getHeader().opaque(),
+        SendScheduler.ATTEMPT_TIMEOUT_MS);
+  }
+}
