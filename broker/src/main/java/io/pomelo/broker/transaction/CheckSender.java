@@ -204,7 +204,7 @@ final class CheckSender {
     setCredits(groupName, connection, remainingCredits, grant.timeNanos());
     if (batch.getSize() > 0) {
       readsInFlight++;
-      batch.readDescriptions(
+      batch.readChecks(
           checks -> {
             readsInFlight--;
             connection.send(

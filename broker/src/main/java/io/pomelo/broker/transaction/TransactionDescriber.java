@@ -11,7 +11,9 @@ import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.log.RecordReader;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -98,39 +100,59 @@ final class TransactionDescriber {
                   waitingCount));
     }
 
-    void readDescriptions(java.util.function.Consumer<TransactionList> callback) {
-      if (getSize() == 0) {
-        callback.accept(new TransactionList(List.of()));
+    void readDescriptions(Consumer<TransactionList> callback) {
+      readRange(0, getSize(), /* omitsUnreadable= */ false, new ArrayList<>(), callback);
+    }
+
+    /**
+     * Omits a transaction until its record is repaired, because a checker may decide by the key.
+     */
+    void readChecks(Consumer<TransactionList> callback) {
+      readRange(0, getSize(), /* omitsUnreadable= */ true, new ArrayList<>(), callback);
+    }
+
+    /**
+     * Reads from {@code start} to the batch's end. It halves a failed read to isolate the damage.
+     */
+    private void readRange(
+        int start,
+        int count,
+        boolean omitsUnreadable,
+        List<TransactionDescription> descriptions,
+        Consumer<TransactionList> callback) {
+      if (count == 0) {
+        callback.accept(new TransactionList(descriptions));
         return;
       }
+      int end = start + count;
       recordReader.readRecords(
-          positions,
-          sizes,
-          getSize(),
+          Arrays.copyOfRange(positions, start, end),
+          Arrays.copyOfRange(sizes, start, end),
+          count,
           new ReadCallback() {
             @Override
             public void onRead(ByteBuf records) {
-              List<TransactionDescription> descriptions = new ArrayList<>();
               int index = records.readerIndex();
-              for (int i = 0; i < getSize(); i++) {
+              for (int i = start; i < end; i++) {
                 descriptions.add(
                     descriptionsByKey.get(i).apply(MessageRecord.getKey(records, index)));
                 index += sizes[i];
               }
               records.release();
-              callback.accept(new TransactionList(descriptions));
+              readRange(end, getSize() - end, omitsUnreadable, descriptions, callback);
             }
 
             @Override
             public void onFailure(IOException failure) {
-              // Checks resolve by id, so a damaged local record must not prevent them.
-              LOGGER.warn(
-                  "Cannot read the keys of {} transactions: {}", getSize(), failure.getMessage());
-              callback.accept(
-                  new TransactionList(
-                      descriptionsByKey.stream()
-                          .map(description -> description.apply(""))
-                          .toList()));
+              if (count > 1) {
+                readRange(start, count / 2, omitsUnreadable, descriptions, callback);
+                return;
+              }
+              LOGGER.warn("Cannot read the key of a transaction: {}", failure.getMessage());
+              if (!omitsUnreadable) {
+                descriptions.add(descriptionsByKey.get(start).apply(""));
+              }
+              readRange(end, Math.min(1, getSize() - end), omitsUnreadable, descriptions, callback);
             }
           });
     }

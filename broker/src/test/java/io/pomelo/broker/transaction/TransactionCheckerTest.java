@@ -114,13 +114,21 @@ class TransactionCheckerTest {
   }
 
   @Test
-  void unreadableRecordIsStillChecked() {
+  void unreadableRecordIsCheckedWithItsKeyAfterItsRepair() {
     long position = prepareOrder("order-1");
     fixture.storage.setDamaged(true);
     grantCredits("checkout", 1);
     fixture.advanceMs(3000);
+    assertThat(takeChecks()).isEmpty();
 
-    assertThat(takeChecks()).extracting(TransactionDescription::position).containsExactly(position);
+    fixture.storage.setDamaged(false);
+    grantCredits("checkout", 1);
+    fixture.advanceMs(1000);
+
+    assertThat(takeChecks())
+        .singleElement()
+        .returns(position, TransactionDescription::position)
+        .returns("order-1", TransactionDescription::key);
   }
 
   @Test
