@@ -6,6 +6,7 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.protocol.record.RecordContent;
@@ -164,7 +165,11 @@ public final class Message {
     public Message build() {
       try {
         Limits.checkLimit("delay", delayMs, Limits.MAX_DELAY_MS, "ms");
-        return new Message(this, new RecordContent(key, tag, properties, body));
+        int maxPropertiesBytes =
+            TopicNames.isRetryTopic(topic) || TopicNames.isDeadLetterTopic(topic)
+                ? Limits.MAX_COPY_PROPERTIES_BYTES
+                : Limits.MAX_PROPERTIES_BYTES;
+        return new Message(this, new RecordContent(key, tag, properties, body, maxPropertiesBytes));
       } catch (PomeloException e) {
         throw new SendRefusedException(e);
       }

@@ -12,6 +12,7 @@ import io.pomelo.protocol.consumer.CloseStreamRequest;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest;
 import io.pomelo.protocol.consumer.CommitProgressRequest;
 import io.pomelo.protocol.consumer.DescribeQueuesRequest;
+import io.pomelo.protocol.consumer.ExchangeFiltersRequest;
 import io.pomelo.protocol.consumer.FetchRequest;
 import io.pomelo.protocol.consumer.GetOffsetsRequest;
 import io.pomelo.protocol.consumer.HeartbeatRequest;
@@ -129,6 +130,12 @@ class RequestFuzzTest {
             FrameType.LOCK_QUEUES, new LockQueuesRequest("audit", 0, 1, 2, true, List.of(0))),
         createStep(RequestScript.APPLY_COMMANDS),
         createStep(FrameType.GET_OFFSETS, new GetOffsetsRequest("audit", 0, 0)),
+        createStep(
+            FrameType.EXCHANGE_FILTERS,
+            new ExchangeFiltersRequest(
+                "audit",
+                List.of(new ExchangeFiltersRequest.MemberFilter("orders", "TAG", "paid")),
+                List.of())),
         createStep(
             FrameType.OPEN_STREAM, new OpenStreamRequest(1, FetchRequest.NO_MEMBERSHIP, 100)),
         createStep(

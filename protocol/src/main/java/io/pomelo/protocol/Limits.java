@@ -12,6 +12,9 @@ public final class Limits {
   /** Applies to the encoded properties: names, values and their length prefixes. */
   public static final int MAX_PROPERTIES_BYTES = 32 << 10;
 
+  /** Applies in retry and dead-letter topics, whose messages also record their origin. */
+  public static final int MAX_COPY_PROPERTIES_BYTES = 48 << 10;
+
   public static final int MAX_NAME_LENGTH = 127;
   public static final int MAX_FILTER_LENGTH = 16 << 10;
   public static final long MAX_DELAY_MS = Duration.ofDays(366).toMillis();

@@ -39,6 +39,7 @@ import org.apache.rocketmq.client.producer.LocalTransactionState;
 import org.apache.rocketmq.client.producer.TransactionListener;
 import org.apache.rocketmq.client.producer.TransactionMQProducer;
 import org.apache.rocketmq.common.message.Message;
+import org.apache.rocketmq.common.message.MessageDecoder;
 import org.apache.rocketmq.common.message.MessageExt;
 import org.apache.rocketmq.remoting.RPCHook;
 import org.apache.rocketmq.remoting.netty.NettyClientConfig;
@@ -337,6 +338,67 @@ class AclTest {
         () ->
             assertThat(invokeRequest(connection, RequestCode.GET_BROKER_CLUSTER_INFO, Map.of()))
                 .isEqualTo(NO_PERMISSION));
+  }
+
+  @Test
+  void sendBacksCountTowardTheMessageRate() throws Exception {
+    AclClientRPCHook hook = createCredential(Permission.ADMIN);
+    NettyRemotingClient connection = openConnection(hook, true);
+    List<String> ids = new ArrayList<>();
+    awaitAssertion(
+        () -> {
+          RemotingCommand response =
+              invokeRequest(
+                  connection, RequestCode.SEND_MESSAGE_V2, Map.of("a", group, "b", topic), "body");
+          assertThat(response.getCode()).isEqualTo(SUCCESS);
+          ids.add(response.getExtFields().get("msgId"));
+        });
+    String position = Long.toString(MessageDecoder.decodeMessageId(ids.getFirst()).getOffset());
+
+    admin
+        .getCredentials()
+        .setQuotas(hook.getSessionCredentials().getAccessKey(), new Quotas(1, 0, 0, 0));
+
+    awaitAssertion(
+        () ->
+            assertThat(
+                    invokeRequest(
+                            connection,
+                            RequestCode.CONSUMER_SEND_MSG_BACK,
+                            Map.of("group", group, "offset", position),
+                            "")
+                        .getRemark())
+                .contains("quota"));
+  }
+
+  @Test
+  void loweredConnectionQuotaClosesTheNewestConnections() throws Exception {
+    AclClientRPCHook hook = createCredential();
+    List<NettyRemotingClient> connections =
+        List.of(openConnection(hook, true), openConnection(hook, true));
+    for (NettyRemotingClient connection : connections) {
+      awaitAssertion(
+          () ->
+              assertThat(invokeRequest(connection, RequestCode.GET_BROKER_CLUSTER_INFO, Map.of()))
+                  .isEqualTo(SUCCESS));
+    }
+
+    admin
+        .getCredentials()
+        .setQuotas(hook.getSessionCredentials().getAccessKey(), new Quotas(0, 0, 0, 1));
+
+    awaitAssertion(
+        () ->
+            assertThat(
+                    invokeRequest(
+                            connections.getLast(),
+                            RequestCode.GET_BROKER_CLUSTER_INFO,
+                            Map.of(),
+                            "")
+                        .getRemark())
+                .contains("limit of 1 connections"));
+    assertThat(invokeRequest(connections.getFirst(), RequestCode.GET_BROKER_CLUSTER_INFO, Map.of()))
+        .isEqualTo(SUCCESS);
   }
 
   private static String createTopic() {

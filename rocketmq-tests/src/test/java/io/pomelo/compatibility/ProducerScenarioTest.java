@@ -23,12 +23,29 @@ import org.apache.rocketmq.common.message.Message;
 import org.apache.rocketmq.common.message.MessageDecoder;
 import org.apache.rocketmq.common.message.MessageExt;
 import org.apache.rocketmq.common.message.MessageQueue;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 @SuppressWarnings("deprecation")
 class ProducerScenarioTest extends Scenario {
   private static final int MAX_BODY_BYTES = 4 << 20;
   private static final int MESSAGE_ILLEGAL = 13;
+
+  @Test
+  void lookupFindsAMessageByItsOrderKeyAlone() throws Exception {
+    Assumptions.assumeTrue(TestCluster.isPomelo(), "RocketMQ indexes only KEYS");
+    DefaultMQProducer producer = createTopic(1);
+    producer.send(createMessage("keyed", SHARDING_KEY, "order-1"));
+
+    awaitAssertion(
+        () ->
+            assertThat(
+                    getBodies(
+                        producer
+                            .queryMessage(topic, "order-1", 8, 0, Long.MAX_VALUE)
+                            .getMessageList()))
+                .containsExactly("keyed"));
+  }
 
   @Test
   void everySendModeDeliversOnce() throws Exception {

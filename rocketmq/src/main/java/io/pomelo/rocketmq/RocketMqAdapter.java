@@ -89,9 +89,9 @@ public final class RocketMqAdapter {
     gateway = options.createGateway(runtime, () -> connectionCount > 0);
     BrokerDirectory brokers = new BrokerDirectory(gateway);
     MessageReader reader = new MessageReader(gateway);
-    hosts = new HostMonitor(gateway);
     drainer = new Drainer(gateway, brokers);
     sessions = new SessionRegistry(gateway, options.bufferBytes());
+    hosts = new HostMonitor(gateway, sessions::getSilentMemberIds);
     consumers = new ConsumerServices(gateway, brokers, sessions, reader, options.bufferBytes());
     ProducerOptions producerOptions = options.createProducerOptions();
 

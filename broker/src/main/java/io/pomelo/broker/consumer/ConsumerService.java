@@ -8,6 +8,7 @@ import io.pomelo.broker.consumer.delivery.StreamService;
 import io.pomelo.broker.consumer.group.DeadLetterBacklog;
 import io.pomelo.broker.consumer.group.GroupCoordinator;
 import io.pomelo.broker.consumer.group.GroupState;
+import io.pomelo.broker.consumer.group.MemberFilterTable;
 import io.pomelo.broker.consumer.group.QueueReservations;
 import io.pomelo.broker.consumer.group.SelfAssignmentService;
 import io.pomelo.broker.consumer.group.SubscriptionHandover;
@@ -44,6 +45,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   private final SubscriptionHandover handover;
   private final SubscriptionSynchronizer synchronizer;
   private final SelfAssignmentService selfAssignments;
+  private final MemberFilterTable memberFilters;
   private final ReadScheduler readScheduler;
   private final StreamService streams;
   private final FetchService fetches;
@@ -60,6 +62,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
     handover = new SubscriptionHandover(context, queueTable, groups);
     readScheduler = new ReadScheduler(context, queueTable);
     selfAssignments = new SelfAssignmentService(context, queueTable, groups, synchronizer);
+    memberFilters = new MemberFilterTable(context, checkpoint, groups);
     ReplicaHealth health = new ReplicaHealth(context);
     streams = new StreamService(context, queueTable, groups, readScheduler, health, backlog);
     fetches = new FetchService(context, queueTable, groups, readScheduler, health);
@@ -189,6 +192,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   public void poll() {
     coordinator.poll();
     selfAssignments.poll();
+    memberFilters.poll();
     // Waiting reads go first, or cached records could keep their connection unwritable forever.
     readScheduler.poll();
     streams.poll();
@@ -199,6 +203,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   public void onLeadershipGained() {
     coordinator.onLeadershipGained();
     synchronizer.onLeadershipGained();
+    memberFilters.onLeadershipGained();
   }
 
   @Override
@@ -206,6 +211,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
     coordinator.onLeadershipLost();
     synchronizer.onLeadershipLost();
     selfAssignments.onLeadershipLost();
+    memberFilters.onLeadershipLost();
   }
 
   @Override
@@ -218,6 +224,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
 
   @Override
   public void captureCheckpoint(CheckpointBuilder builder) {
+    memberFilters.captureCheckpoint(builder);
     groups.captureCheckpoint(builder);
     reservations.captureCheckpoint(builder);
   }

@@ -81,6 +81,9 @@ public final class CommandType {
   /** The body is that of PRODUCE, and a trailer with a SendAttempt for each record. */
   public static final int PRODUCE_ATTEMPTS = 232;
 
+  /** The body is an ExchangeFiltersRequest. */
+  public static final int CHANGE_FILTERS = 242;
+
   private static final int FIRST_V2_TYPE = 96;
   private static final int FIRST_V3_TYPE = 210;
 

@@ -30,6 +30,7 @@ final class BufferedMessage implements ReceivedMessage {
   private final String topicName;
 
   private final @Nullable MessageOrigin origin;
+  private final @Nullable OriginTopic originTopic;
   private @Nullable BufferedMessage next;
   private @Nullable String releasedKey;
   private boolean refetched;
@@ -53,18 +54,27 @@ final class BufferedMessage implements ReceivedMessage {
     this.queueIndex = queue.getQueueIndex();
     this.topicName = queue.getTopicName();
     this.refetched = refetched;
-    this.origin = queue.isRetryQueue() ? findOrigin() : null;
+    Map<String, String> retryProperties =
+        queue.isRetryQueue() ? MessageRecord.getProperties(buffer, index) : Map.of();
+    this.origin =
+        retryProperties.isEmpty()
+            ? null
+            : MessageOrigin.fromRetry(
+                retryProperties,
+                queue.formatMessageId(position),
+                MessageRecord.getCreatedAtMs(buffer, index));
+    this.originTopic =
+        origin == null ? null : OriginTopic.fromProperties(origin.topic(), retryProperties);
   }
 
-  private @Nullable MessageOrigin findOrigin() {
-    Map<String, String> properties = MessageRecord.getProperties(wrapRecord(), 0);
-    MessageOrigin nativeOrigin = MessageOrigin.fromProperties(properties);
-    return nativeOrigin != null
-        ? nativeOrigin
-        : RocketMqCopies.findOrigin(
-            properties,
-            queue.formatMessageId(position),
-            MessageRecord.getCreatedAtMs(wrapRecord(), 0));
+  /** Returns null for a retry that an earlier release or an operator has stored. */
+  @Nullable OriginTopic findOriginTopic() {
+    return origin == null ? OriginTopic.of(queue.getTopic().metadata()) : originTopic;
+  }
+
+  /** Returns whether this is a retry whose topic was deleted and created again. */
+  boolean isOfReplacedTopic() {
+    return originTopic != null && originTopic.isReplacedIn(queue.getClusterMetadata());
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.pomelo.client.consumer;
 import io.pomelo.client.ReceivedMessage;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A handler call that waits for a remote client to take its message. An adapter checks it at that
@@ -47,6 +48,11 @@ public final class DeferredCall {
   /** Returns whether the message comes from the group's retry topic. */
   public boolean isRetry() {
     return task.getFifo().getQueue().isRetryQueue();
+  }
+
+  /** Returns the topic that a retry of the message must record, or null if it is unknown. */
+  public @Nullable OriginTopic findOriginTopic() {
+    return task.getFirstMessage().findOriginTopic();
   }
 
   /** Returns whether an acknowledgement would never be committed. */

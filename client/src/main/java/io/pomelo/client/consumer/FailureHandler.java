@@ -88,7 +88,7 @@ final class FailureHandler {
   }
 
   /** Sends a copy of {@code message}, and reports on the event loop whether it is stored. */
-  void forwardMessage(ReceivedMessage message, Throwable failure, Consumer<Boolean> completion) {
+  void forwardMessage(BufferedMessage message, Throwable failure, Consumer<Boolean> completion) {
     boolean isDeadLetter = getRetryPolicy(failure).isLastAttempt(message.getAttempt());
     CompletableFuture<?> topicReady =
         isDeadLetter ? createDeadLetterTopic() : CompletableFuture.completedFuture(true);
@@ -128,7 +128,7 @@ final class FailureHandler {
     return deadLetterTopicCreation;
   }
 
-  private Message createCopy(ReceivedMessage message, Throwable failure, boolean isDeadLetter) {
+  private Message createCopy(BufferedMessage message, Throwable failure, boolean isDeadLetter) {
     Message.Builder copy =
         isDeadLetter
             ? Message.builder(TopicNames.getDeadLetterTopic(options.consumerGroup()))
@@ -139,6 +139,10 @@ final class FailureHandler {
       copy.property(MessageOrigin.KEY, message.getKey());
     } else {
       copy.key(message.getKey());
+    }
+    OriginTopic originTopic = message.findOriginTopic();
+    if (!isDeadLetter && originTopic != null) {
+      copy.property(OriginTopic.PROPERTY, originTopic.formatProperty());
     }
     return copy.tag(message.getTag())
         .properties(MessageOrigin.addOriginProperties(message, failure))

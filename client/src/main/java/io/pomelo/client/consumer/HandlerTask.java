@@ -102,8 +102,10 @@ final class HandlerTask implements HandlerWorker.Work {
     BufferedMessage message = firstMessage;
     while (durationNanos < TIME_SLICE_NANOS && mayCallHandler(startNanos + durationNanos)) {
       try {
-        message.checkTopicSubscribed(options);
-        handler.handleMessage(message);
+        if (!message.isOfReplacedTopic()) {
+          message.checkTopicSubscribed(options);
+          handler.handleMessage(message);
+        }
       } catch (Throwable e) {
         failure = e;
         return;

@@ -20,7 +20,13 @@ public record MessageOrigin(
     long deliverAtMs,
     int failureCount,
     String failure) {
-  private static final String PREFIX = "pomelo.origin.";
+  static final String PREFIX = "pomelo.origin.";
+
+  /** Follows the prefix in a copy of an origin property that the original itself had. */
+  private static final String ESCAPE = "previous.";
+
+  /** Bounds the properties of a dead letter that is dead-lettered repeatedly. */
+  private static final String DEEPEST_PREFIX = PREFIX + ESCAPE.repeat(4);
 
   /** The key of a copy that is stored without one, so that it reaches another queue. */
   public static final String KEY = PREFIX + "key";
@@ -47,6 +53,15 @@ public record MessageOrigin(
     }
   }
 
+  /** Reads either form of a retry. Returns null if {@code properties} name no original. */
+  public static @Nullable MessageOrigin fromRetry(
+      Map<String, String> properties, String copyId, long copiedAtMs) {
+    MessageOrigin nativeOrigin = fromProperties(properties);
+    return nativeOrigin != null
+        ? nativeOrigin
+        : RocketMqCopies.findOrigin(properties, copyId, copiedAtMs);
+  }
+
   /** Returns the original's key, given the key and the properties of a copy. */
   public static String getOriginalKey(String copyKey, Map<String, String> properties) {
     return copyKey.isEmpty()
@@ -62,9 +77,33 @@ public record MessageOrigin(
 
   /** Returns the entries of {@code properties} that the original message had. */
   public static Map<String, String> removeOriginProperties(Map<String, String> properties) {
-    Map<String, String> remaining = new LinkedHashMap<>(properties);
-    remaining.keySet().removeIf(name -> name.startsWith(PREFIX));
+    Map<String, String> remaining = new LinkedHashMap<>();
+    properties.forEach(
+        (name, value) -> {
+          if (!name.startsWith(PREFIX)) {
+            remaining.put(name, value);
+          } else if (name.startsWith(PREFIX + ESCAPE)) {
+            remaining.put(PREFIX + name.substring((PREFIX + ESCAPE).length()), value);
+          }
+        });
     return Collections.unmodifiableMap(remaining);
+  }
+
+  /**
+   * Returns a mutable map that {@link #removeOriginProperties} converts to {@code
+   * originalProperties}.
+   */
+  public static Map<String, String> escapeOriginProperties(Map<String, String> originalProperties) {
+    Map<String, String> escaped = new LinkedHashMap<>();
+    originalProperties.forEach(
+        (name, value) -> {
+          if (!name.startsWith(PREFIX)) {
+            escaped.put(name, value);
+          } else if (!name.startsWith(DEEPEST_PREFIX)) {
+            escaped.put(PREFIX + ESCAPE + name.substring(PREFIX.length()), value);
+          }
+        });
+    return escaped;
   }
 
   /** Returns the properties for a copy of {@code message}, whose handler threw {@code failure}. */
@@ -87,7 +126,7 @@ public record MessageOrigin(
 
   /** Returns the original's properties, followed by this origin's. */
   public Map<String, String> addToProperties(Map<String, String> originalProperties) {
-    Map<String, String> properties = new LinkedHashMap<>(originalProperties);
+    Map<String, String> properties = escapeOriginProperties(originalProperties);
     properties.put(TOPIC, topic);
     properties.put(MESSAGE_ID, messageId);
     properties.put(CREATED_AT, Long.toString(createdAtMs));

@@ -7,6 +7,7 @@ import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.QueueCommit;
 import io.pomelo.protocol.consumer.QueueGrant;
 import io.pomelo.protocol.consumer.QueueProgress;
+import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.record.MessageRecord;
 import java.util.ArrayList;
@@ -83,6 +84,10 @@ final class OwnedQueue {
     this.isRetryQueue = topic.isRetryTopic();
     this.hasSelector = !topic.selector().selectsAll();
     this.nextOffset = grant.progress().watermark();
+  }
+
+  ClusterMetadata getClusterMetadata() {
+    return owner.getClusterMetadata();
   }
 
   SubscribedTopic getTopic() {

@@ -2,7 +2,9 @@ package io.pomelo.client.consumer;
 
 import io.netty.util.collection.IntObjectHashMap;
 import io.pomelo.client.cluster.MessageId;
+import io.pomelo.client.cluster.MetadataCache;
 import io.pomelo.protocol.consumer.QueueGrant;
+import io.pomelo.protocol.metadata.ClusterMetadata;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The queues that a consumer currently owns in one broker group. */
 final class OwnedQueues {
+  private final MetadataCache metadataCache;
   private final UUID clusterId;
   private final int groupId;
 
@@ -27,8 +30,14 @@ final class OwnedQueues {
   private final AtomicLong haltVersion = new AtomicLong();
 
   OwnedQueues(ConsumerContext context, int groupId) {
-    this.clusterId = context.cluster().getMetadataCache().getMetadata().getClusterId();
+    this.metadataCache = context.cluster().getMetadataCache();
+    this.clusterId = metadataCache.getMetadata().getClusterId();
     this.groupId = groupId;
+  }
+
+  /** Any thread may call this. */
+  ClusterMetadata getClusterMetadata() {
+    return metadataCache.getMetadata();
   }
 
   int getGroupId() {

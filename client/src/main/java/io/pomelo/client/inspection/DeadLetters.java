@@ -39,7 +39,8 @@ final class DeadLetters {
     // A dead letter that named the retry topic would reach no member's handler again.
     MessageOrigin retryOrigin =
         original.topic().equals(TopicNames.getRetryTopic(consumerGroup))
-            ? MessageOrigin.fromProperties(original.properties())
+            ? MessageOrigin.fromRetry(
+                original.properties(), original.messageId(), original.createdAtMs())
             : null;
     if (retryOrigin != null) {
       int failureCount = Math.max(retryOrigin.failureCount(), failure.attemptCount());
@@ -127,7 +128,11 @@ final class DeadLetters {
     return copyMessage(
         letter.copy(),
         TopicNames.getRetryTopic(consumerGroup),
-        origin == null ? properties : origin.withFailure(0, "").addToProperties(properties));
+        origin == null
+            ? properties
+            : origin
+                .withFailure(0, "")
+                .addToProperties(MessageOrigin.removeOriginProperties(properties)));
   }
 
   /** Returns {@code field}, which describes the original of {@code letter}, unless it is empty. */

@@ -1,18 +1,18 @@
 package io.pomelo.grpc.consumer;
 
-import io.netty.buffer.ByteBufUtil;
 import io.pomelo.client.Message;
 import io.pomelo.client.Producer;
 import io.pomelo.client.ReceivedMessage;
 import io.pomelo.client.consumer.MessageOrigin;
+import io.pomelo.client.consumer.OriginTopic;
 import io.pomelo.client.consumer.RocketMqCopies;
 import io.pomelo.grpc.session.UpgradeStatus;
-import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.message.MessageProperties;
 import io.pomelo.rocketmq.message.RocketMqMessage;
+import io.pomelo.rocketmq.producer.CopyProducers;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -37,13 +37,11 @@ final class FailureCopier {
   private static final double PASS_DELAY_FACTOR = 1.2;
   private static final long MAX_PASS_DELAY_MS = TimeUnit.MINUTES.toMillis(1);
 
-  /** An upper bound of the origin properties and the envelope. */
-  private static final int ORIGIN_BYTES = 1024;
-
   private final UpgradeStatus upgrade;
   private final RetryQueues retryQueues;
   private final Gateway gateway;
   private final Producer producer;
+  private final CopyProducers copyProducers;
   private long nextLogNanos;
 
   FailureCopier(Gateway gateway, Producer producer, UpgradeStatus upgrade) {
@@ -51,6 +49,7 @@ final class FailureCopier {
     retryQueues = new RetryQueues(gateway);
     this.gateway = gateway;
     this.producer = producer;
+    copyProducers = new CopyProducers(gateway.getCluster());
     nextLogNanos = gateway.getMonotonicNanos();
   }
 
@@ -60,7 +59,8 @@ final class FailureCopier {
         offer,
         topic,
         received ->
-            buildRetry(createCopy(offer, received, offer.getAttempt()), received, topic, delayMs));
+            buildRetry(
+                offer, createCopy(offer, received, offer.getAttempt()), received, topic, delayMs));
   }
 
   /** Moves a retry that no client of this node reads to another queue. That is no attempt. */
@@ -82,7 +82,7 @@ final class FailureCopier {
           int passCount = count.matches("\\d{1,9}") ? Integer.parseInt(count) : 0;
           properties.put(PASS_COUNT_PROPERTY, Integer.toString(passCount + 1));
           long delayMs = (long) (MIN_PASS_DELAY_MS * Math.pow(PASS_DELAY_FACTOR, passCount));
-          return buildRetry(copy, received, topic, Math.min(delayMs, MAX_PASS_DELAY_MS));
+          return buildRetry(offer, copy, received, topic, Math.min(delayMs, MAX_PASS_DELAY_MS));
         });
   }
 
@@ -101,8 +101,7 @@ final class FailureCopier {
       Offer offer, String targetTopic, Function<ReceivedMessage, Message> copyFactory) {
     return gateway
         .createMissingTopic(targetTopic, 1)
-        .thenCompose(
-            _ -> offer.copyMessage(received -> producer.sendAsync(copyFactory.apply(received))))
+        .thenCompose(_ -> offer.copyMessage(received -> sendCopy(copyFactory.apply(received))))
         .whenComplete(
             (_, failure) -> {
               if (failure != null && gateway.getMonotonicNanos() - nextLogNanos >= 0) {
@@ -116,34 +115,33 @@ final class FailureCopier {
             });
   }
 
-  private static RocketMqMessage createCopy(
-      Offer offer, ReceivedMessage received, int failureCount) {
-    RocketMqMessage copy =
-        Offer.convertMessage(received, true).createRetryCopy(offer.getName().topic(), failureCount);
-    Map<String, String> properties = copy.getProperties();
-    // The message may itself be another group's dead letter, which names that group's topic.
-    properties.keySet().retainAll(MessageOrigin.removeOriginProperties(properties).keySet());
-    properties.put(MessageProperties.RETRY_TOPIC, offer.getName().topic());
-    return copy;
+  private CompletableFuture<?> sendCopy(Message copy) {
+    return copyProducers
+        .findSeparateProducer(copy)
+        .map(Producer.class::cast)
+        .orElse(producer)
+        .sendAsync(copy);
   }
 
-  /** A message with the largest properties must be retried too. */
-  private static boolean hasSpaceForOrigin(Map<String, String> properties) {
-    int byteCount = ORIGIN_BYTES;
-    for (Map.Entry<String, String> entry : properties.entrySet()) {
-      byteCount +=
-          ByteBufUtil.utf8Bytes(entry.getKey())
-              + ByteBufUtil.utf8Bytes(entry.getValue())
-              + Integer.BYTES;
-    }
-    return byteCount <= Limits.MAX_PROPERTIES_BYTES;
+  private static RocketMqMessage createCopy(
+      Offer offer, ReceivedMessage received, int failureCount) {
+    return Offer.convertMessage(received, true)
+        .createRetryCopy(offer.getName().topic(), failureCount);
   }
 
   private Message buildRetry(
-      RocketMqMessage copy, ReceivedMessage received, String targetTopic, long delayMs) {
+      Offer offer,
+      RocketMqMessage copy,
+      ReceivedMessage received,
+      String targetTopic,
+      long delayMs) {
     Map<String, String> properties = copy.getProperties();
+    OriginTopic originTopic = offer.getHandlerCall().findOriginTopic();
+    if (originTopic != null) {
+      properties.put(OriginTopic.PROPERTY, originTopic.formatProperty());
+    }
     // A node of release 0.2.0 cannot route a retry that has the origin of another topic.
-    if (upgrade.isKnownComplete() && hasSpaceForOrigin(properties)) {
+    if (upgrade.isKnownComplete()) {
       properties.putAll(
           new MessageOrigin(
                   copy.getProperty(MessageProperties.RETRY_TOPIC),

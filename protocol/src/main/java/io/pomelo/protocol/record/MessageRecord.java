@@ -39,7 +39,7 @@ public final class MessageRecord {
       HEADER_SIZE
           + Limits.MAX_KEY_BYTES
           + Limits.MAX_TAG_BYTES
-          + Limits.MAX_PROPERTIES_BYTES
+          + Limits.MAX_COPY_PROPERTIES_BYTES
           + Limits.MAX_BODY_BYTES;
 
   /** The record is a half message. */
@@ -217,7 +217,8 @@ public final class MessageRecord {
   static void checkLengths(int keyLength, int tagLength, long propertiesLength, long bodyLength) {
     Limits.checkLimit("key size", keyLength, Limits.MAX_KEY_BYTES, "bytes");
     Limits.checkLimit("tag size", tagLength, Limits.MAX_TAG_BYTES, "bytes");
-    Limits.checkLimit("properties size", propertiesLength, Limits.MAX_PROPERTIES_BYTES, "bytes");
+    Limits.checkLimit(
+        "properties size", propertiesLength, Limits.MAX_COPY_PROPERTIES_BYTES, "bytes");
     Limits.checkLimit("body size", bodyLength, Limits.MAX_BODY_BYTES, "bytes");
   }
 

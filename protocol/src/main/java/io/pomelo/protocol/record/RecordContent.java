@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.Wire;
 import java.util.Map;
 
@@ -25,10 +26,16 @@ public final class RecordContent {
    * @throws PomeloException if a field exceeds its limit
    */
   public RecordContent(String key, String tag, Map<String, String> properties, byte[] body) {
+    this(key, tag, properties, body, Limits.MAX_PROPERTIES_BYTES);
+  }
+
+  public RecordContent(
+      String key, String tag, Map<String, String> properties, byte[] body, int maxPropertiesBytes) {
     this.key = key.getBytes(UTF_8);
     this.tag = tag.isEmpty() ? NO_BYTES : tag.getBytes(UTF_8);
     this.properties = properties.isEmpty() ? NO_BYTES : encodeProperties(properties);
     this.body = body;
+    Limits.checkLimit("properties size", this.properties.length, maxPropertiesBytes, "bytes");
     MessageRecord.checkLengths(
         this.key.length, this.tag.length, this.properties.length, body.length);
     this.keyHash = KeyHash.hashKey(this.key);
@@ -36,6 +43,10 @@ public final class RecordContent {
 
   public long getKeyHash() {
     return keyHash;
+  }
+
+  public int getPropertiesSize() {
+    return properties.length;
   }
 
   public int getRecordSize() {

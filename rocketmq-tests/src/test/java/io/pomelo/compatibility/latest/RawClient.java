@@ -79,6 +79,11 @@ final class RawClient implements AutoCloseable {
     return serverRequests.size();
   }
 
+  /** Sends a response, as a stock client does when the node probes it. */
+  void answerProbe() throws IOException {
+    writeRequest(RemotingCommand.createResponseCommand(0, ""));
+  }
+
   boolean isClosedByServer() throws IOException {
     return input.read() < 0;
   }

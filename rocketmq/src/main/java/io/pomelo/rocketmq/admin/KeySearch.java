@@ -112,6 +112,7 @@ final class KeySearch {
   private void collectMatches(List<LocatedMessage> candidates) {
     for (LocatedMessage candidate : candidates) {
       StoreLocation location = candidate.location();
+      addOrderKey(candidate.message());
       if (!isFull()
           && hasKey(candidate.message())
           && location.storedAtMs() >= fromMs
@@ -121,6 +122,15 @@ final class KeySearch {
         matchesByPosition.put(location.position(), bytes);
         resultBytes += bytes.length;
       }
+    }
+  }
+
+  /** A client discards each result whose {@code KEYS} lack the key. */
+  private void addOrderKey(RocketMqMessage message) {
+    if (!isUniqueKey
+        && !hasKey(message)
+        && message.getProperty(MessageProperties.SHARDING_KEY).equals(key)) {
+      message.getProperties().merge(MessageProperties.KEYS, key, (keys, _) -> keys + " " + key);
     }
   }
 

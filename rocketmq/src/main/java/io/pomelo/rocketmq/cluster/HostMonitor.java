@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Finds the client hosts that can no longer reach this node, and reports them to it for the {@link
@@ -47,10 +48,13 @@ public final class HostMonitor {
   }
 
   private final Gateway gateway;
+  private final Supplier<Set<Long>> silentMemberIds;
   private final PeriodicTask pollTask;
   private final Map<Long, Host> hostsById = new HashMap<>();
 
-  public HostMonitor(Gateway gateway) {
+  /** {@code silentMemberIds} are reported with the silent hosts, for the other nodes to read. */
+  public HostMonitor(Gateway gateway, Supplier<Set<Long>> silentMemberIds) {
+    this.silentMemberIds = silentMemberIds;
     this.gateway = gateway;
     pollTask = new PeriodicTask(gateway.getRuntime(), POLL_INTERVAL, this::pollHosts);
   }
@@ -67,7 +71,7 @@ public final class HostMonitor {
   private boolean pollHosts() {
     hostsById.values().removeIf(host -> host.connections.isEmpty());
     Set<Long> responsiveIds = new HashSet<>();
-    Set<Long> silentIds = new HashSet<>();
+    Set<Long> silentIds = new HashSet<>(silentMemberIds.get());
     hostsById.forEach(
         (hostId, host) -> {
           pollHost(host);

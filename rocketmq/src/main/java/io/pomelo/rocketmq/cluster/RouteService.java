@@ -62,21 +62,25 @@ public final class RouteService {
           .loadMetadata()
           .thenCompose(metadata -> createRoute(assignQueueCount(metadata, 1), Map.of(), client));
     }
-    return gateway
-        .loadMetadataWithTopic(topic)
-        .thenCompose(
-            metadata -> {
-              // Tools add up a group's lag over the brokers in the route of its retry topic.
-              Map<Integer, Integer> queueCounts =
-                  TopicNames.isRetryTopic(topic) ? assignQueueCount(metadata, 0) : new TreeMap<>();
-              Map<Integer, Integer> writableCounts = new TreeMap<>();
-              for (QueueRange range : metadata.getTopic(topic).listAllRanges()) {
-                int endNumber = range.firstOrdinal() + range.queueCount();
-                queueCounts.merge(range.groupId(), endNumber, Math::max);
-                writableCounts.merge(range.groupId(), range.isSealed() ? 0 : endNumber, Math::max);
-              }
-              return createRoute(queueCounts, writableCounts, client);
-            });
+    CompletableFuture<ClusterMetadata> lookup = gateway.loadMetadataWithTopic(topic);
+    if (TopicNames.isRetryTopic(topic)) {
+      lookup =
+          RetryTopicWait.limitWait(
+              gateway, lookup, gateway.getCluster().getMetadataCache()::getMetadata);
+    }
+    return lookup.thenCompose(
+        metadata -> {
+          // Tools add up a group's lag over the brokers in the route of its retry topic.
+          Map<Integer, Integer> queueCounts =
+              TopicNames.isRetryTopic(topic) ? assignQueueCount(metadata, 0) : new TreeMap<>();
+          Map<Integer, Integer> writableCounts = new TreeMap<>();
+          for (QueueRange range : metadata.getTopic(topic).listAllRanges()) {
+            int endNumber = range.firstOrdinal() + range.queueCount();
+            queueCounts.merge(range.groupId(), endNumber, Math::max);
+            writableCounts.merge(range.groupId(), range.isSealed() ? 0 : endNumber, Math::max);
+          }
+          return createRoute(queueCounts, writableCounts, client);
+        });
   }
 
   private static Map<Integer, Integer> assignQueueCount(ClusterMetadata metadata, int queueCount) {

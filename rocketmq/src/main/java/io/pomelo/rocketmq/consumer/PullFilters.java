@@ -1,5 +1,9 @@
 package io.pomelo.rocketmq.consumer;
 
+import io.pomelo.protocol.TopicNames;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.rocketmq.cluster.Gateway;
+import io.pomelo.rocketmq.message.EncodedMessage;
 import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.remoting.ResponseCode;
@@ -11,6 +15,7 @@ import io.pomelo.rocketmq.session.TopicFilter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the filter of a pull, and keeps recently compiled ones. */
@@ -25,13 +30,15 @@ final class PullFilters {
     PullFilter getFilter(Pull pull);
   }
 
+  private final Gateway gateway;
   private final SessionRegistry sessions;
   private final Map<FilterExpression, TopicFilter> filters = new HashMap<>();
   private final Source declaredTags = pull -> findDeclaredFilter(pull, true);
   private final Source declaredCondition = pull -> findDeclaredFilter(pull, false);
   private long cachedCharacterCount;
 
-  PullFilters(SessionRegistry sessions) {
+  PullFilters(Gateway gateway, SessionRegistry sessions) {
+    this.gateway = gateway;
     this.sessions = sessions;
   }
 
@@ -43,6 +50,23 @@ final class PullFilters {
   }
 
   Source selectSource(RemotingRequest request) {
+    String topic = request.getTopic();
+    EncodedMessage.checkTopicLength(topic);
+    Source source = selectSubscriptionSource(request);
+    return TopicNames.isRetryTopic(topic)
+        ? pull -> skipReplacedTopics(source.getFilter(pull))
+        : source;
+  }
+
+  private PullFilter skipReplacedTopics(PullFilter filter) {
+    ClusterMetadata metadata = gateway.getCluster().getMetadataCache().getMetadata();
+    return new PullFilter(
+        message -> !message.isOfReplacedTopic(metadata) && filter.delivered().matches(message),
+        filter.reserved(),
+        filter.conditionLength());
+  }
+
+  private Source selectSubscriptionSource(RemotingRequest request) {
     FilterExpression expression =
         new FilterExpression(
             request.getString("expressionType", ""), request.getString("subscription", ""));
@@ -80,25 +104,25 @@ final class PullFilters {
 
   private PullFilter addReservations(Pull pull, TopicFilter delivered, long conditionLength) {
     SubscriptionData own = findSubscription(pull);
-    List<FilterExpression> others =
-        own != null && pull.getSession().getConsumer(pull.getGroup()).isClustering()
-            ? sessions
-                .getSubscriptions(pull.getGroup())
-                .listOtherExpressions(own.topic(), own.toExpression())
-            : List.of();
-    if (own == null || others.isEmpty()) {
+    ConsumerData consumer = pull.getSession().findConsumer(pull.getGroup());
+    Set<FilterExpression> expressions =
+        consumer == null || (own != null && consumer.isClustering())
+            ? sessions.getExpressions(pull.getGroup(), pull.getQueue().topic())
+            : Set.of();
+    if (expressions.size() < 2) {
       return new PullFilter(delivered, PullFilter.NO_MESSAGES, conditionLength);
     }
-    TopicFilter ownFilter = compileFilter(own.toExpression());
-    List<TopicFilter> otherFilters = others.stream().map(this::compileOtherFilter).toList();
+    List<TopicFilter> allFilters = expressions.stream().map(this::compileOtherFilter).toList();
+    // A pull that precedes its connection's first heartbeat may be that of any member.
+    List<TopicFilter> ownFilters =
+        own == null ? allFilters : List.of(compileFilter(own.toExpression()));
     return new PullFilter(
         delivered,
         message ->
-            !ownFilter.matches(message)
-                && otherFilters.stream().anyMatch(other -> other.matches(message)),
+            !ownFilters.stream().allMatch(filter -> filter.matches(message))
+                && allFilters.stream().anyMatch(filter -> filter.matches(message)),
         conditionLength
-            + getConditionLength(own.toExpression())
-            + others.stream().mapToLong(PullFilters::getConditionLength).sum());
+            + 2 * expressions.stream().mapToLong(PullFilters::getConditionLength).sum());
   }
 
   /** An invalid filter fails only the pulls of its own member. */

@@ -83,7 +83,7 @@ final class PullService {
     this.balancer = balancer;
     backlog = new PullBacklog(gateway);
     confirmedOffsets = new ConfirmedOffsets(gateway);
-    filters = new PullFilters(sessions);
+    filters = new PullFilters(gateway, sessions);
     evaluator = new FilterEvaluator(gateway.getRuntime());
     maxPullCount = cacheBytes / CACHE_BYTES_PER_PULL;
     cache = new PullCache(gateway, cacheBytes, this::servePull, this::retryPull);

@@ -2,9 +2,14 @@ package io.pomelo.rocketmq.message;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.pomelo.client.consumer.OriginTopic;
+import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.TopicNames;
+import io.pomelo.protocol.metadata.ClusterMetadata;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message in the format that consumers receive. It is immutable, so all consumer groups share it.
@@ -31,8 +36,13 @@ public final class EncodedMessage {
   private final String tag;
   private final byte[] bytes;
   private final int propertiesLength;
+  private final @Nullable OriginTopic originTopic;
 
-  public EncodedMessage(RocketMqMessage message, StoreLocation location) {
+  public EncodedMessage(RocketMqMessage stored, StoreLocation location) {
+    checkTopicLength(location.topic());
+    boolean isRetry = TopicNames.isRetryTopic(location.topic());
+    RocketMqMessage message = isRetry ? stored.toDeliveredRetry() : stored;
+    originTopic = isRetry ? stored.findOriginTopic() : null;
     Envelope envelope = message.getEnvelope();
     byte[] body = message.getBody();
     byte[] topic = location.topic().getBytes(UTF_8);
@@ -70,6 +80,20 @@ public final class EncodedMessage {
         .putLong(message.isTransactional() ? location.position() : 0);
     target.putInt(body.length).put(body).put((byte) topic.length).put(topic);
     target.putShort((short) properties.length).put(properties);
+  }
+
+  /**
+   * Throws if the length field cannot describe {@code topic}. A client would fail to decode the
+   * messages, and continue behind them.
+   */
+  public static void checkTopicLength(String topic) {
+    Limits.checkLimit(
+        "topic name length for a RocketMQ client", topic.length(), Byte.MAX_VALUE, "characters");
+  }
+
+  /** Returns whether this is a retry whose topic was deleted and created again. */
+  public boolean isOfReplacedTopic(ClusterMetadata metadata) {
+    return originTopic != null && originTopic.isReplacedIn(metadata);
   }
 
   public long getOffset() {

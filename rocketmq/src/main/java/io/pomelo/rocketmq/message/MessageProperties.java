@@ -3,6 +3,7 @@ package io.pomelo.rocketmq.message;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBufUtil;
+import io.pomelo.protocol.Limits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,7 +35,7 @@ public final class MessageProperties {
 
   private static final int OMITTED_COUNT_BYTES = 64;
   private static final List<String> ESSENTIAL_NAMES =
-      List.of(UNIQUE_KEY, PRODUCER_GROUP, TAGS, SHARDING_KEY, KEYS);
+      List.of(UNIQUE_KEY, PRODUCER_GROUP, TAGS, SHARDING_KEY, KEYS, RETRY_TOPIC, ORIGIN_MESSAGE_ID);
   private static final char NAME_END = 1;
   private static final char VALUE_END = 2;
 
@@ -57,6 +58,21 @@ public final class MessageProperties {
     return length > MAX_ENCODED_BYTES
         ? encoded
         : ByteBuffer.allocate(length).put(BROKER_PROPERTIES).put(encoded).array();
+  }
+
+  /** Throws LIMIT_EXCEEDED if {@code properties} are too long for the text form. */
+  public static void checkEncodedSize(Map<String, String> properties) {
+    Limits.checkLimit(
+        "properties size for a RocketMQ client",
+        properties.entrySet().stream().mapToLong(MessageProperties::getEncodedSize).sum(),
+        MAX_ENCODED_BYTES,
+        "bytes");
+  }
+
+  private static int getEncodedSize(Map.Entry<String, String> property) {
+    return ByteBufUtil.utf8Bytes(property.getKey())
+        + ByteBufUtil.utf8Bytes(property.getValue())
+        + 2;
   }
 
   /** Returns a mutable map. Like RocketMQ, it skips an entry with an empty name or value. */
@@ -99,8 +115,7 @@ public final class MessageProperties {
     Map<String, String> selected = new LinkedHashMap<>();
     int freeBytes = MAX_ENCODED_BYTES - OMITTED_COUNT_BYTES;
     for (Map.Entry<String, String> property : candidates) {
-      int size =
-          ByteBufUtil.utf8Bytes(property.getKey()) + ByteBufUtil.utf8Bytes(property.getValue()) + 2;
+      int size = getEncodedSize(property);
       if (size <= freeBytes && !containsSeparator(property)) {
         selected.put(property.getKey(), property.getValue());
         freeBytes -= size;

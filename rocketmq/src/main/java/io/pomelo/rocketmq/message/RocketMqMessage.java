@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.pomelo.client.Message;
 import io.pomelo.client.cluster.MessageId;
 import io.pomelo.client.consumer.MessageOrigin;
+import io.pomelo.client.consumer.OriginTopic;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.rocketmq.remoting.RemotingException;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A message as RocketMQ models it, in which the tag and the order key are properties. */
 public final class RocketMqMessage {
@@ -146,20 +148,37 @@ public final class RocketMqMessage {
 
   /**
    * Returns the copy to store after a consumer has failed to handle this message of {@code topic}.
+   * The message may be a forwarded retry or a dead letter, whose properties name another original.
    */
-  public RocketMqMessage createRetryCopy(String topic) {
-    return createRetryCopy(topic, envelope.reconsumeCount() + 1);
-  }
-
   public RocketMqMessage createRetryCopy(String topic, int failureCount) {
-    Map<String, String> copied = new LinkedHashMap<>(properties);
-    copied.putIfAbsent(MessageProperties.RETRY_TOPIC, topic);
+    Map<String, String> copied = MessageOrigin.escapeOriginProperties(properties);
+    if (!topic.isEmpty()) {
+      copied.put(MessageProperties.RETRY_TOPIC, topic);
+    }
     copied.putIfAbsent(
         MessageProperties.ORIGIN_MESSAGE_ID, getProperty(MessageProperties.UNIQUE_KEY));
     return new RocketMqMessage(
         new Envelope(envelope.bornAtMs(), envelope.bornHost(), envelope.flag(), failureCount),
         copied,
         body);
+  }
+
+  /** Returns the original topic of this stored retry, or an empty string. */
+  public String getRetriedTopic() {
+    return properties.getOrDefault(MessageOrigin.TOPIC, getProperty(MessageProperties.RETRY_TOPIC));
+  }
+
+  /** Returns the original topic of this stored retry, if it records the topic's id. */
+  public @Nullable OriginTopic findOriginTopic() {
+    return OriginTopic.fromProperties(getRetriedTopic(), properties);
+  }
+
+  /** Returns this stored retry as a consumer receives it. */
+  public RocketMqMessage toDeliveredRetry() {
+    Map<String, String> restored =
+        new LinkedHashMap<>(MessageOrigin.removeOriginProperties(properties));
+    restored.replace(MessageProperties.RETRY_TOPIC, getRetriedTopic());
+    return new RocketMqMessage(envelope, restored, body);
   }
 
   /** Starts the native message. A tag that is too long for a native record stays a property. */

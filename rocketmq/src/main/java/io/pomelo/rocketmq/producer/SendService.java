@@ -101,7 +101,7 @@ public final class SendService {
     request.getConnection().chargeSend(send.messages().size(), send.bodyBytes());
     if (TopicNames.isRetryTopic(send.topic())) {
       return retries
-          .storeResentMessage(send)
+          .storeResentMessage(send, deadline)
           .thenCompose(stored -> createResponse(send, List.of(stored), 0));
     }
 

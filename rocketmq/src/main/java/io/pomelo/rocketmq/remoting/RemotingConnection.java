@@ -45,6 +45,8 @@ public final class RemotingConnection {
   private long unsentBytes;
   private int lastOpaque;
   private boolean hasReceivedData;
+  private boolean hasSentResponse;
+  private long activityCount;
 
   private RemotingConnection(
       Channel channel,
@@ -81,12 +83,27 @@ public final class RemotingConnection {
    * budget.
    */
   public boolean takeActivity() {
-    boolean wasActive = hasReceivedData || (!channel.config().isAutoRead() && isWritable());
+    boolean wasActive = hasReceivedData || isPausedByBudget();
     hasReceivedData = false;
     return wasActive;
   }
 
+  /** Returns whether the node does not read the connection, for a reason of its own. */
+  public boolean isPausedByBudget() {
+    return !channel.config().isAutoRead() && isWritable();
+  }
+
+  /** Increases when the client sends data, or reads responses that have paused its connection. */
+  public long getActivityCount() {
+    return activityCount;
+  }
+
+  public boolean hasSentResponse() {
+    return hasSentResponse;
+  }
+
   void recordReceivedData() {
+    activityCount++;
     hasReceivedData = true;
   }
 
@@ -184,6 +201,7 @@ public final class RemotingConnection {
 
   void handleFrame(HeaderFormat format, RemotingHeader header, byte[] body, int frameSize) {
     if (header.isResponse()) {
+      hasSentResponse = true;
       completeRequest(
           header.opaque(),
           new RemotingResponse(header.code(), header.remark(), header.fields(), List.of(body)));
@@ -265,6 +283,7 @@ public final class RemotingConnection {
         .writeAndFlush(frames)
         .addListener(
             _ -> {
+              activityCount += isWritable() ? 0 : 1;
               addUnsentBytes(-byteCount);
               while (isWritable() && !blockedTasks.isEmpty()) {
                 blockedTasks.remove().run();

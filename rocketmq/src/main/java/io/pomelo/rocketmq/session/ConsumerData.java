@@ -2,6 +2,7 @@ package io.pomelo.rocketmq.session;
 
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.TopicNames;
+import io.pomelo.protocol.consumer.ExchangeFiltersRequest.MemberFilter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,19 @@ public record ConsumerData(
 
   public boolean isPushConsumer() {
     return consumeType.equals("CONSUME_PASSIVELY");
+  }
+
+  /** Stands for a consumer that is refused. */
+  static ConsumerData withoutSubscriptions(String group) {
+    return new ConsumerData(group, "", "", "", Map.of());
+  }
+
+  /** Returns the filters that other members must respect. All read the whole retry topic. */
+  List<MemberFilter> listSharedFilters() {
+    return subscriptionTable.values().stream()
+        .filter(data -> isClustering() && !data.topic().equals(TopicNames.getRetryTopic(groupName)))
+        .map(data -> new MemberFilter(data.topic(), data.expressionType(), data.subString()))
+        .toList();
   }
 
   /** Returns the filter of each subscribed topic. */

@@ -1,7 +1,6 @@
 package io.pomelo.rocketmq.session;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -28,17 +27,6 @@ public final class GroupSubscriptions {
 
   boolean hasVariants() {
     return variants.size() > 1;
-  }
-
-  /** Returns the members' filters of {@code topic}, except {@code own}. */
-  public List<FilterExpression> listOtherExpressions(String topic, FilterExpression own) {
-    return hasVariants()
-        ? variants.stream()
-            .flatMap(variant -> Stream.ofNullable(variant.get(topic)))
-            .filter(expression -> !expression.equals(own))
-            .distinct()
-            .toList()
-        : List.of();
   }
 
   /**

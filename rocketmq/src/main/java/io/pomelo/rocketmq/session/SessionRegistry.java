@@ -1,12 +1,16 @@
 package io.pomelo.rocketmq.session;
 
 import io.pomelo.client.inspection.LeaderRequests;
+import io.pomelo.client.runtime.PeriodicTask;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.TopicNames;
+import io.pomelo.protocol.consumer.ExchangeFiltersRequest.MemberFilter;
+import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.protocol.security.Privilege;
 import io.pomelo.rocketmq.cluster.Gateway;
+import io.pomelo.rocketmq.cluster.RetryTopicWait;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
 import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
@@ -29,8 +33,9 @@ import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 
 /**
- * The members of producer and consumer groups, as this node sees them. Nothing is replicated: a
- * consumer sends its heartbeats to every node in its routes, so all of them learn the same members.
+ * The members of producer and consumer groups, as this node sees them. Only their filters are
+ * replicated: a consumer sends its heartbeats to every node in its routes, so all of them learn the
+ * same members.
  */
 public final class SessionRegistry {
   private static final Logger LOGGER = LoggerFactory.getLogger(SessionRegistry.class);
@@ -46,6 +51,8 @@ public final class SessionRegistry {
 
   private static final int MAX_GROUPS_PER_CONNECTION = 1024;
 
+  private static final Duration FILTER_REFRESH_INTERVAL = Duration.ofSeconds(2);
+
   private final Gateway gateway;
   private final SessionBudget budget;
   private final Map<RemotingConnection, ClientSession> sessions = new HashMap<>();
@@ -54,12 +61,18 @@ public final class SessionRegistry {
   private final Map<String, GroupSubscriptions> cachedSubscriptionsByGroup = new HashMap<>();
   private final Set<String> groupsToNotify = new HashSet<>();
   private final MemberReporter memberReporter;
+  private final MemberMonitor memberMonitor;
+  private final Map<String, SharedFilters> filtersByGroup = new HashMap<>();
+  private final PeriodicTask filterRefresh;
   private Consumer<String> producerListener = _ -> {};
 
   public SessionRegistry(Gateway gateway, long budgetBytes) {
     budget = new SessionBudget(budgetBytes);
     this.gateway = gateway;
     memberReporter = new MemberReporter(gateway, sessions.values());
+    memberMonitor = new MemberMonitor(gateway, this::requestRebalance);
+    filterRefresh =
+        new PeriodicTask(gateway.getRuntime(), FILTER_REFRESH_INTERVAL, this::refreshFilters);
   }
 
   public void registerHandlers(RequestDispatcher dispatcher) {
@@ -99,8 +112,28 @@ public final class SessionRegistry {
     return List.copyOf(consumersByGroup.getOrDefault(group, Set.of()));
   }
 
+  /** See {@link MemberMonitor#getSilentIds}. */
+  public Set<Long> getSilentMemberIds() {
+    return memberMonitor.getSilentIds();
+  }
+
+  /** See {@link SharedFilters#getExpressions}. */
+  public Set<FilterExpression> getExpressions(String group, TopicMetadata topic) {
+    return getSharedFilters(group).getExpressions(topic);
+  }
+
+  private SharedFilters getSharedFilters(String group) {
+    filterRefresh.ensureScheduled();
+    return filtersByGroup.computeIfAbsent(group, _ -> new SharedFilters(gateway, group));
+  }
+
+  private boolean refreshFilters() {
+    filtersByGroup.values().removeIf(filters -> !filters.refreshFilters());
+    return !filtersByGroup.isEmpty();
+  }
+
   /** Returns the subscriptions of a group that has a member. */
-  public GroupSubscriptions getSubscriptions(String group) {
+  private GroupSubscriptions getSubscriptions(String group) {
     return cachedSubscriptionsByGroup.computeIfAbsent(group, this::collectSubscriptions);
   }
 
@@ -171,6 +204,9 @@ public final class SessionRegistry {
         () -> {
           sessions.remove(connection);
           budget.releaseBytes(session);
+          for (ConsumerData consumer : List.copyOf(session.getConsumers())) {
+            removeConsumer(session, consumer.groupName(), /* mayReconnect= */ true);
+          }
           retainGroups(session, Set.of(), Set.of());
         });
     return session;
@@ -180,15 +216,22 @@ public final class SessionRegistry {
   private CompletableFuture<RemotingResponse> handleHeartbeat(RemotingRequest request) {
     JsonNode body = request.parseBody();
     Map<String, ConsumerData> consumers = new HashMap<>();
-    body.path("consumerDataSet")
-        .valueStream()
-        .map(ConsumerData::fromJson)
-        .forEach(consumer -> consumers.put(consumer.groupName(), consumer));
+    Map<String, PomeloException> refusalsByGroup = new HashMap<>();
     Limits.checkLimit(
         "the connection's consumer group count",
-        consumers.size(),
+        body.path("consumerDataSet").size(),
         MAX_GROUPS_PER_CONNECTION,
         "groups");
+    for (JsonNode consumer : body.path("consumerDataSet")) {
+      String group = consumer.path("groupName").asString("");
+      try {
+        consumers.put(group, ConsumerData.fromJson(consumer));
+      } catch (PomeloException refusal) {
+        consumers.put(group, ConsumerData.withoutSubscriptions(group));
+        refusalsByGroup.put(group, refusal);
+      }
+    }
+
     Set<String> producerGroups =
         body.path("producerDataSet")
             .valueStream()
@@ -197,19 +240,46 @@ public final class SessionRegistry {
             .filter(group -> request.getPrincipal().isPermitted(Privilege.PRODUCER_GROUP, group))
             .collect(Collectors.toSet());
 
+    Limits.checkLimit(
+        "the connection's producer group count",
+        producerGroups.size(),
+        MAX_GROUPS_PER_CONNECTION,
+        "groups");
+
     ClientSession session = getSession(request);
     session.identifyClient(body.path("clientID").asString(""), request.getHeader().version());
     budget.reserveBytes(session, consumers.values(), producerGroups);
     session.getDenialsByGroup().clear();
+    session.getDenialsByGroup().putAll(refusalsByGroup);
+    consumers.keySet().removeAll(refusalsByGroup.keySet());
     consumers.values().removeIf(consumer -> !authorizeConsumer(session, consumer));
+    boolean hasNewGroup = !session.getConsumersByGroup().keySet().containsAll(consumers.keySet());
     retainGroups(session, producerGroups, consumers.keySet());
     consumers.values().forEach(consumer -> addConsumer(session, consumer));
-    producerGroups.forEach(group -> addProducer(session, group));
+    PomeloException refusal = refusalsByGroup.values().stream().findAny().orElse(null);
+    for (String group : producerGroups) {
+      try {
+        addProducer(session, group);
+      } catch (PomeloException e) {
+        refusal = e;
+      }
+    }
+    RemotingResponse response =
+        refusal == null ? RemotingResponse.EMPTY : RequestDispatcher.convertFailure(refusal);
     // Consumption works without the controller, so a failure is left to the next heartbeat.
-    return LeaderRequests.runForEach(
-            List.copyOf(consumers.keySet()),
-            group -> gateway.createMissingTopic(TopicNames.getRetryTopic(group), 1))
-        .handle((_, _) -> RemotingResponse.EMPTY);
+    CompletableFuture<RemotingResponse> creation =
+        LeaderRequests.runForEach(List.copyOf(consumers.keySet()), this::createRetryTopic)
+            .thenApply(_ -> response);
+    return hasNewGroup
+        ? RetryTopicWait.limitWait(gateway, creation, () -> response)
+        : CompletableFuture.completedFuture(response);
+  }
+
+  private CompletableFuture<Void> createRetryTopic(String group) {
+    String topic = TopicNames.getRetryTopic(group);
+    return gateway.getCluster().getMetadataCache().getMetadata().findTopic(topic) != null
+        ? CompletableFuture.allOf()
+        : gateway.createMissingTopic(topic, 1).thenRun(() -> requestRebalance(group));
   }
 
   /**
@@ -231,7 +301,7 @@ public final class SessionRegistry {
   private RemotingResponse handleUnregistration(RemotingRequest request) {
     ClientSession session = getSession(request);
     removeProducer(session, request.getString("producerGroup", ""));
-    removeConsumer(session, request.getString("consumerGroup", ""));
+    removeConsumer(session, request.getString("consumerGroup", ""), /* mayReconnect= */ false);
     return RemotingResponse.EMPTY;
   }
 
@@ -249,8 +319,14 @@ public final class SessionRegistry {
           ResponseCode.CONSUMER_NOT_ONLINE,
           "this connection has sent no heartbeat for consumer group '" + group + "'");
     }
-    GroupSubscriptions subscriptions = getSubscriptions(group);
-    return listConsumers(group).stream()
+    List<ClientSession> members = listConsumers(group);
+    List<ClientSession> responsive =
+        members.stream().filter(member -> !memberMonitor.isOmitted(member)).toList();
+    GroupSubscriptions subscriptions =
+        responsive.size() == members.size()
+            ? getSubscriptions(group)
+            : new GroupSubscriptions(responsive.stream().map(member -> member.getConsumer(group)));
+    return responsive.stream()
         .filter(member -> !subscriptions.isSuperseded(member.getConsumer(group)))
         .map(ClientSession::getClientId)
         .distinct()
@@ -273,7 +349,7 @@ public final class SessionRegistry {
     }
     for (String group : List.copyOf(session.getConsumersByGroup().keySet())) {
       if (!consumerGroups.contains(group)) {
-        removeConsumer(session, group);
+        removeConsumer(session, group, /* mayReconnect= */ false);
       }
     }
   }
@@ -282,22 +358,31 @@ public final class SessionRegistry {
     ConsumerData previous = session.getConsumersByGroup().put(consumer.groupName(), consumer);
     if (previous == null || !previous.collectExpressions().equals(consumer.collectExpressions())) {
       addMember(consumersByGroup, consumer.groupName(), session);
-      handleGroupChange(consumer);
+      if (consumer.isClustering()) {
+        memberMonitor.addMember(session);
+      }
+      handleGroupChange(consumer, previous == null ? List.of() : previous.listSharedFilters());
     }
   }
 
-  private void removeConsumer(ClientSession session, String group) {
+  private void removeConsumer(ClientSession session, String group, boolean mayReconnect) {
     ConsumerData consumer = session.getConsumersByGroup().remove(group);
     if (consumer != null) {
       removeMember(consumersByGroup, group, session);
-      handleGroupChange(consumer);
+      handleGroupChange(consumer, mayReconnect ? List.of() : consumer.listSharedFilters());
     }
   }
 
-  private void handleGroupChange(ConsumerData changedMember) {
-    cachedSubscriptionsByGroup.remove(changedMember.groupName());
-    if (changedMember.isClustering()) {
-      requestRebalance(changedMember.groupName());
+  private void handleGroupChange(ConsumerData changedMember, List<MemberFilter> withdrawn) {
+    String group = changedMember.groupName();
+    cachedSubscriptionsByGroup.remove(group);
+    if (changedMember.isClustering() || !withdrawn.isEmpty()) {
+      Set<MemberFilter> filters =
+          listConsumers(group).stream()
+              .flatMap(member -> member.getConsumer(group).listSharedFilters().stream())
+              .collect(Collectors.toSet());
+      getSharedFilters(group).setLocalFilters(filters, withdrawn);
+      requestRebalance(group);
       memberReporter.reportChange();
     }
   }

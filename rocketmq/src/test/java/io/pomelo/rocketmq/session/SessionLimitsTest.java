@@ -9,7 +9,9 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.runtime.ManualRuntime;
 import io.pomelo.client.runtime.ServerAddress;
+import io.pomelo.rocketmq.cluster.BrokerDirectory;
 import io.pomelo.rocketmq.cluster.Gateway;
+import io.pomelo.rocketmq.cluster.RouteService;
 import io.pomelo.rocketmq.message.HostAddress;
 import io.pomelo.rocketmq.remoting.ConnectionBudgets;
 import io.pomelo.rocketmq.remoting.HeaderFormat;
@@ -28,9 +30,9 @@ import org.junit.jupiter.api.Test;
 class SessionLimitsTest {
   private final ConnectionBudgets budgets = new ConnectionBudgets(1L << 30);
   private final RequestDispatcher dispatcher = new RequestDispatcher();
+  private final ManualRuntime runtime = new ManualRuntime(1);
   private final ClusterClient cluster =
-      new ClusterClient(
-          new ManualRuntime(1), List.of(ServerAddress.parse("node:7400")), Duration.ofSeconds(1));
+      new ClusterClient(runtime, List.of(ServerAddress.parse("node:7400")), Duration.ofSeconds(1));
   private final SessionRegistry sessions =
       new SessionRegistry(new Gateway(cluster, 0, 0, HostAddress.UNKNOWN, () -> true), 16 << 20);
 
@@ -71,6 +73,22 @@ class SessionLimitsTest {
     assertThat(sessions.listConsumers("large")).hasSize(memberCount);
   }
 
+  @Test
+  void heartbeatAndRouteQueryWaitBrieflyForAMissingRetryTopic() {
+    Gateway gateway = new Gateway(cluster, 0, 0, HostAddress.UNKNOWN, () -> true);
+    new RouteService(gateway, new BrokerDirectory(gateway)).registerHandlers(dispatcher);
+    EmbeddedChannel heartbeat = sendHeartbeat("stock", 0);
+    EmbeddedChannel query =
+        sendRequest(RequestCode.GET_ROUTEINFO_BY_TOPIC, Map.of("topic", "%RETRY%stock"), "");
+
+    runtime.advanceMs(600);
+    heartbeat.runPendingTasks();
+    query.runPendingTasks();
+
+    assertThat(readRemark(heartbeat)).isEmpty();
+    assertThat(readRemark(query)).contains("%RETRY%stock");
+  }
+
   private EmbeddedChannel sendHeartbeat(String group, int topicCount) {
     String subscriptions =
         IntStream.range(0, topicCount)
@@ -84,12 +102,16 @@ class SessionLimitsTest {
   }
 
   private EmbeddedChannel sendRequest(RequestCode code, String body) {
+    return sendRequest(code, Map.of(), body);
+  }
+
+  private EmbeddedChannel sendRequest(RequestCode code, Map<String, String> fields, String body) {
     EmbeddedChannel channel = new EmbeddedChannel();
     RemotingConnection.serveChannel(channel, null, budgets, dispatcher);
     ByteBuf frame = Unpooled.buffer();
     HeaderFormat.JSON.writeFrame(
         frame,
-        new RemotingHeader(code.getCode(), 0, 1, 0, "", Map.of()),
+        new RemotingHeader(code.getCode(), 0, 1, 0, "", fields),
         List.of(body.replace("'", "\"").getBytes(UTF_8)));
     channel.writeInbound(frame);
     return channel;

@@ -11,6 +11,7 @@ import io.pomelo.protocol.security.Secret;
 import io.pomelo.protocol.security.StoredCredential;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -110,9 +111,8 @@ final class AccountRegistry {
 
   synchronized void addLogin(ChannelLogin login, String name, String secretHash) {
     Account account = getVerifiedAccount(name, secretHash);
-    long quota = account.getCredential().quotas().connectionCount();
-    long limit = quota == Quotas.NO_LIMIT ? defaultConnectionLimit : quota;
-    Set<ChannelLogin> logins = loginsByName.computeIfAbsent(name, _ -> new HashSet<>());
+    long limit = getConnectionLimit(account);
+    Set<ChannelLogin> logins = loginsByName.computeIfAbsent(name, _ -> new LinkedHashSet<>());
     if (logins.size() >= limit) {
       throw new PomeloException(
           ErrorCode.OVERLOADED,
@@ -121,6 +121,11 @@ final class AccountRegistry {
     }
     logins.add(login);
     login.setAccount(account);
+  }
+
+  private long getConnectionLimit(Account account) {
+    long quota = account.getCredential().quotas().connectionCount();
+    return quota == Quotas.NO_LIMIT ? defaultConnectionLimit : quota;
   }
 
   synchronized void removeLogin(ChannelLogin login, String name) {
@@ -157,8 +162,10 @@ final class AccountRegistry {
     String name = account.getCredential().name();
     Account previous = accounts.put(name, account);
     boolean keepsPermissions = previous == null || account.includesPermissionsOf(previous);
+    long freeCount = getConnectionLimit(account);
     for (ChannelLogin login : loginsByName.getOrDefault(name, Set.of())) {
-      if (keepsPermissions && account.hasSecretHash(login.getSecretHash())) {
+      if (keepsPermissions && account.hasSecretHash(login.getSecretHash()) && freeCount > 0) {
+        freeCount--;
         login.setAccount(account);
       } else {
         login.revokeAccess();

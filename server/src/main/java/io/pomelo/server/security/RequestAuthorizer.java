@@ -105,6 +105,7 @@ public final class RequestAuthorizer {
           COMMIT_OFFSETS,
           LOCK_QUEUES,
           READ_CLOCK,
+          EXCHANGE_FILTERS,
           MARK_NEW_CONSUMER,
           CHECK_NEW_CONSUMER,
           PRODUCE_BEFORE,
