@@ -7,3 +7,4 @@
 - **Test:** `BlockedRebuildTest#chunksThatTakeLongerThanTheRetryIntervalAreNotRequestedEverMoreOften`.
 
 Measuring the time between duplicates failed, because they can arrive together.
+The reproducer still failed then: the sender serves only its latest manifest, so the receiver now adopts that. No unit test covers this part.

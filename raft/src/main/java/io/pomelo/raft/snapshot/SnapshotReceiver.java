@@ -146,6 +146,14 @@ public final class SnapshotReceiver {
 
   public void handleManifest(int senderId, Manifest manifest) {
     recordResponse(/* isExpected= */ download == null);
+    if (download != null
+        && download.offset == 0
+        && download.senderId == senderId
+        && download.manifest.snapshotId() != manifest.snapshotId()) {
+      // The sender serves only the manifest of the latest request.
+      download = null;
+      positions.setMaxReportedPosition(Long.MAX_VALUE);
+    }
     if (download == null && persistentState.isRebuilding()) {
       download = new Download(senderId, manifest);
       nextRequestTimeMs = 0;
