@@ -21,14 +21,17 @@ final class Drainer {
   private final BrokerDirectory brokers;
   private int probesWithoutSuccessor;
 
+  /** A client of another node can have this one in its route, and connect at its next send. */
+  private boolean mayHaveRoutedClients = true;
+
   Drainer(Gateway gateway, BrokerDirectory brokers) {
     this.gateway = gateway;
     this.brokers = brokers;
   }
 
   /**
-   * Waits for {@code drainTime}, unless the clients have disconnected or have no other node to go
-   * to.
+   * Waits for {@code drainTime}, unless the cluster's clients have disconnected or have no other
+   * node to go to.
    */
   CompletableFuture<Void> awaitRouteQueries(Duration drainTime, BooleanSupplier hasClients) {
     return waitUntil(
@@ -41,7 +44,12 @@ final class Drainer {
                       nodes ->
                           probesWithoutSuccessor =
                               nodes.isEmpty() ? probesWithoutSuccessor + 1 : 0);
-          return !hasClients.getAsBoolean()
+          var _ =
+              brokers
+                  .findAnyClient()
+                  .whenComplete(
+                      (isFound, failure) -> mayHaveRoutedClients = failure == null && isFound);
+          return !(mayHaveRoutedClients || hasClients.getAsBoolean())
               || probesWithoutSuccessor >= MAX_PROBES_WITHOUT_SUCCESSOR;
         });
   }

@@ -193,9 +193,10 @@ public final class Node implements AutoCloseable {
     }
     directory.withdrawRocketMqAddress();
     awaitCompletion(transferLeadership(), TRANSFER_TIMEOUT);
-    if (rocketMqListener.isStarted()) {
+    if (rocketMqListener.isStarted() || router.mayBeInRoutes()) {
       awaitCompletion(
-          rocketMqListener.drainClients(), config.rocketMqDrainTime().plus(CLOSE_TIMEOUT));
+          rocketMqListener.drainClients(router.mayBeInRoutes()),
+          config.rocketMqDrainTime().plus(CLOSE_TIMEOUT));
       // An election may have returned the leadership meanwhile.
       awaitCompletion(transferLeadership(), TRANSFER_TIMEOUT);
     }

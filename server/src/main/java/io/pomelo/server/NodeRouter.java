@@ -58,6 +58,7 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
   private ClientHosts clientHosts = ClientHosts.NONE;
   private Function<TimerSendQuery, CompletableFuture<Boolean>> timerSendHandler =
       _ -> CompletableFuture.completedFuture(false);
+  private volatile boolean mayBeInRoutes;
   private @Nullable BootstrapPlan plan;
   private @Nullable NodeReplicas replicas;
 
@@ -73,6 +74,13 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
   /** Sets what answers CONFIRM_TIMER_SEND. Its futures must complete on the replica thread. */
   void setTimerSendHandler(Function<TimerSendQuery, CompletableFuture<Boolean>> handler) {
     timerSendHandler = handler;
+  }
+
+  /**
+   * Returns whether a RocketMQ adapter has probed this node for a route. Any thread may call this.
+   */
+  boolean mayBeInRoutes() {
+    return mayBeInRoutes;
   }
 
   /** Returns nothing until the node has been bootstrapped. */
@@ -188,7 +196,10 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
                     isConfirmed ->
                         request.sendResponse(target -> target.writeBoolean(isConfirmed)));
       }
-      case GET_CLIENT_HOSTS -> request.sendResponse(clientHosts);
+      case GET_CLIENT_HOSTS -> {
+        mayBeInRoutes = true;
+        request.sendResponse(clientHosts);
+      }
       case REPORT_CLIENT_HOSTS -> {
         clientHosts = request.decodeBody(body, ClientHosts::decode);
         request.sendResponse(Encodable.EMPTY);

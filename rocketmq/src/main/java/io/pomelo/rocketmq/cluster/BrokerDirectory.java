@@ -1,6 +1,7 @@
 package io.pomelo.rocketmq.cluster;
 
 import io.pomelo.client.cluster.Call;
+import io.pomelo.client.inspection.LeaderRequests;
 import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.client.runtime.ServerAddress;
 import io.pomelo.protocol.Encodable;
@@ -75,6 +76,23 @@ public final class BrokerDirectory {
   /** Returns the group's nodes that this node can reach, by broker id. */
   public CompletableFuture<List<NodeStatus>> loadStatuses(int groupId) {
     return loadSnapshot(groupId).thenApply(Snapshot::statuses);
+  }
+
+  /** Returns whether a Remoting client is connected to any reachable node of the cluster. */
+  public CompletableFuture<Boolean> findAnyClient() {
+    return gateway
+        .loadMetadata()
+        .thenCompose(
+            metadata ->
+                LeaderRequests.mapEach(
+                    metadata.getNodes(),
+                    node ->
+                        gateway
+                            .callNode(node.nodeId(), HOST_QUERY, PROBE_TIMEOUT)
+                            .handle(
+                                (hosts, failure) ->
+                                    failure == null && !hosts.responsiveIds().isEmpty())))
+        .thenApply(answers -> answers.contains(true));
   }
 
   private CompletableFuture<Snapshot> loadSnapshot(int groupId) {

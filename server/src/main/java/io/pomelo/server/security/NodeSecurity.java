@@ -114,14 +114,14 @@ public final class NodeSecurity implements AutoCloseable {
                 .newHandler(channel.alloc(), address.host(), address.port()));
   }
 
-  /** Secures an accepted native connection, and closes it if it exceeds a limit. */
-  public ChannelLogin secureClientChannel(Channel channel) {
-    ChannelLogin login = secureSigningChannel(channel);
+  /** Makes a channel of {@link #secureSigningChannel} authenticate with its first native frame. */
+  public static void requireAuthentication(Channel channel, ChannelLogin login) {
     channel.pipeline().addLast(new AuthenticationHandler(login));
-    return login;
   }
 
-  /** Like {@link #secureClientChannel}, for a protocol that signs each request. */
+  /**
+   * Adds TLS and the limits on unauthenticated clients, which suffice if each request is signed.
+   */
   public ChannelLogin secureSigningChannel(Channel channel) {
     unauthenticatedClients.admitChannel(channel);
     // Plain text passes this handler only to get an error that its sender can read: the login

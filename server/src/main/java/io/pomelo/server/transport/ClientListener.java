@@ -35,6 +35,12 @@ public final class ClientListener implements AutoCloseable {
   /** How far drained connections may exceed the budget of unsent frames, as a multiple of it. */
   private static final int DELIVERY_LIMIT_FACTOR = 4;
 
+  /** Takes over a channel, and completes once it has added its handlers. */
+  @FunctionalInterface
+  interface RemotingServer {
+    CompletableFuture<Void> serveChannel(Channel channel, @Nullable ChannelLogin login);
+  }
+
   private final EventLoopGroup networkThreads;
   private final ReplicaThread replicaThread;
   private final RequestHandler handler;
@@ -49,6 +55,7 @@ public final class ClientListener implements AutoCloseable {
   private final Map<EventLoop, ResponseOutbox> outboxes = new ConcurrentHashMap<>();
 
   private @Nullable RelayOpener relayOpener;
+  private volatile @Nullable RemotingServer remotingServer;
   private volatile long readIntervalNanos;
 
   public ClientListener(
@@ -82,6 +89,10 @@ public final class ClientListener implements AutoCloseable {
     relayOpener = opener;
   }
 
+  void acceptRemotingClients(RemotingServer server) {
+    remotingServer = server;
+  }
+
   public void bindAddress(HostPort address) throws IOException {
     Sockets.bindListener(networkThreads, address, Setting.CLIENT_PORT, this::initializeChannel);
   }
@@ -94,7 +105,27 @@ public final class ClientListener implements AutoCloseable {
     if (!limits.admitChannel(channel)) {
       return;
     }
-    ChannelLogin login = security == null ? null : security.secureClientChannel(channel);
+    ChannelLogin login = security == null ? null : security.secureSigningChannel(channel);
+    RemotingServer server = remotingServer;
+    // An io_uring channel stops responding after a move to another thread.
+    if (server == null
+        || SocketTransport.findByEventLoop(channel.eventLoop()) == SocketTransport.IO_URING) {
+      initializeNativeChannel(channel, login);
+    } else {
+      Sockets.setUnacknowledgedTimeout(channel, UNACKNOWLEDGED_TIMEOUT);
+      channel
+          .pipeline()
+          .addLast(
+              new VipChannelDetector(
+                  () -> initializeNativeChannel(channel, login),
+                  () -> server.serveChannel(channel, login)));
+    }
+  }
+
+  private void initializeNativeChannel(Channel channel, @Nullable ChannelLogin login) {
+    if (login != null) {
+      NodeSecurity.requireAuthentication(channel, login);
+    }
     if (relayOpener != null) {
       channel.pipeline().addLast(new RelayDetector(relayOpener, login));
     }

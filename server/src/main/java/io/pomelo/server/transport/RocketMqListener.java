@@ -30,10 +30,14 @@ import org.jspecify.annotations.Nullable;
  * node without such clients pays only for the listening socket.
  */
 public final class RocketMqListener implements AutoCloseable {
+  /** A client with vipChannelEnabled subtracts this from the port in its route. */
+  private static final int VIP_PORT_OFFSET = 2;
+
   private final NodeConfig config;
   private final ConnectionLimits limits;
   private final @Nullable NodeSecurity security;
   private final EventLoopGroup adapterThread;
+  private volatile @Nullable Runnable adapterStarter;
 
   // Created on the adapters' thread.
   private volatile @Nullable RocketMqAdapter adapter;
@@ -56,6 +60,13 @@ public final class RocketMqListener implements AutoCloseable {
     HostPort address = config.rocketMqAddress();
     if (address != null) {
       PauseDetector pauses = new PauseDetector(Clock.SYSTEM);
+      adapterStarter = () -> startAdapter(address, pauses);
+      if (address.port() == config.clientAddress().port() + VIP_PORT_OFFSET) {
+        clientListener.acceptRemotingClients(
+            (channel, login) ->
+                moveChannel(
+                    channel, () -> startAdapter(address, pauses).serveChannel(channel, login)));
+      }
       long intervalMs = PauseDetector.INTERVAL.toMillis();
       var _ =
           clientListener
@@ -80,12 +91,7 @@ public final class RocketMqListener implements AutoCloseable {
         .pipeline()
         .addLast(
             new RocketMqProtocolDetector(
-                () -> {
-                  if (adapter == null) {
-                    adapter = new RocketMqAdapter(createRuntime(), createOptions(address), pauses);
-                  }
-                  adapter.serveChannel(channel, login);
-                },
+                () -> startAdapter(address, pauses).serveChannel(channel, login),
                 () -> {
                   if (grpcAdapter == null) {
                     grpcAdapter =
@@ -97,6 +103,23 @@ public final class RocketMqListener implements AutoCloseable {
                       started -> () -> started.serveChannel(channel, login));
                 },
                 security == null));
+  }
+
+  private RocketMqAdapter startAdapter(HostPort address, PauseDetector pauses) {
+    if (adapter == null) {
+      adapter = new RocketMqAdapter(createRuntime(), createOptions(address), pauses);
+    }
+    return adapter;
+  }
+
+  /** Moves {@code channel} to the adapters' thread, and runs {@code installer} there. */
+  private CompletableFuture<Void> moveChannel(Channel channel, Runnable installer) {
+    CompletableFuture<Void> registration = new CompletableFuture<>();
+    channel
+        .deregister()
+        .addListener(
+            _ -> adapterThread.register(channel).addListener(_ -> registration.complete(null)));
+    return registration.thenRunAsync(installer, adapterThread);
   }
 
   private NettyRuntime createRuntime() {
@@ -141,8 +164,14 @@ public final class RocketMqListener implements AutoCloseable {
     return adapter != null || grpcAdapter != null;
   }
 
-  /** Lets the clients of the started adapters move to other nodes. */
-  public CompletableFuture<Void> drainClients() {
+  /**
+   * Lets clients move to other nodes. If {@code mayBeInRoutes}, they need not have connected yet.
+   */
+  public CompletableFuture<Void> drainClients(boolean mayBeInRoutes) {
+    Runnable starter = adapterStarter;
+    if (mayBeInRoutes && starter != null) {
+      adapterThread.execute(starter);
+    }
     return CompletableFuture.completedFuture(config.rocketMqDrainTime())
         .thenComposeAsync(
             drainTime ->
