@@ -18,6 +18,7 @@ import io.pomelo.protocol.security.ConnectionLogin;
 import io.pomelo.rocketmq.RocketMqAdapter;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.producer.PauseDetector;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ public final class GrpcAdapter implements AutoCloseable {
   private final IsolationMonitor isolation;
   private final TelemetryService telemetry;
   private final TopicConsumers consumers;
+  private final GrpcTransactionService transactions;
 
   /**
    * Any thread may create and close it. The other methods belong to the event loop of {@code
@@ -38,8 +40,7 @@ public final class GrpcAdapter implements AutoCloseable {
     gateway = options.createGateway(runtime, () -> !connections.isEmpty());
     BatchingProducer producer =
         new BatchingProducer(gateway.getCluster(), options.createProducerOptions());
-    GrpcTransactionService transactions =
-        new GrpcTransactionService(gateway, options.createProducerOptions());
+    transactions = new GrpcTransactionService(gateway, options.createProducerOptions());
     isolation = new IsolationMonitor(gateway, connections);
     UpgradeStatus upgrade = new UpgradeStatus(gateway);
     telemetry = new TelemetryService(gateway, transactions, upgrade);
@@ -82,6 +83,10 @@ public final class GrpcAdapter implements AutoCloseable {
               consumers.endPolls();
               return termination;
             });
+  }
+
+  public List<Long> listProducerHashes() {
+    return transactions.listProducerHashes();
   }
 
   @Override

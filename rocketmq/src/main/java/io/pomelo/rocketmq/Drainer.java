@@ -17,12 +17,15 @@ final class Drainer {
   /** A single probe can time out although its node is up. */
   private static final int MAX_PROBES_WITHOUT_SUCCESSOR = 3;
 
+  /** A node reports a new client only at its next poll. */
+  private static final int MAX_PROBES_WITHOUT_CLIENT = 3;
+
   private final Gateway gateway;
   private final BrokerDirectory brokers;
   private int probesWithoutSuccessor;
 
   /** A client of another node can have this one in its route, and connect at its next send. */
-  private boolean mayHaveRoutedClients = true;
+  private int probesWithoutClient;
 
   Drainer(Gateway gateway, BrokerDirectory brokers) {
     this.gateway = gateway;
@@ -48,8 +51,10 @@ final class Drainer {
               brokers
                   .findAnyClient()
                   .whenComplete(
-                      (isFound, failure) -> mayHaveRoutedClients = failure == null && isFound);
-          return !(mayHaveRoutedClients || hasClients.getAsBoolean())
+                      (isFound, failure) ->
+                          probesWithoutClient =
+                              failure == null && isFound ? 0 : probesWithoutClient + 1);
+          return (probesWithoutClient >= MAX_PROBES_WITHOUT_CLIENT && !hasClients.getAsBoolean())
               || probesWithoutSuccessor >= MAX_PROBES_WITHOUT_SUCCESSOR;
         });
   }

@@ -33,7 +33,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -101,11 +100,7 @@ public final class Node implements AutoCloseable {
     clientListener.enableRelays(new RelayOpener(config.nodeId(), replicaThread, router, security));
     peerNetwork.acceptRelayedClients(clientListener);
     rocketMqListener = new RocketMqListener(config, connectionLimits, security);
-    router.setTimerSendHandler(
-        query ->
-            rocketMqListener
-                .confirmTimerSend(query)
-                .thenApplyAsync(Function.identity(), replicaThread));
+    router.connectAdapters(rocketMqListener, replicaThread);
     httpListener =
         new HttpListener(config, new ReplicaThreadInspector(router, replicaThread), security);
   }

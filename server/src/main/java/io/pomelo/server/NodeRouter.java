@@ -7,6 +7,7 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Release;
+import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
@@ -29,6 +30,7 @@ import io.pomelo.raft.Replica;
 import io.pomelo.server.environment.NodeEnvironment;
 import io.pomelo.server.leadership.LeaderWatch;
 import io.pomelo.server.security.RequestAuthorizer;
+import io.pomelo.server.transport.AdapterQueries;
 import io.pomelo.server.transport.PeerFrameType;
 import io.pomelo.server.transport.PeerHandler;
 import java.io.IOException;
@@ -37,7 +39,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,8 +59,8 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
   private final LeaderWatch brokerWatch;
   private final LeaderWatch controllerWatch;
   private ClientHosts clientHosts = ClientHosts.NONE;
-  private Function<TimerSendQuery, CompletableFuture<Boolean>> timerSendHandler =
-      _ -> CompletableFuture.completedFuture(false);
+  private AdapterQueries adapters = new AdapterQueries() {};
+  private Executor replicaThread = Runnable::run;
   private volatile boolean mayBeInRoutes;
   private @Nullable BootstrapPlan plan;
   private @Nullable NodeReplicas replicas;
@@ -71,9 +74,9 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
     controllerWatch = new LeaderWatch(clock, () -> getStatus(false));
   }
 
-  /** Sets what answers CONFIRM_TIMER_SEND. Its futures must complete on the replica thread. */
-  void setTimerSendHandler(Function<TimerSendQuery, CompletableFuture<Boolean>> handler) {
-    timerSendHandler = handler;
+  void connectAdapters(AdapterQueries adapters, Executor replicaThread) {
+    this.adapters = adapters;
+    this.replicaThread = replicaThread;
   }
 
   /**
@@ -188,14 +191,16 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
           requireReplicas()
               .handleTransferRequest(
                   request, request.decodeBody(body, TransferLeadershipRequest::decode));
-      case CONFIRM_TIMER_SEND -> {
-        var _ =
-            timerSendHandler
-                .apply(request.decodeBody(body, TimerSendQuery::decode))
-                .thenAccept(
-                    isConfirmed ->
-                        request.sendResponse(target -> target.writeBoolean(isConfirmed)));
-      }
+      case CONFIRM_TIMER_SEND ->
+          respondLater(
+              request,
+              adapters.confirmTimerSend(request.decodeBody(body, TimerSendQuery::decode)),
+              ByteBuf::writeBoolean);
+      case LIST_GRPC_PRODUCERS ->
+          respondLater(
+              request,
+              adapters.listGrpcProducers(),
+              (target, hashes) -> Wire.writeList(target, hashes, ByteBuf::writeLong));
       case GET_CLIENT_HOSTS -> {
         mayBeInRoutes = true;
         request.sendResponse(clientHosts);
@@ -220,6 +225,13 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
           throw new PomeloException(
               ErrorCode.UNSUPPORTED_REQUEST, request.type() + " is not a request");
     }
+  }
+
+  private <T> void respondLater(
+      Request request, CompletableFuture<T> result, BiConsumer<ByteBuf, T> encoder) {
+    var _ =
+        result.thenAcceptAsync(
+            value -> request.sendResponse(target -> encoder.accept(target, value)), replicaThread);
   }
 
   private void handleStatusRequest(Request request, NodeStatusRequest query) {

@@ -24,6 +24,7 @@ import io.pomelo.protocol.inspection.MessageFilter;
 import io.pomelo.protocol.inspection.MessageLocation;
 import io.pomelo.protocol.inspection.MessageState;
 import io.pomelo.protocol.inspection.TimerCount;
+import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.time.Duration;
@@ -69,6 +70,12 @@ public final class ClusterMessageAdmin implements MessageAdmin {
     return requests
         .loadView()
         .thenCompose(view -> readMessage(view, messageId, Limits.MAX_BODY_BYTES));
+  }
+
+  /** Like {@link #getMessageAsync(String)}, but it does not wait for the controller's metadata. */
+  public CompletableFuture<MessageDetails> getMessageAsync(
+      ClusterMetadata metadata, String messageId) {
+    return readMessage(new MetadataLookup(metadata), messageId, Limits.MAX_BODY_BYTES);
   }
 
   @Override

@@ -52,7 +52,6 @@ final class CheckCredits implements Callback<Encodable> {
   void releaseCredit(long position) {
     activePositions.remove(position);
     grantOutdated = true;
-    sendGrantIfDue();
   }
 
   void sendGrantIfDue() {

@@ -197,6 +197,9 @@ public final class CheckResponder implements NodeListener {
       sendDecision(check, state == TransactionState.COMMITTED);
     }
     check.credits().releaseCredit(check.transactionId().position());
+    if (isCheckedGroup.test(check.transactionId().groupId())) {
+      check.credits().sendGrantIfDue();
+    }
     startChecks();
   }
 

@@ -23,8 +23,12 @@ final class RawClient implements AutoCloseable {
 
   /** Makes later calls those of another client on the same connection. */
   void useNewClientId(String language) {
+    useClientId(UUID.randomUUID().toString(), language);
+  }
+
+  void useClientId(String clientId, String language) {
     Metadata headers = new Metadata();
-    headers.put(createKey("x-mq-client-id"), UUID.randomUUID().toString());
+    headers.put(createKey("x-mq-client-id"), clientId);
     headers.put(createKey("x-mq-language"), language);
     channel =
         ClientInterceptors.intercept(

@@ -10,7 +10,6 @@ import apache.rocketmq.v2.RecoverOrphanedTransactionCommand;
 import apache.rocketmq.v2.TelemetryCommand;
 import apache.rocketmq.v2.TransactionResolution;
 import io.pomelo.client.Message;
-import io.pomelo.client.MessageAdmin;
 import io.pomelo.client.MessageDetails;
 import io.pomelo.client.OpenTransaction;
 import io.pomelo.client.ProducerOptions;
@@ -22,6 +21,7 @@ import io.pomelo.client.producer.SendDeadline;
 import io.pomelo.client.runtime.PeriodicTask;
 import io.pomelo.client.transaction.TransactionDecider;
 import io.pomelo.grpc.message.ProtobufMessages;
+import io.pomelo.grpc.producer.CheckStreamElection.Candidate;
 import io.pomelo.grpc.session.TelemetryService;
 import io.pomelo.grpc.transport.CallDispatcher;
 import io.pomelo.grpc.transport.CallException;
@@ -50,6 +50,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Relays half messages, decisions and checks. The API has no producer groups, so the producers of a
@@ -61,6 +62,7 @@ public final class GrpcTransactionService implements TelemetryService.ProducerLi
   private static final Duration IDLE_CHECK_INTERVAL = Duration.ofSeconds(5);
 
   private final class TopicProducers {
+    final String topic;
     final BatchingTransactionProducer producer;
     final TransactionDecider decider;
     final Set<GrpcCall<TelemetryCommand>> streams = new HashSet<>();
@@ -71,18 +73,29 @@ public final class GrpcTransactionService implements TelemetryService.ProducerLi
     final Set<GrpcCall<TelemetryCommand>> checkerStreams = new HashSet<>();
 
     TopicProducers(String topic) {
+      this.topic = topic;
       producer =
           BatchingTransactionProducer.start(
-              gateway.getCluster(), options, getProducerGroup(topic), checks, _ -> true);
+              gateway.getCluster(),
+              options,
+              getProducerGroup(topic),
+              checks,
+              _ -> streamReceivers().findAny().isPresent());
       decider = createDecider(topic);
+    }
+
+    Stream<GrpcCall<TelemetryCommand>> streamReceivers() {
+      return (checkerStreams.isEmpty() ? streams : checkerStreams)
+          .stream().filter(stream -> election.isElected(new Candidate(topic, stream)));
     }
   }
 
   private final Gateway gateway;
   private final ProducerOptions options;
-  private final MessageAdmin messages;
+  private final ClusterMessageAdmin messages;
   private final CheckRelay checks;
   private final PeriodicTask idleCheck;
+  private final CheckStreamElection election;
 
   /** Each read can return the largest body. */
   private final ConcurrencyLimit reads = new ConcurrencyLimit(4);
@@ -98,6 +111,20 @@ public final class GrpcTransactionService implements TelemetryService.ProducerLi
     checks = new CheckRelay(gateway, this::findHalfMessage);
     idleCheck =
         new PeriodicTask(gateway.getRuntime(), IDLE_CHECK_INTERVAL, this::closeIdleProducers);
+    election = new CheckStreamElection(gateway, this::listCandidates);
+  }
+
+  /** Returns the response to LIST_GRPC_PRODUCERS. */
+  public List<Long> listProducerHashes() {
+    return election.listClientHashes();
+  }
+
+  private List<Candidate> listCandidates() {
+    return producersByTopic.values().stream()
+        .flatMap(
+            producers ->
+                producers.streams.stream().map(stream -> new Candidate(producers.topic, stream)))
+        .toList();
   }
 
   public void registerHandlers(CallDispatcher dispatcher) {
@@ -178,6 +205,7 @@ public final class GrpcTransactionService implements TelemetryService.ProducerLi
 
   private TopicProducers getProducers(String topic) {
     idleCheck.ensureScheduled();
+    election.startElections();
     return producersByTopic.computeIfAbsent(topic, TopicProducers::new);
   }
 
@@ -232,7 +260,12 @@ public final class GrpcTransactionService implements TelemetryService.ProducerLi
   private CompletableFuture<Optional<CheckRelay.HalfMessage>> findHalfMessage(
       OpenTransaction check) {
     return reads
-        .submitOperation(() -> messages.getMessageAsync(check.transactionId()))
+        .submitOperation(
+            () ->
+                gateway
+                    .loadMetadata()
+                    .thenCompose(
+                        metadata -> messages.getMessageAsync(metadata, check.transactionId())))
         .thenApply(
             details -> {
               if (details.state() != MessageState.HALF) {
@@ -262,7 +295,7 @@ public final class GrpcTransactionService implements TelemetryService.ProducerLi
     }
     boolean hasChecker = !producers.checkerStreams.isEmpty();
     List<GrpcCall<TelemetryCommand>> streams =
-        new ArrayList<>(hasChecker ? producers.checkerStreams : producers.streams);
+        new ArrayList<>(producers.streamReceivers().toList());
     Collections.shuffle(streams, gateway.getRuntime().getRandom());
     TelemetryCommand command =
         TelemetryCommand.newBuilder()

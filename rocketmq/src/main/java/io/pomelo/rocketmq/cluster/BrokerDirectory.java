@@ -88,10 +88,11 @@ public final class BrokerDirectory {
                     metadata.getNodes(),
                     node ->
                         gateway
-                            .callNode(node.nodeId(), HOST_QUERY, PROBE_TIMEOUT)
+                            .callNode(
+                                node.nodeId(), HOST_QUERY, gateway.getCluster().getRequestTimeout())
                             .handle(
                                 (hosts, failure) ->
-                                    failure == null && !hosts.responsiveIds().isEmpty())))
+                                    failure == null && !hosts.equals(ClientHosts.NONE))))
         .thenApply(answers -> answers.contains(true));
   }
 

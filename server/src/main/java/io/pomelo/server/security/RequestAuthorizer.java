@@ -93,7 +93,11 @@ public final class RequestAuthorizer {
       case EXCHANGE_COMMIT -> () -> {};
       // The target authorizes each relayed request.
       case RELAY -> () -> {};
-      case REPORT_CLIENT_HOSTS, GET_CLIENT_HOSTS, CONFIRM_TIMER_SEND, REPORT_PULL_DELAY ->
+      case REPORT_CLIENT_HOSTS,
+          GET_CLIENT_HOSTS,
+          CONFIRM_TIMER_SEND,
+          LIST_GRPC_PRODUCERS,
+          REPORT_PULL_DELAY ->
           this::denyRequest;
       // A stream belongs to its connection, and StreamService checks the queues that it gains.
       case UPDATE_STREAM, CLOSE_STREAM -> () -> {};

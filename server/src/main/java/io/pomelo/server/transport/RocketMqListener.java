@@ -21,6 +21,7 @@ import io.pomelo.server.security.ConnectionLimits;
 import io.pomelo.server.security.NodeSecurity;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Accepts RocketMQ clients of both protocols. Each adapter starts with its first connection, so a
  * node without such clients pays only for the listening socket.
  */
-public final class RocketMqListener implements AutoCloseable {
+public final class RocketMqListener implements AdapterQueries, AutoCloseable {
   /** A client with vipChannelEnabled subtracts this from the port in its route. */
   private static final int VIP_PORT_OFFSET = 2;
 
@@ -150,11 +151,19 @@ public final class RocketMqListener implements AutoCloseable {
     return channel;
   }
 
-  /** Answers {@code query} on the adapters' thread. */
+  @Override
+  public CompletableFuture<List<Long>> listGrpcProducers() {
+    CompletableFuture<GrpcAdapter> started = grpcAdapter;
+    return started == null
+        ? AdapterQueries.super.listGrpcProducers()
+        : started.thenApplyAsync(GrpcAdapter::listProducerHashes, adapterThread);
+  }
+
+  @Override
   public CompletableFuture<Boolean> confirmTimerSend(TimerSendQuery query) {
     RocketMqAdapter started = adapter;
     return started == null
-        ? CompletableFuture.completedFuture(false)
+        ? AdapterQueries.super.confirmTimerSend(query)
         : CompletableFuture.completedFuture(query)
             .thenComposeAsync(started::confirmTimerSend, adapterThread);
   }

@@ -1,0 +1,134 @@
+package io.pomelo.grpctests.latest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import apache.rocketmq.v2.Code;
+import apache.rocketmq.v2.Encoding;
+import apache.rocketmq.v2.HeartbeatRequest;
+import apache.rocketmq.v2.Message;
+import apache.rocketmq.v2.MessageType;
+import apache.rocketmq.v2.Publishing;
+import apache.rocketmq.v2.Resource;
+import apache.rocketmq.v2.SendMessageRequest;
+import apache.rocketmq.v2.Settings;
+import apache.rocketmq.v2.SystemProperties;
+import apache.rocketmq.v2.TelemetryCommand;
+import io.pomelo.grpctests.GrpcTarget;
+import io.pomelo.grpctests.StockClients;
+import io.pomelo.peers.rocketmq.RocketMqAdmin;
+import io.pomelo.server.cluster.LocalCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.rocketmq.shaded.com.google.protobuf.ByteString;
+import org.apache.rocketmq.shaded.io.grpc.stub.StreamObserver;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
+
+@Isolated
+class CheckStreamTest {
+  /** Over twice as many as a node could read within the timeout if it waited for the controller. */
+  private static final int TRANSACTION_COUNT = 300;
+
+  private static final Resource TOPIC = Resource.newBuilder().setName("orders").build();
+
+  @Test
+  void checksUseOneStreamOfAClientAndNeedNoController(@TempDir Path directory) throws Exception {
+    try (LocalCluster cluster = GrpcTarget.buildCluster(directory).start();
+        RocketMqAdmin admin = new RocketMqAdmin(getAddress(cluster, 1));
+        RawClient first = new RawClient(getAddress(cluster, 1));
+        RawClient second = new RawClient(getAddress(cluster, 4))) {
+      StockClients.awaitAssertion(
+          () ->
+              assertThatCode(() -> admin.createTopic(TOPIC.getName(), 4, "MIXED"))
+                  .doesNotThrowAnyException());
+      for (int index = 0; index < TRANSACTION_COUNT; index++) {
+        SendMessageRequest request = createHalfMessage();
+        Awaitility.await()
+            .atMost(StockClients.TIMEOUT)
+            .pollDelay(Duration.ZERO)
+            .pollInSameThread()
+            .dontCatchUncaughtExceptions()
+            .untilAsserted(
+                () ->
+                    assertThat(
+                            first.createBlockingStub().sendMessage(request).getStatus().getCode())
+                        .isEqualTo(Code.OK));
+      }
+      cluster.killNodes(List.of(0, 3));
+
+      Set<String> firstIds = collectChecks(first);
+      Set<String> secondIds = collectChecks(second);
+
+      StockClients.awaitAssertion(
+          () -> {
+            var _ = first.createBlockingStub().heartbeat(HeartbeatRequest.getDefaultInstance());
+            assertThat(firstIds).hasSizeGreaterThanOrEqualTo(TRANSACTION_COUNT);
+          });
+      assertThat(secondIds).isEmpty();
+    }
+  }
+
+  private static String getAddress(LocalCluster cluster, int nodeId) {
+    return cluster.getConfigs().get(nodeId).rocketMqAddress().toString();
+  }
+
+  private static SendMessageRequest createHalfMessage() {
+    SystemProperties.Builder system =
+        SystemProperties.newBuilder()
+            .setMessageType(MessageType.TRANSACTION)
+            .setBodyEncoding(Encoding.IDENTITY)
+            .setMessageId(UUID.randomUUID().toString());
+    return SendMessageRequest.newBuilder()
+        .addMessages(
+            Message.newBuilder()
+                .setTopic(TOPIC)
+                .setSystemProperties(system)
+                .setBody(ByteString.copyFromUtf8("half")))
+        .build();
+  }
+
+  /**
+   * Opens a stream of the same producer, and returns the growing set of its checked transactions.
+   */
+  private static Set<String> collectChecks(RawClient client) {
+    Set<String> transactionIds = ConcurrentHashMap.newKeySet();
+    CompletableFuture<Boolean> registration = new CompletableFuture<>();
+    client.useClientId("producer", "JAVA");
+    client
+        .createStub()
+        .telemetry(
+            new StreamObserver<>() {
+              @Override
+              public void onNext(TelemetryCommand command) {
+                registration.complete(true);
+                if (command.hasRecoverOrphanedTransactionCommand()) {
+                  transactionIds.add(
+                      command.getRecoverOrphanedTransactionCommand().getTransactionId());
+                }
+              }
+
+              @Override
+              public void onError(Throwable failure) {
+                registration.completeExceptionally(failure);
+              }
+
+              @Override
+              public void onCompleted() {}
+            })
+        .onNext(
+            TelemetryCommand.newBuilder()
+                .setSettings(
+                    Settings.newBuilder().setPublishing(Publishing.newBuilder().addTopics(TOPIC)))
+                .build());
+    assertThat(registration).succeedsWithin(StockClients.TIMEOUT);
+    return transactionIds;
+  }
+}

@@ -1,0 +1,16 @@
+package io.pomelo.server.transport;
+
+import io.pomelo.protocol.node.TimerSendQuery;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** What other nodes ask a node's RocketMQ adapters. The defaults apply before an adapter starts. */
+public interface AdapterQueries {
+  default CompletableFuture<Boolean> confirmTimerSend(TimerSendQuery query) {
+    return CompletableFuture.completedFuture(false);
+  }
+
+  default CompletableFuture<List<Long>> listGrpcProducers() {
+    return CompletableFuture.completedFuture(List.of());
+  }
+}
