@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.compatibility.Scenario;
 import io.pomelo.protocol.ExpectedFailure;
-import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.apache.rocketmq.client.consumer.DefaultMQPushConsumer;
@@ -18,15 +17,34 @@ import org.junit.jupiter.api.Test;
 
 class ClientOptionTest extends Scenario {
   @Test
-  void clientsWithTheVipChannelSendAndReceive() throws Exception {
+  void producerWithTheVipChannelSends() throws Exception {
     createTopic(1);
     DefaultMQProducer producer = new DefaultMQProducer(createName("producers"));
     producer.setVipChannelEnabled(true);
     startProducer(producer).send(createMessage("vip"));
+
+    assertThat(getBodies(readTopic(topic, 1))).containsExactly("vip");
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "outside-remoting-vip-channel-fails",
+      message = "(?s).*members for the rebalance.*")
+  @SuppressWarnings("deprecation")
+  void consumerWithTheVipChannelCanRebalance() throws Exception {
+    createTopic(1);
     DefaultMQPushConsumer consumer = createPushConsumer(group);
     consumer.setVipChannelEnabled(true);
 
-    awaitBodies(consumeConcurrently(consumer), List.of("vip"));
+    consumeConcurrently(consumer);
+
+    assertThat(
+            consumer
+                .getDefaultMQPushConsumerImpl()
+                .getmQClientFactory()
+                .findConsumerIdList(topic, group))
+        .as("members for the rebalance")
+        .hasSize(1);
   }
 
   @Test

@@ -108,6 +108,24 @@ class RepeatedSendTest extends Scenario {
     assertThat(listMessages()).as("copies of the plain message").hasSize(1);
   }
 
+  @Test
+  @ExpectedFailure(
+      bug = "remoting-delayed-send-stored-late",
+      message = "(?s).*messages of the key.*")
+  void attemptWithAShortTimeoutIsNotStoredBehindItsSuccessor() throws Exception {
+    createTopic(1);
+    Message message = createMessage("first", SHARDING_KEY, "order-1");
+    long bornAtMs = beginCall(message);
+    RemotingCommand abandonedAttempt = createAttempt(message, bornAtMs);
+    message.setBody(new byte[1]);
+    sendAttempt(SECOND_GROUP_NODE, createAttempt(message, bornAtMs + 500));
+    try (RawClient client = openClient(FIRST_GROUP_NODE)) {
+      client.invokeRequest(abandonedAttempt);
+    }
+
+    assertThat(listMessages()).as("messages of the key").hasSize(1);
+  }
+
   /** Returns the born time. The key names a process of its own, which other tests do not affect. */
   private long beginCall(Message message) {
     String key = MessageClientIDSetter.createUniqID();
