@@ -1,6 +1,7 @@
 package com.example.shop;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.pomelo.client.Message;
@@ -41,7 +42,7 @@ class LifecycleTest {
   static class DefaultStockService implements StockService {
     private final CompletableFuture<String> firstBody = new CompletableFuture<>();
 
-    @PomeloListener(group = "stock", topics = "orders")
+    @PomeloListener(group = "stock", topics = "${shop.topic:orders}")
     void handleOrder(String body) {
       firstBody.complete(body);
     }
@@ -74,6 +75,23 @@ class LifecycleTest {
               .succeedsWithin(TIMEOUT)
               .isEqualTo("created");
         });
+  }
+
+  @Test
+  void listenerStartsWhenItsBeanIsCreatedAfterAFailedAttempt() {
+    lazyRunner
+        .withPropertyValues("shop.topic=refunds")
+        .run(
+            context -> {
+              assertThatThrownBy(() -> context.getBean(StockService.class))
+                  .hasMessageContaining("refunds");
+              BROKER.getClient().newAdminClient().createTopic("refunds");
+              context.getBean(Producer.class).send(Message.builder("refunds").body("paid").build());
+
+              assertThat(context.getBean(StockService.class).getFirstBody())
+                  .succeedsWithin(TIMEOUT)
+                  .isEqualTo("paid");
+            });
   }
 
   @Test

@@ -24,6 +24,7 @@ import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.boot.test.context.SpringBootTest;
 import org.springframework.dao.DuplicateKeyException;
 import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.jdbc.datasource.DelegatingDataSource;
 import org.springframework.jdbc.datasource.DriverManagerDataSource;
 import org.springframework.jdbc.support.JdbcTransactionManager;
 import org.springframework.test.context.DynamicPropertyRegistry;
@@ -225,13 +226,13 @@ class OrderFlowTest {
   @Test
   void sendInATransactionOfAnotherDatabaseIsRefusedWithoutAutoCommit(
       @Autowired HikariDataSource source) {
-    try (HikariDataSource manualSource = new HikariDataSource();
+    HikariDataSource manualSource = new HikariDataSource();
+    manualSource.setJdbcUrl(source.getJdbcUrl());
+    manualSource.setUsername(source.getUsername());
+    manualSource.setAutoCommit(false);
+    try (manualSource;
         PomeloTransactions transactions =
             createTransactions(manualSource, call -> call.proceed())) {
-      manualSource.setJdbcUrl(source.getJdbcUrl());
-      manualSource.setUsername(source.getUsername());
-      manualSource.setAutoCommit(false);
-
       runInOtherDatabase(
           () -> {
             // This binds a connection, which nothing commits, to the other transaction.
@@ -240,6 +241,48 @@ class OrderFlowTest {
                 .isInstanceOf(IllegalTransactionStateException.class);
           });
     }
+  }
+
+  @Test
+  void sendIsRefusedIfOtherThreadsGetAnotherDatabase(@Autowired DataSource source) {
+    Thread tenantThread = Thread.currentThread();
+    DataSource routingSource =
+        new DelegatingDataSource() {
+          @Override
+          public DataSource getTargetDataSource() {
+            return Thread.currentThread() == tenantThread
+                ? source
+                : new DriverManagerDataSource("jdbc:h2:mem:other");
+          }
+        };
+    try (PomeloTransactions transactions =
+        createTransactions(routingSource, call -> call.proceed())) {
+      TransactionTemplate template =
+          new TransactionTemplate(new JdbcTransactionManager(routingSource));
+
+      assertThatThrownBy(
+              () -> template.execute(status -> transactions.send(createEvent("tenant", "CREATED"))))
+          .isInstanceOf(IllegalTransactionStateException.class)
+          .hasMessageContaining("by thread");
+    }
+  }
+
+  @Test
+  void sendAfterTheCommitIsRefused(@Autowired PomeloTransactions transactions) {
+    TransactionSynchronization lateSender =
+        new TransactionSynchronization() {
+          @Override
+          public void afterCommit() {
+            transactions.send(createEvent("late", "CREATED"));
+          }
+        };
+
+    assertThatThrownBy(
+            () ->
+                databaseTransactions.executeWithoutResult(
+                    status ->
+                        TransactionSynchronizationManager.registerSynchronization(lateSender)))
+        .isInstanceOf(IllegalTransactionStateException.class);
   }
 
   private static void runInOtherDatabase(Runnable action) {

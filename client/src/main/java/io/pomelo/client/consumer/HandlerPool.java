@@ -93,7 +93,7 @@ final class HandlerPool {
     this.handler = handler;
     this.workerCounts = new WorkerCounts(options.concurrency());
     this.clock = clock;
-    this.starvationProbe = new StarvationProbe(options.executor(), clock);
+    this.starvationProbe = new StarvationProbe(clock);
     this.longestCallExpiry = new Deadline(clock);
     this.eventLoop = eventLoop;
     this.stopListener = stopListener;
@@ -189,7 +189,7 @@ final class HandlerPool {
     hasBacklog =
         readyTasks.getCount() * meanTaskNanos
             > MIN_BACKLOG_NANOS * Math.max(1, workerCounts.getRunningCount());
-    starvationProbe.poll(oldestTask >= 0 && workerCounts.getRunningCount() > 0);
+    starvationProbe.poll(oldestTask >= 0 ? workers.peek() : null);
     workers.removeIf(HandlerWorker::hasEnded);
     exchangeTasks();
     // Neither a partial batch nor a flush may wait for a worker whose handler call hangs.

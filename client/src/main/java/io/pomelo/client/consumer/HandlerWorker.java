@@ -1,5 +1,6 @@
 package io.pomelo.client.consumer;
 
+import io.pomelo.client.runtime.VirtualThreads;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
@@ -63,6 +64,10 @@ final class HandlerWorker {
   @Nullable Call findCall() {
     Work work = currentWork.get();
     return work == null ? null : new Call(this, work);
+  }
+
+  boolean isVirtual() {
+    return VirtualThreads.isVirtual(thread);
   }
 
   void markEnded() {

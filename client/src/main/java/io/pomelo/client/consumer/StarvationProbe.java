@@ -1,25 +1,28 @@
 package io.pomelo.client.consumer;
 
+import io.pomelo.client.runtime.VirtualThreads;
 import io.pomelo.protocol.Clock;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Detects that a pool's busy workers keep their executor from running anything else. Nothing
- * preempts a virtual thread, so they would otherwise stop all others of the process until their
- * backlog is gone.
+ * Detects that a pool's busy virtual threads keep all others of the process from running. Nothing
+ * preempts a virtual thread, so they would otherwise do so until their backlog is gone.
  */
 final class StarvationProbe {
   private static final Duration MAX_WAIT = Duration.ofMillis(200);
 
-  private final Executor executor;
+  /** Not the pool's executor, which may block its caller or discard a task. */
+  private static final Optional<ExecutorService> EXECUTOR = VirtualThreads.createExecutor();
+
   private final Deadline deadline;
   private CompletableFuture<Void> probe = CompletableFuture.completedFuture(null);
   private volatile boolean isStarving;
 
-  StarvationProbe(Executor executor, Clock clock) {
-    this.executor = executor;
+  StarvationProbe(Clock clock) {
     deadline = new Deadline(clock);
     deadline.setAfter(MAX_WAIT);
   }
@@ -29,22 +32,16 @@ final class StarvationProbe {
     return isStarving;
   }
 
-  /** {@code isBusy} is whether workers are running and tasks wait for them. */
-  void poll(boolean isBusy) {
-    if (!isBusy) {
+  /** {@code busyWorker} is any running worker if tasks wait, and otherwise null. */
+  void poll(@Nullable HandlerWorker busyWorker) {
+    if (busyWorker == null) {
       deadline.setAfter(MAX_WAIT);
     } else if (deadline.hasPassed() && probe.isDone()) {
       deadline.setAfter(MAX_WAIT);
-      submitProbe();
+      if (busyWorker.isVirtual() && EXECUTOR.isPresent()) {
+        probe = CompletableFuture.runAsync(() -> {}, EXECUTOR.get());
+      }
     }
     isStarving = deadline.hasPassed() && !probe.isDone();
-  }
-
-  private void submitProbe() {
-    try {
-      probe = CompletableFuture.runAsync(() -> {}, executor);
-    } catch (RuntimeException | OutOfMemoryError e) {
-      // The start of the next worker meets the same failure, and handles it.
-    }
   }
 }

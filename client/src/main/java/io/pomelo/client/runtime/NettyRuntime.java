@@ -41,7 +41,8 @@ public final class NettyRuntime implements ClientRuntime {
       new HostResolver(NameLookups::lookUpCached, NameLookups::lookUpUncached);
   private final ExecutorService platformExecutor =
       Executors.newCachedThreadPool(new DefaultThreadFactory("pomelo-handler", true));
-  private final ExecutorService blockingExecutor = createBlockingExecutor();
+  private final ExecutorService blockingExecutor =
+      VirtualThreads.createExecutor().orElse(platformExecutor);
 
   /** Securely seeded, because ids drawn by different processes must not collide. */
   private final RandomGenerator random =
@@ -186,16 +187,6 @@ public final class NettyRuntime implements ClientRuntime {
   private void runUnlessClosed(Runnable task) {
     if (!closed) {
       task.run();
-    }
-  }
-
-  /** Uses virtual threads where they exist. The library is compiled for Java 17, which has none. */
-  private ExecutorService createBlockingExecutor() {
-    try {
-      return (ExecutorService)
-          Executors.class.getMethod("newVirtualThreadPerTaskExecutor").invoke(null);
-    } catch (ReflectiveOperationException e) {
-      return platformExecutor;
     }
   }
 }

@@ -2,9 +2,12 @@ package io.pomelo.client.consumer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -73,6 +76,32 @@ class BacklogFairnessTest {
     executor.shutdown();
 
     assertThat(countAtOtherThread.get()).isLessThan(backlogSize / 2);
+  }
+
+  /** An executor may block its caller, the event loop, beyond that limit. */
+  @Test
+  void executorGetsNoMoreTasksThanTheConcurrency() {
+    AtomicInteger activeCount = new AtomicInteger();
+    List<Integer> activeCounts = new ArrayList<>();
+    Executor executor =
+        task -> {
+          activeCounts.add(activeCount.incrementAndGet());
+          fixture
+              .runtime
+              .getBlockingExecutor()
+              .execute(
+                  () -> {
+                    task.run();
+                    activeCount.decrementAndGet();
+                  });
+        };
+    fixture.startConsumer(
+        fixture.newBuilder().concurrency(1).executor(executor), message -> fixture.advanceMs(500));
+
+    appendBacklog(5);
+    fixture.advanceMs(100);
+
+    assertThat(activeCounts).containsOnly(1);
   }
 
   private void appendBacklog(int keyCount) {

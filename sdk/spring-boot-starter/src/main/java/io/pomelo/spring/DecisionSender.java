@@ -97,11 +97,13 @@ final class DecisionSender implements AutoCloseable {
   }
 
   private static ExecutorService createExecutor(String threadName) {
-    return Executors.newSingleThreadExecutor(
-        task -> {
-          Thread thread = new Thread(task, threadName);
-          thread.setDaemon(true);
-          return thread;
-        });
+    return Executors.newSingleThreadExecutor(task -> createThread(task, threadName));
+  }
+
+  /** Returns a daemon thread that inherits no value by which a data source could route. */
+  static Thread createThread(Runnable task, String name) {
+    Thread thread = new Thread(null, task, name, 0, false);
+    thread.setDaemon(true);
+    return thread;
   }
 }

@@ -97,14 +97,24 @@ final class ListenerContainer implements SmartLifecycle {
 
   private synchronized void startListeners(
       String beanName, Object bean, Map<Method, PomeloListener> listeners) {
-    if (isRunning && !listeners.isEmpty() && startedBeanNames.add(beanName)) {
-      listeners.forEach(
-          (method, listener) -> {
-            Consumer consumer = startConsumer(beanName, bean, method, listener);
-            consumers.add(consumer);
-            keepJvmRunning(consumer);
-          });
+    if (!isRunning || listeners.isEmpty() || startedBeanNames.contains(beanName)) {
+      return;
     }
+    List<Consumer> startedConsumers = new ArrayList<>();
+    try {
+      listeners.forEach(
+          (method, listener) ->
+              startedConsumers.add(startConsumer(beanName, bean, method, listener)));
+    } catch (RuntimeException e) {
+      // The creation of a lazy bean may be repeated.
+      for (Consumer consumer : startedConsumers) {
+        var unused = consumer.closeAsync();
+      }
+      throw e;
+    }
+    startedBeanNames.add(beanName);
+    consumers.addAll(startedConsumers);
+    startedConsumers.forEach(ListenerContainer::keepJvmRunning);
   }
 
   /** All threads of the client are daemon threads. */

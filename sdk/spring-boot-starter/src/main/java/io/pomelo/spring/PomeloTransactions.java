@@ -7,6 +7,8 @@ import io.pomelo.client.TransactionChecker;
 import io.pomelo.client.TransactionProducer;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import javax.sql.DataSource;
 import org.springframework.dao.ConcurrencyFailureException;
@@ -30,7 +32,12 @@ public final class PomeloTransactions implements AutoCloseable {
   private static final TransactionDefinition EXISTING_TRANSACTION =
       new DefaultTransactionDefinition(TransactionDefinition.PROPAGATION_MANDATORY);
 
+  /** The last two may have begun a new transaction inside the first. */
+  private static final Set<String> SCOPE_METHOD_NAMES =
+      Set.of("invokeAfterCommit", "invokeWithinTransaction", "execute");
+
   private final JdbcTransactionManager transactionManager;
+  private final DatabaseGuard databaseGuard;
   private final OutcomeTable outcomes;
   private final DecisionSender decisions;
   private final TransactionProducer producer;
@@ -39,6 +46,7 @@ public final class PomeloTransactions implements AutoCloseable {
   public PomeloTransactions(
       DataSource dataSource, Function<TransactionChecker, TransactionProducer> producerFactory) {
     transactionManager = new JdbcTransactionManager(dataSource);
+    databaseGuard = new DatabaseGuard(dataSource);
     outcomes = new OutcomeTable(dataSource);
     decisions = new DecisionSender(outcomes);
     producer = producerFactory.apply(check -> outcomes.resolveState(check.transactionId()));
@@ -56,6 +64,7 @@ public final class PomeloTransactions implements AutoCloseable {
    */
   public List<SendResult> send(Message... messages) {
     ConnectionHolder connection = getTransactionConnection();
+    databaseGuard.checkCurrentDatabase();
     Transaction transaction = producer.prepare(messages);
     TransactionSynchronizationManager.registerSynchronization(
         new Decision(transaction, connection));
@@ -85,6 +94,7 @@ public final class PomeloTransactions implements AutoCloseable {
     // manager, or one that JdbcTemplate has bound to another database's transaction.
     if (TransactionSynchronizationManager.isActualTransactionActive()
         && TransactionSynchronizationManager.isSynchronizationActive()
+        && !isAfterCommit()
         && TransactionSynchronizationManager.getResource(
                 Objects.requireNonNull(transactionManager.getDataSource()))
             instanceof ConnectionHolder connection
@@ -93,6 +103,21 @@ public final class PomeloTransactions implements AutoCloseable {
     }
     throw new IllegalTransactionStateException(
         "PomeloTransactions.send requires a transaction on its data source");
+  }
+
+  /** During afterCommit callbacks, all of Spring's state still shows an active transaction. */
+  private static boolean isAfterCommit() {
+    return StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames
+                    .filter(
+                        frame ->
+                            frame.getClassName().startsWith("org.springframework.transaction."))
+                    .map(StackWalker.StackFrame::getMethodName)
+                    .filter(SCOPE_METHOD_NAMES::contains)
+                    .findFirst())
+        .equals(Optional.of("invokeAfterCommit"));
   }
 
   private boolean hasJdbcTransaction() {
