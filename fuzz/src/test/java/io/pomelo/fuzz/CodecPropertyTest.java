@@ -27,6 +27,7 @@ class CodecPropertyTest {
       Set.of(
           "AppendResponse",
           "ChangeProgressRequest",
+          "CommitOffsetsRequest",
           "DescribeHandoverRequest",
           "DescribeHandoverResponse",
           "DescribeQueuesResponse",
@@ -34,6 +35,8 @@ class CodecPropertyTest {
           "GetMetadataRequest",
           "GetOffsetsResponse",
           "GroupReport",
+          "LockQueuesRequest",
+          "LockQueuesResponse",
           "NodeHealth",
           "NodeStatus",
           "NodeStatusRequest",

@@ -13,10 +13,15 @@ import java.util.List;
  *
  * <p>A commit is ignored if its queue does not exist or ends below it, if another holder has locked
  * the queue, or if the subscription has members. After CHANGE_PROGRESS, holders' commits are also
- * ignored until one confirms the new watermark.
+ * ignored until one confirms the new watermark. From format version 3, each client has to.
+ *
+ * @param sources the source of the commit with the same index; empty from release 0.2.0 and earlier
  */
 public record CommitOffsetsRequest(
-    String consumerGroup, long requiredMetadataVersion, List<OffsetCommit> commits)
+    String consumerGroup,
+    long requiredMetadataVersion,
+    List<OffsetCommit> commits,
+    List<CommitSource> sources)
     implements Encodable {
   public static final int MAX_COMMITS = 2048;
 
@@ -55,16 +60,23 @@ public record CommitOffsetsRequest(
     Limits.checkName("consumer group", consumerGroup);
   }
 
+  public CommitOffsetsRequest(
+      String consumerGroup, long requiredMetadataVersion, List<OffsetCommit> commits) {
+    this(consumerGroup, requiredMetadataVersion, commits, List.of());
+  }
+
   public static CommitOffsetsRequest decode(ByteBuf source) {
     return new CommitOffsetsRequest(
         Wire.readString(source),
         source.readLong(),
-        Wire.readList(source, MAX_COMMITS, OffsetCommit::decode));
+        Wire.readList(source, MAX_COMMITS, OffsetCommit::decode),
+        source.isReadable() ? Wire.readList(source, MAX_COMMITS, CommitSource::decode) : List.of());
   }
 
   @Override
   public void encode(ByteBuf target) {
     Wire.writeString(target, consumerGroup);
     Wire.writeList(target.writeLong(requiredMetadataVersion), commits);
+    Wire.writeList(target, sources);
   }
 }

@@ -48,9 +48,10 @@ class BroadcastSequenceTest extends Scenario {
     cluster.addGroups(1);
     client.newAdminClient().getGrowth().startRebalance();
     fillQueue(1, 0);
+    // The move has opened this queue too, and the next split seals it.
+    fillQueue(0, 3);
     awaitAssertion(() -> client.newAdminClient().getGrowth().raiseQueueCount(topic, 4));
     fillQueue(1, 1);
-    fillQueue(0, 3);
 
     // This consumer has an offset in queue 0 of group 0, but its pull of that queue is delayed.
     SoftAssertions results = new SoftAssertions();

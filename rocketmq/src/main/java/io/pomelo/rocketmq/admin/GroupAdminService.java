@@ -23,6 +23,7 @@ import io.pomelo.rocketmq.remoting.ResponseCode;
 import io.pomelo.rocketmq.session.ConsumerData;
 import io.pomelo.rocketmq.session.SessionRegistry;
 import io.pomelo.rocketmq.settings.GroupSettings;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,9 @@ import tools.jackson.databind.JsonNode;
 public final class GroupAdminService {
   /** As a time or an offset in a reset: the queue's end, or no explicit offset. */
   private static final long UNSPECIFIED = -1;
+
+  /** The time for which a leader may still count a RocketMQ consumer that has just shut down. */
+  private static final Duration MEMBER_REPORT_DELAY = Duration.ofMillis(300);
 
   private record OffsetWrapper(
       long brokerOffset, long consumerOffset, long pullOffset, long lastTimestamp) {}
@@ -123,15 +127,11 @@ public final class GroupAdminService {
 
   /** Offsets hold back retention, so they are deleted whether or not the request asks for that. */
   private CompletableFuture<RemotingResponse> deleteGroup(String group) {
-    int memberCount = sessions.listConsumers(group).size();
-    if (memberCount > 0) {
-      throw new RemotingException(
-          ResponseCode.ILLEGAL_OPERATION,
-          "consumer group '%s' still has %d members; stop them first"
-              .formatted(group, memberCount));
-    }
+    checkNoMembers(group, sessions.listConsumers(group).size());
     return consumers
         .flushCommits(group)
+        .thenCompose(_ -> awaitMemberReports())
+        .thenCompose(_ -> checkDeletable(group))
         .thenCompose(_ -> listSubscriptions(group))
         .thenCompose(
             subscriptions ->
@@ -143,6 +143,46 @@ public final class GroupAdminService {
                                 FrameType.DELETE_SUBSCRIPTION,
                                 new SubscriptionId(group, subscription.topic().topicId())))))
         .thenCompose(_ -> TopicAdminService.deleteTopic(gateway, TopicNames.getRetryTopic(group)));
+  }
+
+  /**
+   * Each subscription is deleted separately, and a tool asks each broker group in turn. None may be
+   * deleted while another would be refused.
+   */
+  private CompletableFuture<?> checkDeletable(String group) {
+    return gateway
+        .loadLatestMetadata()
+        .thenCompose(
+            metadata ->
+                LeaderRequests.flatMapEach(
+                    List.copyOf(metadata.getGroups()),
+                    brokerGroup -> readStatuses(brokerGroup.groupId(), group)))
+        .thenAccept(
+            statuses -> statuses.forEach(status -> checkNoMembers(group, status.memberCount())));
+  }
+
+  private CompletableFuture<Void> awaitMemberReports() {
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    gateway.getRuntime().schedule(MEMBER_REPORT_DELAY, () -> end.complete(null));
+    return end;
+  }
+
+  private static void checkNoMembers(String group, int memberCount) {
+    if (memberCount > 0) {
+      throw new RemotingException(
+          ResponseCode.ILLEGAL_OPERATION,
+          "consumer group '%s' still has %d members; stop them first"
+              .formatted(group, memberCount));
+    }
+  }
+
+  private CompletableFuture<List<SubscriptionStatus>> readStatuses(
+      int brokerGroupId, String group) {
+    return requests.readAllPages(
+        brokerGroupId,
+        FrameType.LIST_SUBSCRIPTIONS,
+        cursor -> new ListSubscriptionsRequest(group, cursor),
+        SubscriptionStatus::decode);
   }
 
   private CompletableFuture<RemotingResponse> listGroupsOfTopic(String topic) {
@@ -178,12 +218,7 @@ public final class GroupAdminService {
               Map<Integer, TopicMetadata> topicsById =
                   metadata.listTopics().stream()
                       .collect(Collectors.toMap(TopicMetadata::topicId, Function.identity()));
-              return requests
-                  .readAllPages(
-                      gateway.getGroupId(),
-                      FrameType.LIST_SUBSCRIPTIONS,
-                      cursor -> new ListSubscriptionsRequest(group, cursor),
-                      SubscriptionStatus::decode)
+              return readStatuses(gateway.getGroupId(), group)
                   .thenApply(
                       statuses ->
                           statuses.stream()
@@ -278,6 +313,7 @@ public final class GroupAdminService {
                     .thenAccept(
                         metadata -> {
                           if (topics.isEmpty()
+                              && sessions.listConsumers(group).isEmpty()
                               && metadata.findTopic(TopicNames.getRetryTopic(group)) == null) {
                             throw new RemotingException(
                                 ResponseCode.SUBSCRIPTION_GROUP_NOT_EXIST,
@@ -316,10 +352,13 @@ public final class GroupAdminService {
                 .collect(
                     Collectors.toMap(
                         entry -> entry.getKey().toMessageQueue(), Map.Entry::getValue)));
-    return offsets.isEmpty()
-        ? CompletableFuture.completedFuture(response)
-        : consumers
-            .resetOffsets(group, offsets.keySet().iterator().next().topic(), offsets)
-            .thenApply(_ -> response);
+    if (offsets.isEmpty()) {
+      return CompletableFuture.completedFuture(response);
+    }
+    TopicMetadata topic = offsets.keySet().iterator().next().topic();
+    return listTopicsOfGroup(group)
+        .thenCompose(
+            topics -> consumers.resetOffsets(group, topic, offsets, topics.contains(topic.name())))
+        .thenApply(_ -> response);
   }
 }

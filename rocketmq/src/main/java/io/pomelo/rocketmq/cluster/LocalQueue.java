@@ -5,6 +5,7 @@ import io.pomelo.protocol.inspection.MessageFilter;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.rocketmq.message.HostAddress;
 import io.pomelo.rocketmq.message.StoreLocation;
 import java.util.stream.Stream;
@@ -57,12 +58,13 @@ public record LocalQueue(TopicMetadata topic, QueueMetadata metadata) {
   /** Returns the location of the native record at {@code index}. */
   public StoreLocation locateRecord(
       ByteBuf buffer, int index, long offset, long position, HostAddress storeHost) {
+    long dueAtMs = MessageRecord.getDeliverAtMs(buffer, index);
     return new StoreLocation(
         topic.name(),
         getNumber(),
         offset,
         position,
         storeHost,
-        MessageFilter.getTimeMs(buffer, index));
+        dueAtMs > 0 ? dueAtMs : MessageFilter.getTimeMs(buffer, index));
   }
 }

@@ -19,7 +19,6 @@ public final class LocalTopic {
   private final TopicMetadata topic;
   private final int groupId;
   private final TopicAges ages;
-  private final boolean hasSuccessors;
   private final List<LocalQueue> queues;
   private final List<LocalQueue> openQueues;
   private final @Nullable LocalQueue[] queuesByNumber;
@@ -32,7 +31,6 @@ public final class LocalTopic {
     topicId = topic.topicId();
     ages = TopicAges.of(topic, groupId);
     queues = topic.listQueues(groupId).stream().map(queue -> new LocalQueue(topic, queue)).toList();
-    hasSuccessors = !queues.isEmpty() && queues.getLast().isSuccessor();
     openQueues = queues.stream().filter(queue -> !queue.metadata().isSealed()).toList();
     queuesByNumber = new LocalQueue[queues.isEmpty() ? 0 : queues.getLast().getNumber() + 1];
     for (LocalQueue queue : queues) {
@@ -43,11 +41,6 @@ public final class LocalTopic {
   /** Returns the open and sealed queues, by number. */
   public List<LocalQueue> getQueues() {
     return queues;
-  }
-
-  /** Returns whether any of the queues {@linkplain LocalQueue#isSuccessor is a successor}. */
-  public boolean hasSuccessors() {
-    return hasSuccessors;
   }
 
   /** Returns whether the topic may have come to this broker group after its creation. */

@@ -2,6 +2,7 @@ package io.pomelo.rocketmq.cluster;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.consumer.DeliveryEntries;
+import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.protocol.security.Privilege;
 import io.pomelo.rocketmq.message.EncodedMessage;
@@ -9,13 +10,16 @@ import io.pomelo.rocketmq.message.RocketMqMessage;
 import io.pomelo.rocketmq.message.StoreLocation;
 
 /** A message that was read from this node's broker group. */
-public record LocatedMessage(RocketMqMessage message, StoreLocation location) {
+public record LocatedMessage(
+    RocketMqMessage message, StoreLocation location, long keyHash, boolean isTimer) {
   /** Converts the record at {@code index}, which belongs to {@code queue}. */
   public static LocatedMessage fromRecord(
       Gateway gateway, LocalQueue queue, ByteBuf buffer, int index, long offset, long position) {
     return new LocatedMessage(
         RocketMqMessage.fromRecord(buffer, index, gateway.getMessageId(position)),
-        queue.locateRecord(buffer, index, offset, position, gateway.getStoreHost()));
+        queue.locateRecord(buffer, index, offset, position, gateway.getStoreHost()),
+        MessageRecord.getKeyHash(buffer, index),
+        MessageRecord.getDeliverAtMs(buffer, index) != MessageRecord.NOT_DELAYED);
   }
 
   /** Converts the current record of {@code entries}, which iterates over {@code buffer}. */
@@ -31,7 +35,7 @@ public record LocatedMessage(RocketMqMessage message, StoreLocation location) {
   }
 
   public EncodedMessage encodeMessage() {
-    return new EncodedMessage(message, location);
+    return new EncodedMessage(message, location, keyHash);
   }
 
   /** Returns this message, or throws PERMISSION_DENIED. */

@@ -191,10 +191,11 @@ final class BroadcastStarts {
     var _ = pull.thenRun(() -> history.startedQueues.add(key));
     EndQuery query = history.queriesByNumber.get(queue.getNumber());
     boolean isPush = pull.isFromPushConsumer() || !PullFilters.hasExpression(request);
-    if (pull.getOffset() == 0
-        || !queue.isSuccessor()
-        || (query == null ? !isPush : query.offset() != pull.getOffset())) {
+    if (pull.getOffset() == 0 || (query == null ? !isPush : query.offset() != pull.getOffset())) {
       return null;
+    }
+    if (!queue.isSuccessor()) {
+      return query == null ? null : rewindToSubscriptionTime(pull);
     }
     CompletableFuture<Boolean> keepsOffset =
         query == null
@@ -207,12 +208,33 @@ final class BroadcastStarts {
                             : CompletableFuture.completedFuture(isNew));
     return keepsOffset
         .exceptionally(_ -> false)
-        .thenAccept(
+        .thenCompose(
             isKept -> {
               if (!isKept) {
-                pull.rewindToStart();
+                pull.rewindTo(0);
               }
+              return isKept && query != null
+                  ? rewindToSubscriptionTime(pull)
+                  : CompletableFuture.allOf();
             });
+  }
+
+  /** A push consumer finds a queue only at a rebalance, which can be 20 s after its creation. */
+  private CompletableFuture<Void> rewindToSubscriptionTime(Pull pull) {
+    ConsumerData consumer = pull.getSession().findConsumer(pull.getGroup());
+    long subscribedAtMs =
+        pull.getSession().getSubscriptionTimeMs(pull.getGroup(), pull.getQueue().topic().name());
+    if (consumer == null
+        || !consumer.isPushConsumer()
+        || !FirstOffsets.startsAtEnd(consumer)
+        || subscribedAtMs == Long.MAX_VALUE) {
+      return CompletableFuture.allOf();
+    }
+    // After a failure, only the oldest message is certain to skip nothing.
+    return reader
+        .searchReplayOffset(pull.getQueue(), subscribedAtMs)
+        .exceptionally(_ -> 0L)
+        .thenAccept(pull::rewindTo);
   }
 
   /** Returns false if the consumer has offsets in the topic, but none in the pull's queue. */
@@ -251,9 +273,17 @@ final class BroadcastStarts {
         .findFirstSince(pull.getQueue(), 0)
         .thenCompose(
             first -> {
-              if (first.isEmpty()
-                  || first.get().storedAtMs() + SUBSCRIPTION_TIME_MARGIN_MS
-                      >= query.subscribedAtMs()) {
+              long minSubscribedAtMs =
+                  first
+                      .map(message -> message.storedAtMs() + SUBSCRIPTION_TIME_MARGIN_MS)
+                      .orElse(Long.MAX_VALUE);
+              // A starting consumer's query can overtake its heartbeat, which the delay lets
+              // arrive.
+              boolean awaitsHeartbeat =
+                  first.isPresent()
+                      && query.subscribedAtMs() == 0
+                      && topic.getAges().hasOlderGroup();
+              if (!awaitsHeartbeat && query.subscribedAtMs() <= minSubscribedAtMs) {
                 return CompletableFuture.completedFuture(false);
               }
               if (!topic.getAges().hasOlderGroup()) {
@@ -269,7 +299,13 @@ final class BroadcastStarts {
                               new Call<>(
                                   FrameType.CHECK_NEW_CONSUMER,
                                   encodeMark(pull.getSession(), pull.getGroup(), topic),
-                                  ByteBuf::readBoolean)));
+                                  ByteBuf::readBoolean)))
+                  .thenApply(
+                      isNew ->
+                          isNew
+                              && findSubscriptionTimeMs(
+                                      pull.getSession(), pull.getQueue().topic().name())
+                                  > minSubscribedAtMs);
             });
   }
 
@@ -332,10 +368,9 @@ final class BroadcastStarts {
         .orElse(0);
   }
 
-  /** Returns null if the connection is closed, or no queue of the topic depends on its requests. */
+  /** Returns null if the connection is closed. */
   private @Nullable History findHistory(ClientSession session, LocalTopic topic) {
-    if (!session.getConnection().isOpen()
-        || (!topic.hasSuccessors() && topic.getAges().youngerGroupIds().isEmpty())) {
+    if (!session.getConnection().isOpen()) {
       return null;
     }
     return historiesBySession

@@ -14,11 +14,28 @@ final class ClientOffsets {
   /** What the client's next pull of a queue has to cause. */
   sealed interface State {}
 
-  /** The group has no offset, so the client chooses one. Its first pull commits that. */
-  record Unstarted() implements State {}
+  /** The group has no offset. The client's first pull chooses one, of at most {@code maxOffset}. */
+  record Unstarted(long maxOffset) implements State {}
 
-  /** An operator has reset the queue. The client's commits predate that, and are ignored. */
-  record Reset(long offset, boolean isAnnounced) implements State {}
+  /** The client has read {@code offset}. It may be a monitor, so only its use confirms a reset. */
+  record Queried(long offset, boolean requiresConfirmation) implements State {}
+
+  /** The queue was reset. The client's commits predate that, and are ignored. */
+  record Reset(long offset, boolean isAnnounced, long noticedNanos) implements State {
+    Reset toAnnounced() {
+      return new Reset(offset, true, noticedNanos);
+    }
+  }
+
+  /**
+   * A pull consumer has followed a reset with the request {@code sequence}. It has kept its buffer,
+   * so its commits from {@code firstStaleOffset} to {@code lastStaleOffset} may predate the reset.
+   */
+  record Replaying(long firstStaleOffset, long lastStaleOffset, int sequence) implements State {
+    boolean isStale(long offset) {
+      return offset >= firstStaleOffset && offset <= lastStaleOffset;
+    }
+  }
 
   static final int MAX_STATES_PER_CONNECTION = 1 << 18;
 

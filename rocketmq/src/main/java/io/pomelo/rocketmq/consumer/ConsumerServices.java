@@ -13,6 +13,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Assembles the services of consumers, and offers their offsets to the administrative requests. */
 public final class ConsumerServices {
+  /** The share of the cache's size that allows for one more entry of {@link ClientPositions}. */
+  private static final int CACHE_BYTES_PER_POSITION = 256;
+
   private final OffsetService offsets;
   private final LockService locks;
   private final PullService pulls;
@@ -26,7 +29,9 @@ public final class ConsumerServices {
       MessageReader reader,
       long cacheBytes) {
     BroadcastStarts broadcastStarts = new BroadcastStarts(gateway, reader);
-    offsets = new OffsetService(gateway, sessions, reader, broadcastStarts);
+    offsets =
+        new OffsetService(
+            gateway, sessions, reader, broadcastStarts, cacheBytes / CACHE_BYTES_PER_POSITION);
     assignments = new AssignmentService(gateway, sessions);
     locks = new LockService(gateway, sessions, offsets);
     pulls =
@@ -62,7 +67,10 @@ public final class ConsumerServices {
 
   /** Sets a group's offsets in queues of {@code topic}, and moves its connected members there. */
   public CompletableFuture<?> resetOffsets(
-      String group, TopicMetadata topic, Map<LocalQueue, Long> newOffsets) {
-    return offsets.resetOffsets(group, topic, newOffsets);
+      String group,
+      TopicMetadata topic,
+      Map<LocalQueue, Long> newOffsets,
+      boolean hasSubscription) {
+    return offsets.resetOffsets(group, topic, newOffsets, hasSubscription);
   }
 }

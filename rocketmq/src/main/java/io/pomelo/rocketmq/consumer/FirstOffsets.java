@@ -2,11 +2,12 @@ package io.pomelo.rocketmq.consumer;
 
 import io.pomelo.protocol.consumer.GetOffsetsResponse;
 import io.pomelo.rocketmq.cluster.Gateway;
-import io.pomelo.rocketmq.cluster.LocalQueue;
 import io.pomelo.rocketmq.cluster.MessageReader;
+import io.pomelo.rocketmq.consumer.OffsetCommitter.Origin;
+import io.pomelo.rocketmq.session.ClientSession;
 import io.pomelo.rocketmq.session.ConsumerData;
+import io.pomelo.rocketmq.session.SessionRegistry;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses where a consumer group starts in a queue for which it has no offset. A client that
@@ -24,34 +25,52 @@ final class FirstOffsets {
   /** The time in which a starting consumer reaches all brokers that it can reach. */
   private static final long START_UP_MS = 2000;
 
+  /** If {@code isUpperBound}, the client chooses its offset, but none above {@code offset}. */
+  record Start(long offset, boolean isUpperBound) {
+    static final Start ANY = new Start(Long.MAX_VALUE, true);
+  }
+
   private final Gateway gateway;
+  private final SessionRegistry sessions;
   private final MessageReader reader;
 
-  FirstOffsets(Gateway gateway, MessageReader reader) {
+  FirstOffsets(Gateway gateway, SessionRegistry sessions, MessageReader reader) {
     this.gateway = gateway;
+    this.sessions = sessions;
     this.reader = reader;
   }
 
-  /**
-   * Returns null if the client may choose.
-   *
-   * @param consumer null before the connection's first heartbeat, so that its setting is unknown
-   */
-  @Nullable CompletableFuture<Long> findOffset(
-      @Nullable ConsumerData consumer, LocalQueue queue, GetOffsetsResponse state) {
+  CompletableFuture<Start> findStart(Origin query, GetOffsetsResponse state) {
     if (state.offsets().startOffset() == 0 && state.offsets().endOffset() <= MAX_NEW_QUEUE_LENGTH) {
-      return CompletableFuture.completedFuture(0L);
+      return CompletableFuture.completedFuture(new Start(0, false));
     }
-    if (state.subscribedAtMs() == 0) {
-      return null;
-    }
+    ConsumerData consumer = query.session().findConsumer(query.group());
     if (consumer == null) {
-      return gateway.getWallTimeMs() - state.subscribedAtMs() > START_UP_MS
-          ? CompletableFuture.completedFuture(state.offsets().startOffset())
-          : null;
+      // The consumer's setting is unknown before the connection's first heartbeat.
+      boolean isLate =
+          state.subscribedAtMs() != 0
+              && gateway.getWallTimeMs() - state.subscribedAtMs() > START_UP_MS;
+      return CompletableFuture.completedFuture(
+          isLate ? new Start(state.offsets().startOffset(), false) : Start.ANY);
     }
-    return consumer.consumeFromWhere().equals("CONSUME_FROM_LAST_OFFSET")
-        ? reader.searchReplayOffset(queue, state.subscribedAtMs())
-        : null;
+    // The heartbeat in a consumer's start() precedes the lock or commit that stores a subscription.
+    long subscribedAtMs = state.subscribedAtMs() == 0 ? Long.MAX_VALUE : state.subscribedAtMs();
+    for (ClientSession member : sessions.listConsumers(query.group())) {
+      subscribedAtMs =
+          Math.min(
+              subscribedAtMs,
+              member.getSubscriptionTimeMs(query.group(), query.queue().topic().name()));
+    }
+    if (subscribedAtMs == Long.MAX_VALUE || !startsAtEnd(consumer)) {
+      return CompletableFuture.completedFuture(Start.ANY);
+    }
+    return reader
+        .searchReplayOffset(query.queue(), subscribedAtMs)
+        .thenApply(offset -> new Start(offset, !consumer.isPushConsumer()));
+  }
+
+  /** Only a push consumer reports its own setting. For any other, this is always true. */
+  static boolean startsAtEnd(ConsumerData consumer) {
+    return consumer.consumeFromWhere().equals("CONSUME_FROM_LAST_OFFSET");
   }
 }

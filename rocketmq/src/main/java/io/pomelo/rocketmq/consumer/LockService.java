@@ -4,13 +4,18 @@ import io.pomelo.client.cluster.Call;
 import io.pomelo.client.consumer.HandoverQuery;
 import io.pomelo.client.inspection.LeaderRequests;
 import io.pomelo.protocol.consumer.LockQueuesRequest;
+import io.pomelo.protocol.consumer.LockQueuesRequest.Handover;
+import io.pomelo.protocol.consumer.LockQueuesRequest.Successor;
 import io.pomelo.protocol.consumer.LockQueuesResponse;
+import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.growth.HandoverState;
 import io.pomelo.rocketmq.cluster.BrokerDirectory;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.cluster.LocalQueue;
 import io.pomelo.rocketmq.cluster.LocalTopic;
 import io.pomelo.rocketmq.cluster.MessageQueue;
+import io.pomelo.rocketmq.remoting.RemotingHeader;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.remoting.RemotingResponse;
 import io.pomelo.rocketmq.remoting.RequestCode;
@@ -31,8 +36,8 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Passes the queue locks of orderly consumers to the leader, which replicates them. A queue that
- * has replaced others is locked only once the group has finished those, which keeps each key in
- * order.
+ * has replaced others is locked only once the group has finished those, apart from the keys that
+ * {@link HandoverGate} stops. That keeps each key in order.
  */
 final class LockService {
   private static final Duration HANDOVER_RETRY_DELAY = Duration.ofSeconds(1);
@@ -43,15 +48,21 @@ final class LockService {
    */
   private static final Duration RELEASE_DELAY = Duration.ofMillis(400);
 
+  /** The time in which a consumer unregisters after its locks' delayed release. */
+  private static final Duration SHUTDOWN_DELAY = Duration.ofSeconds(1);
+
   private static final int MAX_REMEMBERED_HANDOVERS = 1 << 18;
 
-  private record LockChange(String group, long holderId, int sequence, boolean release) {}
+  private record LockChange(
+      String group, long holderId, int sequence, boolean release, boolean isFinal) {}
+
+  private record CheckedQueue(LocalQueue queue, Handover handover) {}
 
   private final Gateway gateway;
   private final SessionRegistry sessions;
   private final OffsetService offsets;
 
-  /** Spares renewals the requests to the predecessors' leaders. */
+  /** Stands in for the replicated completions below format version 3. */
   private final Set<GroupQueue> completeHandovers = new HashSet<>();
 
   private final Set<String> groupsAwaitingHandover = new HashSet<>();
@@ -79,36 +90,59 @@ final class LockService {
         !request.getHeader().isOneWay() && !session.getClientId().isEmpty();
     session.identifyClient(body.path("clientId").asString(""), request.getHeader().version());
     LockChange change =
-        new LockChange(group, session.getHolderId(), request.getHeader().opaque(), release);
+        new LockChange(group, session.getHolderId(), request.getHeader().opaque(), release, false);
     // A removed queue counts as locked, or its consumer would keep asking for it.
     List<MessageQueue> lockedQueues = new ArrayList<>();
     CompletableFuture<List<LocalQueue>> resolution =
         resolveQueues(body.path("mqSet"), lockedQueues);
+    ConsumerData consumer = session.findConsumer(group);
     if (release) {
       return resolution
           .thenCompose(
               queues ->
                   mayCommitAfterRelease
-                      ? scheduleRelease(change, queues)
-                      : releaseLocks(change, queues))
+                      ? scheduleRelease(change, queues, consumer != null)
+                      : releaseLocks(change, queues).thenAccept(_ -> {}))
           .thenApply(_ -> RemotingResponse.EMPTY);
     }
     return resolution
         .thenCompose(
-            queues ->
-                LeaderRequests.flatMapEach(
-                    queues,
-                    queue ->
-                        awaitDelayedRelease(group, queue)
-                            .thenCompose(_ -> checkHandover(group, queue))
-                            .thenApply(
-                                isComplete -> isComplete ? List.of(queue) : List.<LocalQueue>of())))
-        .thenCompose(queues -> sendRequests(change, queues))
+            queues -> {
+              // A broadcast consumer excludes nobody, and never commits.
+              if (consumer != null && !consumer.isClustering()) {
+                return CompletableFuture.completedFuture(queues);
+              }
+              boolean mayBroadcast =
+                  consumer == null && request.getHeader().version() < RemotingHeader.VERSION_5_0_0;
+              return LeaderRequests.flatMapEach(
+                      queues, queue -> selectLockableQueue(group, queue, mayBroadcast))
+                  .thenCompose(lockable -> sendRequests(change, lockable));
+            })
         .thenApply(
             granted -> {
-              lockedQueues.addAll(granted);
+              granted.forEach(queue -> lockedQueues.add(queue.toMessageQueue()));
               return RemotingResponse.ofJson(Map.of("lockOKMQSet", lockedQueues));
             });
+  }
+
+  /**
+   * Returns {@code queue} once its delayed release has ended. A lock creates a subscription, so a
+   * client that {@code mayBroadcast} gets no queue in which its group has no offset.
+   */
+  private CompletableFuture<List<LocalQueue>> selectLockableQueue(
+      String group, LocalQueue queue, boolean mayBroadcast) {
+    CompletableFuture<?> release = awaitDelayedRelease(group, queue);
+    if (!mayBroadcast) {
+      return release.thenApply(_ -> List.of(queue));
+    }
+    return release
+        .thenCompose(_ -> gateway.readOffsets(queue, group))
+        .thenApply(
+            state ->
+                state.subscribedAtMs() == 0
+                        && state.offsets().watermark() == QueueDescription.NO_SUBSCRIPTION
+                    ? List.of()
+                    : List.of(queue));
   }
 
   /** Returns a future of the end of the releases that are delayed now. */
@@ -123,7 +157,8 @@ final class LockService {
   }
 
   /** Returns a completed future. */
-  private CompletableFuture<Void> scheduleRelease(LockChange change, List<LocalQueue> queues) {
+  private CompletableFuture<Void> scheduleRelease(
+      LockChange change, List<LocalQueue> queues, boolean isMember) {
     List<GroupQueue> keys =
         queues.stream().map(queue -> new GroupQueue(change.group(), queue)).toList();
     CompletableFuture<Void> release = new CompletableFuture<>();
@@ -136,7 +171,13 @@ final class LockService {
               var _ =
                   releaseLocks(change, queues)
                       .whenComplete(
-                          (_, _) -> {
+                          (releasedCount, failure) -> {
+                            if (isMember && failure == null && releasedCount < queues.size()) {
+                              gateway
+                                  .getRuntime()
+                                  .schedule(
+                                      SHUTDOWN_DELAY, () -> releaseAfterShutdown(change, queues));
+                            }
                             keys.forEach(key -> delayedReleases.remove(key, release));
                             release.complete(null);
                           });
@@ -144,16 +185,31 @@ final class LockService {
     return CompletableFuture.allOf();
   }
 
-  /** The next holder must find the offsets that this one has reported. */
-  private CompletableFuture<Void> releaseLocks(LockChange change, List<LocalQueue> queues) {
+  /**
+   * A restarted process counts its requests from 0, so its release seems older than the renewals of
+   * its previous run. Only a holder that has left the group is certain to have no later renewal.
+   */
+  private void releaseAfterShutdown(LockChange change, List<LocalQueue> queues) {
+    if (sessions.listConsumers(change.group()).stream()
+        .noneMatch(member -> member.getHolderId() == change.holderId())) {
+      var _ =
+          releaseLocks(
+              new LockChange(change.group(), change.holderId(), change.sequence(), true, true),
+              queues);
+    }
+  }
+
+  /** Returns the count of released locks. The next holder must find this one's offsets. */
+  private CompletableFuture<Integer> releaseLocks(LockChange change, List<LocalQueue> queues) {
     return offsets
         .flushCommits(change.group())
         .thenCompose(_ -> sendRequests(change, queues))
-        .thenAccept(
+        .thenApply(
             released -> {
               if (!released.isEmpty()) {
                 sessions.requestRebalance(change.group());
               }
+              return released.size();
             });
   }
 
@@ -196,35 +252,7 @@ final class LockService {
     return queues;
   }
 
-  private CompletableFuture<Boolean> checkHandover(String group, LocalQueue queue) {
-    GroupQueue key = new GroupQueue(group, queue);
-    if (queue.topic().sealedRanges().isEmpty() || completeHandovers.contains(key)) {
-      return CompletableFuture.completedFuture(true);
-    }
-    return HandoverQuery.isComplete(gateway.getCluster(), queue.topic(), queue.metadata(), group)
-        .exceptionally(_ -> false)
-        .thenApply(
-            isComplete -> {
-              if (completeHandovers.size() == MAX_REMEMBERED_HANDOVERS) {
-                completeHandovers.clear();
-              }
-              if (isComplete) {
-                completeHandovers.add(key);
-              } else if (groupsAwaitingHandover.add(group)) {
-                gateway
-                    .getRuntime()
-                    .schedule(
-                        HANDOVER_RETRY_DELAY,
-                        () -> {
-                          groupsAwaitingHandover.remove(group);
-                          sessions.requestRebalance(group);
-                        });
-              }
-              return isComplete;
-            });
-  }
-
-  private CompletableFuture<List<MessageQueue>> sendRequests(
+  private CompletableFuture<List<LocalQueue>> sendRequests(
       LockChange change, List<LocalQueue> queues) {
     if (change.release()) {
       // After a reset, which makes consumers release their queues, the predecessors come first
@@ -233,13 +261,125 @@ final class LockService {
     }
     return LeaderRequests.flatMapEach(
         LeaderRequests.partitionList(queues, LockQueuesRequest.MAX_QUEUES),
-        part -> sendRequest(change, part));
+        part ->
+            sendRequest(
+                    change,
+                    part.stream()
+                        .map(queue -> new CheckedQueue(queue, Handover.UNCHECKED))
+                        .toList(),
+                    0)
+                .thenCompose(response -> lockRefusedSuccessors(change, part, response)));
   }
 
-  private CompletableFuture<List<MessageQueue>> sendRequest(
-      LockChange change, List<LocalQueue> queues) {
-    long requiredMetadataVersion =
-        queues.stream().mapToLong(queue -> queue.metadata().openedVersion()).max().orElseThrow();
+  /**
+   * Returns the changed {@code queues}, after it has checked the successors that {@code first}
+   * omits.
+   */
+  private CompletableFuture<List<LocalQueue>> lockRefusedSuccessors(
+      LockChange change, List<LocalQueue> queues, LockQueuesResponse first) {
+    Set<Integer> changedIds = new HashSet<>(first.queueIds());
+    long version = first.subscriptionVersion();
+    return LeaderRequests.flatMapEach(
+            queues.stream()
+                .filter(
+                    queue ->
+                        needsHandover(change, queue) && !changedIds.contains(queue.getQueueId()))
+                .toList(),
+            queue ->
+                checkHandover(change.group(), queue, version == LockQueuesResponse.NO_VERSION)
+                    .thenApply(
+                        handover ->
+                            handover == Handover.UNCHECKED
+                                ? List.<CheckedQueue>of()
+                                : List.of(new CheckedQueue(queue, handover))))
+        .thenCompose(
+            checked ->
+                checked.isEmpty()
+                    ? CompletableFuture.allOf()
+                    : sendRequest(change, checked, version)
+                        .thenAccept(second -> changedIds.addAll(second.queueIds())))
+        .thenApply(
+            _ -> {
+              if (queues.stream()
+                  .anyMatch(
+                      queue ->
+                          !changedIds.contains(queue.getQueueId())
+                              && needsHandover(change, queue))) {
+                scheduleRebalance(change.group());
+              }
+              return queues.stream()
+                  .filter(queue -> changedIds.contains(queue.getQueueId()))
+                  .toList();
+            });
+  }
+
+  private static boolean needsHandover(LockChange change, LocalQueue queue) {
+    return !change.release() && HandoverGate.hasPredecessors(queue);
+  }
+
+  private CompletableFuture<Handover> checkHandover(
+      String group, LocalQueue queue, boolean isBelowVersion3) {
+    GroupQueue key = new GroupQueue(group, queue);
+    if (isBelowVersion3 && completeHandovers.contains(key)) {
+      return CompletableFuture.completedFuture(Handover.COMPLETE);
+    }
+    return HandoverQuery.readStates(gateway.getCluster(), queue.topic(), queue.metadata(), group)
+        .thenApply(LockService::classifyHandover)
+        .exceptionally(_ -> Handover.UNCHECKED)
+        .thenApply(handover -> isBelowVersion3 ? rememberCompletion(key, handover) : handover);
+  }
+
+  /** A node of an earlier release stops no pull, so only a complete handover allows a lock. */
+  private Handover rememberCompletion(GroupQueue key, Handover handover) {
+    if (handover != Handover.COMPLETE) {
+      return Handover.UNCHECKED;
+    }
+    if (completeHandovers.size() == MAX_REMEMBERED_HANDOVERS) {
+      completeHandovers.clear();
+    }
+    completeHandovers.add(key);
+    return handover;
+  }
+
+  private static Handover classifyHandover(List<HandoverState> states) {
+    if (states.stream().anyMatch(HandoverState::hasBacklog)) {
+      return Handover.UNCHECKED;
+    }
+    if (states.stream().anyMatch(state -> !state.unacknowledgedKeys().isEmpty())) {
+      return Handover.PENDING_KEYS;
+    }
+    return states.stream().allMatch(HandoverState::isComplete)
+        ? Handover.COMPLETE
+        : Handover.HELD_KEYS;
+  }
+
+  private void scheduleRebalance(String group) {
+    if (groupsAwaitingHandover.add(group)) {
+      gateway
+          .getRuntime()
+          .schedule(
+              HANDOVER_RETRY_DELAY,
+              () -> {
+                groupsAwaitingHandover.remove(group);
+                sessions.requestRebalance(group);
+              });
+    }
+  }
+
+  private CompletableFuture<LockQueuesResponse> sendRequest(
+      LockChange change, List<CheckedQueue> queues, long subscriptionVersion) {
+    List<Integer> queueIds = new ArrayList<>();
+    List<Successor> successors = new ArrayList<>();
+    long requiredMetadataVersion = 0;
+    for (CheckedQueue checked : queues) {
+      LocalQueue queue = checked.queue();
+      requiredMetadataVersion = Math.max(requiredMetadataVersion, queue.metadata().openedVersion());
+      if (needsHandover(change, queue) && subscriptionVersion != LockQueuesResponse.NO_VERSION) {
+        successors.add(new Successor(queue.getQueueId(), checked.handover()));
+      } else {
+        queueIds.add(queue.getQueueId());
+      }
+    }
     LockQueuesRequest request =
         new LockQueuesRequest(
             change.group(),
@@ -247,16 +387,11 @@ final class LockService {
             change.holderId(),
             change.sequence(),
             change.release(),
-            queues.stream().map(LocalQueue::getQueueId).toList());
-    return gateway
-        .callLeader(new Call<>(FrameType.LOCK_QUEUES, request, LockQueuesResponse::decode))
-        .thenApply(
-            response -> {
-              Set<Integer> queueIds = Set.copyOf(response.queueIds());
-              return queues.stream()
-                  .filter(queue -> queueIds.contains(queue.getQueueId()))
-                  .map(LocalQueue::toMessageQueue)
-                  .toList();
-            });
+            queueIds,
+            successors,
+            subscriptionVersion,
+            change.isFinal());
+    return gateway.callLeader(
+        new Call<>(FrameType.LOCK_QUEUES, request, LockQueuesResponse::decode));
   }
 }

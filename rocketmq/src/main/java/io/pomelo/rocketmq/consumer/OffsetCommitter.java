@@ -7,10 +7,12 @@ import io.pomelo.client.runtime.PeriodicTask;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest.OffsetCommit;
 import io.pomelo.protocol.consumer.CommitOffsetsResponse;
+import io.pomelo.protocol.consumer.CommitSource;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.rocketmq.cluster.ConcurrencyLimit;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.cluster.LocalQueue;
+import io.pomelo.rocketmq.session.ClientSession;
 import io.pomelo.rocketmq.session.ConsumerData;
 import java.time.Duration;
 import java.util.HashMap;
@@ -20,7 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -31,83 +33,122 @@ final class OffsetCommitter {
   private static final Duration FLUSH_INTERVAL = Duration.ofMillis(500);
 
   /** The broker may accept one client's commit and not another's, so they are not merged. */
-  private record CommitKey(int queueId, long holderId) {}
+  private record CommitKey(int queueId, long holderId, long connectionId, boolean confirmsReset) {}
+
+  private record HolderQueue(long holderId, int queueId) {
+    HolderQueue(OffsetCommit commit) {
+      this(commit.holderId(), commit.queueId());
+    }
+  }
+
+  /**
+   * The request of {@code session} that has reported an offset of {@code group} in {@code queue}.
+   */
+  record Origin(ClientSession session, String group, LocalQueue queue, CommitSource source) {
+    Origin(ClientSession session, String group, LocalQueue queue, int sequence) {
+      this(
+          session,
+          group,
+          queue,
+          new CommitSource(session.getHolderId(), session.getConnectionId(), sequence));
+    }
+
+    Origin withoutClientId() {
+      return new Origin(session, group, queue, source.withoutClientId());
+    }
+  }
+
+  private record Report(Origin origin, OffsetCommit commit) {}
 
   private static final class PendingCommits {
-    final Map<CommitKey, OffsetCommit> commits = new LinkedHashMap<>();
+    final Map<CommitKey, Report> commits = new LinkedHashMap<>();
     final Set<Integer> queueIds = new HashSet<>();
     final ConcurrencyLimit operations = new ConcurrencyLimit(1);
     long requiredMetadataVersion;
+    boolean hasStart;
   }
 
   private final Gateway gateway;
-  private final BiConsumer<String, OffsetCommit> resetHandler;
+  private final ObjLongConsumer<Origin> resetHandler;
   private final PeriodicTask flushTask;
   private final Map<String, PendingCommits> pendingByGroup = new HashMap<>();
 
   /**
-   * {@code resetHandler} receives a group and each of its {@link
+   * {@code resetHandler} receives the origin and the expected offset of each of the {@link
    * CommitOffsetsResponse#resetCommits}.
    */
-  OffsetCommitter(Gateway gateway, BiConsumer<String, OffsetCommit> resetHandler) {
+  OffsetCommitter(Gateway gateway, ObjLongConsumer<Origin> resetHandler) {
     this.resetHandler = resetHandler;
     this.gateway = gateway;
     flushTask = new PeriodicTask(gateway.getRuntime(), FLUSH_INTERVAL, this::flushIdleGroups);
   }
 
-  void addCommit(String group, LocalQueue queue, long holderId, long offset, boolean allowsRewind) {
-    OffsetCommit commit =
-        new OffsetCommit(queue.getQueueId(), holderId, offset, allowsRewind, false);
-    PendingCommits pending = getPending(group);
-    pending.queueIds.add(commit.queueId());
-    pending.requiredMetadataVersion =
-        Math.max(pending.requiredMetadataVersion, queue.metadata().openedVersion());
-    pending.commits.merge(
-        new CommitKey(commit.queueId(), commit.holderId()),
-        commit,
-        (earlier, later) ->
-            later.allowsRewind()
-                ? later
-                : new OffsetCommit(
-                    later.queueId(),
-                    later.holderId(),
-                    Math.max(earlier.offset(), later.offset()),
-                    earlier.allowsRewind(),
-                    false));
+  void addCommit(Origin origin, long holderId, long offset, boolean allowsRewind) {
+    addReport(
+        origin,
+        new OffsetCommit(origin.queue().getQueueId(), holderId, offset, allowsRewind, false));
   }
 
-  /**
-   * Tells the broker that a client starts at the {@code offset} of a reset, so that its commits
-   * count again.
-   */
-  CompletableFuture<Void> confirmReset(String group, LocalQueue queue, long holderId, long offset) {
-    return runBetweenCommits(
-        group,
-        () ->
-            sendCommits(
-                new CommitOffsetsRequest(
-                    group,
-                    queue.metadata().openedVersion(),
-                    List.of(new OffsetCommit(queue.getQueueId(), holderId, offset, false, true)))));
+  /** Tells the broker that a client starts at {@code offset}, so that its later commits count. */
+  void addStart(Origin origin, long offset) {
+    addReport(
+        origin,
+        new OffsetCommit(
+            origin.queue().getQueueId(), origin.session().getHolderId(), offset, false, true));
+  }
+
+  private void addReport(Origin origin, OffsetCommit commit) {
+    PendingCommits pending = getPending(origin.group());
+    pending.queueIds.add(commit.queueId());
+    pending.hasStart |= commit.confirmsReset();
+    pending.requiredMetadataVersion =
+        Math.max(pending.requiredMetadataVersion, origin.queue().metadata().openedVersion());
+    CommitKey key =
+        new CommitKey(
+            commit.queueId(),
+            commit.holderId(),
+            origin.source().connectionId(),
+            commit.confirmsReset());
+    // The later report replaces even a higher one, since a reset may lie between them. It also
+    // moves to the end of the batch, behind the start that it follows.
+    Report earlier = pending.commits.remove(key);
+
+    pending.commits.put(
+        key,
+        new Report(
+            origin,
+            earlier != null && earlier.commit().allowsRewind() && !commit.allowsRewind()
+                ? new OffsetCommit(
+                    commit.queueId(),
+                    commit.holderId(),
+                    Math.max(earlier.commit().offset(), commit.offset()),
+                    true,
+                    false)
+                : commit));
+  }
+
+  /** Flushes the group if it has a collected start, which must precede other nodes' commits. */
+  void flushStarts(String group) {
+    PendingCommits pending = pendingByGroup.get(group);
+    if (pending != null && pending.hasStart && pending.operations.isIdle()) {
+      var _ = flushCommits(group).thenRun(() -> flushStarts(group));
+    }
   }
 
   /** Returns a future that succeeds once the group's collected offsets are durable. */
   CompletableFuture<?> flushCommits(String group) {
     PendingCommits pending = getPending(group);
-    List<OffsetCommit> commits = List.copyOf(pending.commits.values());
+    List<Report> commits = List.copyOf(pending.commits.values());
     pending.commits.clear();
     pending.queueIds.clear();
+    pending.hasStart = false;
     return pending.operations.submitOperation(
         () -> {
           CompletableFuture<Void> result = CompletableFuture.allOf();
-          for (List<OffsetCommit> part :
+          for (List<Report> part :
               LeaderRequests.partitionList(commits, CommitOffsetsRequest.MAX_COMMITS)) {
             result =
-                result.thenCompose(
-                    _ ->
-                        sendCommits(
-                            new CommitOffsetsRequest(
-                                group, pending.requiredMetadataVersion, part)));
+                result.thenCompose(_ -> sendCommits(group, pending.requiredMetadataVersion, part));
           }
           return result;
         });
@@ -143,14 +184,29 @@ final class OffsetCommitter {
     return commits.thenCompose(_ -> read.get());
   }
 
-  private CompletableFuture<Void> sendCommits(CommitOffsetsRequest request) {
+  private CompletableFuture<Void> sendCommits(
+      String group, long metadataVersion, List<Report> reports) {
+    CommitOffsetsRequest request =
+        new CommitOffsetsRequest(
+            group,
+            metadataVersion,
+            reports.stream().map(Report::commit).toList(),
+            reports.stream().map(report -> report.origin().source()).toList());
     return gateway
         .callLeader(new Call<>(FrameType.COMMIT_OFFSETS, request, CommitOffsetsResponse::decode))
-        .thenAccept(
-            response ->
-                response
-                    .resetCommits()
-                    .forEach(commit -> resetHandler.accept(request.consumerGroup(), commit)));
+        .thenAccept(response -> reportResets(reports, response.resetCommits()));
+  }
+
+  /** A response names only holders, so a refusal is attributed to the holder's first report. */
+  private void reportResets(List<Report> reports, List<OffsetCommit> resetCommits) {
+    Map<HolderQueue, Long> expectedOffsets = new HashMap<>();
+    resetCommits.forEach(commit -> expectedOffsets.put(new HolderQueue(commit), commit.offset()));
+    for (Report report : reports) {
+      Long offset = expectedOffsets.remove(new HolderQueue(report.commit()));
+      if (offset != null) {
+        resetHandler.accept(report.origin(), offset);
+      }
+    }
   }
 
   private PendingCommits getPending(String group) {

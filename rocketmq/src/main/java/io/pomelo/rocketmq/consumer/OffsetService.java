@@ -1,20 +1,24 @@
 package io.pomelo.rocketmq.consumer;
 
+import io.pomelo.client.cluster.Call;
 import io.pomelo.client.inspection.LeaderRequests;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest.OffsetCommit;
+import io.pomelo.protocol.consumer.CommitOffsetsResponse;
 import io.pomelo.protocol.consumer.GetOffsetsResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
+import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.inspection.ChangeProgressRequest;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.cluster.LocalQueue;
 import io.pomelo.rocketmq.cluster.MessageReader;
-import io.pomelo.rocketmq.consumer.ClientOffsets.Reset;
+import io.pomelo.rocketmq.consumer.ClientOffsets.Queried;
 import io.pomelo.rocketmq.consumer.ClientOffsets.Unstarted;
+import io.pomelo.rocketmq.consumer.OffsetCommitter.Origin;
 import io.pomelo.rocketmq.message.StoreLocation;
 import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.RemotingHeader;
@@ -26,22 +30,26 @@ import io.pomelo.rocketmq.remoting.ResponseCode;
 import io.pomelo.rocketmq.session.ClientSession;
 import io.pomelo.rocketmq.session.ConsumerData;
 import io.pomelo.rocketmq.session.SessionRegistry;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 
 /** Reads, commits and resets the offsets of consumer groups, and reads those of queues. */
 final class OffsetService {
-  /** The holder id of a consumer that commits before its connection's first heartbeat. */
-  private static final long UNIDENTIFIED_CONSUMER = -1;
+  /** A broadcast consumer that has not pulled here in this time is blocked, or uses a follower. */
+  private static final Duration BROADCAST_ANNOUNCEMENT_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final int MAX_SEARCH_BYTES = 256 << 10;
 
   private final Gateway gateway;
   private final SessionRegistry sessions;
   private final MessageReader reader;
   private final OffsetCommitter committer;
+  private final OffsetTracker tracker;
   private final FirstOffsets firstOffsets;
   private final BroadcastStarts broadcastStarts;
   private final ClientOffsets clientOffsets = new ClientOffsets();
@@ -52,14 +60,22 @@ final class OffsetService {
       Gateway gateway,
       SessionRegistry sessions,
       MessageReader reader,
-      BroadcastStarts broadcastStarts) {
+      BroadcastStarts broadcastStarts,
+      long maxPositionCount) {
     this.broadcastStarts = broadcastStarts;
     this.gateway = gateway;
     this.sessions = sessions;
     this.reader = reader;
-    firstOffsets = new FirstOffsets(gateway, reader);
-    committer = new OffsetCommitter(gateway, this::handleResetCommit);
-    restoredOffsets = new RestoredOffsets(reader, clientOffsets);
+    firstOffsets = new FirstOffsets(gateway, sessions, reader);
+    tracker =
+        new OffsetTracker(
+            gateway, clientOffsets, maxPositionCount, queueId -> resetListener.accept(queueId));
+    committer = tracker.getCommitter();
+    restoredOffsets = new RestoredOffsets(reader, tracker);
+  }
+
+  OffsetTracker getTracker() {
+    return tracker;
   }
 
   RestoredOffsets getRestoredOffsets() {
@@ -98,21 +114,50 @@ final class OffsetService {
 
   /** Sets a group's offsets. Each connected member learns of it from its next pull of a queue. */
   CompletableFuture<?> resetOffsets(
-      String group, TopicMetadata topic, Map<LocalQueue, Long> offsets) {
-    for (ClientSession member : sessions.listConsumers(group)) {
-      offsets.forEach(
-          (queue, offset) ->
-              clientOffsets.setState(member, group, queue.getQueueId(), new Reset(offset, false)));
+      String group, TopicMetadata topic, Map<LocalQueue, Long> offsets, boolean hasSubscription) {
+    List<ClientSession> members = sessions.listConsumers(group);
+    boolean storesOffsets = hasSubscription || members.isEmpty();
+    for (ClientSession member : members) {
+      offsets.forEach((queue, offset) -> tracker.moveClient(member, group, queue, offset));
+      ConsumerData consumer = member.getConsumer(group);
+      storesOffsets |= consumer.isClustering();
+      if (!consumer.isClustering() && consumer.isPushConsumer()) {
+        gateway
+            .getRuntime()
+            .schedule(
+                BROADCAST_ANNOUNCEMENT_TIMEOUT,
+                () -> offsets.keySet().forEach(queue -> tracker.sendReset(member, group, queue)));
+      }
     }
-    // Committing offset 0 changes no progress, but creates a missing subscription.
-    offsets
-        .keySet()
-        .forEach(
-            queue -> committer.addCommit(group, queue, CommitOffsetsRequest.NO_HOLDER, 0, false));
     CompletableFuture<?> reset =
-        committer.runBetweenCommits(
+        storesOffsets
+            ? committer.runBetweenCommits(group, () -> storeReset(group, topic, offsets))
+            : CompletableFuture.allOf();
+    offsets.keySet().forEach(queue -> resetListener.accept(queue.getQueueId()));
+    return reset;
+  }
+
+  private CompletableFuture<Void> storeReset(
+      String group, TopicMetadata topic, Map<LocalQueue, Long> offsets) {
+    // Committing offset 0 changes no progress, but creates a missing subscription.
+    CommitOffsetsRequest creation =
+        new CommitOffsetsRequest(
             group,
-            () ->
+            offsets.keySet().stream()
+                .mapToLong(queue -> queue.metadata().openedVersion())
+                .max()
+                .orElseThrow(),
+            List.of(
+                new OffsetCommit(
+                    offsets.keySet().iterator().next().getQueueId(),
+                    CommitOffsetsRequest.NO_HOLDER,
+                    0,
+                    false,
+                    false)));
+    return gateway
+        .callLeader(new Call<>(FrameType.COMMIT_OFFSETS, creation, CommitOffsetsResponse::decode))
+        .thenCompose(
+            _ ->
                 new LeaderRequests(gateway.getCluster())
                     .changeProgress(
                         new SubscriptionId(group, topic.topicId()),
@@ -120,8 +165,6 @@ final class OffsetService {
                         offsets.entrySet().stream()
                             .map(entry -> Map.entry(entry.getKey().metadata(), entry.getValue()))
                             .toList()));
-    offsets.keySet().forEach(queue -> resetListener.accept(queue.getQueueId()));
-    return reset;
   }
 
   CompletableFuture<?> flushCommits(String group) {
@@ -130,55 +173,6 @@ final class OffsetService {
 
   CompletableFuture<?> flushAllCommits() {
     return committer.flushAllCommits();
-  }
-
-  /** Commits what a pull implies. {@code commitOffset} is negative if the pull carries none. */
-  void recordPull(Pull pull, long commitOffset) {
-    ClientSession session = pull.getSession();
-    ClientOffsets.State state =
-        clientOffsets.findState(session, pull.getGroup(), pull.getQueue().getQueueId());
-    if (state instanceof Reset reset) {
-      if (reset.isAnnounced()) {
-        var _ =
-            committer.confirmReset(
-                pull.getGroup(), pull.getQueue(), session.getHolderId(), reset.offset());
-        clientOffsets.clearState(session, pull.getGroup(), pull.getQueue().getQueueId());
-      }
-      return;
-    }
-    if (state != null) {
-      clientOffsets.clearState(session, pull.getGroup(), pull.getQueue().getQueueId());
-    }
-    long offset = state == null ? commitOffset : pull.getOffset();
-    if (offset >= 0) {
-      committer.addCommit(pull.getGroup(), pull.getQueue(), session.getHolderId(), offset, false);
-    }
-  }
-
-  /** Returns, once, the offset to which the queue was reset since the client's last pull. */
-  OptionalLong takeResetOffset(Pull pull) {
-    if (clientOffsets.findState(pull.getSession(), pull.getGroup(), pull.getQueue().getQueueId())
-            instanceof Reset reset
-        && !reset.isAnnounced()) {
-      clientOffsets.setState(
-          pull.getSession(),
-          pull.getGroup(),
-          pull.getQueue().getQueueId(),
-          new Reset(reset.offset(), true));
-      return OptionalLong.of(reset.offset());
-    }
-    return OptionalLong.empty();
-  }
-
-  /** Handles a reset that was made with the native protocol, or through another node. */
-  private void handleResetCommit(String group, OffsetCommit commit) {
-    for (ClientSession member : sessions.listConsumers(group)) {
-      if (member.getHolderId() == commit.holderId()
-          && clientOffsets.findState(member, group, commit.queueId()) == null) {
-        clientOffsets.setState(member, group, commit.queueId(), new Reset(commit.offset(), false));
-        resetListener.accept(commit.queueId());
-      }
-    }
   }
 
   private CompletableFuture<RemotingResponse> handleQuery(RemotingRequest request) {
@@ -201,47 +195,69 @@ final class OffsetService {
   private CompletableFuture<RemotingResponse> readStartOffset(
       RemotingRequest request, ClientSession session, LocalQueue queue) {
     String group = request.getGroup();
+    Origin origin = new Origin(session, group, queue, request.getHeader().opaque());
     return committer
         .runAfterCommitsOf(
             group,
             queue,
             () -> {
-              clientOffsets.clearState(session, group, queue.getQueueId());
+              tracker.recordQuery(origin);
               return gateway.readOffsets(queue, group);
             })
         .thenCompose(
-            response -> {
-              long watermark = response.offsets().watermark();
-              return response.isReset()
-                  ? committer
-                      .confirmReset(group, queue, session.getHolderId(), watermark)
-                      .thenApply(_ -> createResponse(watermark))
-                  : selectStartOffset(request, session, queue, response);
+            state -> {
+              if (state.offsets().watermark() != QueueDescription.NO_SUBSCRIPTION) {
+                return resumeAtWatermark(origin, state);
+              }
+              return request.getBoolean("setZeroIfNotFound", true)
+                  ? selectStartOffset(origin, state)
+                  : CompletableFuture.completedFuture(createNotFoundResponse(group));
             });
   }
 
+  private CompletableFuture<RemotingResponse> resumeAtWatermark(
+      Origin origin, GetOffsetsResponse state) {
+    long watermark = state.offsets().watermark();
+    boolean requiresConfirmation = state.isReset() || state.requiresConfirmation();
+    ConsumerData consumer = origin.session().findConsumer(origin.group());
+    // A push consumer may send its first pull to a follower.
+    if (requiresConfirmation && consumer != null && consumer.isPushConsumer()) {
+      committer.addStart(origin, watermark);
+      return committer.flushCommits(origin.group()).thenApply(_ -> createResponse(watermark));
+    }
+    // The leader also reports 0 for an unstarted queue whose start it cannot know.
+    if (requiresConfirmation || watermark == 0) {
+      setStateIfAbsent(origin, new Queried(watermark, requiresConfirmation));
+    }
+    return CompletableFuture.completedFuture(createResponse(watermark));
+  }
+
   private CompletableFuture<RemotingResponse> selectStartOffset(
-      RemotingRequest request, ClientSession session, LocalQueue queue, GetOffsetsResponse state) {
-    if (state.offsets().watermark() != QueueDescription.NO_SUBSCRIPTION) {
-      return CompletableFuture.completedFuture(createResponse(state.offsets().watermark()));
-    }
-    String group = request.getGroup();
-    if (request.getBoolean("setZeroIfNotFound", true)) {
-      CompletableFuture<Long> start =
-          firstOffsets.findOffset(session.findConsumer(group), queue, state);
-      if (start != null) {
-        return start.thenApply(
-            offset -> {
-              committer.addCommit(group, queue, session.getHolderId(), offset, false);
-              return createResponse(offset);
+      Origin origin, GetOffsetsResponse state) {
+    return firstOffsets
+        .findStart(origin, state)
+        .thenApply(
+            start -> {
+              if (start.isUpperBound()) {
+                setStateIfAbsent(origin, new Unstarted(start.offset()));
+                return createNotFoundResponse(origin.group());
+              }
+              committer.addStart(origin, start.offset());
+              return createResponse(start.offset());
             });
-      }
-      clientOffsets.setState(session, group, queue.getQueueId(), new Unstarted());
+  }
+
+  /** Keeps a reset that has arrived during the query. */
+  private void setStateIfAbsent(Origin origin, ClientOffsets.State state) {
+    int queueId = origin.queue().getQueueId();
+    if (clientOffsets.findState(origin.session(), origin.group(), queueId) == null) {
+      clientOffsets.setState(origin.session(), origin.group(), queueId, state);
     }
-    return CompletableFuture.completedFuture(
-        RemotingResponse.ofError(
-            ResponseCode.QUERY_NOT_FOUND,
-            "consumer group '" + group + "' has no offset in this queue"));
+  }
+
+  private static RemotingResponse createNotFoundResponse(String group) {
+    return RemotingResponse.ofError(
+        ResponseCode.QUERY_NOT_FOUND, "consumer group '" + group + "' has no offset in this queue");
   }
 
   private CompletableFuture<RemotingResponse> handleUpdate(RemotingRequest request) {
@@ -252,20 +268,13 @@ final class OffsetService {
       throw new RemotingException(
           ResponseCode.INVALID_PARAMETER, "commitOffset " + offset + " is negative");
     }
-    // Pull consumers and tools seek. A push consumer's lower offset is only outdated.
-    ConsumerData consumer = session.findConsumer(group);
-    boolean allowsRewind = consumer == null || !consumer.isPushConsumer();
-    // Tools wait for the response. Only their commits may override a reset.
-    long holderId =
-        session.getHolderId() == CommitOffsetsRequest.NO_HOLDER && request.getHeader().isOneWay()
-            ? UNIDENTIFIED_CONSUMER
-            : session.getHolderId();
     return gateway.applyToQueue(
         request,
         queue -> {
-          if (!(clientOffsets.findState(session, group, queue.getQueueId()) instanceof Reset)) {
-            committer.addCommit(group, queue, holderId, offset, allowsRewind);
-          }
+          tracker.recordUpdate(
+              new Origin(session, group, queue, request.getHeader().opaque()),
+              offset,
+              request.getHeader().isOneWay());
           return request.getHeader().isOneWay()
               ? CompletableFuture.completedFuture(RemotingResponse.EMPTY)
               : committer.flushCommits(group).thenApply(_ -> RemotingResponse.EMPTY);
@@ -294,15 +303,46 @@ final class OffsetService {
         .applyToQueue(
             request,
             queue ->
-                reader
-                    .searchOffset(queue, timeMs + shift)
-                    .thenApply(offset -> Math.max(0, offset - shift)),
+                shift == 0
+                    ? searchFirstOffset(queue, timeMs)
+                    : reader
+                        .searchOffset(queue, timeMs + shift)
+                        .thenApply(offset -> Math.max(0, offset - shift)),
             0L)
         .thenApply(
             offset -> {
               broadcastStarts.recordSearch(session, request, offset);
               return createResponse(offset);
             });
+  }
+
+  /**
+   * Consumers start at the result, so it also precedes the transactions and timers that entered the
+   * queue since {@code timeMs} with an earlier store time.
+   */
+  private CompletableFuture<Long> searchFirstOffset(LocalQueue queue, long timeMs) {
+    return reader
+        .searchOffset(queue, timeMs)
+        .thenCompose(
+            storedOffset ->
+                reader
+                    .searchReplayOffset(queue, timeMs)
+                    .thenCompose(
+                        visibleOffset ->
+                            visibleOffset >= storedOffset
+                                ? CompletableFuture.completedFuture(storedOffset)
+                                : reader
+                                    .fetchRange(
+                                        queue, visibleOffset, storedOffset, MAX_SEARCH_BYTES)
+                                    .thenApply(OffsetService::skipPlainMessages)));
+  }
+
+  private static long skipPlainMessages(MessageReader.FetchedRange range) {
+    return range.messages().stream()
+        .filter(located -> located.isTimer() || located.message().isTransactional())
+        .mapToLong(located -> located.location().offset())
+        .findFirst()
+        .orElse(range.endOffset());
   }
 
   private CompletableFuture<RemotingResponse> readOffset(

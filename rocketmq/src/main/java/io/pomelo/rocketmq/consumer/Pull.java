@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,7 @@ final class Pull extends CompletableFuture<RemotingResponse> {
   private boolean hasAdvanced;
   private boolean isDelayedByClient;
   private boolean isAtReservedMessage;
+  private IntPredicate pendingKeys = HandoverGate.NO_KEYS;
 
   /** The next pull that waits in the same {@link QueueTail}. */
   @Nullable Pull nextWaiting;
@@ -59,30 +61,31 @@ final class Pull extends CompletableFuture<RemotingResponse> {
       ClientSession session,
       LocalQueue queue,
       PullFilters.Source filterSource,
-      long arrivalNanos) {
+      long arrivalNanos,
+      Duration wait) {
     this.session = session;
     this.queue = queue;
     this.filterSource = filterSource;
     this.arrivalNanos = arrivalNanos;
     ConsumerData consumer = session.findConsumer(request.getGroup());
     group = consumer == null ? request.getGroup() : consumer.groupName();
-    isFromPushConsumer = consumer != null && consumer.isPushConsumer();
+    isFromPushConsumer = isFromPushConsumer(request, session);
     subscriptionVersion = request.getLong("subVersion", 0);
     offset = Math.max(0, request.getLong("queueOffset"));
     maxCount = Math.clamp(request.getLong("maxMsgNums"), 1, MAX_EXAMINED_COUNT);
     int requestedBytes = request.getInt("maxMsgBytes", 0);
     maxBytes =
         requestedBytes > 0 ? Math.min(requestedBytes, MAX_RESPONSE_BYTES) : MAX_RESPONSE_BYTES;
-    deadlineNanos = arrivalNanos + readWait(request).toNanos();
+    deadlineNanos = arrivalNanos + wait.toNanos();
   }
 
-  /** Reports, after the request's whole wait, that there is nothing new. */
+  /** Reports, after {@code wait}, that there is nothing new. */
   static CompletableFuture<RemotingResponse> answerForRemovedQueue(
-      RemotingRequest request, ClientRuntime runtime) {
+      RemotingRequest request, ClientRuntime runtime, Duration wait) {
     long offset = request.getLong("queueOffset");
     CompletableFuture<RemotingResponse> response = new CompletableFuture<>();
     runtime.schedule(
-        readWait(request),
+        wait,
         () ->
             response.complete(
                 createResponse(
@@ -124,6 +127,11 @@ final class Pull extends CompletableFuture<RemotingResponse> {
     return filterSource.getFilter(this);
   }
 
+  /** Stops the pull before a message whose key hash has low 32 bits that match {@code keys}. */
+  void setPendingKeys(IntPredicate keys) {
+    pendingKeys = keys;
+  }
+
   long getSubscriptionVersion() {
     return subscriptionVersion;
   }
@@ -136,9 +144,14 @@ final class Pull extends CompletableFuture<RemotingResponse> {
     return offset;
   }
 
-  /** Starts at the queue's oldest message instead of the requested offset. */
-  void rewindToStart() {
-    offset = 0;
+  /** Starts at {@code maxOffset} if the requested offset is higher. */
+  void rewindTo(long maxOffset) {
+    offset = Math.min(offset, maxOffset);
+  }
+
+  /** Returns whether the client reads the whole queue, as push and lite-pull consumers do. */
+  boolean isSequential() {
+    return isFromPushConsumer || isLongPoll();
   }
 
   /**
@@ -205,7 +218,8 @@ final class Pull extends CompletableFuture<RemotingResponse> {
     for (int i = 0; i < candidates.size(); i++) {
       EncodedMessage message = candidates.get(i);
       int size = message.getBytes().length;
-      isAtReservedMessage = filter.reserved().matches(message);
+      isAtReservedMessage =
+          pendingKeys.test((int) message.getKeyHash()) || filter.reserved().matches(message);
       if (isAtReservedMessage
           || i == MAX_EXAMINED_COUNT
           || messages.size() == maxCount
@@ -238,7 +252,12 @@ final class Pull extends CompletableFuture<RemotingResponse> {
         messages);
   }
 
-  private static Duration readWait(RemotingRequest request) {
+  static boolean isFromPushConsumer(RemotingRequest request, ClientSession session) {
+    ConsumerData consumer = session.findConsumer(request.getGroup());
+    return consumer == null ? !PullFilters.hasExpression(request) : consumer.isPushConsumer();
+  }
+
+  static Duration readWait(RemotingRequest request) {
     boolean isLongPoll = (request.getInt("sysFlag", 0) & LONG_POLL_FLAG) != 0;
     return Duration.ofMillis(
         isLongPoll ? Math.clamp(request.getLong("suspendTimeoutMillis", 0), 0, MAX_WAIT_MS) : 0);

@@ -8,6 +8,7 @@ import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.rocketmq.cluster.ConcurrencyLimit;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.cluster.LocalQueue;
+import io.pomelo.rocketmq.cluster.LocalTopic;
 import io.pomelo.rocketmq.cluster.LocatedMessage;
 import io.pomelo.rocketmq.cluster.MessageReader;
 import io.pomelo.rocketmq.cluster.MessageReader.FetchedRange;
@@ -24,8 +25,10 @@ import io.pomelo.rocketmq.session.SessionRegistry;
 import io.pomelo.rocketmq.session.TopicFilter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +49,7 @@ final class PullService {
   private static final Duration RESERVATION_DELAY = Duration.ofSeconds(1);
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration REPLACED_QUEUES_WAIT = Duration.ofSeconds(1);
 
   /** The share of the cache's size that allows for one more unanswered pull. */
   private static final int CACHE_BYTES_PER_PULL = 128;
@@ -126,26 +130,70 @@ final class PullService {
       RemotingRequest request, ClientSession session) {
     LocalQueue queue = gateway.findQueue(request);
     broadcastStarts.recordPull(session, request);
+    Duration wait = computeWait(request, session, queue);
     if (queue == null) {
-      return countWhilePending(Pull.answerForRemovedQueue(request, gateway.getRuntime()));
+      return countWhilePending(Pull.answerForRemovedQueue(request, gateway.getRuntime(), wait));
     }
     Pull pull =
         new Pull(
-            request, session, queue, filters.selectSource(request), gateway.getMonotonicNanos());
+            request,
+            session,
+            queue,
+            filters.selectSource(request),
+            gateway.getMonotonicNanos(),
+            wait);
     long commitOffset = request.getLong("commitOffset", 0);
     // A push consumer clears the flag when it pulls from a follower, but still reports its offset.
     boolean hasCommit =
         (request.getInt("sysFlag", 0) & COMMIT_OFFSET_FLAG) != 0
             || (pull.isFromPushConsumer() && commitOffset > 0);
-    offsets.recordPull(pull, hasCommit ? commitOffset : -1);
+    offsets
+        .getTracker()
+        .recordPull(pull, hasCommit ? commitOffset : -1, request.getHeader().opaque());
     pullCount++;
     CompletableFuture<Void> correction = broadcastStarts.correctFirstPull(request, pull);
-    if (correction == null) {
+    CompletableFuture<Void> keys =
+        HandoverGate.loadPendingKeys(gateway, pull, offsets.getTracker().getPosition(pull));
+    if (correction == null && keys == null) {
       servePull(pull);
     } else {
-      var _ = correction.thenRun(() -> servePull(pull));
+      var _ =
+          CompletableFuture.allOf(
+                  Stream.of(correction, keys)
+                      .filter(Objects::nonNull)
+                      .toArray(CompletableFuture<?>[]::new))
+              .whenComplete(
+                  (_, failure) -> {
+                    if (failure == null) {
+                      servePull(pull);
+                    } else {
+                      gateway.getRuntime().schedule(RETRY_DELAY, () -> redirectToMaster(pull));
+                    }
+                  });
     }
     return pull;
+  }
+
+  /**
+   * A lite-pull consumer blocks one of its few threads in each pull, and routes list replaced
+   * queues forever. All those of a topic therefore share one short wait.
+   */
+  private Duration computeWait(
+      RemotingRequest request, ClientSession session, @Nullable LocalQueue queue) {
+    Duration wait = Pull.readWait(request);
+    if ((queue != null && !queue.metadata().isSealed())
+        || Pull.isFromPushConsumer(request, session)) {
+      return wait;
+    }
+    LocalTopic topic = gateway.getTopic(request.getTopic());
+    int replacedCount = topic.getQueues().getLast().getNumber() + 1 - topic.getOpenQueueCount();
+    Duration share = REPLACED_QUEUES_WAIT.dividedBy(Math.max(1, replacedCount));
+    return share.compareTo(wait) < 0 ? share : wait;
+  }
+
+  /** An error would pause a push consumer, and could not send it back to the master. */
+  private void redirectToMaster(Pull pull) {
+    answerPull(pull, pull.createMessageResponse(List.of(), 0, 0, PullBalancer.MASTER_ID));
   }
 
   /** Takes the next step of a pull, which is in no tail and has no read or retry pending. */
@@ -199,7 +247,8 @@ final class PullService {
       connection.runWhenWritable(() -> servePull(pull));
       return true;
     }
-    OptionalLong resetOffset = offsets.takeResetOffset(pull);
+    OptionalLong resetOffset =
+        offsets.getTracker().takeResetOffset(pull.getSession(), pull.getGroup(), pull.getQueue());
     resetOffset.ifPresent(
         offset -> answerPull(pull, Pull.createOffsetMovedResponse(offset, 0, offset)));
     return resetOffset.isPresent();
@@ -215,6 +264,13 @@ final class PullService {
     List<byte[]> messages = pull.takeMessages(filter, candidates, tail.getEndOffset(), () -> false);
     if (!messages.isEmpty() || pull.getOffset() < tail.getEndOffset() || hasExpired(pull)) {
       sendMessages(pull, messages, tail.getMinOffset(), tail.getEndOffset());
+    } else if (!pull.isFromPushConsumer() && pull.getQueue().metadata().isSealed()) {
+      // The cache's sweep is too coarse for the wait of computeWait.
+      gateway
+          .getRuntime()
+          .schedule(
+              Duration.ofNanos(Math.max(0, pull.getDeadlineNanos() - gateway.getMonotonicNanos())),
+              () -> servePull(pull));
     } else {
       tail.addWaitingPull(pull);
     }
@@ -323,6 +379,7 @@ final class PullService {
 
   private void answerPull(Pull pull, RemotingResponse response) {
     pullCount--;
+    offsets.getTracker().recordResponse(pull);
     pull.complete(response);
   }
 
@@ -335,8 +392,7 @@ final class PullService {
     if (isTransient && ageNanos < gateway.getCluster().getRequestTimeout().toNanos()) {
       retryPull(pull);
     } else if (isTransient && pull.isFromPushConsumer()) {
-      // An error could not send the client from this node back to the master.
-      answerPull(pull, pull.createMessageResponse(List.of(), 0, 0, PullBalancer.MASTER_ID));
+      redirectToMaster(pull);
     } else {
       pullCount--;
       pull.completeExceptionally(failure);

@@ -17,15 +17,15 @@ import java.util.concurrent.CompletableFuture;
  */
 final class RestoredOffsets {
   private final MessageReader reader;
-  private final ClientOffsets clientOffsets;
+  private final OffsetTracker tracker;
   private final Map<ClientSession, Set<GroupQueue>> checkedQueuesBySession = new HashMap<>();
 
   /** As of the leader's last answer; 0 if the group was never restored. */
   private long generation;
 
-  RestoredOffsets(MessageReader reader, ClientOffsets clientOffsets) {
+  RestoredOffsets(MessageReader reader, OffsetTracker tracker) {
     this.reader = reader;
-    this.clientOffsets = clientOffsets;
+    this.tracker = tracker;
   }
 
   /** Returns whether the pull may be served without the leader's answer. */
@@ -61,11 +61,7 @@ final class RestoredOffsets {
     queues.add(getQueue(pull));
     long watermark = response.offsets().watermark();
     if (response.isReset() && pull.getOffset() > watermark) {
-      clientOffsets.setState(
-          session,
-          pull.getGroup(),
-          pull.getQueue().getQueueId(),
-          new ClientOffsets.Reset(watermark, false));
+      tracker.moveClient(session, pull.getGroup(), pull.getQueue(), watermark);
       return false;
     }
     return true;
@@ -74,14 +70,16 @@ final class RestoredOffsets {
   /**
    * Returns where a consumer continues whose offset is beyond the queue's end. That offset may
    * belong to an earlier queue with this number, or to a lost history. Its group's own skips
-   * nothing, and neither does the first message since the restore.
+   * nothing, and neither does the first message since the restore. Only an application that chooses
+   * each offset itself is told the end.
    */
   CompletableFuture<Long> findValidOffset(Pull pull, QueueDescription queue) {
     if (queue.watermark() != QueueDescription.NO_SUBSCRIPTION) {
       return CompletableFuture.completedFuture(queue.watermark());
     }
     return generation == 0
-        ? CompletableFuture.completedFuture(queue.endOffset())
+        ? CompletableFuture.completedFuture(
+            pull.isSequential() ? queue.startOffset() : queue.endOffset())
         : reader.searchReplayOffset(pull.getQueue(), RestoreGeneration.getStartTimeMs(generation));
   }
 

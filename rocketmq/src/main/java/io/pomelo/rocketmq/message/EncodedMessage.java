@@ -32,17 +32,19 @@ public final class EncodedMessage {
 
   private final long offset;
   private final long recordId;
+  private final long keyHash;
   private final long storedAtMs;
   private final String tag;
   private final byte[] bytes;
   private final int propertiesLength;
   private final @Nullable OriginTopic originTopic;
 
-  public EncodedMessage(RocketMqMessage stored, StoreLocation location) {
+  public EncodedMessage(RocketMqMessage stored, StoreLocation location, long keyHash) {
     checkTopicLength(location.topic());
     boolean isRetry = TopicNames.isRetryTopic(location.topic());
     RocketMqMessage message = isRetry ? stored.toDeliveredRetry() : stored;
     originTopic = isRetry ? stored.findOriginTopic() : null;
+    this.keyHash = keyHash;
     Envelope envelope = message.getEnvelope();
     byte[] body = message.getBody();
     byte[] topic = location.topic().getBytes(UTF_8);
@@ -102,6 +104,10 @@ public final class EncodedMessage {
 
   public long getStoredAtMs() {
     return storedAtMs;
+  }
+
+  public long getKeyHash() {
+    return keyHash;
   }
 
   public long getRecordId() {

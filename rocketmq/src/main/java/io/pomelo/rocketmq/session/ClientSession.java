@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** What the client on one connection has declared. */
@@ -26,6 +27,8 @@ public final class ClientSession {
   private final Map<String, ConsumerData> consumersByGroup = new HashMap<>();
   private final Map<String, PomeloException> denialsByGroup = new HashMap<>();
   private final Set<String> producerGroups = new HashSet<>();
+  private final long connectionId = ThreadLocalRandom.current().nextLong();
+  private final Map<String, Map<String, Long>> subscriptionTimesByGroup = new HashMap<>();
   private String clientId = "";
   private long holderId = CommitOffsetsRequest.NO_HOLDER;
   private int version;
@@ -38,6 +41,24 @@ public final class ClientSession {
 
   public RemotingConnection getConnection() {
     return connection;
+  }
+
+  public long getConnectionId() {
+    return connectionId;
+  }
+
+  /** Returns when a heartbeat first declared the group's topic, or {@link Long#MAX_VALUE}. */
+  public long getSubscriptionTimeMs(String group, String topic) {
+    return subscriptionTimesByGroup
+        .getOrDefault(group, Map.of())
+        .getOrDefault(topic, Long.MAX_VALUE);
+  }
+
+  /** Dates the group's new {@code topics} at {@code nowMs}, and forgets its other topics. */
+  void updateSubscriptionTimes(String group, Set<String> topics, long nowMs) {
+    Map<String, Long> times = new HashMap<>();
+    topics.forEach(topic -> times.put(topic, Math.min(nowMs, getSubscriptionTimeMs(group, topic))));
+    subscriptionTimesByGroup.compute(group, (_, _) -> times.isEmpty() ? null : times);
   }
 
   /** Returns the signer of the latest request that used this session. */

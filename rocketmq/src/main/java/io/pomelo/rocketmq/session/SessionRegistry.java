@@ -355,6 +355,8 @@ public final class SessionRegistry {
   }
 
   private void addConsumer(ClientSession session, ConsumerData consumer) {
+    session.updateSubscriptionTimes(
+        consumer.groupName(), consumer.subscriptionTable().keySet(), gateway.getWallTimeMs());
     ConsumerData previous = session.getConsumersByGroup().put(consumer.groupName(), consumer);
     if (previous == null || !previous.collectExpressions().equals(consumer.collectExpressions())) {
       addMember(consumersByGroup, consumer.groupName(), session);
@@ -366,6 +368,7 @@ public final class SessionRegistry {
   }
 
   private void removeConsumer(ClientSession session, String group, boolean mayReconnect) {
+    session.updateSubscriptionTimes(group, Set.of(), 0);
     ConsumerData consumer = session.getConsumersByGroup().remove(group);
     if (consumer != null) {
       removeMember(consumersByGroup, group, session);

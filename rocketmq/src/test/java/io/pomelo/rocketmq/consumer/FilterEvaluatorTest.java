@@ -99,7 +99,14 @@ class FilterEvaluatorTest {
     dispatcher.registerHandler(
         RequestCode.PULL_MESSAGE,
         request -> {
-          pulls.add(new Pull(request, sessions.getSession(request), queue, _ -> costlyFilter, 0));
+          pulls.add(
+              new Pull(
+                  request,
+                  sessions.getSession(request),
+                  queue,
+                  _ -> costlyFilter,
+                  0,
+                  Duration.ZERO));
           return pulls.getLast();
         });
   }
@@ -129,6 +136,7 @@ class FilterEvaluatorTest {
     return new EncodedMessage(
         new RocketMqMessage(
             new Envelope(0, HostAddress.UNKNOWN, 0, 0), new HashMap<>(), new byte[0]),
-        new StoreLocation("orders", 0, offset, 0, HostAddress.UNKNOWN, 0));
+        new StoreLocation("orders", 0, offset, 0, HostAddress.UNKNOWN, 0),
+        /* keyHash= */ 0);
   }
 }

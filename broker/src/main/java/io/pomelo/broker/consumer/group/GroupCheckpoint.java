@@ -5,8 +5,10 @@ import io.netty.buffer.Unpooled;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +23,7 @@ final class GroupCheckpoint {
   private static final String SECTION_NAME = "consumer-groups";
   private static final String VERSIONS_SECTION_NAME = "subscription-versions";
   private static final String LEAVING_SECTION_NAME = "leaving-members";
+  private static final String CONFIRMATIONS_SECTION_NAME = "reset-confirmations";
   private static final int FORMAT_VERSION = 1;
 
   private GroupCheckpoint() {}
@@ -72,6 +75,29 @@ final class GroupCheckpoint {
     }
   }
 
+  static void captureConfirmations(GroupDirectory directory, CheckpointBuilder builder) {
+    List<Encodable> entries = new ArrayList<>();
+    for (Subscription subscription : directory.listSubscriptions()) {
+      SubscriptionId id =
+          new SubscriptionId(
+              subscription.getGroup().getName(), subscription.getQueues().getTopicId());
+      subscription
+          .getSelfAssignment()
+          .getConfirmationsByQueueId()
+          .forEach(
+              (queueId, confirmations) ->
+                  entries.add(
+                      target -> {
+                        id.encode(target);
+                        confirmations.encode(target.writeInt(queueId));
+                      }));
+    }
+    if (!entries.isEmpty()) {
+      builder.addSnapshotSection(
+          CONFIRMATIONS_SECTION_NAME, target -> Wire.writeList(target, entries));
+    }
+  }
+
   /** Restores the directory; {@code queueTable} must come from the same checkpoint. */
   static GroupDirectory restoreDirectory(
       Checkpoint checkpoint, QueueTable queueTable, int brokerGroupId) {
@@ -105,6 +131,15 @@ final class GroupCheckpoint {
     if (leavingMembers != null) {
       for (long membershipId : Wire.readList(leavingMembers, Wire::readVarLong)) {
         Objects.requireNonNull(directory.findMember(membershipId)).markLeaving();
+      }
+    }
+    ByteBuf confirmations = checkpoint.getSection(CONFIRMATIONS_SECTION_NAME);
+    if (confirmations != null) {
+      for (int remaining = Wire.readCount(confirmations); remaining > 0; remaining--) {
+        Objects.requireNonNull(directory.findSubscription(SubscriptionId.decode(confirmations)))
+            .getSelfAssignment()
+            .getConfirmationsByQueueId()
+            .put(confirmations.readInt(), ResetConfirmations.decode(confirmations));
       }
     }
     return directory;

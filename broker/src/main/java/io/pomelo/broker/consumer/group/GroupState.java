@@ -92,6 +92,7 @@ public final class GroupState {
       suspensions.captureCheckpoint(builder);
       GroupCheckpoint.captureTopicVersions(directory, builder);
       GroupCheckpoint.captureLeavingMembers(directory, builder);
+      GroupCheckpoint.captureConfirmations(directory, builder);
     }
   }
 

@@ -3,8 +3,10 @@ package io.pomelo.broker.consumer.group;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
@@ -24,6 +26,9 @@ final class SelfAssignment implements Encodable {
    * The queues whose progress an operator has changed, and in which no consumer has started since.
    */
   private final IntHashSet resetQueueIds = new IntHashSet();
+
+  /** Empty below format version 3. It has its own checkpoint section, and is not copied. */
+  private final Map<Integer, ResetConfirmations> confirmationsByQueueId = new TreeMap<>();
 
   /** The consumers that are connected to this node. It is neither replicated nor checkpointed. */
   private int memberCount;
@@ -90,6 +95,16 @@ final class SelfAssignment implements Encodable {
   void removeQueue(int queueId) {
     removeLock(queueId);
     markStarted(queueId);
+    confirmationsByQueueId.remove(queueId);
+  }
+
+  /** Returns the mutable map, which has no queue that {@linkplain #isReset is reset}. */
+  Map<Integer, ResetConfirmations> getConfirmationsByQueueId() {
+    return confirmationsByQueueId;
+  }
+
+  boolean requiresConfirmation(int queueId) {
+    return isReset(queueId) || confirmationsByQueueId.containsKey(queueId);
   }
 
   boolean isUnstarted(int queueId) {
@@ -107,6 +122,7 @@ final class SelfAssignment implements Encodable {
   void markReset(int queueId) {
     unstartedQueueIds.remove(queueId);
     resetQueueIds.add(queueId);
+    confirmationsByQueueId.remove(queueId);
   }
 
   void markStarted(int queueId) {

@@ -13,9 +13,12 @@ import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest.OffsetCommit;
 import io.pomelo.protocol.consumer.CommitOffsetsResponse;
+import io.pomelo.protocol.consumer.CommitSource;
 import io.pomelo.protocol.consumer.GetOffsetsRequest;
 import io.pomelo.protocol.consumer.GetOffsetsResponse;
 import io.pomelo.protocol.consumer.LockQueuesRequest;
+import io.pomelo.protocol.consumer.LockQueuesRequest.Handover;
+import io.pomelo.protocol.consumer.LockQueuesRequest.Successor;
 import io.pomelo.protocol.consumer.LockQueuesResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.consumer.QueueProgress;
@@ -29,6 +32,7 @@ import io.pomelo.storage.index.QueueIndexStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -49,6 +53,11 @@ public final class SelfAssignmentService {
 
   /** The renewals of one such interval expire with one command. */
   private static final long EXPIRY_RESOLUTION_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /**
+   * Pull consumers may seek without an offset query, so they confirm a reset only for this long.
+   */
+  private static final long PULL_CONSUMER_CONFIRMATION_MS = TimeUnit.MINUTES.toMillis(5);
 
   private record Expiry(long deadlineNanos, long position) {}
 
@@ -203,7 +212,20 @@ public final class SelfAssignmentService {
             : synchronizer
                 .getHorizon()
                 .getCreationTimeMs(
-                    Objects.requireNonNull(queueTable.findTopic(queueId)), subscription));
+                    Objects.requireNonNull(queueTable.findTopic(queueId)), subscription),
+        subscription != null && subscription.getSelfAssignment().requiresConfirmation(queueId),
+        subscription != null && awaitsHandover(subscription, queueId));
+  }
+
+  /** An expired lock counts too, because its holder keeps pulling and can renew it. */
+  private boolean awaitsHandover(Subscription subscription, int queueId) {
+    return hasFormatVersion3()
+        && subscription.getSelfAssignment().findLock(queueId, -1) != null
+        && !subscription.getProgress().isHandoverComplete(directory.getSlot(queueId));
+  }
+
+  private boolean hasFormatVersion3() {
+    return context.log().getFormatVersion() >= FormatVersion.V3;
   }
 
   private void proposeRequest(
@@ -225,7 +247,10 @@ public final class SelfAssignmentService {
   private Encodable commitOffsets(Command command) {
     CommitOffsetsRequest request = CommitOffsetsRequest.decode(command.body());
     List<OffsetCommit> resetCommits = new ArrayList<>();
-    for (OffsetCommit commit : request.commits()) {
+    for (int i = 0; i < request.commits().size(); i++) {
+      OffsetCommit commit = request.commits().get(i);
+      CommitSource source =
+          hasFormatVersion3() && i < request.sources().size() ? request.sources().get(i) : null;
       int queueId = commit.queueId();
       Subscription subscription =
           findAvailableSubscription(request.consumerGroup(), queueId, commit.holderId());
@@ -233,27 +258,80 @@ public final class SelfAssignmentService {
           || commit.offset() > queueTable.getIndexStore().getEndOffset(queueId)) {
         continue;
       }
-      int slot = directory.getSlot(queueId);
-      long watermark = subscription.getProgress().getWatermark(slot);
-      if (subscription.getSelfAssignment().isReset(queueId) && !followsReset(commit, watermark)) {
-        resetCommits.add(new OffsetCommit(queueId, commit.holderId(), watermark, false, true));
-        continue;
-      }
-      subscription.getSelfAssignment().markStarted(queueId);
-      if (commit.allowsRewind() && commit.offset() < watermark) {
-        subscription.setProgress(slot, new QueueProgress(commit.offset(), List.of()));
-        directory.incrementSubscriptionVersion(subscription.getQueues().getTopicId());
+      long watermark = subscription.getProgress().getWatermark(directory.getSlot(queueId));
+      SelfAssignment assignment = subscription.getSelfAssignment();
+      boolean isAdmitted =
+          (!assignment.isReset(queueId) || followsReset(commit, watermark))
+              && (source == null
+                  || admitSource(assignment, commit, source, watermark, command.timestampMs()));
+      if (isAdmitted) {
+        assignment.markStarted(queueId);
+        storeOffset(subscription, commit, watermark);
       } else {
-        subscription.raiseWatermark(slot, commit.offset());
+        resetCommits.add(new OffsetCommit(queueId, commit.holderId(), watermark, false, true));
       }
     }
     return new CommitOffsetsResponse(resetCommits);
   }
 
+  /** Returns whether the client has derived {@code commit} from the queue's present progress. */
+  private static boolean admitSource(
+      SelfAssignment assignment,
+      OffsetCommit commit,
+      CommitSource source,
+      long watermark,
+      long timeMs) {
+    int queueId = commit.queueId();
+    if (!assignment.requiresConfirmation(queueId)) {
+      // A push consumer that has not started here has its offset from an earlier queue.
+      return !assignment.isUnstarted(queueId)
+          || watermark > 0
+          || commit.offset() == 0
+          || commit.confirmsReset()
+          || commit.allowsRewind();
+    }
+    Map<Integer, ResetConfirmations> confirmationsByQueueId =
+        assignment.getConfirmationsByQueueId();
+    ResetConfirmations confirmations =
+        confirmationsByQueueId.computeIfAbsent(
+            queueId, _ -> new ResetConfirmations(timeMs, List.of()));
+    if (commit.confirmsReset()) {
+      confirmations = commit.offset() <= watermark ? confirmations.withStart(source) : null;
+    } else if (!isFromTool(commit)) {
+      confirmations = confirmations.admitCommit(source);
+    }
+    if (confirmations == null) {
+      return false;
+    }
+    if (commit.allowsRewind()
+        && source.clientId() != CommitOffsetsRequest.NO_HOLDER
+        && timeMs - confirmations.firstConfirmedMs() > PULL_CONSUMER_CONFIRMATION_MS) {
+      confirmationsByQueueId.remove(queueId);
+    } else {
+      confirmationsByQueueId.put(queueId, confirmations);
+    }
+    return true;
+  }
+
+  private void storeOffset(Subscription subscription, OffsetCommit commit, long watermark) {
+    int slot = directory.getSlot(commit.queueId());
+    if (commit.allowsRewind() && commit.offset() < watermark) {
+      subscription.setProgress(slot, new QueueProgress(commit.offset(), List.of()));
+      directory.incrementSubscriptionVersion(subscription.getQueues().getTopicId());
+    } else if (hasFormatVersion3() && commit.offset() > watermark) {
+      // The consumer replays the acknowledged ranges. Its successor must not skip their remainder.
+      subscription.replaceOffsets(slot, new QueueProgress(commit.offset(), List.of()));
+    } else {
+      subscription.raiseWatermark(slot, commit.offset());
+    }
+  }
+
+  private static boolean isFromTool(OffsetCommit commit) {
+    return commit.allowsRewind() && commit.holderId() == CommitOffsetsRequest.NO_HOLDER;
+  }
+
   private static boolean followsReset(OffsetCommit commit, long watermark) {
-    return commit.confirmsReset()
-        ? commit.offset() == watermark
-        : commit.allowsRewind() && commit.holderId() == CommitOffsetsRequest.NO_HOLDER;
+    return commit.confirmsReset() ? commit.offset() == watermark : isFromTool(commit);
   }
 
   private Encodable changeLocks(Command command) {
@@ -271,7 +349,50 @@ public final class SelfAssignmentService {
         changedQueueIds.add(queueId);
       }
     }
-    return new LockQueuesResponse(changedQueueIds);
+    if (!hasFormatVersion3()) {
+      return new LockQueuesResponse(changedQueueIds, LockQueuesResponse.NO_VERSION);
+    }
+    for (Successor successor : request.successors()) {
+      if (!request.release()
+          && admitSuccessor(request, successor)
+          && acquireLock(request.consumerGroup(), successor.queueId(), lock)) {
+        changedQueueIds.add(successor.queueId());
+      }
+    }
+    return new LockQueuesResponse(changedQueueIds, directory.getSubscriptionVersion());
+  }
+
+  /** Returns whether the predecessors' progress allows the lock, and stores a completion. */
+  private boolean admitSuccessor(LockQueuesRequest request, Successor successor) {
+    int queueId = successor.queueId();
+    Subscription subscription =
+        findAvailableSubscription(request.consumerGroup(), queueId, request.holderId());
+    if (subscription == null) {
+      return false;
+    }
+    SubscriptionId id =
+        new SubscriptionId(request.consumerGroup(), subscription.getQueues().getTopicId());
+    boolean isRenewal =
+        findLock(subscription, queueId) != null
+            && !subscription.getSelfAssignment().isReset(queueId);
+    // During a suspension, a reset may have reached this queue, but not yet its predecessors.
+    if (!isRenewal
+        && state.getSuspensions().stream()
+            .anyMatch(suspension -> suspension.subscription().equals(id))) {
+      return false;
+    }
+    boolean isCurrent =
+        directory.getVersionsByTopicId().getOrDefault(id.topicId(), 0L)
+            <= request.subscriptionVersion();
+    int slot = directory.getSlot(queueId);
+    if (isCurrent && successor.handover() == Handover.COMPLETE) {
+      subscription.getProgress().setHandoverComplete(slot, true);
+    }
+    return switch (successor.handover()) {
+      case UNCHECKED -> subscription.getProgress().isHandoverComplete(slot);
+      case PENDING_KEYS -> isRenewal;
+      case HELD_KEYS, COMPLETE -> isRenewal || isCurrent;
+    };
   }
 
   private boolean acquireLock(String consumerGroup, int queueId, QueueLock lock) {
@@ -300,7 +421,8 @@ public final class SelfAssignmentService {
     QueueLock lock = findLock(subscription, queueId);
     if (lock == null
         || lock.holderId() != request.holderId()
-        || request.sequence() - lock.sequence() < 0) {
+        || (request.sequence() - lock.sequence() < 0
+            && !(request.isFinal() && hasFormatVersion3()))) {
       return false;
     }
     subscription.getSelfAssignment().removeLock(queueId);

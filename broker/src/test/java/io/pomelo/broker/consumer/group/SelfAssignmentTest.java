@@ -11,8 +11,11 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest;
 import io.pomelo.protocol.consumer.CommitOffsetsRequest.OffsetCommit;
 import io.pomelo.protocol.consumer.CommitOffsetsResponse;
+import io.pomelo.protocol.consumer.CommitSource;
 import io.pomelo.protocol.consumer.GetOffsetsRequest;
 import io.pomelo.protocol.consumer.LockQueuesRequest;
+import io.pomelo.protocol.consumer.LockQueuesRequest.Handover;
+import io.pomelo.protocol.consumer.LockQueuesRequest.Successor;
 import io.pomelo.protocol.consumer.LockQueuesResponse;
 import io.pomelo.protocol.consumer.QueueDescription;
 import io.pomelo.protocol.frame.FrameType;
@@ -164,6 +167,105 @@ class SelfAssignmentTest {
     RecordingConnection.Frame response =
         executeRequest(FrameType.GET_OFFSETS, new GetOffsetsRequest(GROUP, 0, 2));
     assertThat(response.errorCode()).isEqualTo(ErrorCode.METADATA_STALE);
+  }
+
+  @Test
+  void resetRefusesCommitsThatPrecedeTheirClientsStart() {
+    commitOffset(HOLDER, 3, false);
+    changeProgress(ChangeProgressRequest.Action.RESET, 0);
+    assertThat(commitFrom(new CommitSource(HOLDER, 1, 200), 0, true)).isTrue();
+    fixture.publishCheckpoint();
+    fixture.restart();
+
+    assertThat(commitFrom(new CommitSource(HOLDER, 2, 199), 3, false)).isFalse();
+    assertThat(commitFrom(new CommitSource(OTHER, 3, 500), 3, false)).isFalse();
+    assertThat(commitFrom(new CommitSource(HOLDER, 2, 201), 1, false)).isTrue();
+    assertThat(getWatermark(0)).isEqualTo(1);
+  }
+
+  @Test
+  void startSurvivesALateHeartbeatAndAWrappedSequence() {
+    commitOffset(HOLDER, 3, false);
+    changeProgress(ChangeProgressRequest.Action.RESET, 0);
+    commitFrom(new CommitSource(CommitOffsetsRequest.NO_HOLDER, 1, 0), 0, true);
+    assertThat(commitFrom(new CommitSource(HOLDER, 1, 1), 1, false)).isTrue();
+
+    for (int step = 1; step < 40; step++) {
+      assertThat(commitFrom(new CommitSource(HOLDER, 2, step << 27), 2, false)).isTrue();
+    }
+  }
+
+  @Test
+  void unstartedQueueRefusesAPushConsumersOffset() {
+    CommitSource source = new CommitSource(HOLDER, 1, 1);
+    assertThat(commitFrom(source, 3, false)).isFalse();
+    assertThat(getWatermark(0)).isEqualTo(QueueDescription.NO_SUBSCRIPTION);
+    assertThat(commitFrom(source, 2, true)).isTrue();
+    assertThat(commitFrom(source, 3, false)).isTrue();
+  }
+
+  @Test
+  void commitInsideAnAcknowledgedRangeDoesNotSkipItsRemainder() {
+    commitOffset(HOLDER, 0, false);
+    for (long offset = 1; offset < 4; offset++) {
+      changeProgress(ChangeProgressRequest.Action.ACKNOWLEDGE, offset);
+    }
+    sendCommit(new OffsetCommit(0, HOLDER, 0, false, true));
+
+    commitOffset(HOLDER, 2, false);
+
+    assertThat(getWatermark(0)).isEqualTo(2);
+  }
+
+  @Test
+  void completedHandoverSurvivesARestartButNotAReset() {
+    long version = lockSuccessor(Handover.UNCHECKED, 0).subscriptionVersion();
+    assertThat(lockSuccessor(Handover.PENDING_KEYS, version).queueIds()).isEmpty();
+    assertThat(lockSuccessor(Handover.COMPLETE, version).queueIds()).containsExactly(0);
+    fixture.restart();
+    assertThat(lockSuccessor(Handover.UNCHECKED, 0).queueIds()).containsExactly(0);
+
+    changeProgress(ChangeProgressRequest.Action.RESET, 0);
+
+    assertThat(lockSuccessor(Handover.COMPLETE, version).queueIds()).isEmpty();
+    assertThat(lockSuccessor(Handover.UNCHECKED, 0).queueIds()).isEmpty();
+  }
+
+  private LockQueuesResponse lockSuccessor(Handover handover, long version) {
+    return executeRequest(
+            FrameType.LOCK_QUEUES,
+            new LockQueuesRequest(
+                GROUP,
+                0,
+                HOLDER,
+                ++sequence,
+                false,
+                List.of(),
+                List.of(new Successor(0, handover)),
+                version,
+                false))
+        .decodeBody(LockQueuesResponse::decode);
+  }
+
+  private void changeProgress(ChangeProgressRequest.Action action, long offset) {
+    executeRequest(
+        FrameType.CHANGE_PROGRESS,
+        new ChangeProgressRequest(
+            new SubscriptionId(GROUP, orders.topicId()),
+            false,
+            action,
+            List.of(new ChangeProgressRequest.QueueOffset(0, offset))));
+  }
+
+  /** Returns whether the commit was accepted. */
+  private boolean commitFrom(CommitSource source, long offset, boolean isStart) {
+    OffsetCommit commit = new OffsetCommit(0, source.clientId(), offset, false, isStart);
+    return executeRequest(
+            FrameType.COMMIT_OFFSETS,
+            new CommitOffsetsRequest(GROUP, 0, List.of(commit), List.of(source)))
+        .decodeBody(CommitOffsetsResponse::decode)
+        .resetCommits()
+        .isEmpty();
   }
 
   private List<Integer> lockQueues(long holderId, Integer... queueIds) {

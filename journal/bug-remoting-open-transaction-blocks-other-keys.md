@@ -1,0 +1,10 @@
+# One open transaction stopped all keys of its successors
+
+- **Found by:** An independent model that tested the Remoting connector.
+- **Symptom:** After a split, about half of the other keys received nothing.
+- **Cause:** A lock required that no key was held.
+- **Fix:** The lock is granted, and `HandoverGate` stops pulls before a pending key's message.
+- **Test:** `OffsetSequenceTest#openTransactionStopsASuccessorOnlyAtItsKey`.
+- **Elsewhere:** Moves use the same path. Open: if the held key has a message in the successor, those behind it wait, because a client has one offset
+  for each queue.
+- **Cost:** Format version 3. Until the handover is complete, each pull asks the leaders.

@@ -1,0 +1,415 @@
+package io.pomelo.compatibility.latest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.client.AdminClient;
+import io.pomelo.client.Message;
+import io.pomelo.client.PomeloClient;
+import io.pomelo.client.Producer;
+import io.pomelo.client.TopicSettings;
+import io.pomelo.compatibility.Scenario;
+import io.pomelo.compatibility.TestCluster;
+import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.consumer.LockQueuesRequest;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.rocketmq.client.exception.MQBrokerException;
+import org.apache.rocketmq.client.producer.DefaultMQProducer;
+import org.apache.rocketmq.common.message.MessageDecoder;
+import org.apache.rocketmq.common.message.MessageQueue;
+import org.apache.rocketmq.common.sysflag.MessageSysFlag;
+import org.apache.rocketmq.remoting.protocol.RemotingCommand;
+import org.apache.rocketmq.remoting.protocol.RemotingSerializable;
+import org.apache.rocketmq.remoting.protocol.RequestCode;
+import org.apache.rocketmq.remoting.protocol.ResponseCode;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The requests with which stock consumers start, follow a reset and lock, in queues of group 0. */
+@Timeout(300)
+class OffsetSequenceTest extends Scenario {
+  private static final String PUSH = "CONSUME_PASSIVELY";
+  private static final String LITE_PULL = "CONSUME_ACTIVELY";
+  private static final String CLUSTERING = "CLUSTERING";
+  private static final String BROADCASTING = "BROADCASTING";
+
+  private RawClient consumer;
+  private RawClient tool;
+  private DefaultMQProducer producer;
+  private int queueNumber;
+
+  @BeforeEach
+  void openClients() throws Exception {
+    consumer = addResource(new RawClient(0));
+    tool = addResource(new RawClient(0));
+    producer = createTopic(1);
+  }
+
+  @Test
+  void newGroupStartsAtItsHeartbeatAndLitePullMayStartEarlier() throws Exception {
+    Message message = Message.builder(topic).key(createKeyOfFirstQueue()).body("old").build();
+    try (Producer nativeProducer = openNativeClient().newProducer()) {
+      for (int i = 0; i < 101; i++) {
+        Stream.generate(() -> nativeProducer.sendAsync(message))
+            .limit(1000)
+            .toList()
+            .forEach(CompletableFuture::join);
+      }
+    }
+    // A start includes the messages of its own millisecond.
+    Thread.sleep(5);
+    sendHeartbeat(PUSH, CLUSTERING);
+    sendMessages(3);
+    assertThat(queryOffset(consumer)).isEqualTo("101000");
+
+    consumer.close();
+    awaitAssertion(() -> assertSuccess(deleteGroup()));
+    consumer = addResource(new RawClient(0));
+    sendHeartbeat(LITE_PULL, CLUSTERING);
+    // The lock creates the subscription, as a start in another queue would.
+    assertThat(tryLock("member")).isTrue();
+    assertThat(queryOffset(consumer)).isNull();
+    assertThat(pullBodies(0)).hasSize(32);
+    assertThat(queryOffset(tool)).isEqualTo("0");
+  }
+
+  @Test
+  void broadcastConsumerStartsAtItsHeartbeat() throws Exception {
+    sendHeartbeat(PUSH, BROADCASTING);
+    sendMessages(3);
+    assertSuccess(invokeOnQueue(consumer, RequestCode.GET_MAX_OFFSET, Map.of()));
+
+    assertThat(pullBodies(3)).hasSize(3);
+  }
+
+  @Test
+  void broadcastLocksAndResetsCreateNoSubscription() throws Exception {
+    sendMessages(3);
+    sendHeartbeat(PUSH, BROADCASTING);
+    assertThat(tryLock("member")).isTrue();
+    resetToEarliest();
+    assertMovedToStart(3);
+    assertThat(pullBodies(0)).hasSize(3);
+
+    assertThat(listSubscribedTopics()).doesNotContain(topic);
+  }
+
+  @Test
+  void offsetOfADeletedTopicIsNotUsedInItsReplacement() throws Exception {
+    sendMessages(3);
+    sendHeartbeat(LITE_PULL, CLUSTERING);
+    assertThat(pullBodies(0)).hasSize(3);
+    assertSuccess(invokeOnQueue(tool, RequestCode.DELETE_TOPIC_IN_BROKER, Map.of()));
+    awaitAssertion(
+        () -> {
+          assertSuccess(
+              invokeOnQueue(
+                  tool,
+                  RequestCode.UPDATE_AND_CREATE_TOPIC,
+                  Map.of("readQueueNums", 1, "writeQueueNums", 1, "perm", 6)));
+          sendMessages(5);
+        });
+
+    commitOffset(3);
+
+    assertMovedToStart(3);
+    assertThat(queryOffset(tool)).isEqualTo("0");
+  }
+
+  @Test
+  void litePullConsumerKeepsAResetUntilItHasPolledTheReplay() throws Exception {
+    sendMessages(5);
+    sendHeartbeat(LITE_PULL, CLUSTERING);
+    commitOffset(4);
+    resetToEarliest();
+    assertMovedToStart(5);
+    assertThat(pullBodies(0)).hasSize(5);
+
+    commitOffset(4);
+    commitOffset(5);
+    assertThat(queryOffset(tool)).isEqualTo("0");
+    commitOffset(2);
+    commitOffset(5);
+    assertThat(queryOffset(tool)).isEqualTo("5");
+  }
+
+  @Test
+  void pushConsumerThatDoesNotPullIsSentTheReset() throws Exception {
+    sendMessages(5);
+    sendHeartbeat(PUSH, CLUSTERING);
+    assertThat(queryOffset(consumer)).isEqualTo("0");
+    resetToEarliest();
+
+    awaitAssertion(
+        () -> {
+          commitOffset(3);
+          assertThat(consumer.getServerRequestCount()).isPositive();
+          assertThat(consumer.readServerRequest().getCode())
+              .isEqualTo(RequestCode.RESET_CONSUMER_CLIENT_OFFSET);
+        });
+  }
+
+  @Test
+  void searchByTimeIncludesAnOverdueTimer() throws Exception {
+    long startMs = System.currentTimeMillis();
+    sendMessage("overdue", "TIMER_DELIVER_MS\1" + (startMs - 60_000));
+    readTopic(topic, 1);
+
+    assertThat(
+            invokeOnQueue(
+                    tool, RequestCode.SEARCH_OFFSET_BY_TIMESTAMP, Map.of("timestamp", startMs))
+                .getExtFields())
+        .containsEntry("offset", "0");
+  }
+
+  @Test
+  void refusedGroupDeletionKeepsAllOffsets() throws Exception {
+    sendMessages(3);
+    commitOffset(2);
+    PomeloClient client = openNativeClient();
+    String otherTopic = createName("other");
+    client.newAdminClient().createTopic(otherTopic, 1, TopicSettings.NONE);
+    client.newConsumer(group).topics(otherTopic).ordered().start(_ -> {});
+    awaitAssertion(
+        () ->
+            assertThat(client.newAdminClient().getConsumerGroups().listSubscriptions())
+                .anyMatch(totals -> totals.topic().equals(otherTopic) && totals.memberCount() > 0));
+
+    assertThat(deleteGroup().getCode()).isEqualTo(ResponseCode.ILLEGAL_OPERATION);
+
+    assertThat(queryOffset(tool)).isEqualTo("2");
+  }
+
+  @Test
+  void restartedConsumerReleasesItsLockAtShutdown() throws Exception {
+    RemotingCommand lock =
+        RawClient.createRequest(RequestCode.LOCK_BATCH_MQ, Map.of(), createLockBody("member"));
+    lock.setOpaque(lock.getOpaque() + (1 << 29));
+    assertSuccess(tool.invokeRequest(lock));
+    sendHeartbeat(PUSH, CLUSTERING);
+    long renewalNanos = System.nanoTime();
+    assertThat(tryLock("member")).isTrue();
+
+    assertSuccess(
+        consumer.invokeRequest(RequestCode.UNLOCK_BATCH_MQ, Map.of(), createLockBody("member")));
+    assertSuccess(invokeOnQueue(consumer, RequestCode.UNREGISTER_CLIENT, Map.of()));
+
+    awaitAssertion(() -> assertThat(tryLock("successor")).isTrue());
+    assertThat(Duration.ofNanos(System.nanoTime() - renewalNanos))
+        .isLessThan(Duration.ofMillis(LockQueuesRequest.LEASE_MS));
+  }
+
+  @Test
+  void openTransactionStopsASuccessorOnlyAtItsKey() throws Exception {
+    AdminClient admin = openNativeClient().newAdminClient();
+    String keyProperty = SHARDING_KEY + "\1" + createKeyOfFirstQueue();
+    String transactionId =
+        sendMessage("created", keyProperty + "\2TRAN_MSG\1true\2PGROUP\1" + group)
+            .getExtFields()
+            .get("transactionId");
+    admin.getGrowth().raiseQueueCount(topic, 2 * TestCluster.GROUP_COUNT);
+    queueNumber = 1;
+    sendHeartbeat(PUSH, CLUSTERING);
+    awaitAssertion(() -> assertThat(tryLock("member")).isTrue());
+    sendMessage("unrelated", "");
+    sendMessage("paid", keyProperty);
+    assertThat(pullBodies(0)).containsExactly("unrelated");
+
+    assertSuccess(
+        tool.invokeRequest(
+            RequestCode.END_TRANSACTION,
+            Map.of(
+                "producerGroup",
+                group,
+                "transactionId",
+                transactionId,
+                "commitOrRollback",
+                MessageSysFlag.TRANSACTION_COMMIT_TYPE),
+            ""));
+    assertThat(pullBodies(1)).isEmpty();
+    queueNumber = 0;
+    assertThat(queryOffset(consumer)).isEqualTo("0");
+    awaitAssertion(() -> assertThat(pullBodies(0)).containsExactly("created"));
+    commitOffset(1);
+    queueNumber = 1;
+    awaitAssertion(() -> assertThat(pullBodies(1)).containsExactly("paid"));
+  }
+
+  @Test
+  void litePullOfAReplacedQueueEndsEarly() throws Exception {
+    sendMessages(1);
+    openNativeClient()
+        .newAdminClient()
+        .getGrowth()
+        .raiseQueueCount(topic, 2 * TestCluster.GROUP_COUNT);
+    queueNumber = 1;
+    awaitAssertion(() -> assertSuccess(invokeOnQueue(tool, RequestCode.GET_MAX_OFFSET, Map.of())));
+    queueNumber = 0;
+    Duration wait = Duration.ofSeconds(20);
+    long startNanos = System.nanoTime();
+
+    RemotingCommand response =
+        invokeOnQueue(
+            consumer,
+            RequestCode.LITE_PULL_MESSAGE,
+            Map.of(
+                "queueOffset",
+                1,
+                "maxMsgNums",
+                32,
+                "sysFlag",
+                6,
+                "subscription",
+                "*",
+                "suspendTimeoutMillis",
+                wait.toMillis()));
+
+    assertThat(response.getCode()).isEqualTo(ResponseCode.PULL_NOT_FOUND);
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(wait);
+  }
+
+  /** The first queue of each layout has the lowest hashes. */
+  private static String createKeyOfFirstQueue() {
+    return Stream.generate(() -> createName("key"))
+        .filter(
+            name ->
+                KeyHash.getRoutingHash(KeyHash.hashKey(name.getBytes(UTF_8)))
+                    < KeyHash.ROUTING_HASH_COUNT / 16)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Repeats a send that a busy node has refused, and therefore not stored. */
+  private void sendMessages(int count) throws Exception {
+    while (true) {
+      try {
+        producer.send(
+            createBodies(count).stream().map(this::createMessage).toList(),
+            new MessageQueue(topic, "group-0", 0),
+            TIMEOUT.toMillis());
+        return;
+      } catch (MQBrokerException e) {
+        assertThat(e.getResponseCode())
+            .as(e.getMessage())
+            .isEqualTo(ResponseCode.SERVICE_NOT_AVAILABLE);
+      }
+    }
+  }
+
+  private RemotingCommand sendMessage(String body, String properties) throws Exception {
+    return assertSuccess(
+        tool.invokeRequest(
+            RequestCode.SEND_MESSAGE_V2,
+            Map.of("a", group, "b", topic, "e", queueNumber, "i", properties),
+            body));
+  }
+
+  private void sendHeartbeat(String consumeType, String messageModel) throws Exception {
+    Map<String, ?> member =
+        Map.of(
+            "groupName",
+            group,
+            "consumeType",
+            consumeType,
+            "messageModel",
+            messageModel,
+            "consumeFromWhere",
+            "CONSUME_FROM_LAST_OFFSET",
+            "subscriptionDataSet",
+            List.of(Map.of("topic", topic, "subString", "*")));
+    assertSuccess(
+        consumer.invokeRequest(
+            RequestCode.HEART_BEAT,
+            Map.of(),
+            RemotingSerializable.toJson(
+                Map.of("clientID", "member", "consumerDataSet", List.of(member)), false)));
+  }
+
+  private String createLockBody(String clientId) {
+    return RemotingSerializable.toJson(
+        Map.of(
+            "consumerGroup",
+            group,
+            "clientId",
+            clientId,
+            "mqSet",
+            List.of(Map.of("topic", topic, "queueId", queueNumber))),
+        false);
+  }
+
+  private boolean tryLock(String clientId) throws Exception {
+    return new String(
+            assertSuccess(
+                    consumer.invokeRequest(
+                        RequestCode.LOCK_BATCH_MQ, Map.of(), createLockBody(clientId)))
+                .getBody(),
+            UTF_8)
+        .contains(topic);
+  }
+
+  private void resetToEarliest() throws Exception {
+    assertSuccess(
+        invokeOnQueue(
+            tool,
+            RequestCode.INVOKE_BROKER_TO_RESET_OFFSET,
+            Map.of("group", group, "timestamp", 1)));
+  }
+
+  private RemotingCommand deleteGroup() throws Exception {
+    return tool.invokeRequest(RequestCode.DELETE_SUBSCRIPTIONGROUP, Map.of("groupName", group), "");
+  }
+
+  private String listSubscribedTopics() throws Exception {
+    return new String(
+        tool.invokeRequest(RequestCode.QUERY_TOPICS_BY_CONSUMER, Map.of("group", group), "")
+            .getBody(),
+        UTF_8);
+  }
+
+  private String queryOffset(RawClient client) throws Exception {
+    return invokeOnQueue(client, RequestCode.QUERY_CONSUMER_OFFSET, Map.of())
+        .getExtFields()
+        .get("offset");
+  }
+
+  private void commitOffset(long offset) throws Exception {
+    assertSuccess(
+        invokeOnQueue(
+            consumer, RequestCode.UPDATE_CONSUMER_OFFSET, Map.of("commitOffset", offset)));
+  }
+
+  private RemotingCommand pullQueue(long offset) throws Exception {
+    return invokeOnQueue(
+        consumer, RequestCode.PULL_MESSAGE, Map.of("queueOffset", offset, "maxMsgNums", 32));
+  }
+
+  private List<String> pullBodies(long offset) throws Exception {
+    byte[] body = pullQueue(offset).getBody();
+    return body == null ? List.of() : getBodies(MessageDecoder.decodes(ByteBuffer.wrap(body)));
+  }
+
+  private void assertMovedToStart(long offset) throws Exception {
+    RemotingCommand response = pullQueue(offset);
+    assertThat(response.getCode()).isEqualTo(ResponseCode.PULL_OFFSET_MOVED);
+    assertThat(response.getExtFields()).containsEntry("nextBeginOffset", "0");
+  }
+
+  private RemotingCommand invokeOnQueue(RawClient client, int code, Map<String, ?> extraFields)
+      throws Exception {
+    Map<String, Object> fields = new HashMap<>(extraFields);
+    fields.putAll(Map.of("consumerGroup", group, "topic", topic, "queueId", queueNumber));
+    return client.invokeRequest(code, fields, "");
+  }
+
+  private static RemotingCommand assertSuccess(RemotingCommand response) {
+    assertThat(response.getCode()).as(response.getRemark()).isEqualTo(ResponseCode.SUCCESS);
+    return response;
+  }
+}

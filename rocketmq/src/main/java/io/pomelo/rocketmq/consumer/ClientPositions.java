@@ -1,0 +1,75 @@
+package io.pomelo.rocketmq.consumer;
+
+import io.pomelo.rocketmq.cluster.LocalQueue;
+import io.pomelo.rocketmq.session.ClientSession;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Remembers each connection's last offsets under the names that its client has for the queues. A
+ * name outlives its queue if the topic is created again, or returns to this broker group.
+ */
+final class ClientPositions {
+  private record QueueName(String group, String topic, int number) {}
+
+  /** What one connection has done under one name. An offset is -1 while it is unknown. */
+  static final class Position {
+    /** Identifies the queue to which the offsets belong. */
+    long openedVersion;
+
+    long requestedOffset = -1;
+    long nextOffset = -1;
+
+    /** The client's last commit, or else its start. */
+    long reportedOffset = -1;
+
+    boolean hasQueried;
+    boolean isPushConsumer;
+
+    /** Identifies the queue in which {@link HandoverGate} has found that no key waits. */
+    long handedOverVersion = -1;
+
+    boolean isUnused() {
+      return !hasQueried && requestedOffset < 0 && reportedOffset < 0;
+    }
+
+    boolean belongsTo(LocalQueue queue) {
+      return openedVersion == queue.metadata().openedVersion();
+    }
+  }
+
+  private final Map<ClientSession, Map<QueueName, Position>> positionsBySession = new HashMap<>();
+  private final long maxCount;
+  private long positionCount;
+
+  ClientPositions(long maxCount) {
+    this.maxCount = maxCount;
+  }
+
+  /** Returns the mutable position. At the node's limit, a new one is not retained. */
+  Position getPosition(ClientSession session, String group, LocalQueue queue) {
+    QueueName name = new QueueName(group, queue.topic().name(), queue.getNumber());
+    Position position = positionsBySession.getOrDefault(session, Map.of()).get(name);
+    if (position == null) {
+      position = new Position();
+      position.openedVersion = queue.metadata().openedVersion();
+      if (positionCount < maxCount && session.getConnection().isOpen()) {
+        positionsBySession.computeIfAbsent(session, this::createTable).put(name, position);
+        positionCount++;
+      }
+    }
+    return position;
+  }
+
+  private Map<QueueName, Position> createTable(ClientSession session) {
+    Map<QueueName, Position> positions = new HashMap<>();
+    session
+        .getConnection()
+        .addCloseListener(
+            () -> {
+              positionsBySession.remove(session);
+              positionCount -= positions.size();
+            });
+    return positions;
+  }
+}

@@ -1,0 +1,306 @@
+package io.pomelo.rocketmq.consumer;
+
+import io.pomelo.protocol.consumer.CommitOffsetsRequest;
+import io.pomelo.rocketmq.cluster.Gateway;
+import io.pomelo.rocketmq.cluster.LocalQueue;
+import io.pomelo.rocketmq.cluster.MessageQueue;
+import io.pomelo.rocketmq.consumer.ClientOffsets.Queried;
+import io.pomelo.rocketmq.consumer.ClientOffsets.Replaying;
+import io.pomelo.rocketmq.consumer.ClientOffsets.Reset;
+import io.pomelo.rocketmq.consumer.ClientOffsets.State;
+import io.pomelo.rocketmq.consumer.ClientOffsets.Unstarted;
+import io.pomelo.rocketmq.consumer.ClientPositions.Position;
+import io.pomelo.rocketmq.consumer.OffsetCommitter.Origin;
+import io.pomelo.rocketmq.remoting.RemotingResponse;
+import io.pomelo.rocketmq.session.ClientSession;
+import io.pomelo.rocketmq.session.ConsumerData;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which of a client's offsets are committed, and moves a client whose offset does not
+ * derive from the queue's present progress.
+ */
+final class OffsetTracker {
+  /** The holder id of a consumer that commits before its connection's first heartbeat. */
+  private static final long UNIDENTIFIED_CONSUMER = -1;
+
+  private static final int RESET_CONSUMER_CLIENT_OFFSET = 220;
+
+  /** A 4.x client reports its old offset for 10 s after another node has announced a reset. */
+  private static final long ANNOUNCEMENT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(12);
+
+  /** A client reports all its queues in one burst, and pauses for 10 s at each reset request. */
+  private static final Duration RESET_BATCH_DELAY = Duration.ofMillis(200);
+
+  private record ResetRecipient(ClientSession session, String group, String topic) {}
+
+  private final Gateway gateway;
+  private final ClientOffsets clientOffsets;
+  private final ClientPositions positions;
+  private final OffsetCommitter committer;
+  private final IntConsumer resetListener;
+  private final Map<ResetRecipient, Map<MessageQueue, Long>> unsentResets = new HashMap<>();
+
+  /** {@code resetListener} receives the id of each queue in which a client has to be moved. */
+  OffsetTracker(
+      Gateway gateway,
+      ClientOffsets clientOffsets,
+      long maxPositionCount,
+      IntConsumer resetListener) {
+    this.gateway = gateway;
+    this.clientOffsets = clientOffsets;
+    this.resetListener = resetListener;
+    positions = new ClientPositions(maxPositionCount);
+    committer = new OffsetCommitter(gateway, this::handleRefusal);
+  }
+
+  OffsetCommitter getCommitter() {
+    return committer;
+  }
+
+  /** Notes that the client replaces its offset with the group's. */
+  void recordQuery(Origin origin) {
+    clearState(origin);
+    Position position = getPosition(origin);
+    position.openedVersion = origin.queue().metadata().openedVersion();
+    position.reportedOffset = -1;
+    position.hasQueried = true;
+  }
+
+  /** Commits what a pull implies. {@code commitOffset} is negative if the pull carries none. */
+  void recordPull(Pull pull, long commitOffset, int sequence) {
+    Origin origin = new Origin(pull.getSession(), pull.getGroup(), pull.getQueue(), sequence);
+    Position position = getPosition(origin);
+    if (!position.belongsTo(pull.getQueue())) {
+      clearState(origin);
+      position.openedVersion = pull.getQueue().metadata().openedVersion();
+      // Any other offset was obtained through another node.
+      if (pull.getOffset() > 0
+          && (pull.getOffset() == position.requestedOffset
+              || pull.getOffset() == position.nextOffset)) {
+        moveClient(origin.session(), origin.group(), origin.queue(), 0);
+      }
+    }
+    switch (findState(origin)) {
+      case Reset reset -> {
+        if (reset.isAnnounced()) {
+          followReset(origin, pull, reset, position);
+        }
+      }
+      case Unstarted unstarted -> {
+        clearState(origin);
+        pull.rewindTo(unstarted.maxOffset());
+        committer.addStart(origin, pull.getOffset());
+      }
+      case Queried queried -> confirmQuery(origin, queried, pull.isFromPushConsumer());
+      case null, default -> {}
+    }
+    if (pull.getOffset() == 0 && position.isUnused()) {
+      markStarted(origin);
+    }
+    position.isPushConsumer = pull.isFromPushConsumer();
+    position.requestedOffset = pull.getOffset();
+    if (position.reportedOffset < 0 && position.hasQueried) {
+      position.reportedOffset = pull.getOffset();
+    }
+    if (commitOffset >= 0 && admitCommit(origin, position, commitOffset)) {
+      committer.addCommit(origin, origin.session().getHolderId(), commitOffset, false);
+    }
+    committer.flushStarts(pull.getGroup());
+  }
+
+  /** Notes the offset at which the response to {@code pull} lets the client continue. */
+  void recordResponse(Pull pull) {
+    Position position = getPosition(pull);
+    if (position.belongsTo(pull.getQueue())) {
+      position.nextOffset = pull.getOffset();
+    }
+  }
+
+  /** Commits the offset of an update request, unless it is outdated. */
+  void recordUpdate(Origin origin, long offset, boolean isOneWay) {
+    Position position = getPosition(origin);
+    long holderId = origin.session().getHolderId();
+    // Tools wait for the response. Only their commits may override a reset.
+    boolean isTool = holderId == CommitOffsetsRequest.NO_HOLDER && !isOneWay;
+    if (!isTool
+        && !position.belongsTo(origin.queue())
+        && offset <= Math.max(position.nextOffset, position.requestedOffset)) {
+      return;
+    }
+    ConsumerData consumer = origin.session().findConsumer(origin.group());
+    boolean isPush =
+        consumer == null ? position.isPushConsumer && !isTool : consumer.isPushConsumer();
+    State state = findState(origin);
+    if (state instanceof Queried queried) {
+      confirmQuery(origin, queried, false);
+    } else if (isPush
+        && state instanceof Reset reset
+        && gateway.getMonotonicNanos() - reset.noticedNanos() > ANNOUNCEMENT_TIMEOUT_NANOS) {
+      sendReset(origin.session(), origin.group(), origin.queue());
+    }
+    // A client's own reports are one-way, so the application has chosen this offset.
+    if (!isOneWay && position.isUnused()) {
+      markStarted(origin);
+    }
+    if (admitCommit(origin, position, offset)) {
+      // Pull consumers and tools seek. A push consumer's lower offset is only outdated.
+      committer.addCommit(
+          origin,
+          holderId == CommitOffsetsRequest.NO_HOLDER && isOneWay ? UNIDENTIFIED_CONSUMER : holderId,
+          offset,
+          !isPush);
+    }
+  }
+
+  /** Makes the client's next pull of {@code queue} continue at {@code offset}. */
+  void moveClient(ClientSession session, String group, LocalQueue queue, long offset) {
+    clientOffsets.setState(
+        session, group, queue.getQueueId(), new Reset(offset, false, gateway.getMonotonicNanos()));
+  }
+
+  /** Returns, once, the offset to which the queue was reset since the client's last pull. */
+  OptionalLong takeResetOffset(ClientSession session, String group, LocalQueue queue) {
+    if (clientOffsets.findState(session, group, queue.getQueueId()) instanceof Reset reset
+        && !reset.isAnnounced()) {
+      clientOffsets.setState(session, group, queue.getQueueId(), reset.toAnnounced());
+      return OptionalLong.of(reset.offset());
+    }
+    return OptionalLong.empty();
+  }
+
+  /** Sends an unannounced reset, if there is one, to a push consumer that does not pull here. */
+  void sendReset(ClientSession session, String group, LocalQueue queue) {
+    takeResetOffset(session, group, queue)
+        .ifPresent(
+            offset ->
+                unsentResets
+                    .computeIfAbsent(
+                        new ResetRecipient(session, group, queue.topic().name()),
+                        this::startResetBatch)
+                    .put(queue.toMessageQueue(), offset));
+  }
+
+  private Map<MessageQueue, Long> startResetBatch(ResetRecipient recipient) {
+    Map<MessageQueue, Long> offsets = new HashMap<>();
+    gateway
+        .getRuntime()
+        .schedule(
+            RESET_BATCH_DELAY,
+            () -> {
+              unsentResets.remove(recipient);
+              recipient
+                  .session()
+                  .getConnection()
+                  .sendOneWay(
+                      RESET_CONSUMER_CLIENT_OFFSET,
+                      Map.of(
+                          "topic",
+                          recipient.topic(),
+                          "group",
+                          recipient.group(),
+                          "timestamp",
+                          "0",
+                          "isForce",
+                          "true"),
+                      RemotingResponse.ofOffsetTable(offsets).bodyParts());
+            });
+    return offsets;
+  }
+
+  /**
+   * Lets a push consumer start without a query. Offset 0 changes no progress, and confirms no
+   * reset.
+   */
+  private void markStarted(Origin origin) {
+    ConsumerData consumer = origin.session().findConsumer(origin.group());
+    if (consumer != null
+        && consumer.isPushConsumer()
+        && consumer.isClustering()
+        && findState(origin) == null) {
+      committer.addCommit(origin, origin.session().getHolderId(), 0, false);
+      var _ = committer.flushCommits(origin.group());
+    }
+  }
+
+  private void confirmQuery(Origin origin, Queried queried, boolean isPushConsumer) {
+    clearState(origin);
+    if (queried.requiresConfirmation() || isPushConsumer) {
+      committer.addStart(origin, queried.offset());
+    }
+  }
+
+  /** Handles the first pull after the announcement of {@code reset}. */
+  private void followReset(Origin origin, Pull pull, Reset reset, Position position) {
+    clearState(origin);
+    ConsumerData consumer = origin.session().findConsumer(origin.group());
+    // A start would create a subscription, which a broadcast consumer never advances.
+    if (consumer == null || !consumer.isClustering()) {
+      return;
+    }
+    if (!consumer.isPushConsumer()) {
+      // Other nodes do not know the stale offsets, so they must refuse the client's commits.
+      committer.addStart(origin.withoutClientId(), reset.offset());
+      clientOffsets.setState(
+          origin.session(),
+          origin.group(),
+          origin.queue().getQueueId(),
+          new Replaying(
+              position.reportedOffset,
+              Math.max(position.reportedOffset, position.requestedOffset),
+              origin.source().sequence()));
+    } else if (pull.getOffset() == reset.offset()) {
+      committer.addStart(origin, reset.offset());
+    }
+  }
+
+  /** Returns false if {@code offset} may predate a reset. */
+  private boolean admitCommit(Origin origin, Position position, long offset) {
+    position.reportedOffset = offset;
+    State state = findState(origin);
+    if (state instanceof Replaying replaying) {
+      if (replaying.isStale(offset)) {
+        // Offset 0 changes no progress, but its refusal reveals a further reset.
+        committer.addCommit(origin.withoutClientId(), origin.session().getHolderId(), 0, false);
+        return false;
+      }
+      clearState(origin);
+    }
+    return !(state instanceof Reset);
+  }
+
+  /** Handles a reset that was made with the native protocol, or through another node. */
+  private void handleRefusal(Origin origin, long expectedOffset) {
+    State state = findState(origin);
+    boolean isUnknownReset =
+        state == null
+            || (state instanceof Replaying replaying
+                && origin.source().sequence() - replaying.sequence() >= 0);
+    if (isUnknownReset && origin.session().findConsumer(origin.group()) != null) {
+      moveClient(origin.session(), origin.group(), origin.queue(), expectedOffset);
+      resetListener.accept(origin.queue().getQueueId());
+    }
+  }
+
+  Position getPosition(Pull pull) {
+    return positions.getPosition(pull.getSession(), pull.getGroup(), pull.getQueue());
+  }
+
+  private Position getPosition(Origin origin) {
+    return positions.getPosition(origin.session(), origin.group(), origin.queue());
+  }
+
+  private @Nullable State findState(Origin origin) {
+    return clientOffsets.findState(origin.session(), origin.group(), origin.queue().getQueueId());
+  }
+
+  private void clearState(Origin origin) {
+    clientOffsets.clearState(origin.session(), origin.group(), origin.queue().getQueueId());
+  }
+}
