@@ -58,25 +58,7 @@ class CommandSafetyTest extends ClusterTestBase {
 
   @Test
   void stoppedProduceDecidesAndReportsWhatItHasSent(@TempDir Path directory) throws Exception {
-    runCommand("topic create stopped --queues 1").parseJson();
-    Path input =
-        Files.writeString(
-            directory.resolve("input"),
-            "{\"body\":\"x\",\"transaction\":\"commit\"}\n".repeat(300_000));
-    Process process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-cp",
-                System.getProperty("java.class.path"),
-                PomeloCommand.class.getName(),
-                "produce",
-                "stopped",
-                "--producer-group=shell",
-                "--timeout=1m",
-                "--server=" + cluster.getServers())
-            .redirectInput(input.toFile())
-            .redirectError(ProcessBuilder.Redirect.DISCARD)
-            .start();
+    Process process = startProduce("stopped", directory);
     try (BufferedReader results = process.inputReader(UTF_8);
         PomeloClient client = openClient()) {
       assertThat(results.readLine()).contains("\"line\":1");
@@ -117,6 +99,50 @@ class CommandSafetyTest extends ClusterTestBase {
             .asInt();
 
     assertThat(count).as("timers in the range").isEqualTo(1);
+  }
+
+  @Test
+  void produceDecidesWhatItHasSentAfterASignalHasAlsoClosedItsOutput(@TempDir Path directory)
+      throws Exception {
+    Process process = startProduce("piped", directory);
+    try (PomeloClient client = openClient()) {
+      try (BufferedReader results = process.inputReader(UTF_8)) {
+        assertThat(results.readLine()).contains("\"line\":1");
+        process.toHandle().destroy();
+      }
+
+      assertThat(process.waitFor()).isNotZero();
+      assertThat(client.newAdminClient().listTransactions()).isEmpty();
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
+  @Test
+  void emptyQueueListIsRefused() {
+    runCommand("consumer-group reset stock --topic orders --to-earliest --force --queue ,")
+        .assertError(2, "--queue");
+  }
+
+  private static Process startProduce(String topic, Path directory) throws IOException {
+    runCommand("topic create " + topic + " --queues 1").parseJson();
+    Path input =
+        Files.writeString(
+            directory.resolve("input"),
+            "{\"body\":\"x\",\"transaction\":\"commit\"}\n".repeat(300_000));
+    return new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-cp",
+            System.getProperty("java.class.path"),
+            PomeloCommand.class.getName(),
+            "produce",
+            topic,
+            "--producer-group=shell",
+            "--timeout=1m",
+            "--server=" + cluster.getServers())
+        .redirectInput(input.toFile())
+        .redirectError(ProcessBuilder.Redirect.DISCARD)
+        .start();
   }
 
   private static PomeloClient openClient() {

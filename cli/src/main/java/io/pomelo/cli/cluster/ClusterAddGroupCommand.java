@@ -1,5 +1,6 @@
 package io.pomelo.cli.cluster;
 
+import io.pomelo.cli.common.Converters;
 import io.pomelo.cli.common.OutputOption;
 import io.pomelo.client.GrowthAdmin;
 import io.pomelo.client.PomeloClient;
@@ -51,7 +52,8 @@ final class ClusterAddGroupCommand implements Callable<Integer> {
   @Option(
       names = "--nodes",
       paramLabel = "HOST:PORT",
-      split = ",",
+      split = Converters.LIST_SEPARATOR,
+      splitSynopsisLabel = ",",
       description = "Create groups from these running, empty nodes. Repeating this is safe.")
   private List<String> nodeAddresses = new ArrayList<>();
 

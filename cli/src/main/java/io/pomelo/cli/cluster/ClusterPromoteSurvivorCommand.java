@@ -1,5 +1,6 @@
 package io.pomelo.cli.cluster;
 
+import io.pomelo.cli.common.Converters;
 import io.pomelo.cli.common.ForceOption;
 import io.pomelo.cli.common.OutputOption;
 import io.pomelo.server.admin.ClusterView;
@@ -35,7 +36,8 @@ final class ClusterPromoteSurvivorCommand implements Callable<Integer> {
   @Option(
       names = "--group",
       paramLabel = "ID",
-      split = ",",
+      split = Converters.LIST_SEPARATOR,
+      splitSynopsisLabel = ",",
       description =
           "The broker groups (default: all without a leader, and the controller if it has none).")
   private List<Integer> groupIds = new ArrayList<>();
@@ -46,7 +48,8 @@ final class ClusterPromoteSurvivorCommand implements Callable<Integer> {
   @Option(
       names = "--with",
       paramLabel = "HOST:PORT",
-      split = ",",
+      split = Converters.LIST_SEPARATOR,
+      splitSynopsisLabel = ",",
       description = "The client addresses of empty nodes that replace lost ones on other hosts.")
   private List<String> newAddresses = new ArrayList<>();
 

@@ -1,6 +1,7 @@
 package io.pomelo.cli.cluster;
 
 import io.pomelo.cli.common.CommandFailedException;
+import io.pomelo.cli.common.Converters;
 import io.pomelo.cli.common.OutputOption;
 import io.pomelo.server.backup.BackupSummary;
 import io.pomelo.server.backup.ClusterRestore;
@@ -45,7 +46,8 @@ final class ClusterRestoreCommand implements Callable<Integer> {
   @Option(
       names = "--node",
       paramLabel = "ID",
-      split = ",",
+      split = Converters.LIST_SEPARATOR,
+      splitSynopsisLabel = ",",
       description = "Restore only these nodes, on their host (default: all).")
   private List<Integer> nodeIds = new ArrayList<>();
 

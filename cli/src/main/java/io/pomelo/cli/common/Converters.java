@@ -6,6 +6,12 @@ import picocli.CommandLine.TypeConversionException;
 
 /** Creates converters of option values. */
 public final class Converters {
+  /**
+   * Leaves a leading comma to the converter. Splitting "," would give no values, like an absent
+   * option.
+   */
+  public static final String LIST_SEPARATOR = "(?<=[^,]),";
+
   private Converters() {}
 
   /** Adapts a parser so that its error message is shown without the exception's class name. */

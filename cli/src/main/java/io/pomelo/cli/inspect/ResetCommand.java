@@ -1,6 +1,7 @@
 package io.pomelo.cli.inspect;
 
 import io.pomelo.cli.common.ClientOptions;
+import io.pomelo.cli.common.Converters;
 import io.pomelo.cli.common.ForceOption;
 import io.pomelo.cli.common.OutputOption;
 import io.pomelo.client.ConsumerGroupAdmin;
@@ -86,7 +87,8 @@ final class ResetCommand implements Callable<Integer> {
   @Option(
       names = "--queue",
       paramLabel = "N",
-      split = ",",
+      split = Converters.LIST_SEPARATOR,
+      splitSynopsisLabel = ",",
       description = "Only these queues (default: all).")
   private Set<Integer> queueIndexes = new TreeSet<>();
 

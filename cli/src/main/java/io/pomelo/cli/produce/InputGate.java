@@ -25,7 +25,12 @@ final class InputGate {
     return true;
   }
 
-  /** Any thread may call this. */
+  /** Does not block, so the printing thread may call it. */
+  void beginClose() {
+    Thread.ofPlatform().daemon().start(this::close);
+  }
+
+  /** Waits while the printer's queue is full. */
   void close() {
     isClosing = true;
     synchronized (this) {

@@ -86,7 +86,7 @@ public final class ProduceCommand implements Callable<Integer> {
             CompletableFuture.runAsync(
                 () -> sendInput(gate), Thread.ofPlatform().name("produce-input").daemon()::start);
         try {
-          printer.printResults();
+          printer.printResults(gate::beginClose);
         } finally {
           printing.complete(null);
         }
@@ -111,7 +111,7 @@ public final class ProduceCommand implements Callable<Integer> {
    * blocked.
    */
   private void finishSentLines(InputGate gate, CompletableFuture<Void> printing) {
-    Thread.ofPlatform().daemon().start(gate::close);
+    gate.beginClose();
     printing
         .completeOnTimeout(null, 2 * clientOptions.getTimeout().toMillis(), TimeUnit.MILLISECONDS)
         .join();

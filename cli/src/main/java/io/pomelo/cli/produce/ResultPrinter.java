@@ -26,6 +26,7 @@ final class ResultPrinter {
   private final PrintWriter output;
   private final boolean json;
   private final JsonGenerator generator;
+  private boolean hasOutputFailed;
   private long resultCount;
   private long failureCount;
   private @Nullable LineResult firstFailure;
@@ -54,17 +55,17 @@ final class ResultPrinter {
     addResult(new EndOfInput());
   }
 
-  /** Prints until the end of the input, or throws if standard output is closed. */
-  void printResults() throws InterruptedException {
+  /** Prints until the end of the input, which {@code outputFailureListener} must bring about. */
+  void printResults(Runnable outputFailureListener) throws InterruptedException {
     ArrayDeque<CompletableFuture<LineResult>> takenResults = new ArrayDeque<>();
     while (true) {
       if (takenResults.isEmpty() && pendingResults.drainTo(takenResults) == 0) {
-        flushOutput();
+        flushOutput(outputFailureListener);
         takenResults.add(pendingResults.take());
       }
       CompletableFuture<LineResult> result = takenResults.remove();
       if (!result.isDone()) {
-        flushOutput();
+        flushOutput(outputFailureListener);
       }
       if (result instanceof EndOfInput) {
         return;
@@ -74,6 +75,10 @@ final class ResultPrinter {
   }
 
   void checkAllAcknowledged() {
+    if (hasOutputFailed) {
+      throw new CommandFailedException(
+          "cannot write to standard output, so the rest of the input is not sent");
+    }
     if (firstFailure != null) {
       throw new CommandFailedException(
           failureCount
@@ -105,11 +110,11 @@ final class ResultPrinter {
     }
   }
 
-  private void flushOutput() {
+  private void flushOutput(Runnable failureListener) {
     generator.flush();
-    if (output.checkError()) {
-      throw new CommandFailedException(
-          "cannot write to standard output, so the rest of the input is not sent");
+    if (!hasOutputFailed && output.checkError()) {
+      hasOutputFailed = true;
+      failureListener.run();
     }
   }
 
