@@ -27,6 +27,7 @@ class CodecPropertyTest {
       Set.of(
           "AppendResponse",
           "ChangeProgressRequest",
+          "ClockReading",
           "CommitOffsetsRequest",
           "DescribeHandoverRequest",
           "DescribeHandoverResponse",

@@ -36,7 +36,7 @@ record LeaderClock(int nodeId, @Nullable ClockReading reading, long receivedAtNa
     }
     LeaderTime time = reading.time();
     boolean hasAttempts =
-        reading.formatVersion() >= FormatVersion.V3
+        reading.groupFormatVersion() >= FormatVersion.V3
             && batch.getSends().stream()
                 .map(PendingSend::getAttempt)
                 .anyMatch(attempt -> attempt.callId() != null || attempt.timing() != null);

@@ -4,8 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.FormatVersion;
 
-/** The response to READ_CLOCK. Release 0.2.0 neither sends nor reads {@code formatVersion}. */
-public record ClockReading(LeaderTime time, int formatVersion) implements Encodable {
+/** The response to READ_CLOCK. Release 0.2.0 neither sends nor reads {@code groupFormatVersion}. */
+public record ClockReading(LeaderTime time, int groupFormatVersion) implements Encodable {
   public static ClockReading decode(ByteBuf source) {
     return new ClockReading(LeaderTime.decode(source), FormatVersion.readOptional(source));
   }
@@ -13,6 +13,6 @@ public record ClockReading(LeaderTime time, int formatVersion) implements Encoda
   @Override
   public void encode(ByteBuf target) {
     time.encode(target);
-    target.writeByte(formatVersion);
+    target.writeByte(groupFormatVersion);
   }
 }
