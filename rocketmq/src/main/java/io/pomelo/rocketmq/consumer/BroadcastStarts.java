@@ -208,14 +208,11 @@ final class BroadcastStarts {
                             : CompletableFuture.completedFuture(isNew));
     return keepsOffset
         .exceptionally(_ -> false)
-        .thenCompose(
+        .thenAccept(
             isKept -> {
               if (!isKept) {
                 pull.rewindTo(0);
               }
-              return isKept && query != null
-                  ? rewindToSubscriptionTime(pull)
-                  : CompletableFuture.allOf();
             });
   }
 
