@@ -6,6 +6,7 @@
 - **Fix:** A push consumer's first pull at that end is moved to the time of its subscription.
 - **Test:** `OffsetSequenceTest#broadcastConsumerStartsAtItsHeartbeat`.
 - **Elsewhere:** This also covers sends just after `start()`. Open: a client sends no heartbeat to a broker group that has none of its topics yet.
-- **Failed attempt:** The same correction for a new consumer's successor queues. With it, `SubscriptionChangeTest` once got older messages, for a
-  reason that was not established. Such a consumer therefore still starts those queues at their ends.
+- **Wrong guess:** The same correction for a new consumer's successor queues was removed when `SubscriptionChangeTest` got older messages, so these
+  still start at their ends. The test failed without it too. The likely cause, inferred from a passing run's trace: the query for the end of a queue
+  that had just been removed failed, so the consumer did not seem new. That query now returns 0.
 - **Cost:** One search for each started queue.

@@ -285,13 +285,26 @@ final class OffsetService {
   private CompletableFuture<RemotingResponse> handleEndQuery(RemotingRequest request) {
     ClientSession session = sessions.getSession(request);
     return gateway
-        .applyToQueue(
-            request, queue -> gateway.readOffsets(queue).thenApply(QueueDescription::endOffset), 0L)
+        .applyToQueue(request, this::readEndOffset, 0L)
         .thenApply(
             offset -> {
               broadcastStarts.recordEndQuery(session, request, offset);
               return createResponse(offset);
             });
+  }
+
+  /** The leader may have removed a sealed queue that this node's metadata still lists. */
+  private CompletableFuture<Long> readEndOffset(LocalQueue queue) {
+    return gateway
+        .readOffsets(queue)
+        .thenApply(QueueDescription::endOffset)
+        .exceptionallyCompose(
+            failure ->
+                queue.metadata().isSealed()
+                        && RequestDispatcher.unwrapFailure(failure) instanceof PomeloException e
+                        && e.getErrorCode() == ErrorCode.TOPIC_NOT_FOUND
+                    ? CompletableFuture.completedFuture(0L)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** The upper boundary is the last message up to the time, and the lower one the first from it. */
