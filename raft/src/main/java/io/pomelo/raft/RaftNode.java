@@ -1,5 +1,6 @@
 package io.pomelo.raft;
 
+import io.pomelo.raft.replication.SlowLinkDetector;
 import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.election.Candidate;
@@ -52,6 +53,7 @@ final class RaftNode implements RoleTransitions {
   private final VoteHandler voteHandler;
   private final RestoreDetector restoreDetector;
   private final ElectionBackoff electionBackoff = new ElectionBackoff();
+  private final SlowLinkDetector slowLinkDetector = new SlowLinkDetector();
   private RoleState role;
 
   /** The latest time at which the node knew a leader. */
@@ -99,6 +101,7 @@ final class RaftNode implements RoleTransitions {
             health,
             messenger,
             this,
+            slowLinkDetector,
             GroupView.NO_NODE,
             RaftTimeouts.drawRetryMs(context.environment().random()));
     // Entries and the term are written in parallel, so the log can be ahead after a crash.
@@ -199,6 +202,7 @@ final class RaftNode implements RoleTransitions {
             health,
             messenger,
             this,
+            slowLinkDetector,
             leaderId,
             role instanceof Leader
                 ? RaftTimeouts.drawElectionMs(random)

@@ -411,8 +411,8 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
   }
 
   /** Reports that more bytes of a long frame from {@code nodeId} have arrived, for any replica. */
-  public void onPeerTransferProgress(int nodeId) {
-    node.getRoleState().onPeerTransferProgress(nodeId);
+  public void onPeerTransferProgress(int nodeId, long bytesPerSecond) {
+    node.getRoleState().onPeerTransferProgress(nodeId, bytesPerSecond);
   }
 
   /** Reports that an established connection to {@code nodeId} has closed. */

@@ -67,14 +67,25 @@ class ElectionTest extends ThreeNodeTestBase {
   }
 
   @Test
-  void longTransferFromLeaderCausesNoElection() {
-    group.getNetwork().blockDirection(leader.getNodeId(), follower.getNodeId());
-    group.getNetwork().blockDirection(leader.getNodeId(), otherFollower.getNodeId());
+  void leaderWithSlowLinkIsReplacedButItsSlowSuccessorIsNot() {
+    startEndlessTransfer(leader, 60_000);
+    fixture.awaitOtherLeader(leader, 2000);
+    var successor = group.findLeader().orElseThrow();
+
+    startEndlessTransfer(successor, 60_000);
+    fixture.assertLeaderStableFor(successor, 10_000);
+  }
+
+  private void startEndlessTransfer(SimulatedNode<CheckedMachine> sender, long bytesPerSecond) {
+    var receivers = group.getOtherNodes(sender);
+    receivers.forEach(node -> group.getNetwork().blockDirection(sender.getNodeId(), node.getNodeId()));
     group.setStepListener(
-        () ->
-            group
-                .getOtherNodes(leader)
-                .forEach(node -> node.getReplica().onPeerTransferProgress(leader.getNodeId())));
+        () -> receivers.forEach(node -> node.getReplica().onPeerTransferProgress(sender.getNodeId(), bytesPerSecond)));
+  }
+
+  @Test
+  void longTransferFromLeaderCausesNoElection() {
+    startEndlessTransfer(leader, 1_800_000);
     fixture.assertLeaderStableFor(leader, 10_000);
 
     group.setStepListener(() -> {});
@@ -86,7 +97,7 @@ class ElectionTest extends ThreeNodeTestBase {
   void longTransferFromFollowerCausesNoElection() {
     otherFollower.kill();
     group.getNetwork().blockDirection(follower.getNodeId(), leader.getNodeId());
-    group.setStepListener(() -> leader.getReplica().onPeerTransferProgress(follower.getNodeId()));
+    group.setStepListener(() -> leader.getReplica().onPeerTransferProgress(follower.getNodeId(), 60_000));
     fixture.assertLeaderStableFor(leader, 10_000);
   }
 

@@ -180,8 +180,8 @@ public final class NodeReplicas {
     }
   }
 
-  void onPeerTransferProgress(int nodeId) {
-    replicas.forEach(replica -> replica.onPeerTransferProgress(nodeId));
+  void onPeerTransferProgress(int nodeId, long bytesPerSecond) {
+    replicas.forEach(replica -> replica.onPeerTransferProgress(nodeId, bytesPerSecond));
   }
 
   void onPeerDisconnected(int nodeId) {

@@ -317,8 +317,8 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
   }
 
   @Override
-  public void onPeerTransferProgress(int nodeId) {
-    requireReplicas().onPeerTransferProgress(nodeId);
+  public void onPeerTransferProgress(int nodeId, long bytesPerSecond) {
+    requireReplicas().onPeerTransferProgress(nodeId, bytesPerSecond);
   }
 
   private NodeReplicas requireReplicas() {

@@ -34,6 +34,7 @@ public final class Follower implements RoleState {
   private final LocalHealth health;
   private final PeerMessenger messenger;
   private final RoleTransitions roles;
+  private final SlowLinkDetector slowLinkDetector;
   private final int leaderId;
   private long electionDeadlineMs;
   private long stickinessDeadlineMs;
@@ -43,6 +44,7 @@ public final class Follower implements RoleState {
 
   private long reportedPosition;
   private long lastSequence;
+  private long lastRequestTimeMs;
   private long leaderCommitPosition = Long.MAX_VALUE;
   private @Nullable LogPoint conflictHint;
   private boolean isResponseDue;
@@ -56,6 +58,7 @@ public final class Follower implements RoleState {
       LocalHealth health,
       PeerMessenger messenger,
       RoleTransitions roles,
+      SlowLinkDetector slowLinkDetector,
       int leaderId,
       long electionTimeoutMs) {
     this.context = context;
@@ -66,6 +69,7 @@ public final class Follower implements RoleState {
     this.health = health;
     this.messenger = messenger;
     this.roles = roles;
+    this.slowLinkDetector = slowLinkDetector;
     this.leaderId = leaderId;
     electionDeadlineMs = context.getTimeMs() + electionTimeoutMs;
   }
@@ -82,6 +86,7 @@ public final class Follower implements RoleState {
       return;
     }
     lastSequence = request.sequence();
+    lastRequestTimeMs = context.getTimeMs();
     restartElectionTimer();
     group.recordLeaderContact();
     positions.recordLeaderPositions(request);
@@ -251,10 +256,15 @@ public final class Follower implements RoleState {
 
   /** The repeated response tells the leader that this node still follows it. */
   @Override
-  public void onPeerTransferProgress(int nodeId) {
-    if (nodeId == leaderId) {
+  public void onPeerTransferProgress(int nodeId, long bytesPerSecond) {
+    if (nodeId != leaderId) {
+      return;
+    }
+    if (slowLinkDetector.isRateAcceptable(leaderId, bytesPerSecond, lastRequestTimeMs)) {
       restartElectionTimer();
       isResponseDue = true;
+    } else if (!isRefusingPreVotes()) {
+      slowLinkDetector.recordSlowLeader(leaderId, context.getTimeMs());
     }
   }
 

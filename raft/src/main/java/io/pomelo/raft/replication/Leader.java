@@ -357,7 +357,7 @@ public final class Leader implements RoleState {
   }
 
   @Override
-  public void onPeerTransferProgress(int nodeId) {
+  public void onPeerTransferProgress(int nodeId, long bytesPerSecond) {
     FollowerProgress progress = quorum.findProgress(nodeId);
     if (progress != null) {
       progress.recordContact();

@@ -26,7 +26,7 @@ public interface RoleState {
   default void onPeerDisconnected(int nodeId) {}
 
   /** Called while a long frame arrives from {@code nodeId}, whose messages wait behind it. */
-  default void onPeerTransferProgress(int nodeId) {}
+  default void onPeerTransferProgress(int nodeId, long bytesPerSecond) {}
 
   /** Called once, after the node has left this role. */
   default void close() {}

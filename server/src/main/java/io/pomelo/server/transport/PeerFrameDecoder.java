@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class PeerFrameDecoder extends ChannelInboundHandlerAdapter {
   /** The user event for a frame that is still arriving after another heartbeat interval. */
-  record TransferProgress() {}
+  record TransferProgress(long bytesPerSecond) {}
 
   private static final long PROGRESS_INTERVAL_NANOS =
       TimeUnit.MILLISECONDS.toNanos(RaftTimeouts.HEARTBEAT_INTERVAL_MS);
@@ -26,6 +26,7 @@ final class PeerFrameDecoder extends ChannelInboundHandlerAdapter {
   /** The first bytes of a frame, from its length field on. */
   private ByteBuf partialFrame = Unpooled.EMPTY_BUFFER;
 
+  private long frameStartNanos;
   private long nextProgressNanos;
 
   @Override
@@ -66,10 +67,12 @@ final class PeerFrameDecoder extends ChannelInboundHandlerAdapter {
   private void reportProgress(ChannelHandlerContext context) {
     long nowNanos = System.nanoTime();
     if (!partialFrame.isReadable()) {
+      frameStartNanos = nowNanos;
       nextProgressNanos = nowNanos + PROGRESS_INTERVAL_NANOS;
     } else if (nowNanos - nextProgressNanos >= 0) {
       nextProgressNanos = nowNanos + PROGRESS_INTERVAL_NANOS;
-      context.fireUserEventTriggered(new TransferProgress());
+      long bytesPerSecond = partialFrame.readableBytes() * TimeUnit.SECONDS.toNanos(1) / (nowNanos - frameStartNanos);
+      context.fireUserEventTriggered(new TransferProgress(bytesPerSecond));
     }
   }
 

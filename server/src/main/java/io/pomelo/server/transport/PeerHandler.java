@@ -19,5 +19,5 @@ public interface PeerHandler {
   void onPeerDisconnected(int nodeId);
 
   /** Called about once in each heartbeat interval while one frame from the node keeps arriving. */
-  default void onPeerTransferProgress(int nodeId) {}
+  default void onPeerTransferProgress(int nodeId, long bytesPerSecond) {}
 }

@@ -132,10 +132,10 @@ final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     PeerHello source = hello;
-    if (event instanceof PeerFrameDecoder.TransferProgress
+    if (event instanceof PeerFrameDecoder.TransferProgress progress
         && source != null
         && hasDeliveredMessage) {
-      callHandler(context, () -> handler.onPeerTransferProgress(source.sourceNodeId()));
+      callHandler(context, () -> handler.onPeerTransferProgress(source.sourceNodeId(), progress.bytesPerSecond()));
     } else {
       context.fireUserEventTriggered(event);
     }

@@ -203,7 +203,7 @@ class PeerNetworkTest {
     }
 
     @Override
-    public void onPeerTransferProgress(int nodeId) {
+    public void onPeerTransferProgress(int nodeId, long bytesPerSecond) {
       transferringNodeIds.add(nodeId);
     }
 
