@@ -19,6 +19,7 @@ public final class ConnectionLimits {
   private final SecurityOptions options;
   private final LongSupplier descriptorLimit;
   private final AtomicInteger connectionCount = new AtomicInteger();
+  private final AtomicInteger relayCount = new AtomicInteger();
   private final RefusalLog refusals = new RefusalLog();
 
   public ConnectionLimits(SecurityOptions options) {
@@ -60,14 +61,32 @@ public final class ConnectionLimits {
     return true;
   }
 
+  /**
+   * Counts the descriptor of the outgoing connection that relays the admitted {@code client}, or
+   * closes {@code client} and returns false.
+   */
+  public boolean admitRelay(Channel client) {
+    relayCount.incrementAndGet();
+    client.closeFuture().addListener(_ -> relayCount.decrementAndGet());
+    String refusal = findDescriptorRefusal(connectionCount.get());
+    if (refusal != null) {
+      refusals.refuseChannel(client, refusal);
+    }
+    return refusal == null;
+  }
+
   private @Nullable String findRefusal(int newCount) {
     if (newCount > options.maxConnections()) {
       return "the node has reached max-connections " + options.maxConnections();
     }
+    return findDescriptorRefusal(newCount);
+  }
+
+  private @Nullable String findDescriptorRefusal(int clientCount) {
     // An operator can change the limit of a running process. It is negative if there is none.
     long limit = descriptorLimit.getAsLong();
     long maxCount = limit - Math.min(RESERVED_DESCRIPTORS, limit / 2);
-    return limit > 0 && newCount > maxCount
+    return limit > 0 && clientCount + relayCount.get() > maxCount
         ? "the node's limit of " + limit + " file descriptors allows " + maxCount + " connections"
         : null;
   }

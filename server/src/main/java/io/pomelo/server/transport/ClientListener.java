@@ -128,7 +128,7 @@ public final class ClientListener implements AutoCloseable {
       NodeSecurity.requireAuthentication(channel, login);
     }
     if (relayOpener != null) {
-      channel.pipeline().addLast(new RelayDetector(relayOpener, login));
+      channel.pipeline().addLast(new RelayDetector(relayOpener, limits, login));
     }
     serveChannel(channel, login);
   }

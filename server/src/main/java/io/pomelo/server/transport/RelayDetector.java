@@ -1,5 +1,6 @@
 package io.pomelo.server.transport;
 
+import io.pomelo.server.security.ConnectionLimits;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -21,11 +22,13 @@ final class RelayDetector extends ByteToMessageDecoder {
   private static final int REQUEST_SIZE = Frames.HEADER_SIZE + RelayRequest.SIZE;
 
   private final RelayOpener opener;
+  private final ConnectionLimits limits;
   private final @Nullable ChannelLogin login;
   private boolean isOpening;
 
-  RelayDetector(RelayOpener opener, @Nullable ChannelLogin login) {
+  RelayDetector(RelayOpener opener, ConnectionLimits limits, @Nullable ChannelLogin login) {
     this.opener = opener;
+    this.limits = limits;
     this.login = login;
   }
 
@@ -49,6 +52,9 @@ final class RelayDetector extends ByteToMessageDecoder {
       var _ = context.close();
     } else if (!isOpening) {
       isOpening = true;
+      if (!limits.admitRelay(context.channel())) {
+        return;
+      }
       opener.openRelay(
           context.channel(),
           targetNodeId,

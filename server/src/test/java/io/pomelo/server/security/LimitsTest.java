@@ -42,6 +42,22 @@ class LimitsTest {
   }
 
   @Test
+  void relayedClientHoldsTwoDescriptorsUntilItCloses() {
+    ConnectionLimits lowLimits = new ConnectionLimits(SecurityOptions.DEFAULT, () -> 6);
+    EmbeddedChannel relayed = createChannel(1);
+    EmbeddedChannel refused = createChannel(1);
+    assertThat(lowLimits.admitChannel(relayed) && lowLimits.admitRelay(relayed)).isTrue();
+    assertThat(lowLimits.admitChannel(refused)).isTrue();
+
+    assertThat(lowLimits.admitChannel(createChannel(1))).isFalse();
+    assertThat(lowLimits.admitRelay(refused)).isFalse();
+    assertThat(refused.isOpen()).isFalse();
+
+    var _ = relayed.close();
+    assertThat(IntStream.range(0, 4).filter(_ -> lowLimits.admitChannel(createChannel(1)))).hasSize(3);
+  }
+
+  @Test
   void trafficInEitherDirectionPreventsTheIdleTimeout() {
     EmbeddedChannel channel = createChannel(1);
     limits.admitChannel(channel);
