@@ -1,6 +1,5 @@
 package io.pomelo.raft;
 
-import io.pomelo.raft.replication.SlowLinkDetector;
 import io.pomelo.protocol.RecoveryEvent;
 import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.election.Candidate;
@@ -16,6 +15,7 @@ import io.pomelo.raft.message.VoteRequest;
 import io.pomelo.raft.message.VoteResponse;
 import io.pomelo.raft.replication.Follower;
 import io.pomelo.raft.replication.Leader;
+import io.pomelo.raft.replication.SlowLinkDetector;
 import io.pomelo.raft.rollback.DivergenceDetector;
 import io.pomelo.raft.rollback.RestoreDetector;
 import io.pomelo.raft.rollback.WitnessedCommits;

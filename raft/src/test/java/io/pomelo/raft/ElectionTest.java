@@ -78,9 +78,13 @@ class ElectionTest extends ThreeNodeTestBase {
 
   private void startEndlessTransfer(SimulatedNode<CheckedMachine> sender, long bytesPerSecond) {
     var receivers = group.getOtherNodes(sender);
-    receivers.forEach(node -> group.getNetwork().blockDirection(sender.getNodeId(), node.getNodeId()));
+    receivers.forEach(
+        node -> group.getNetwork().blockDirection(sender.getNodeId(), node.getNodeId()));
     group.setStepListener(
-        () -> receivers.forEach(node -> node.getReplica().onPeerTransferProgress(sender.getNodeId(), bytesPerSecond)));
+        () ->
+            receivers.forEach(
+                node ->
+                    node.getReplica().onPeerTransferProgress(sender.getNodeId(), bytesPerSecond)));
   }
 
   @Test
@@ -97,7 +101,8 @@ class ElectionTest extends ThreeNodeTestBase {
   void longTransferFromFollowerCausesNoElection() {
     otherFollower.kill();
     group.getNetwork().blockDirection(follower.getNodeId(), leader.getNodeId());
-    group.setStepListener(() -> leader.getReplica().onPeerTransferProgress(follower.getNodeId(), 60_000));
+    group.setStepListener(
+        () -> leader.getReplica().onPeerTransferProgress(follower.getNodeId(), 60_000));
     fixture.assertLeaderStableFor(leader, 10_000);
   }
 

@@ -7,6 +7,9 @@ import io.pomelo.protocol.security.Principal;
 
 /** A node's end of a client connection, as a replica thread uses it. */
 public interface ClientConnection {
+  /** Without delivery memory, a frame ends with the record that reaches this size. */
+  int SMALL_FRAME_BYTES = 16 << 10;
+
   ByteBufAllocator getAllocator();
 
   /** Queues a whole frame and takes ownership of it. A closed connection discards it. */
@@ -27,10 +30,25 @@ public interface ClientConnection {
 
   /**
    * Returns false while the unsent frames of all connections leave no memory for this one. Only
-   * small frames may then be added.
+   * records of up to {@link #getMaxRecordBytes} may then be added.
    */
   default boolean hasDeliveryMemory() {
     return true;
+  }
+
+  /** Returns the size of the largest record that may be delivered now. */
+  default int getMaxRecordBytes() {
+    return hasDeliveryMemory() ? Integer.MAX_VALUE : SMALL_FRAME_BYTES;
+  }
+
+  /**
+   * Returns {@code frameBytes}, or at most {@link #SMALL_FRAME_BYTES} if {@code maxRecordBytes} is
+   * a limit.
+   */
+  static int limitFrameBytes(int frameBytes, int maxRecordBytes) {
+    return maxRecordBytes == Integer.MAX_VALUE
+        ? frameBytes
+        : Math.min(frameBytes, SMALL_FRAME_BYTES);
   }
 
   boolean isOpen();

@@ -136,6 +136,12 @@ final class ClientChannel implements ClientConnection {
   }
 
   @Override
+  public int getMaxRecordBytes() {
+    return Math.max(
+        ClientConnection.super.getMaxRecordBytes(), deliveryLimiter.getReserveShareBytes());
+  }
+
+  @Override
   public boolean isOpen() {
     return open;
   }
@@ -145,6 +151,7 @@ final class ClientChannel implements ClientConnection {
   }
 
   private void onWriteCompleted() {
+    deliveryLimiter.releaseWrittenBytes(writer);
     if (pushWaiting || deliveryLimiter.isRoundRunning()) {
       pushWaiting = false;
       replicaThread.execute(() -> {});

@@ -1,9 +1,11 @@
 package io.pomelo.server.transport;
 
 import io.pomelo.protocol.ByteBudget;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Bounds the memory of unsent deliveries. A drained connection is writable whatever the others
@@ -11,8 +13,14 @@ import java.util.concurrent.TimeUnit;
  * of connections.
  *
  * <p>Reaching the limit starts a <i>round</i>, in which each connection gets one large frame.
- * Connections that read nothing are then closed, so that they cannot stop the others. Used on the
- * replica thread, unless a method says otherwise.
+ * Connections that read nothing are then closed, so that they cannot stop the others.
+ *
+ * <p>A round lasts as long as its slowest links need. Meanwhile, a frame may instead take a share
+ * of the free <i>reserve</i>, which is as large as the limit. Frames of one size therefore always
+ * leave memory for smaller ones. The reserve does not count toward the limit, so that these cannot
+ * starve the round.
+ *
+ * <p>Used on the replica thread, unless a method says otherwise.
  */
 final class DeliveryLimiter {
   private static final int LARGE_FRAME_BYTES = 64 << 10;
@@ -20,12 +28,16 @@ final class DeliveryLimiter {
   /** A round ends once memory has been free for this long, so no other connection waits for it. */
   private static final long ROUND_END_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  private static final int RESERVE_SHARE_COUNT = 32;
+
   static final long STALL_TIMEOUT_MS = 2000;
 
   private final ByteBudget responseBudget;
   private final long limitBytes;
   private final Set<ChannelWriter> writers = ConcurrentHashMap.newKeySet();
   private final Set<ChannelWriter> servedWriters = ConcurrentHashMap.newKeySet();
+  private final Map<ChannelWriter, Long> reserveBytesByWriter = new ConcurrentHashMap<>();
+  private final AtomicLong usedReserveBytes = new AtomicLong();
   private volatile boolean isRoundRunning;
   private long lastFullNanos;
   private long nextStallCheckNanos = System.nanoTime();
@@ -55,10 +67,35 @@ final class DeliveryLimiter {
     return !checkLimit() && !(isRoundRunning && servedWriters.contains(writer));
   }
 
+  /** Returns the size of the largest record that the reserve accepts. */
+  int getReserveShareBytes() {
+    return Math.clamp(
+        (limitBytes - usedReserveBytes.get()) / RESERVE_SHARE_COUNT, 0, Integer.MAX_VALUE);
+  }
+
   void recordFrame(ChannelWriter writer, int byteCount) {
-    if (byteCount > LARGE_FRAME_BYTES && isRoundRunning) {
+    if (!isRoundRunning) {
+      return;
+    }
+    int shareBytes = getReserveShareBytes();
+    // Small records and headers can precede a record of shareBytes in its frame.
+    if (shareBytes > 0 && byteCount - LARGE_FRAME_BYTES <= shareBytes) {
+      usedReserveBytes.addAndGet(byteCount);
+      reserveBytesByWriter.merge(writer, (long) byteCount, Long::sum);
+    } else if (byteCount > LARGE_FRAME_BYTES) {
       servedWriters.add(writer);
     }
+  }
+
+  /** Frees the reserve that {@code writer} no longer uses. Any thread may call this. */
+  void releaseWrittenBytes(ChannelWriter writer) {
+    reserveBytesByWriter.computeIfPresent(
+        writer,
+        (_, heldBytes) -> {
+          long remainingBytes = Math.min(heldBytes, writer.getUnwrittenBytes());
+          usedReserveBytes.addAndGet(remainingBytes - heldBytes);
+          return remainingBytes == 0 ? null : remainingBytes;
+        });
   }
 
   void poll() {
@@ -75,7 +112,7 @@ final class DeliveryLimiter {
 
   /** Returns whether the limit is reached, which starts or prolongs a round. */
   private boolean checkLimit() {
-    boolean isFull = responseBudget.getUsedBytes() >= limitBytes;
+    boolean isFull = responseBudget.getUsedBytes() - usedReserveBytes.get() >= limitBytes;
     if (isFull) {
       isRoundRunning = true;
       lastFullNanos = System.nanoTime();

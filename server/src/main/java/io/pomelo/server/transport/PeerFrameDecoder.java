@@ -71,7 +71,8 @@ final class PeerFrameDecoder extends ChannelInboundHandlerAdapter {
       nextProgressNanos = nowNanos + PROGRESS_INTERVAL_NANOS;
     } else if (nowNanos - nextProgressNanos >= 0) {
       nextProgressNanos = nowNanos + PROGRESS_INTERVAL_NANOS;
-      long bytesPerSecond = partialFrame.readableBytes() * TimeUnit.SECONDS.toNanos(1) / (nowNanos - frameStartNanos);
+      long bytesPerSecond =
+          partialFrame.readableBytes() * TimeUnit.SECONDS.toNanos(1) / (nowNanos - frameStartNanos);
       context.fireUserEventTriggered(new TransferProgress(bytesPerSecond));
     }
   }

@@ -135,7 +135,9 @@ final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
     if (event instanceof PeerFrameDecoder.TransferProgress progress
         && source != null
         && hasDeliveredMessage) {
-      callHandler(context, () -> handler.onPeerTransferProgress(source.sourceNodeId(), progress.bytesPerSecond()));
+      callHandler(
+          context,
+          () -> handler.onPeerTransferProgress(source.sourceNodeId(), progress.bytesPerSecond()));
     } else {
       context.fireUserEventTriggered(event);
     }

@@ -1,6 +1,5 @@
 package io.pomelo.server.transport;
 
-import io.pomelo.server.security.ConnectionLimits;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -11,6 +10,7 @@ import io.pomelo.protocol.frame.Frames;
 import io.pomelo.protocol.node.RelayRequest;
 import io.pomelo.protocol.security.AuthenticateRequest;
 import io.pomelo.server.security.ChannelLogin;
+import io.pomelo.server.security.ConnectionLimits;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

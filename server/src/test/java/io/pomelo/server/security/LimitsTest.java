@@ -54,7 +54,8 @@ class LimitsTest {
     assertThat(refused.isOpen()).isFalse();
 
     var _ = relayed.close();
-    assertThat(IntStream.range(0, 4).filter(_ -> lowLimits.admitChannel(createChannel(1)))).hasSize(3);
+    assertThat(IntStream.range(0, 4).filter(_ -> lowLimits.admitChannel(createChannel(1))))
+        .hasSize(3);
   }
 
   @Test

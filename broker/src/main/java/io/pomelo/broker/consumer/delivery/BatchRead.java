@@ -43,6 +43,7 @@ final class BatchRead implements QueueCursor.EntryVisitor {
   private final RecordIds recordIds;
   private final LogReadAhead readAhead;
   private final int maxBytes;
+  private final int maxRecordBytes;
   private final IntConsumer onReleased;
 
   // The selected items.
@@ -53,6 +54,7 @@ final class BatchRead implements QueueCursor.EntryVisitor {
 
   private int recordCount;
   private int recordBytes;
+  private int refusedRecordBytes;
   private long scannedEntryCount;
   private ByteBuf records = Unpooled.EMPTY_BUFFER;
   private int writtenRecordCount;
@@ -63,11 +65,13 @@ final class BatchRead implements QueueCursor.EntryVisitor {
       RecordIds recordIds,
       LogReadAhead readAhead,
       int maxBytes,
+      int maxRecordBytes,
       IntConsumer onReleased) {
     this.recordReader = recordReader;
     this.recordIds = recordIds;
     this.readAhead = readAhead;
     this.maxBytes = Math.clamp(maxBytes, 1, MAX_BYTES);
+    this.maxRecordBytes = maxRecordBytes;
     this.onReleased = onReleased;
   }
 
@@ -81,7 +85,14 @@ final class BatchRead implements QueueCursor.EntryVisitor {
   }
 
   boolean isFull() {
-    return recordBytes >= maxBytes || scannedEntryCount >= MAX_ENTRY_COUNT;
+    return recordBytes >= maxBytes
+        || scannedEntryCount >= MAX_ENTRY_COUNT
+        || refusedRecordBytes > 0;
+  }
+
+  /** Returns the size of the record above {@code maxRecordBytes} that ended the selection, or 0. */
+  int getRefusedRecordBytes() {
+    return refusedRecordBytes;
   }
 
   List<QueueCursor> listCursors() {
@@ -110,6 +121,10 @@ final class BatchRead implements QueueCursor.EntryVisitor {
   @Override
   public boolean visitRecord(long offset, long position, int size, long visiblePosition) {
     if (recordBytes >= maxBytes) {
+      return false;
+    }
+    if (size > maxRecordBytes) {
+      refusedRecordBytes = size;
       return false;
     }
     readAhead.countAccess(position, visiblePosition > position);

@@ -2,6 +2,7 @@ package io.pomelo.broker.consumer.delivery;
 
 import io.pomelo.broker.core.RecordIds;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.frame.ClientConnection;
 import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.index.QueueIndexStore;
 import io.pomelo.storage.log.CachedRange;
@@ -44,7 +45,7 @@ final class CachedReader implements QueueCursor.EntryVisitor {
   private long remainingBytes;
   private boolean hasMissedCache;
   private int maxRecordBytes;
-  private boolean isRecordTooLarge;
+  private int refusedRecordBytes;
 
   CachedReader(QueueTable queueTable, RecordLocator locator, RecordIds recordIds) {
     this.queueTable = queueTable;
@@ -62,6 +63,11 @@ final class CachedReader implements QueueCursor.EntryVisitor {
     return copiedRecordCount;
   }
 
+  /** Returns the size of the record that caused the last {@link Outcome#RECORD_TOO_LARGE}. */
+  int getRefusedRecordBytes() {
+    return refusedRecordBytes;
+  }
+
   /** Writes up to one quantum of the cursor's queue to {@code target}, and advances the cursor. */
   Outcome copyRecords(StreamCursor cursor, StreamOutput target, int maxRecordBytes) {
     int queueId = cursor.getQueueId();
@@ -70,9 +76,12 @@ final class CachedReader implements QueueCursor.EntryVisitor {
       return Outcome.CACHE_MISS;
     }
     output = target;
-    remainingBytes = Math.min(target.getCreditBytes(), Math.min(maxRecordBytes, QUANTUM_BYTES));
+    remainingBytes =
+        Math.min(
+            target.getCreditBytes(),
+            ClientConnection.limitFrameBytes(QUANTUM_BYTES, maxRecordBytes));
     this.maxRecordBytes = maxRecordBytes;
-    isRecordTooLarge = false;
+    refusedRecordBytes = 0;
     hasMissedCache = false;
     processedBytes += (long) entries.getCount() * IndexEntries.ENTRY_BYTES;
     long nextOffset = cursor.scanEntries(entries, queueTable.getExpiredPosition(queueId), this);
@@ -88,7 +97,7 @@ final class CachedReader implements QueueCursor.EntryVisitor {
       processedBytes += MISS_OVERHEAD_BYTES;
       return Outcome.CACHE_MISS;
     }
-    if (isRecordTooLarge) {
+    if (refusedRecordBytes > 0) {
       return Outcome.RECORD_TOO_LARGE;
     }
     return cursor.getOffset() < indexStore.getEndOffset(queueId)
@@ -98,8 +107,8 @@ final class CachedReader implements QueueCursor.EntryVisitor {
 
   @Override
   public boolean visitRecord(long offset, long position, int size, long visiblePosition) {
-    isRecordTooLarge = size > maxRecordBytes;
-    if (remainingBytes <= 0 || isRecordTooLarge) {
+    refusedRecordBytes = size > maxRecordBytes ? size : 0;
+    if (remainingBytes <= 0 || refusedRecordBytes > 0) {
       return false;
     }
     hasMissedCache = !addRecord(offset, position, size, Objects.requireNonNull(output));

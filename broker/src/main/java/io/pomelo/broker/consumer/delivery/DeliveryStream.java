@@ -24,9 +24,6 @@ final class DeliveryStream {
    */
   private static final int NEW_RECORD_BYTES_PER_TURN = 1 << 20;
 
-  /** The turn, and the largest record in it, while the node lacks memory for deliveries. */
-  private static final int SMALL_TURN_BYTES = 16 << 10;
-
   /** How long the other queues are served before an unreadable one closes the stream. */
   private static final long FAILURE_DELAY_MS = 1000;
 
@@ -50,7 +47,7 @@ final class DeliveryStream {
 
   private int slot = StreamSlots.NO_SLOT;
   private boolean isTurnRequested;
-  private boolean needsDeliveryMemory;
+  private int refusedRecordBytes;
   private boolean isClosed;
   private @Nullable ReadFailure readFailure;
 
@@ -213,7 +210,8 @@ final class DeliveryStream {
   boolean isBlocked() {
     ClientConnection connection = output.getConnection();
     return !isClosed
-        && (!connection.isWritable() || (needsDeliveryMemory && !connection.hasDeliveryMemory()));
+        && (!connection.isWritable()
+            || (refusedRecordBytes > 0 && refusedRecordBytes > connection.getMaxRecordBytes()));
   }
 
   /**
@@ -228,12 +226,13 @@ final class DeliveryStream {
     isTurnRequested = false;
     // Cold cursors go first too, or ready ones could take all credit from them at every turn.
     coldReader.submitReads();
-    int maxRecordBytes =
-        output.getConnection().hasDeliveryMemory() ? Integer.MAX_VALUE : SMALL_TURN_BYTES;
-    long turnEnd = cachedReader.getProcessedBytes() + Math.min(TURN_BYTES, maxRecordBytes);
-    needsDeliveryMemory = false;
+    int maxRecordBytes = output.getConnection().getMaxRecordBytes();
+    long turnEnd =
+        cachedReader.getProcessedBytes()
+            + ClientConnection.limitFrameBytes(TURN_BYTES, maxRecordBytes);
+    refusedRecordBytes = 0;
     while (!readyCursors.isEmpty()
-        && !needsDeliveryMemory
+        && refusedRecordBytes == 0
         && output.getCreditBytes() > 0
         && cachedReader.getProcessedBytes() < turnEnd) {
       StreamCursor cursor = readyCursors.takeOldest();
@@ -243,7 +242,7 @@ final class DeliveryStream {
           case LIMIT_REACHED -> readyCursors.addByAge(cursor);
           case RECORD_TOO_LARGE -> {
             readyCursors.addByAge(cursor);
-            needsDeliveryMemory = true;
+            refusedRecordBytes = cachedReader.getRefusedRecordBytes();
           }
           case CACHE_MISS -> coldReader.addCursor(cursor);
         }
@@ -251,7 +250,10 @@ final class DeliveryStream {
     }
     output.flushFrame();
     coldReader.submitReads();
-    newRecordBytes = findHead() == null ? Math.min(NEW_RECORD_BYTES_PER_TURN, maxRecordBytes) : 0;
+    newRecordBytes =
+        findHead() == null
+            ? ClientConnection.limitFrameBytes(NEW_RECORD_BYTES_PER_TURN, maxRecordBytes)
+            : 0;
     if (!readyCursors.isEmpty()) {
       requestTurn();
     }

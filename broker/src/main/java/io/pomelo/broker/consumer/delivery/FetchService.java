@@ -86,10 +86,7 @@ public final class FetchService {
         new QueueCursor(
             fetch.queueId(), fetch.startOffset(), endOffset, tagFilter, fetch.keyHash());
     int entryCount = (int) Math.min(endOffset - fetch.startOffset(), BatchRead.MAX_ENTRY_COUNT);
-    readScheduler.submitRead(
-        request.connection(),
-        fetch.maxBytes(),
-        read -> new PendingFetch(request).startRead(read, cursor, entryCount));
+    new PendingFetch(request, cursor, entryCount, fetch.maxBytes()).submitRead(0);
   }
 
   private TagFilter getGrantFilter(FetchRequest fetch) {
@@ -136,12 +133,22 @@ public final class FetchService {
 
   private final class PendingFetch implements BatchRead.Listener {
     private final Request request;
+    private final QueueCursor cursor;
+    private final int entryCount;
+    private final int maxBytes;
 
-    PendingFetch(Request request) {
+    PendingFetch(Request request, QueueCursor cursor, int entryCount, int maxBytes) {
       this.request = request;
+      this.cursor = cursor;
+      this.entryCount = entryCount;
+      this.maxBytes = maxBytes;
     }
 
-    void startRead(BatchRead read, QueueCursor cursor, int entryCount) {
+    void submitRead(int firstRecordBytes) {
+      readScheduler.submitRead(request.connection(), maxBytes, firstRecordBytes, this::startRead);
+    }
+
+    private void startRead(BatchRead read) {
       indexStore.readEntries(
           cursor.getQueueId(),
           cursor.getOffset(),
@@ -155,7 +162,14 @@ public final class FetchService {
                   cursor.getOffset(),
                   entries.getEndOffset(),
                   queueTable.getExpiredPosition(cursor.getQueueId()));
-              read.loadRecords(PendingFetch.this);
+              if (read.getRecordBytes() == 0
+                  && read.getRefusedRecordBytes() > 0
+                  && request.connection().isOpen()) {
+                read.release();
+                submitRead(read.getRefusedRecordBytes());
+              } else {
+                read.loadRecords(PendingFetch.this);
+              }
             }
 
             @Override

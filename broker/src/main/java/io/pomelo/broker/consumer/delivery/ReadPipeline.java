@@ -20,6 +20,7 @@ final class ReadPipeline {
   private final IndexMerge merge;
   private final ArrayDeque<PendingRead> pendingReads = new ArrayDeque<>();
   private long pendingBytes;
+  private int refusedRecordBytes;
   private boolean isAwaitingScheduler;
 
   ReadPipeline(DeliveryStream stream, StreamOutput output, ReadScheduler readScheduler) {
@@ -48,7 +49,10 @@ final class ReadPipeline {
         && availableBytes > 0) {
       isAwaitingScheduler = true;
       readScheduler.submitRead(
-          output.getConnection(), (int) Math.min(availableBytes, MAX_READ_BYTES), this::startRead);
+          output.getConnection(),
+          (int) Math.min(availableBytes, MAX_READ_BYTES),
+          refusedRecordBytes,
+          this::startRead);
     }
   }
 
@@ -57,6 +61,7 @@ final class ReadPipeline {
     PendingRead pending = new PendingRead(read, merge.findHead(), merge.fillRead(read));
     pendingReads.add(pending);
     pendingBytes += read.getRecordBytes();
+    refusedRecordBytes = read.getRefusedRecordBytes();
     read.loadRecords(pending);
     submitReads();
   }

@@ -7,9 +7,11 @@ import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.storage.index.IndexEntries;
 import io.pomelo.storage.log.RecordReader;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Starts batch reads, round-robin over connections, and limits how many hold memory at once. */
 public final class ReadScheduler {
@@ -33,13 +35,15 @@ public final class ReadScheduler {
    */
   private static final int ENTRY_BUDGET_DIVISOR = 8;
 
+  private record WaitingRead(int maxBytes, int firstRecordBytes, Consumer<BatchRead> onStart) {}
+
   private final QueueTable queueTable;
   private final BrokerContext context;
   private final long entryBudget;
   private final RecordReader recordReader;
   private final LogReadAhead readAhead;
   private final int maxRunningCount;
-  private final LinkedHashMap<ClientConnection, ArrayDeque<Runnable>> waitingReads =
+  private final LinkedHashMap<ClientConnection, ArrayDeque<WaitingRead>> waitingReads =
       new LinkedHashMap<>();
   private int runningCount;
   private long writtenRecordCount;
@@ -77,17 +81,26 @@ public final class ReadScheduler {
     int consecutiveBlockedCount = 0;
     while (runningCount < maxRunningCount && consecutiveBlockedCount < waitingReads.size()) {
       ClientConnection connection = waitingReads.firstEntry().getKey();
-      ArrayDeque<Runnable> reads = waitingReads.pollFirstEntry().getValue();
-      Runnable start =
-          connection.isWritable() && connection.hasDeliveryMemory() ? reads.remove() : null;
+      ArrayDeque<WaitingRead> reads = waitingReads.pollFirstEntry().getValue();
+      int maxRecordBytes = connection.getMaxRecordBytes();
+      WaitingRead read = connection.isWritable() ? takeRead(reads, maxRecordBytes) : null;
       // This precedes the start, which may submit another read.
       if (!reads.isEmpty()) {
         waitingReads.putLast(connection, reads);
       }
-      if (start != null) {
+      if (read != null) {
         runningCount++;
         lastStartNanos = nowNanos;
-        start.run();
+        int maxBytes = ClientConnection.limitFrameBytes(read.maxBytes(), maxRecordBytes);
+        read.onStart()
+            .accept(
+                new BatchRead(
+                    recordReader,
+                    context.recordIds(),
+                    readAhead,
+                    maxBytes,
+                    maxRecordBytes,
+                    this::onReadReleased));
         context.requestPoll();
         return;
       }
@@ -95,24 +108,34 @@ public final class ReadScheduler {
     }
   }
 
+  private static @Nullable WaitingRead takeRead(ArrayDeque<WaitingRead> reads, int maxRecordBytes) {
+    for (Iterator<WaitingRead> iterator = reads.iterator(); iterator.hasNext(); ) {
+      WaitingRead read = iterator.next();
+      if (read.firstRecordBytes() <= maxRecordBytes) {
+        iterator.remove();
+        return read;
+      }
+    }
+    return null;
+  }
+
   /** Drops the connection's reads that have not started, without calling their listeners. */
   public void onConnectionClosed(ClientConnection connection) {
     waitingReads.remove(connection);
   }
 
-  /** Passes an empty read to {@code onStart} in a later poll. The receiver must release it. */
-  void submitRead(ClientConnection connection, int maxBytes, Consumer<BatchRead> onStart) {
+  /**
+   * Passes an empty read to {@code onStart} in a later poll. The receiver must release it. It waits
+   * for the memory of {@code firstRecordBytes}, which is 0 if unknown.
+   */
+  void submitRead(
+      ClientConnection connection,
+      int maxBytes,
+      int firstRecordBytes,
+      Consumer<BatchRead> onStart) {
     waitingReads
         .computeIfAbsent(connection, _ -> new ArrayDeque<>())
-        .add(
-            () ->
-                onStart.accept(
-                    new BatchRead(
-                        recordReader,
-                        context.recordIds(),
-                        readAhead,
-                        maxBytes,
-                        this::onReadReleased)));
+        .add(new WaitingRead(maxBytes, firstRecordBytes, onStart));
   }
 
   private void onReadReleased(int recordCount) {

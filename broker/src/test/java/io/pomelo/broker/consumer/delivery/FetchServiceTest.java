@@ -110,6 +110,27 @@ class FetchServiceTest {
   }
 
   @Test
+  void onlyFetchOfLargeRecordWaitsForDeliveryMemory() {
+    fixture.newProducer("").send(TestMessage.of(orders, "a", "x".repeat(100_000)).withQueueId(1));
+    connection.setDeliveryMemory(false);
+    Request large =
+        fixture.sendRequest(
+            connection, FrameType.FETCH, FetchRequest.withoutGroup(1, 6, MAX_BYTES));
+    Request small =
+        fixture.sendRequest(
+            connection, FrameType.FETCH, FetchRequest.withoutGroup(1, 0, MAX_BYTES));
+    fixture.runUntilIdle();
+
+    assertThat(connection.takeResponse(small).orElseThrow().decodeBody(TestEntry::decodeEntries))
+        .hasSize(6);
+    assertThat(connection.takeResponse(large)).isEmpty();
+    connection.setDeliveryMemory(true);
+    fixture.runUntilIdle();
+    assertThat(connection.takeResponse(large).orElseThrow().decodeBody(TestEntry::decodeEntries))
+        .hasSize(1);
+  }
+
+  @Test
   void describesOffsetsAndTheGroupsWatermarks() {
     TestMember.joinGroup(fixture, "stock", 1, orders).commitProgress(1, 4);
 

@@ -120,6 +120,19 @@ class StreamDeliveryTest {
   }
 
   @Test
+  void smallRecordOnDiskNeedsNoDeliveryMemory() {
+    producer.send(newMessage(0, "small"), newMessage(0, "x".repeat(100_000)));
+    fixture.storage.evictCache();
+    TestStream stream = new TestStream(fixture, member.getMembershipId(), UNLIMITED_CREDIT);
+
+    stream.connection.setDeliveryMemory(false);
+    stream.addQueues(new StreamQueue(0, member.getGrant(0).epoch(), 0));
+    fixture.advanceMs(100);
+
+    assertThat(stream.takeBodies()).map(String::length).containsExactly(5);
+  }
+
+  @Test
   void backlogOnDiskIsDeliveredInLogOrder() {
     List<Integer> queueIds = List.of(2, 2, 0, 5, 2, 0, 0, 7, 5);
     queueIds.forEach(queueId -> sendBacklog(queueId, 1, 300_000));
