@@ -24,6 +24,7 @@ import org.apache.rocketmq.client.consumer.listener.ConsumeConcurrentlyStatus;
 import org.apache.rocketmq.client.consumer.listener.MessageListenerConcurrently;
 import org.apache.rocketmq.client.producer.DefaultMQProducer;
 import org.apache.rocketmq.client.producer.LocalTransactionState;
+import org.apache.rocketmq.client.producer.SendResult;
 import org.apache.rocketmq.client.producer.TransactionListener;
 import org.apache.rocketmq.client.producer.TransactionMQProducer;
 import org.apache.rocketmq.common.message.Message;
@@ -95,10 +96,17 @@ class FieldParityTest extends Scenario {
             return count < 2 ? LocalTransactionState.UNKNOW : LocalTransactionState.COMMIT_MESSAGE;
           }
         });
-    recordFields(
-        "send", startProducer(producer).sendMessageInTransaction(createFullMessage(), null));
+    SendResult result = startProducer(producer).sendMessageInTransaction(createFullMessage(), null);
     awaitAssertion(() -> assertThat(checkCount).hasPositiveValue());
-    recordFields("delivery", readTopic(topic, 1).getFirst());
+    MessageExt delivery = readTopic(topic, 1).getFirst();
+    if (TestCluster.isPomelo()
+        && !delivery.getBrokerName().equals(result.getMessageQueue().getBrokerName())) {
+      // The hash of the half message has selected another broker group, which the offset must name.
+      assertThat("group-" + (-2 - result.getQueueOffset())).isEqualTo(delivery.getBrokerName());
+      result.setQueueOffset(-1);
+    }
+    recordFields("send", result);
+    recordFields("delivery", delivery);
 
     compareFields("transaction");
   }
@@ -162,12 +170,6 @@ class FieldParityTest extends Scenario {
       case byte[] bytes -> bytes.length + " bytes";
       case Collection<?> elements -> elements.size() + " elements";
       case SocketAddress _ -> "ADDRESS";
-      // The hash of a half message selects its broker group, which this value then names.
-      case Long offset
-          when path.equals("send.queueOffset")
-              && offset < 0
-              && offset >= -1 - TestCluster.GROUP_COUNT ->
-          "-1";
       default ->
           path.matches(
                   ".*(CLUSTER|brokerName|storeSize|commitLogOffset|TransactionOffset|recallHandle|HostString|HostNameString)")
