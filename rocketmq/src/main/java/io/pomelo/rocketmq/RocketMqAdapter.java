@@ -120,7 +120,7 @@ public final class RocketMqAdapter {
     hosts.addConnection(RemotingConnection.serveChannel(channel, login, budgets, dispatcher));
   }
 
-  public CompletableFuture<Boolean> confirmTimerSend(TimerSendQuery query) {
+  public boolean confirmTimerSend(TimerSendQuery query) {
     return sends.confirmTimerSend(query);
   }
 

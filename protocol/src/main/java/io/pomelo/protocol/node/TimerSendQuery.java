@@ -2,20 +2,31 @@ package io.pomelo.protocol.node;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+import java.util.List;
 
 /**
- * The body of CONFIRM_TIMER_SEND. The response is a boolean: whether a Remoting client may have got
- * this node's acknowledgement of a timer with that unique key.
+ * The body of CONFIRM_TIMER_SEND. The response is a boolean: whether a Remoting client may get, or
+ * have got, an acknowledgement of a timer with that unique key.
  *
- * @param ageMs the time since the client generated the key
+ * @param ageMs the time from the key's generation to the born time of the asking attempt
+ * @param acknowledgedKeyHashes unless empty, the request only reports that these timers are about
+ *     to be acknowledged, and the response is true
  */
-public record TimerSendQuery(long uniqueKeyHash, long ageMs) implements Encodable {
+public record TimerSendQuery(long uniqueKeyHash, long ageMs, List<Long> acknowledgedKeyHashes)
+    implements Encodable {
+  public static TimerSendQuery createReport(List<Long> acknowledgedKeyHashes) {
+    return new TimerSendQuery(0, 0, acknowledgedKeyHashes);
+  }
+
   public static TimerSendQuery decode(ByteBuf source) {
-    return new TimerSendQuery(source.readLong(), source.readLong());
+    return new TimerSendQuery(
+        source.readLong(), source.readLong(), Wire.readList(source, ByteBuf::readLong));
   }
 
   @Override
   public void encode(ByteBuf target) {
     target.writeLong(uniqueKeyHash).writeLong(ageMs);
+    Wire.writeList(target, acknowledgedKeyHashes, ByteBuf::writeLong);
   }
 }

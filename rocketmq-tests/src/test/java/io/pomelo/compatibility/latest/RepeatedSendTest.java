@@ -6,6 +6,10 @@ import io.pomelo.client.MessageDetails;
 import io.pomelo.client.MessageQuery;
 import io.pomelo.compatibility.Scenario;
 import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.rocketmq.message.Envelope;
+import io.pomelo.rocketmq.message.HostAddress;
+import io.pomelo.rocketmq.message.RocketMqMessage;
+import io.pomelo.rocketmq.producer.RecallHandle;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import java.util.List;
 import java.util.Map;
@@ -36,8 +40,9 @@ class RepeatedSendTest extends Scenario {
       timer = createMessage("timer", SHARDING_KEY, "order 1");
       timer.setDeliverTimeMs(System.currentTimeMillis() + 600_000);
     }
+    awaitRetryRecognition(producer, 20_000);
     long bornAtMs = beginCall(timer);
-    sendAttempt(FIRST_GROUP_NODE, createAttempt(timer, bornAtMs));
+    storeUnacknowledgedTimer(timer, bornAtMs);
     RemotingCommand response =
         sendAttempt(SECOND_GROUP_NODE, createAttempt(timer, bornAtMs + 20_000));
     producer.recallMessage(topic, response.getExtFields().get("recallHandle"));
@@ -57,6 +62,42 @@ class RepeatedSendTest extends Scenario {
     }
 
     assertThat(listScheduledTimers()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FIRST_GROUP_NODE, SECOND_GROUP_NODE})
+  void recallKeepsAnAcknowledgedTimerWhoseConnectionHasClosed(int nodeId) throws Exception {
+    recallAttemptAfterAcknowledgement(nodeId);
+
+    assertThat(listScheduledTimers()).hasSize(1);
+  }
+
+  /**
+   * The nodes get the same requests whether or not the first acknowledgement reaches the client.
+   */
+  @Test
+  @ExpectedFailure(
+      bug = "history-recalled-timer-delivered",
+      message = "(?s).*timers of the recalled call.*")
+  void recallCancelsATimerWhoseAcknowledgementIsLostInTransit() throws Exception {
+    recallAttemptAfterAcknowledgement(SECOND_GROUP_NODE);
+
+    assertThat(listScheduledTimers()).as("timers of the recalled call").isEmpty();
+  }
+
+  /** The attempts of an asynchronous send have one born time. */
+  @Test
+  @ExpectedFailure(
+      bug = "history-recalled-timer-delivered",
+      message = "(?s).*timers of the recalled call.*")
+  void recallCancelsTheTimerOfAnEarlierAsynchronousAttempt() throws Exception {
+    DefaultMQProducer producer = createTopic(1);
+    Message timer = createMessage("timer", "TIMER_DELAY_SEC", 600);
+    long bornAtMs = beginCall(timer);
+    storeUnacknowledgedTimer(timer, bornAtMs);
+    sendAndRecallTimer(producer, SECOND_GROUP_NODE, createAttempt(timer, bornAtMs));
+
+    assertThat(listScheduledTimers()).as("timers of the recalled call").isEmpty();
   }
 
   @Test
@@ -124,6 +165,47 @@ class RepeatedSendTest extends Scenario {
     }
 
     assertThat(listMessages()).as("messages of the key").hasSize(1);
+  }
+
+  private void recallAttemptAfterAcknowledgement(int nodeId) throws Exception {
+    DefaultMQProducer producer = createTopic(1);
+    awaitRetryRecognition(producer, 10);
+    Message timer = createMessage("timer", "TIMER_DELAY_SEC", 600);
+    long bornAtMs = beginCall(timer);
+    sendAttempt(FIRST_GROUP_NODE, createAttempt(timer, bornAtMs));
+    sendAndRecallTimer(producer, nodeId, createAttempt(timer, bornAtMs + 10));
+  }
+
+  /** A node recognizes no retry of a call that seems to have begun before the node started. */
+  private void awaitRetryRecognition(DefaultMQProducer producer, long ageMs) {
+    awaitAssertion(
+        () -> {
+          Message probe = createMessage("probe", "TIMER_DELAY_SEC", 6000);
+          RemotingCommand attempt = createAttempt(probe, beginCall(probe) + ageMs);
+          // Its born time must not expire the attempts of the test's producer group.
+          attempt.addExtField("a", createName("probe"));
+          String handle = sendAndRecallTimer(producer, SECOND_GROUP_NODE, attempt);
+          assertThat(RecallHandle.parse(handle).copies()).isNotNull();
+        });
+  }
+
+  private String sendAndRecallTimer(DefaultMQProducer producer, int nodeId, RemotingCommand attempt)
+      throws Exception {
+    String handle = sendAttempt(nodeId, attempt).getExtFields().get("recallHandle");
+    producer.recallMessage(topic, handle);
+    return handle;
+  }
+
+  /** Stores what an attempt leaves if its node dies before the acknowledgement. */
+  private void storeUnacknowledgedTimer(Message timer, long bornAtMs) {
+    long dueTimeMs = timer.getDeliverTimeMs() > 0 ? timer.getDeliverTimeMs() : bornAtMs + 600_000;
+    RocketMqMessage message =
+        new RocketMqMessage(
+            new Envelope(bornAtMs, HostAddress.UNKNOWN, 0, 0),
+            timer.getProperties(),
+            timer.getBody());
+    addResource(openNativeClient().newProducer()).send(message.toBuilder(topic, dueTimeMs).build());
+    assertThat(listScheduledTimers()).hasSize(1);
   }
 
   /** Returns the born time. The key names a process of its own, which other tests do not affect. */

@@ -6,111 +6,188 @@ import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.node.TimerSendQuery;
 import io.pomelo.rocketmq.cluster.Gateway;
-import io.pomelo.rocketmq.cluster.HostMonitor;
 import io.pomelo.rocketmq.message.MessageProperties;
 import io.pomelo.rocketmq.message.RocketMqMessage;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
 import io.pomelo.rocketmq.remoting.RequestDispatcher;
 import java.time.Duration;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.SequencedMap;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Distinguishes a client's retry of a timer from a second send of the same message object. Both
- * have the same content, but only a second send follows an acknowledgement that the client has
- * read.
+ * have the same content, but a second send follows an acknowledgement. A node can fail at any time
+ * after one, so it first reports it to a majority of the timer's broker group. A send is a retry
+ * only if a majority of every group has no such report.
  */
 final class RecentTimers {
-  private static final int MAX_SENDS = 1 << 15;
-  private static final Duration QUERY_TIMEOUT = Duration.ofMillis(400);
+  /** The acknowledgement is then sent anyway, because its timer is stored. */
+  private static final Duration REPORT_TIMEOUT = Duration.ofMillis(200);
 
-  private record Send(RemotingConnection connection, long arrivalMs) {}
+  /** A query then ends if the majorities have answered. */
+  private static final Duration MINORITY_TIMEOUT = Duration.ofMillis(400);
+
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
+
+  private record Attempt(RemotingConnection connection, long ageMs, CompletableFuture<?> outcome) {}
+
+  private record Report(List<Long> keyHashes, CompletableFuture<Void> completion) {}
 
   private final Gateway gateway;
+  private final Map<Long, Set<Attempt>> pendingAttemptsByKeyHash = new HashMap<>();
 
-  /** The sends that this node has not failed, from the oldest. */
-  private final SequencedMap<Long, Send> sendsByKeyHash = new LinkedHashMap<>();
-
-  private long evictedThroughMs = Long.MIN_VALUE;
+  /** The acknowledgements of one pass of the event loop share a report. */
+  private final Map<Integer, Report> unsentReportsByGroupId = new HashMap<>();
 
   RecentTimers(Gateway gateway) {
     this.gateway = gateway;
   }
 
   /**
-   * Records the send of a timer, whose result is {@code outcome}. Returns the time since its first
-   * attempt if it can be a retry, and otherwise 0. The future never fails.
+   * Completes when a timer may be acknowledged, with the time since its first attempt if it can be
+   * a retry, and otherwise with 0.
+   *
+   * @param outcome the id of the broker group that has stored the timer
    */
   CompletableFuture<Long> recordSend(
-      RemotingConnection connection, RocketMqMessage message, CompletableFuture<?> outcome) {
+      RemotingConnection connection, RocketMqMessage message, CompletableFuture<Integer> outcome) {
     UniqueKey key = UniqueKey.tryParse(message);
-    if (key == null || key.ageMs() > UniqueKey.MAX_CALL_DURATION_MS) {
+    if (key == null) {
       return CompletableFuture.completedFuture(0L);
     }
     long keyHash = Fingerprints.hashFields(message.getProperty(MessageProperties.UNIQUE_KEY));
-    Send previous = sendsByKeyHash.get(keyHash);
     CompletableFuture<Boolean> startsCall =
-        !key.mayBeRepeated() || (previous != null && previous.connection().equals(connection))
+        !key.mayBeRepeated() || key.ageMs() > UniqueKey.MAX_CALL_DURATION_MS
             ? CompletableFuture.completedFuture(true)
-            : queryAllNodes(new TimerSendQuery(keyHash, key.ageMs()));
-    Send send = new Send(connection, getNowMs());
-    sendsByKeyHash.putLast(keyHash, send);
-    if (sendsByKeyHash.size() > MAX_SENDS) {
-      evictedThroughMs =
-          Objects.requireNonNull(sendsByKeyHash.pollFirstEntry()).getValue().arrivalMs();
+            : queryAllNodes(new TimerSendQuery(keyHash, key.ageMs(), List.of()));
+    Attempt attempt = new Attempt(connection, key.ageMs(), outcome);
+    Set<Attempt> attempts = pendingAttemptsByKeyHash.computeIfAbsent(keyHash, _ -> new HashSet<>());
+    attempts.add(attempt);
+    return startsCall
+        .thenCompose(_ -> outcome)
+        .thenCompose(
+            groupId ->
+                connection.isOpen()
+                    ? reportAcknowledgement(groupId, keyHash)
+                    : CompletableFuture.<Void>completedFuture(null))
+        .whenComplete(
+            (_, _) -> {
+              attempts.remove(attempt);
+              pendingAttemptsByKeyHash.remove(keyHash, Set.of());
+            })
+        .thenApply(_ -> startsCall.join() ? 0 : key.ageMs());
+  }
+
+  /** Returns whether this node may still acknowledge another attempt than the asking one. */
+  boolean hasPendingAttempt(TimerSendQuery query) {
+    return pendingAttemptsByKeyHash.getOrDefault(query.uniqueKeyHash(), Set.of()).stream()
+        .anyMatch(attempt -> attempt.ageMs() != query.ageMs() && attempt.connection().isOpen());
+  }
+
+  private CompletableFuture<Void> reportAcknowledgement(int groupId, long keyHash) {
+    Report report =
+        unsentReportsByGroupId.computeIfAbsent(
+            groupId, _ -> new Report(new ArrayList<>(), new CompletableFuture<>()));
+    report.keyHashes().add(keyHash);
+    if (report.keyHashes().size() == 1) {
+      gateway.getRuntime().execute(() -> sendReport(groupId, report));
     }
-    var _ =
-        outcome.whenComplete(
-            (_, failure) -> {
-              if (failure != null && previous == null) {
-                sendsByKeyHash.remove(keyHash, send);
+    return report.completion();
+  }
+
+  private void sendReport(int groupId, Report report) {
+    unsentReportsByGroupId.remove(groupId);
+    Runnable completion = () -> report.completion().complete(null);
+    gateway.getRuntime().schedule(REPORT_TIMEOUT, completion);
+    TimerSendQuery body = TimerSendQuery.createReport(report.keyHashes());
+    if (groupId != gateway.getGroupId()) {
+      // This copy answers queries if the group's nodes miss the report.
+      var _ = callNode(gateway.getNodeId(), body);
+    }
+    List<NodeMetadata> nodes = getMetadata().listGroupNodes(groupId);
+    Set<NodeMetadata> informedNodes = new HashSet<>();
+    for (NodeMetadata node : nodes) {
+      var _ =
+          callNode(node.nodeId(), body)
+              .thenRun(
+                  () -> {
+                    informedNodes.add(node);
+                    if (containsMajority(informedNodes, nodes)) {
+                      completion.run();
+                    }
+                  });
+    }
+  }
+
+  /** Returns false only if an acknowledgement is excluded. The future never fails. */
+  private CompletableFuture<Boolean> queryAllNodes(TimerSendQuery query) {
+    ClusterMetadata metadata = getMetadata();
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    Set<NodeMetadata> denyingNodes = new HashSet<>();
+    List<CompletableFuture<Void>> answers = new ArrayList<>();
+    for (NodeMetadata node : metadata.getNodes()) {
+      answers.add(
+          callNode(node.nodeId(), query)
+              .thenAccept(
+                  isAcknowledged -> {
+                    if (isAcknowledged) {
+                      result.complete(true);
+                    } else {
+                      denyingNodes.add(node);
+                    }
+                  }));
+    }
+    BooleanSupplier isExcluded =
+        () ->
+            metadata.getNodes().stream()
+                .allMatch(
+                    node ->
+                        containsMajority(denyingNodes, metadata.listGroupNodes(node.groupId())));
+    gateway
+        .getRuntime()
+        .schedule(
+            MINORITY_TIMEOUT,
+            () -> {
+              if (isExcluded.getAsBoolean()) {
+                result.complete(false);
               }
             });
-    return startsCall.thenApply(isNewCall -> isNewCall ? 0 : key.ageMs());
-  }
-
-  /** Answers {@code query}. A send that may have been evicted counts as acknowledged. */
-  CompletableFuture<Boolean> confirmSend(TimerSendQuery query) {
-    Send send = sendsByKeyHash.get(query.uniqueKeyHash());
-    return send != null && send.connection().isOpen()
-        ? HostMonitor.probeConnection(send.connection())
-        : CompletableFuture.completedFuture(
-            send == null && getNowMs() - query.ageMs() <= evictedThroughMs);
-  }
-
-  private CompletableFuture<Boolean> queryAllNodes(TimerSendQuery query) {
-    List<CompletableFuture<Boolean>> answers =
-        gateway.getCluster().getMetadataCache().getMetadata().getNodes().stream()
-            .map(node -> queryNode(node.nodeId(), query))
-            .toList();
-    CompletableFuture<Boolean> result = new CompletableFuture<>();
-    Runnable completion =
-        () -> result.complete(answers.stream().anyMatch(answer -> answer.getNow(false)));
-    gateway.getRuntime().schedule(QUERY_TIMEOUT, completion);
-    var _ = ClientFuture.afterAll(gateway.getRuntime(), answers).thenRun(completion);
+    var _ =
+        ClientFuture.afterAll(gateway.getRuntime(), answers)
+            .thenRun(() -> result.complete(!isExcluded.getAsBoolean()));
     return result;
   }
 
-  /** A node of an earlier release cannot exclude an acknowledgement. */
-  private CompletableFuture<Boolean> queryNode(int nodeId, TimerSendQuery query) {
-    return (nodeId == gateway.getNodeId()
-            ? confirmSend(query)
-            : gateway.callNode(
-                nodeId,
-                new Call<>(FrameType.CONFIRM_TIMER_SEND, query, ByteBuf::readBoolean),
-                QUERY_TIMEOUT))
-        .exceptionally(
-            failure ->
-                RequestDispatcher.unwrapFailure(failure) instanceof PomeloException e
-                    && e.getErrorCode() == ErrorCode.UNSUPPORTED_REQUEST);
+  private static boolean containsMajority(Set<NodeMetadata> nodes, List<NodeMetadata> groupNodes) {
+    return groupNodes.stream().filter(nodes::contains).count() > groupNodes.size() / 2;
   }
 
-  private long getNowMs() {
-    return gateway.getRuntime().getClock().getMonotonicMs();
+  /** A node of an earlier release cannot exclude an acknowledgement. */
+  private CompletableFuture<Boolean> callNode(int nodeId, TimerSendQuery query) {
+    return gateway
+        .callNode(
+            nodeId,
+            new Call<>(FrameType.CONFIRM_TIMER_SEND, query, ByteBuf::readBoolean),
+            CALL_TIMEOUT)
+        .exceptionallyCompose(
+            failure ->
+                RequestDispatcher.unwrapFailure(failure) instanceof PomeloException e
+                        && e.getErrorCode() == ErrorCode.UNSUPPORTED_REQUEST
+                    ? CompletableFuture.completedFuture(true)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private ClusterMetadata getMetadata() {
+    return gateway.getCluster().getMetadataCache().getMetadata();
   }
 }

@@ -87,8 +87,8 @@ public final class SendService {
     return scheduler.hasSenders();
   }
 
-  public CompletableFuture<Boolean> confirmTimerSend(TimerSendQuery query) {
-    return recentTimers.confirmSend(query);
+  public boolean confirmTimerSend(TimerSendQuery query) {
+    return recentTimers.hasPendingAttempt(query);
   }
 
   /** Gives later sends a certain outcome, which a closed connection would not. */
@@ -138,7 +138,10 @@ public final class SendService {
     CompletableFuture<Long> retryAgeMs =
         DueTimes.computeDueTimeMs(first.getProperties(), 0) == MessageRecord.NOT_DELAYED
             ? CompletableFuture.completedFuture(0L)
-            : recentTimers.recordSend(request.getConnection(), first, results);
+            : recentTimers.recordSend(
+                request.getConnection(),
+                first,
+                results.thenApply(stored -> ((StoredMessage) stored.getFirst()).id().groupId()));
     return results.thenCompose(
         stored -> retryAgeMs.thenCompose(ageMs -> createResponse(send, stored, ageMs)));
   }

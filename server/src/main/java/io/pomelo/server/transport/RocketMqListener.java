@@ -12,6 +12,7 @@ import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.node.TimerSendQuery;
 import io.pomelo.protocol.security.ConnectionLogin;
 import io.pomelo.rocketmq.RocketMqAdapter;
+import io.pomelo.rocketmq.producer.AcknowledgedTimers;
 import io.pomelo.rocketmq.producer.PauseDetector;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.IoOptions.ThreadRole;
@@ -38,6 +39,8 @@ public final class RocketMqListener implements AdapterQueries, AutoCloseable {
   private final ConnectionLimits limits;
   private final @Nullable NodeSecurity security;
   private final EventLoopGroup adapterThread;
+  private final AcknowledgedTimers acknowledgedTimers =
+      new AcknowledgedTimers(Clock.SYSTEM.getMonotonicMs());
   private volatile @Nullable Runnable adapterStarter;
 
   // Created on the adapters' thread.
@@ -161,11 +164,11 @@ public final class RocketMqListener implements AdapterQueries, AutoCloseable {
 
   @Override
   public CompletableFuture<Boolean> confirmTimerSend(TimerSendQuery query) {
-    RocketMqAdapter started = adapter;
-    return started == null
-        ? AdapterQueries.super.confirmTimerSend(query)
-        : CompletableFuture.completedFuture(query)
-            .thenComposeAsync(started::confirmTimerSend, adapterThread);
+    return CompletableFuture.supplyAsync(
+        () ->
+            acknowledgedTimers.handleQuery(query, Clock.SYSTEM.getMonotonicMs())
+                || (adapter != null && adapter.confirmTimerSend(query)),
+        adapterThread);
   }
 
   /** Returns whether a client has ever connected. */
