@@ -38,7 +38,7 @@ public abstract class GrpcScenario {
   }
 
   /** A node gives up on a request after 2.5 s, which a busy machine can exceed. */
-  private static void retryUntilSuccess(ThrowingRunnable setUpStep) {
+  static void retryUntilSuccess(ThrowingRunnable setUpStep) {
     Awaitility.await()
         .atMost(StockClients.TIMEOUT)
         .pollInSameThread()

@@ -1,7 +1,6 @@
 package io.pomelo.grpctests;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
+import io.pomelo.peers.rocketmq.RocketMqAdmin;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.cluster.LocalClusterBuilder;
 import io.pomelo.server.config.Setting;
@@ -29,14 +28,16 @@ public final class GrpcTarget implements AutoCloseable {
     }
   }
 
-  /** On a busy machine, a node's first gRPC call can outlast a client's default timeout of 3 s. */
+  /** On a busy machine, a node's first gRPC send can outlast a client's default timeout of 3 s. */
   private void startAdapter(int nodeId) {
-    StockClients clients = new StockClients(getEndpoint(nodeId));
-    StockClients.awaitAssertion(
-        () ->
-            assertThatThrownBy(clients::startProducer)
-                .as("the topic is missing")
-                .hasStackTraceContaining("40402"));
+    GrpcScenario.retryUntilSuccess(
+        () -> {
+          try (StockClients clients = new StockClients(getEndpoint(nodeId));
+              RocketMqAdmin admin = new RocketMqAdmin(getEndpoint(nodeId))) {
+            admin.createTopic(clients.topic, 2, "MIXED");
+            clients.startProducer().send(clients.buildMessage("first").build());
+          }
+        });
   }
 
   /** Nodes inherit the class path property, and must not load the client's protobuf classes. */

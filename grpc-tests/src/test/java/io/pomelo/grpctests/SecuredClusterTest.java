@@ -25,6 +25,8 @@ import org.apache.rocketmq.client.apis.StaticSessionCredentialsProvider;
 import org.apache.rocketmq.client.apis.consumer.SimpleConsumer;
 import org.apache.rocketmq.client.apis.producer.Producer;
 import org.apache.rocketmq.client.apis.producer.TransactionResolution;
+import org.assertj.core.util.Throwables;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -92,7 +94,18 @@ class SecuredClusterTest {
     String name = useCredential(produce).get("ACCESS_KEY");
     clients.configuration.setCredentialProvider(
         new StaticSessionCredentialsProvider(name, "wrong"));
-    assertThatThrownBy(clients::startProducer).hasStackTraceContaining("40100");
+    // Every start must fail. A node that has just caught up reports a retryable code instead.
+    Awaitility.await()
+        .atMost(StockClients.TIMEOUT)
+        .pollInSameThread()
+        .dontCatchUncaughtExceptions()
+        .until(
+            () ->
+                Throwables.getStackTrace(
+                        assertThatThrownBy(clients::startProducer)
+                            .hasStackTraceContaining("name or secret is wrong")
+                            .actual())
+                    .contains("response-code=40100"));
   }
 
   @Test

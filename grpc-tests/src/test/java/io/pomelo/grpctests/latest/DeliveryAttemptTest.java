@@ -21,6 +21,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.apache.rocketmq.client.apis.consumer.ConsumeResult;
 import org.apache.rocketmq.client.apis.consumer.SimpleConsumer;
@@ -284,6 +285,54 @@ class DeliveryAttemptTest extends RawConsumerScenario {
 
     awaitAssertion(() -> assertThat(bodies).contains("refunded"));
     assertThat(bodies).as("handled bodies").doesNotContain("paid");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "grpc-idle-client-pins-queues", message = "bodies on the other node")
+  void invisibleMessageDoesNotKeepItsQueueFromAnotherNode() {
+    sendMessage("a", "held");
+    startConsumer(0).receiveMessage();
+    sendMessage("a", "later");
+    RawConsumer polling = startConsumer(1);
+    polling.request.getLongPollingTimeoutBuilder().setSeconds(5);
+
+    assertThat(polling.pollMessages().stream().map(message -> message.getBody().toStringUtf8()))
+        .as("bodies on the other node")
+        .containsExactly("later");
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "grpc-hung-fifo-listener-blocks-other-keys",
+      message = "other keys were handled")
+  void hungFifoListenerBlocksOnlyItsKey() throws Exception {
+    createGroup(clients.group, true, 16);
+    sendMessage("held", "held");
+    startConsumer(0).receiveMessage();
+    int pairCount = 12;
+    for (int index = 0; index < pairCount; index++) {
+      sendMessage("hung-" + index, "hung");
+      sendMessage("other-" + index, "other");
+    }
+    CountDownLatch otherKeys = new CountDownLatch(pairCount);
+    CompletableFuture<ConsumeResult> result = new CompletableFuture<>();
+
+    // The node's member is already running, so the messages share a response.
+    clients.configuration.setEndpoints(target.getEndpoint(0));
+    clients.startPushConsumer(
+        List.of(clients.topic),
+        message -> {
+          if (StockClients.getBody(message).equals("hung")) {
+            return result.join();
+          }
+          otherKeys.countDown();
+          return ConsumeResult.SUCCESS;
+        });
+    try {
+      assertThat(otherKeys.await(8, TimeUnit.SECONDS)).as("other keys were handled").isTrue();
+    } finally {
+      result.complete(ConsumeResult.SUCCESS);
+    }
   }
 
   private ResponseDropper startRelay() throws IOException {

@@ -39,6 +39,18 @@ class FilterChangeTest extends RawConsumerScenario {
     assertFilterIsRefused(consumer);
   }
 
+  @Test
+  void pollThatIsShorterThanTheJoinGetsTheRefusal() {
+    startRunningConsumer();
+    RawConsumer refused = startConsumer(1);
+    refused.setTags("refunded");
+    refused.request.getLongPollingTimeoutBuilder().setSeconds(0);
+
+    for (int index = 0; index < 20; index++) {
+      assertThatThrownBy(refused::pollMessages).hasMessageContaining("reads topic");
+    }
+  }
+
   /** The consumer holds a message, so that it keeps its filter however long the test takes. */
   private RawConsumer startRunningConsumer() {
     RawConsumer consumer = startConsumer(0);

@@ -2,6 +2,8 @@ package io.pomelo.grpctests.latest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import apache.rocketmq.v2.Code;
+import apache.rocketmq.v2.TelemetryCommand;
 import io.pomelo.bench.driver.BrokerDriver;
 import io.pomelo.bench.driver.PomeloDriver;
 import io.pomelo.bench.generator.BenchRun;
@@ -22,10 +24,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.rocketmq.client.apis.consumer.SimpleConsumer;
 import org.apache.rocketmq.client.apis.message.MessageView;
 import org.apache.rocketmq.client.apis.producer.Producer;
+import org.apache.rocketmq.shaded.io.grpc.stub.StreamObserver;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -168,6 +174,48 @@ class GrpcFailoverTest extends GrpcScenario {
 
     StockClients.awaitAssertion(() -> assertThat(received).containsAll(sent));
     assertThat(received).doesNotHaveDuplicates();
+  }
+
+  /** Each response triggers a request, so that the pause interrupts a metadata lookup. */
+  @Test
+  void metadataTimeoutEndsNoTelemetryStream() throws Exception {
+    TelemetryCommand.Builder builder = TelemetryCommand.newBuilder();
+    builder.getSettingsBuilder().getSubscriptionBuilder().getGroupBuilder().setName(clients.group);
+    TelemetryCommand request = builder.build();
+    Queue<Code> codes = new ConcurrentLinkedQueue<>();
+    try (RawClient client = new RawClient(target.getEndpoint(0))) {
+      for (int index = 0; index < 8; index++) {
+        new StreamObserver<TelemetryCommand>() {
+          private final StreamObserver<TelemetryCommand> requests =
+              client.createStub().telemetry(this);
+
+          synchronized void sendRequest() {
+            requests.onNext(request);
+          }
+
+          @Override
+          public void onNext(TelemetryCommand response) {
+            codes.add(response.getStatus().getCode());
+            sendRequest();
+          }
+
+          @Override
+          public void onError(Throwable failure) {}
+
+          @Override
+          public void onCompleted() {}
+        }.sendRequest();
+      }
+      StockClients.awaitAssertion(() -> assertThat(codes).isNotEmpty());
+
+      pauseProcess(target.getCluster().findPid(0).orElseThrow());
+
+      int countAtResume = codes.size();
+      StockClients.awaitAssertion(() -> assertThat(codes.size()).isGreaterThan(countAtResume + 7));
+      assertThat(Set.copyOf(codes)).containsExactly(Code.OK);
+    } finally {
+      target.getCluster().awaitReady();
+    }
   }
 
   private static void pauseProcess(long pid) throws IOException, InterruptedException {

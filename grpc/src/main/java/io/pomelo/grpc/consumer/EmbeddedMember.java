@@ -129,6 +129,10 @@ final class EmbeddedMember implements PollDemand {
     return consumer.state() == Future.State.SUCCESS;
   }
 
+  boolean hasOpenOffers() {
+    return !openOffers.isEmpty();
+  }
+
   @Override
   public boolean isPollWaiting() {
     return !isStopping && hasWaitingPoll.getAsBoolean();

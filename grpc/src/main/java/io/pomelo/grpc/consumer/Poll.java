@@ -14,6 +14,7 @@ import java.util.List;
  * @param isAutoRenewed whether its messages stay invisible while the client is connected, as for a
  *     push consumer
  * @param attemptId repeated by a client that has not received the response; may be empty
+ * @param latestEndNanos the last time at which a response meets the call's deadline
  */
 record Poll(
     GrpcCall<ReceiveMessageResponse> call,
@@ -23,7 +24,8 @@ record Poll(
     long invisibleMs,
     boolean isAutoRenewed,
     String attemptId,
-    long endNanos) {
+    long endNanos,
+    long latestEndNanos) {
   private static final ReceiveMessageResponse FOUND =
       ReceiveMessageResponse.newBuilder().setStatus(Statuses.OK).build();
   private static final ReceiveMessageResponse NOT_FOUND =
@@ -41,8 +43,13 @@ record Poll(
     return isAutoRenewed && !call.isFromNodeJs();
   }
 
-  void endIfDue(long nowNanos) {
-    if (nowNanos - endNanos >= 0 || client.isTerminated()) {
+  /**
+   * While the node's member is joining, a simple consumer waits for the result. An empty response
+   * would hide both a backlog and a refusal of its filter.
+   */
+  void endIfDue(long nowNanos, boolean isJoining) {
+    long dueNanos = isJoining && !isAutoRenewed ? latestEndNanos : endNanos;
+    if (nowNanos - dueNanos >= 0 || client.isTerminated()) {
       sendMessages(List.of());
     }
   }

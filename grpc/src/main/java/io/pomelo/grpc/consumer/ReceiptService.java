@@ -82,7 +82,8 @@ public final class ReceiptService {
             invisibleMs,
             request.getAutoRenew(),
             request.getAttemptId(),
-            computePollEndNanos(call, request));
+            computePollEndNanos(call, getPollingMs(request)),
+            computePollEndNanos(call, MAX_POLL_MS));
 
     if (consumers.findConsumer(name) != null) {
       consumers.addPoll(name, poll);
@@ -98,8 +99,7 @@ public final class ReceiptService {
               + "' through their original topics");
     }
     call.getConnection().chargeRequest();
-    return gateway
-        .loadLatestMetadata()
+    return call.retryUntilDeadline(gateway::loadLatestMetadata)
         .thenAccept(
             metadata -> {
               var _ = metadata.getTopic(name.topic());
@@ -108,12 +108,14 @@ public final class ReceiptService {
   }
 
   /** Clients of 5.0 state their polling time only through the deadline. */
-  private static long computePollEndNanos(GrpcCall<?> call, ReceiveMessageRequest request) {
+  private static long getPollingMs(ReceiveMessageRequest request) {
+    return request.hasLongPollingTimeout()
+        ? ProtobufTimes.toMillis(request.getLongPollingTimeout())
+        : MAX_POLL_MS;
+  }
+
+  private static long computePollEndNanos(GrpcCall<?> call, long requestedMs) {
     long timeoutMs = TimeUnit.NANOSECONDS.toMillis(call.getTimeoutNanos());
-    long requestedMs =
-        request.hasLongPollingTimeout()
-            ? ProtobufTimes.toMillis(request.getLongPollingTimeout())
-            : MAX_POLL_MS;
     long pollMs =
         Math.min(
             Math.clamp(requestedMs, 0, MAX_POLL_MS),

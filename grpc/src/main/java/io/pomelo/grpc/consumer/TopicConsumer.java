@@ -5,6 +5,7 @@ import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.grpc.transport.CallException;
 import io.pomelo.grpc.transport.GrpcClient;
 import io.pomelo.grpc.transport.GrpcConnection;
+import io.pomelo.grpc.transport.Statuses;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.session.FilterExpression;
 import io.pomelo.rocketmq.settings.GroupSettings;
@@ -154,10 +155,11 @@ final class TopicConsumer {
       offers.unloadBodies();
     }
     resumeDeferredPolls();
-    List.copyOf(deferredPolls).forEach(poll -> poll.endIfDue(nowNanos));
+    boolean isJoining = !isStopped && !isFilterAccepted();
+    List.copyOf(deferredPolls).forEach(poll -> poll.endIfDue(nowNanos, isJoining));
     for (Poll poll : List.copyOf(polls)) {
       if (recordPoll(poll, nowNanos).isClientPresent(nowNanos)) {
-        poll.endIfDue(nowNanos);
+        poll.endIfDue(nowNanos, isJoining);
       } else {
         poll.sendMessages(List.of());
       }
@@ -178,6 +180,11 @@ final class TopicConsumer {
   void endPolls() {
     List.copyOf(polls).forEach(poll -> poll.sendMessages(List.of()));
     List.copyOf(deferredPolls).forEach(poll -> poll.sendMessages(List.of()));
+  }
+
+  /** One leader can deliver messages before the others have answered. */
+  private boolean isFilterAccepted() {
+    return member != null && (member.hasJoined() || member.hasOpenOffers());
   }
 
   private GroupSettings readSettings() {
@@ -239,7 +246,7 @@ final class TopicConsumer {
     }
     // Otherwise two clients that change their filters together would refuse each other.
     lastPollsByClient.remove(poll.client());
-    if (member != null && member.hasJoined()) {
+    if (isFilterAccepted()) {
       poll.call()
           .failCall(
               new CallException(
@@ -283,6 +290,7 @@ final class TopicConsumer {
     member = started;
     members.add(started);
     hasMemberOffered = false;
+    long startNanos = gateway.getMonotonicNanos();
     var _ =
         started
             .getTermination()
@@ -292,14 +300,29 @@ final class TopicConsumer {
                   if (started.equals(member)) {
                     member = null;
                     if (failure != null) {
-                      // The leaders may have refused the filter, which must then exclude no other.
-                      List.copyOf(polls).forEach(poll -> poll.call().failCall(failure));
-                      lastPollsByClient.clear();
+                      failPolls(failure, startNanos);
                     }
                   }
                   resumeDeferredPolls();
                   startMissingMember();
                 });
+  }
+
+  /**
+   * After a timeout, a simple consumer's poll stays if its deadline allows another member's start.
+   */
+  private void failPolls(Throwable failure, long memberStartNanos) {
+    long nowNanos = gateway.getMonotonicNanos();
+    for (Poll poll : List.copyOf(polls)) {
+      if (!Statuses.isTimeout(failure)
+          || poll.isAutoRenewed()
+          || poll.latestEndNanos() - nowNanos < nowNanos - memberStartNanos) {
+        poll.call().failCall(failure);
+      }
+    }
+    // The leaders may have refused the filter, which must then exclude no other.
+    lastPollsByClient.clear();
+    polls.forEach(poll -> recordPoll(poll, nowNanos));
   }
 
   /** The offers of one pass of the event loop share a response. */

@@ -126,8 +126,7 @@ public final class GrpcRouteService {
         (long) endpoints.getSerializedSize() + topic.getSerializedSize(),
         MAX_ENDPOINTS_BYTES,
         "bytes");
-    return gateway
-        .loadMetadataWithTopic(topic.getName())
+    return call.retryUntilDeadline(() -> gateway.loadMetadataWithTopic(topic.getName()))
         .thenApply(
             metadata -> {
               String type =

@@ -15,6 +15,7 @@ import io.pomelo.grpc.transport.GrpcCall;
 import io.pomelo.grpc.transport.GrpcClient;
 import io.pomelo.grpc.transport.Statuses;
 import io.pomelo.protocol.Limits;
+import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.settings.GroupSettings;
 import java.time.Duration;
@@ -38,6 +39,10 @@ public final class TelemetryService {
   }
 
   private static final int MAX_SETTINGS_BYTES = 256 << 10;
+
+  /** No budget covers a retained request. A client with a larger one repeats it every 5 minutes. */
+  private static final int MAX_RETAINED_SETTINGS_BYTES = 4 << 10;
+
   private static final Duration STREAM_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private final Gateway gateway;
@@ -46,12 +51,14 @@ public final class TelemetryService {
   private final Map<GrpcCall<TelemetryCommand>, GrpcClient> clientsByStream = new HashMap<>();
   private final PeriodicTask streamCheck;
 
+  /** The requests whose answer changes once the upgrade is known to be complete. */
+  private final Map<GrpcCall<TelemetryCommand>, Settings> provisionalRequests = new HashMap<>();
+
   public TelemetryService(Gateway gateway, ProducerListener producers, UpgradeStatus upgrade) {
     this.upgrade = upgrade;
     this.gateway = gateway;
     this.producers = producers;
-    streamCheck =
-        new PeriodicTask(gateway.getRuntime(), STREAM_CHECK_INTERVAL, this::closeAbandonedStreams);
+    streamCheck = new PeriodicTask(gateway.getRuntime(), STREAM_CHECK_INTERVAL, this::checkStreams);
   }
 
   public void registerHandlers(CallDispatcher dispatcher) {
@@ -76,13 +83,25 @@ public final class TelemetryService {
     List.copyOf(clientsByStream.keySet()).forEach(GrpcCall::finishCall);
   }
 
-  private boolean closeAbandonedStreams() {
+  private boolean checkStreams() {
+    closeAbandonedStreams();
+    if (!provisionalRequests.isEmpty() && upgrade.isKnownComplete()) {
+      ClusterMetadata metadata = gateway.getCluster().getMetadataCache().getMetadata();
+      Map.copyOf(provisionalRequests)
+          .forEach(
+              (stream, request) ->
+                  sendConsumerSettings(
+                      stream, request, readGroupSettings(metadata, request), true));
+    }
+    return !clientsByStream.isEmpty();
+  }
+
+  private void closeAbandonedStreams() {
     clientsByStream.entrySet().stream()
         .filter(entry -> entry.getValue().hasEnded())
         .map(Map.Entry::getKey)
         .toList()
         .forEach(GrpcCall::finishCall);
-    return !clientsByStream.isEmpty();
   }
 
   private CompletableFuture<?> handleCommand(
@@ -104,48 +123,63 @@ public final class TelemetryService {
       stream.setEndListener(
           () -> {
             clientsByStream.remove(stream);
+            provisionalRequests.remove(stream);
             producers.removeProducer(stream);
           });
     }
-    return createSettings(stream, settings)
-        .thenAccept(
-            answer ->
-                stream.sendResponse(
-                    TelemetryCommand.newBuilder()
-                        .setStatus(Statuses.OK)
-                        .setSettings(answer)
-                        .build()));
-  }
-
-  private CompletableFuture<Settings> createSettings(
-      GrpcCall<TelemetryCommand> stream, Settings settings) {
     if (settings.hasPublishing()) {
       producers.addProducer(
           stream,
           settings.getPublishing().getTopicsList().stream().map(Resource::getName).toList());
-      return CompletableFuture.completedFuture(ClientSettings.createForProducer(settings));
+      sendSettings(stream, ClientSettings.createForProducer(settings));
+      return CompletableFuture.allOf();
     }
-    String group = settings.getSubscription().getGroup().getName();
-    Limits.checkName("consumer group", group);
+    Limits.checkName("consumer group", settings.getSubscription().getGroup().getName());
     // A push consumer keeps the mode that it learns first, so a cached copy may be too old.
-    return gateway
-        .loadLatestMetadata()
-        .thenApply(metadata -> GroupSettings.read(metadata, group))
+    // A Java client that is starting never reopens a stream, so a timeout must not end this one.
+    return stream
+        .retryUntilDeadline(gateway::loadLatestMetadata)
+        .thenApply(metadata -> readGroupSettings(metadata, settings))
         .thenCompose(
-            groupSettings ->
-                loadClientAttempts(settings, groupSettings)
-                    .thenApply(
-                        attempts ->
-                            ClientSettings.createForConsumer(settings, groupSettings, attempts)));
+            group ->
+                (isFifoPush(settings, group)
+                        ? upgrade.loadIsComplete()
+                        : CompletableFuture.completedFuture(false))
+                    .thenAccept(
+                        isUpgraded -> sendConsumerSettings(stream, settings, group, isUpgraded)));
   }
 
   /**
    * A FIFO push consumer gets one attempt, so that it reports each failure instead of retrying a
    * message that it may no longer hold. A node of release 0.2.0 would dead-letter that message.
    */
-  private CompletableFuture<Integer> loadClientAttempts(Settings settings, GroupSettings group) {
-    return group.isFifo() && settings.getClientType() == ClientType.PUSH_CONSUMER
-        ? upgrade.loadIsComplete().thenApply(isComplete -> isComplete ? 1 : group.maxAttempts())
-        : CompletableFuture.completedFuture(group.maxAttempts());
+  private void sendConsumerSettings(
+      GrpcCall<TelemetryCommand> stream,
+      Settings request,
+      GroupSettings group,
+      boolean isUpgraded) {
+    boolean isFifoPush = isFifoPush(request, group);
+    provisionalRequests.remove(stream);
+    if (isFifoPush
+        && !isUpgraded
+        && !stream.hasEnded()
+        && request.getSerializedSize() <= MAX_RETAINED_SETTINGS_BYTES) {
+      provisionalRequests.put(stream, request);
+    }
+    int maxAttempts = isFifoPush && isUpgraded ? 1 : group.maxAttempts();
+    sendSettings(stream, ClientSettings.createForConsumer(request, group, maxAttempts));
+  }
+
+  private static void sendSettings(GrpcCall<TelemetryCommand> stream, Settings settings) {
+    stream.sendResponse(
+        TelemetryCommand.newBuilder().setStatus(Statuses.OK).setSettings(settings).build());
+  }
+
+  private static GroupSettings readGroupSettings(ClusterMetadata metadata, Settings request) {
+    return GroupSettings.read(metadata, request.getSubscription().getGroup().getName());
+  }
+
+  private static boolean isFifoPush(Settings request, GroupSettings group) {
+    return group.isFifo() && request.getClientType() == ClientType.PUSH_CONSUMER;
   }
 }

@@ -11,7 +11,9 @@ import io.grpc.MethodDescriptor.PrototypeMarshaller;
 import io.grpc.ServerCall;
 import io.pomelo.protocol.security.Principal;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One call, whose responses have the type {@code R}. Responses to an ended call are discarded. */
@@ -103,6 +105,26 @@ public final class GrpcCall<R extends Message> {
   /** Returns whether the call was answered, or was cancelled by its client or its deadline. */
   public boolean hasEnded() {
     return hasEnded;
+  }
+
+  /**
+   * Repeats {@code lookup} after a timeout, while the client's deadline allows another attempt of
+   * the same duration. The node's own request timeout suits only a client's default deadline.
+   */
+  public <T> CompletableFuture<T> retryUntilDeadline(Supplier<CompletableFuture<T>> lookup) {
+    long attemptStartNanos = connection.getNowNanos();
+    return lookup
+        .get()
+        .exceptionallyCompose(
+            failure -> {
+              long nowNanos = connection.getNowNanos();
+              long remainingNanos = startNanos + timeoutNanos - nowNanos;
+              return !hasEnded
+                      && Statuses.isTimeout(failure)
+                      && remainingNanos > nowNanos - attemptStartNanos
+                  ? retryUntilDeadline(lookup)
+                  : CompletableFuture.failedFuture(failure);
+            });
   }
 
   public void setEndListener(Runnable listener) {

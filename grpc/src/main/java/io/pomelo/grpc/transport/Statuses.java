@@ -2,6 +2,7 @@ package io.pomelo.grpc.transport;
 
 import apache.rocketmq.v2.Code;
 import apache.rocketmq.v2.Status;
+import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.rocketmq.remoting.RemotingException;
 import io.pomelo.rocketmq.remoting.RequestDispatcher;
@@ -47,6 +48,12 @@ public final class Statuses {
         yield createStatus(Code.INTERNAL_SERVER_ERROR, e.toString());
       }
     };
+  }
+
+  /** Returns whether {@code failure} is a timeout of one of the node's requests to the cluster. */
+  public static boolean isTimeout(Throwable failure) {
+    return RequestDispatcher.unwrapFailure(failure) instanceof PomeloException e
+        && (e.getErrorCode() == ErrorCode.TIMEOUT || RequestDispatcher.isOutcomeUnknown(e));
   }
 
   private static Code selectCode(PomeloException failure) {
