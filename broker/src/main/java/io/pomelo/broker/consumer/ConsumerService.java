@@ -11,6 +11,7 @@ import io.pomelo.broker.consumer.group.GroupState;
 import io.pomelo.broker.consumer.group.MemberFilterTable;
 import io.pomelo.broker.consumer.group.QueueReservations;
 import io.pomelo.broker.consumer.group.SelfAssignmentService;
+import io.pomelo.broker.consumer.group.SkippedCalls;
 import io.pomelo.broker.consumer.group.SubscriptionHandover;
 import io.pomelo.broker.consumer.group.SubscriptionSummary;
 import io.pomelo.broker.consumer.group.SubscriptionSynchronizer;
@@ -85,6 +86,10 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   /** Returns one consumer group's committed progress, or null if it has no subscription. */
   public @Nullable QueueProgress findProgress(String consumerGroup, int queueId) {
     return groups.findProgress(consumerGroup, queueId);
+  }
+
+  public SkippedCalls getSkippedCalls() {
+    return coordinator.getSkippedCalls();
   }
 
   /** See {@link GroupState#awaitsAlignment}. */

@@ -124,7 +124,7 @@ public final class GrowthService implements BrokerComponent {
                 HandoverRead read =
                     new HandoverRead(
                         queues.getIndexStore(), context.recordReader(), request, query.timerKeys());
-                query.queueIds().forEach(queueId -> addQueue(read, query.consumerGroup(), queueId));
+                query.queueIds().forEach(queueId -> addQueue(read, query, queueId));
                 read.readKeys();
               } else {
                 request.sendError(
@@ -135,7 +135,8 @@ public final class GrowthService implements BrokerComponent {
             });
   }
 
-  private void addQueue(HandoverRead read, String consumerGroup, int queueId) {
+  private void addQueue(HandoverRead read, DescribeHandoverRequest query, int queueId) {
+    String consumerGroup = query.consumerGroup();
     if (queues.findTopic(queueId) == null || !queues.getSeals().isSealed(queueId)) {
       read.addState(HandoverState.COMPLETE);
       return;
@@ -152,7 +153,9 @@ public final class GrowthService implements BrokerComponent {
       read.addQueue(
           queueId,
           handoverOffset,
-          progress,
+          query.ignoresSkippedCalls()
+              ? progress
+              : consumers.getSkippedCalls().excludeSkippedOffsets(consumerGroup, queueId, progress),
           heldKeys,
           consumers.awaitsAlignment(consumerGroup, queueId));
     }

@@ -313,9 +313,11 @@ final class DeadLetterMover {
         () ->
             requests.changeProgress(
                 new SubscriptionId(consumerGroup, topic.topicId()), Action.REDELIVER, offsets);
-    return offsets.stream().anyMatch(offset -> offset.getKey().isSealed())
-        ? GrantSuspension.runSuspended(requests, consumerGroup, topic, change)
-        : change.get();
+    List<QueueMetadata> sealedQueues =
+        offsets.stream().map(Map.Entry::getKey).filter(QueueMetadata::isSealed).toList();
+    return sealedQueues.isEmpty()
+        ? change.get()
+        : GrantSuspension.runSuspended(requests, consumerGroup, topic, sealedQueues, change);
   }
 
   /** Passes the offsets of {@code targets} in each topic to {@code operation}. */

@@ -134,9 +134,10 @@ public final class LeaderRequests {
             batch -> {
               DescribeHandoverRequest request =
                   new DescribeHandoverRequest(
-                      topic.layoutVersion(),
-                      consumerGroup,
-                      batch.stream().map(QueueMetadata::queueId).toList());
+                          topic.layoutVersion(),
+                          consumerGroup,
+                          batch.stream().map(QueueMetadata::queueId).toList())
+                      .withoutSkippedCalls();
               return sendRead(
                       batch.get(0).groupId(),
                       new Call<>(

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -60,24 +61,76 @@ final class SubscriptionReset {
         .thenCompose(
             states -> {
               states.forEach(this::addPendingKeys);
-              boolean replaysSealedQueue =
+              List<QueueMetadata> replayedQueues =
                   sealedQueues.stream()
-                      .anyMatch(
+                      .filter(
                           queue ->
                               getOffset(queue)
                                   < Objects.requireNonNull(states.get(queue.index()))
-                                      .handoverOffset());
-              return replaysSealedQueue
-                  ? GrantSuspension.runSuspended(
-                      requests,
-                      subscription.consumerGroup(),
-                      topic,
-                      () ->
-                          requests
-                              .loadView()
-                              .thenAccept(this::removeMissingQueues)
-                              .thenCompose(removed -> resetGenerations()))
-                  : resetGenerations();
+                                      .handoverOffset())
+                      .toList();
+              return checkKeyReplays(Set.copyOf(replayedQueues))
+                  .thenCompose(
+                      checked ->
+                          replayedQueues.isEmpty()
+                              ? resetGenerations()
+                              : resetSuspended(replayedQueues));
+            });
+  }
+
+  private CompletableFuture<Void> resetSuspended(List<QueueMetadata> replayedQueues) {
+    return GrantSuspension.runSuspended(
+        requests,
+        subscription.consumerGroup(),
+        topic,
+        replayedQueues,
+        () ->
+            requests
+                .loadView()
+                .thenAccept(this::removeMissingQueues)
+                .thenCompose(removed -> resetGenerations()));
+  }
+
+  /** Fails if a successor may have to replay single keys, and its broker group cannot. */
+  private CompletableFuture<Void> checkKeyReplays(Set<QueueMetadata> replayedQueues) {
+    Predicate<QueueMetadata> hasPendingKeys =
+        queue -> replayedQueues.contains(queue) || !getPendingKeys(queue).isEmpty();
+    Map<Integer, Map<Integer, Long>> offsetsByGroupId =
+        offsetsByQueue.keySet().stream()
+            .filter(queue -> getOffset(queue) > 0)
+            .filter(queue -> topic.listPredecessors(queue).stream().anyMatch(hasPendingKeys))
+            .collect(
+                Collectors.groupingBy(
+                    QueueMetadata::groupId,
+                    Collectors.toMap(QueueMetadata::queueId, this::getOffset)));
+    return LeaderRequests.runForEach(
+        List.copyOf(offsetsByGroupId.entrySet()),
+        group ->
+            GrantSuspension.checkSupport(requests, subscription, group.getKey())
+                .exceptionallyCompose(
+                    failure ->
+                        LeaderRequests.hasErrorCode(failure, ErrorCode.UNSUPPORTED_REQUEST)
+                            ? checkFullReplay(group.getKey(), group.getValue())
+                            : CompletableFuture.failedFuture(failure)));
+  }
+
+  /** Fails unless {@code offsetsByQueueId} skip no retained message. */
+  private CompletableFuture<Void> checkFullReplay(
+      int groupId, Map<Integer, Long> offsetsByQueueId) {
+    return requests
+        .describeQueues(groupId, topic, subscription.consumerGroup())
+        .thenAccept(
+            queues -> {
+              if (queues.stream()
+                  .anyMatch(
+                      queue ->
+                          offsetsByQueueId.getOrDefault(queue.queueId(), 0L)
+                              > queue.startOffset())) {
+                throw new PomeloException(
+                    ErrorCode.UNSUPPORTED_REQUEST,
+                    "a sealed queue of topic '%s' would still deliver keys whose later messages this reset skips, and broker group %d needs format version 3 to keep those, so the progress is unchanged; finish the upgrade, decide the transactions that were open at the seal, or select only open queues with --queue"
+                        .formatted(topic.name(), groupId));
+              }
             });
   }
 
@@ -150,7 +203,7 @@ final class SubscriptionReset {
     return requests
         .sendRequest(queue.groupId(), Call.withEmptyResponse(FrameType.RESET_QUEUE, request))
         .thenAccept(response -> {})
-        // Below format version 3, only a replay of all keys leaves no gap.
+        // Below format version 3, checkKeyReplays has found that the plan replays all keys.
         .exceptionallyCompose(
             failure ->
                 LeaderRequests.hasErrorCode(failure, ErrorCode.UNSUPPORTED_REQUEST)

@@ -12,12 +12,15 @@ import java.util.List;
  * @param consumerGroup empty for a reader, which knows its own progress
  * @param timerKeys the keys for which the response must tell whether they have no unacknowledged
  *     timer. A broker before version 0.3 ignores them
+ * @param ignoresSkippedCalls whether a message that an operator has acknowledged counts as handled
+ *     even if its handler call may still be running
  */
 public record DescribeHandoverRequest(
     long requiredMetadataVersion,
     String consumerGroup,
     List<Integer> queueIds,
-    List<Integer> timerKeys)
+    List<Integer> timerKeys,
+    boolean ignoresSkippedCalls)
     implements Encodable {
   public static final int MAX_QUEUE_COUNT = 1024;
   public static final int MAX_TIMER_KEYS = 16_384;
@@ -27,20 +30,53 @@ public record DescribeHandoverRequest(
     this(requiredMetadataVersion, consumerGroup, queueIds, List.of());
   }
 
-  public static DescribeHandoverRequest decode(ByteBuf source) {
+  public DescribeHandoverRequest(
+      long requiredMetadataVersion,
+      String consumerGroup,
+      List<Integer> queueIds,
+      List<Integer> timerKeys) {
+    this(
+        requiredMetadataVersion,
+        consumerGroup,
+        queueIds,
+        timerKeys,
+        /* ignoresSkippedCalls= */ false);
+  }
+
+  /** Returns the request for only the keys that have yet to be delivered. */
+  public DescribeHandoverRequest withoutSkippedCalls() {
     return new DescribeHandoverRequest(
-        source.readLong(),
-        Wire.readString(source),
-        Wire.readList(source, MAX_QUEUE_COUNT, Wire::readVarInt),
-        source.isReadable() ? Wire.readList(source, MAX_TIMER_KEYS, ByteBuf::readInt) : List.of());
+        requiredMetadataVersion,
+        consumerGroup,
+        queueIds,
+        timerKeys,
+        /* ignoresSkippedCalls= */ true);
+  }
+
+  public static DescribeHandoverRequest decode(ByteBuf source) {
+    long requiredMetadataVersion = source.readLong();
+    String consumerGroup = Wire.readString(source);
+    List<Integer> queueIds = Wire.readList(source, MAX_QUEUE_COUNT, Wire::readVarInt);
+    if (!source.isReadable()) {
+      return new DescribeHandoverRequest(requiredMetadataVersion, consumerGroup, queueIds);
+    }
+    List<Integer> timerKeys = Wire.readList(source, MAX_TIMER_KEYS, ByteBuf::readInt);
+    // Empty timerKeys are encoded only before ignoresSkippedCalls.
+    boolean ignoresSkippedCalls =
+        (timerKeys.isEmpty() || source.isReadable()) && source.readBoolean();
+    return new DescribeHandoverRequest(
+        requiredMetadataVersion, consumerGroup, queueIds, timerKeys, ignoresSkippedCalls);
   }
 
   @Override
   public void encode(ByteBuf target) {
     Wire.writeString(target.writeLong(requiredMetadataVersion), consumerGroup);
     Wire.writeList(target, queueIds, Wire::writeVarInt);
-    if (!timerKeys.isEmpty()) {
+    if (!timerKeys.isEmpty() || ignoresSkippedCalls) {
       Wire.writeList(target, timerKeys, ByteBuf::writeInt);
+    }
+    if (ignoresSkippedCalls) {
+      target.writeBoolean(true);
     }
   }
 }

@@ -5,6 +5,7 @@ import io.pomelo.bench.checker.Outage;
 import io.pomelo.broker.Broker;
 import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.raft.Replica;
 import io.pomelo.raft.config.ReplicaOptions;
@@ -37,6 +38,7 @@ import java.util.function.Consumer;
 final class Scenario {
   private static final int KIBIBYTE = 1 << 10;
   private static final int MEBIBYTE = 1 << 20;
+  private static final BrokerOptions BROKER_OPTIONS = new BrokerOptions(64 * MEBIBYTE, 1L << 30);
   private static final long TIMEOUT_NANOS = 60 * Kernel.SECOND;
   static final ReplicaOptions REPLICA_OPTIONS =
       new ReplicaOptions(
@@ -73,10 +75,18 @@ final class Scenario {
   }
 
   Scenario(int groupCount) {
-    this(groupCount, new BrokerOptions(64 * MEBIBYTE, 1L << 30), REPLICA_OPTIONS);
+    this(groupCount, BROKER_OPTIONS, REPLICA_OPTIONS);
   }
 
   Scenario(int groupCount, BrokerOptions brokerOptions, ReplicaOptions brokerReplicaOptions) {
+    this(groupCount, brokerOptions, brokerReplicaOptions, FormatVersion.CURRENT);
+  }
+
+  private Scenario(
+      int groupCount,
+      BrokerOptions brokerOptions,
+      ReplicaOptions brokerReplicaOptions,
+      int formatVersion) {
     ReplicaLimits limits = new ReplicaLimits(brokerOptions, brokerReplicaOptions, REPLICA_OPTIONS);
     simulation =
         new Simulation(
@@ -86,8 +96,13 @@ final class Scenario {
             WORKLOAD);
     cluster = simulation.getCluster();
     workload = simulation.getWorkload();
+    cluster.getMachines().forEach(machine -> machine.setMaxFormatVersion(formatVersion));
     simulation.startCluster();
     runForMs(1000);
+  }
+
+  static Scenario startAtFormatVersion(int formatVersion) {
+    return new Scenario(1, BROKER_OPTIONS, REPLICA_OPTIONS, formatVersion);
   }
 
   void runForMs(long durationMs) {

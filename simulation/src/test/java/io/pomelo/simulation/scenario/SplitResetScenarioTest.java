@@ -9,10 +9,13 @@ import io.pomelo.client.DeadLetterAdmin.Resolution;
 import io.pomelo.client.ResetPlan;
 import io.pomelo.client.ResetTarget;
 import io.pomelo.client.Transaction;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.metadata.GroupStatus;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +30,8 @@ class SplitResetScenarioTest {
   void replayWaitsForTheRunningCallInTheSuccessor(boolean isMove) {
     split.sendBodies("1");
     split.sealQueue(isMove);
+    // A split is followed by a move to the other group, which would make the plan stale.
+    split.awaitQueueInOtherGroup();
     split.sendBodies("2");
     split.createSubscription();
     ResetPlan plan = split.planReset(ResetTarget.toEarliest());
@@ -72,6 +77,97 @@ class SplitResetScenarioTest {
         .isCompleted();
 
     assertThat(split.handledBodies).containsExactly("2", "1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void successorWaitsForTheRunningCallOfASkippedMessage(boolean isReset) {
+    split.createSubscription();
+    String messageId = scenario.awaitResult(split.topic.startSend("2")).getMessageId();
+    split.raiseQueueCount(2);
+    ResetPlan plan = split.planReset(ResetTarget.toLatest());
+    split.sendBodies("3");
+
+    assertThat(
+            split.runDuringCall(
+                4000,
+                () ->
+                    isReset
+                        ? split.admin.getConsumerGroups().applyResetAsync(plan)
+                        : split
+                            .admin
+                            .getDeadLetters()
+                            .addDeadLetterAsync(NAME, messageId)
+                            .thenAccept(_ -> {})))
+        .isCompleted();
+
+    assertThat(split.handledBodies).containsExactly("2", "3");
+  }
+
+  @Test
+  void forwardResetPassesAHungCallInTheSealedQueue() {
+    split.createSubscription();
+    split.sendBodies("2", "3");
+    split.raiseQueueCount(2);
+    split.sendBodies("4");
+    ResetPlan plan = split.planReset(new ResetTarget.Offset(1)).selectQueues(Set.of(0));
+
+    assertThat(
+            split.runDuringCall(
+                10_000, () -> split.admin.getConsumerGroups().applyResetAsync(plan)))
+        .isCompleted();
+
+    // The simulated call ignores its interrupt.
+    assertThat(split.handledBodies).containsExactly("3", "4", "2");
+  }
+
+  @Test
+  void redeliveryBehindAHungCallDelaysNoTimerOfAnotherKey() {
+    split.createSubscription();
+    String letterId =
+        split.addDeadLetter(scenario.awaitResult(split.topic.startSend("1")).getMessageId());
+    split.raiseQueueCount(4);
+    split.sendBodies("2");
+    split.topic.sendMessages(
+        IntStream.range(0, 8)
+            .mapToObj(
+                index ->
+                    split
+                        .topic
+                        .buildMessage("timer")
+                        .key("timer-" + index)
+                        .delay(Duration.ofSeconds(1))
+                        .build())
+            .toList());
+
+    assertThat(
+            split.runDuringCall(
+                5000,
+                () ->
+                    split
+                        .admin
+                        .getDeadLetters()
+                        .resolveDeadLettersAsync(NAME, List.of(letterId), Resolution.REDELIVER)))
+        .isCompleted();
+
+    assertThat(split.handledBodies).hasSize(10).endsWith("2", "1");
+  }
+
+  @Test
+  void resetBelowFormatVersion3IsRefusedInsteadOfReplayingAllKeys() {
+    SplitTopic released = new SplitTopic(Scenario.startAtFormatVersion(FormatVersion.V2));
+    released.prepareTransaction("created");
+    released.raiseQueueCount(2);
+    released.topic.sendBodies("other", List.of("handled"));
+    released.startConsumer(ConsumerBuilder::ordered);
+    assertThat(released.collectBodies()).containsExactly("handled");
+
+    assertThatThrownBy(() -> released.applyReset(released.planReset(ResetTarget.toLatest())))
+        .hasMessageContaining("needs format version 3");
+
+    assertThat(released.collectBodies()).isEmpty();
+    released.applyReset(released.planReset(ResetTarget.toEarliest()));
+    assertThat(released.collectBodies()).containsExactly("handled");
   }
 
   @Test

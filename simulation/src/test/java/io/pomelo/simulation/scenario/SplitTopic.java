@@ -69,6 +69,16 @@ final class SplitTopic {
     assertThat(scenario.awaitResult(admin.describeTopicAsync(NAME)).sealedRanges()).isNotEmpty();
   }
 
+  void awaitQueueInOtherGroup() {
+    for (int pollCount = 0;
+        scenario.awaitResult(admin.describeTopicAsync(NAME)).queueRanges().stream()
+            .allMatch(range -> range.groupId() == sourceGroupId);
+        pollCount++) {
+      assertThat(pollCount).as("polls until a queue has moved").isLessThan(60);
+      scenario.runForMs(500);
+    }
+  }
+
   void sendBodies(String... bodies) {
     topic.sendBodies(List.of(bodies));
   }

@@ -58,6 +58,7 @@ public final class GroupCoordinator {
   private final LeaseTable leases;
   private final GroupInspector inspector;
   private final SuspensionService grantSuspensions;
+  private final SkippedCalls skippedCalls;
   private final Dispatcher dispatcher;
 
   /** Members whose removal this leader has proposed. They must not be given another lease. */
@@ -104,7 +105,12 @@ public final class GroupCoordinator {
     FailureReports reports = new FailureReports(context.clock());
     inspector = new GroupInspector(dispatcher, state, leases, reports);
     grantSuspensions = new SuspensionService(context, state);
-    new SubscriptionEditor(proposer, state, reports).registerHandlers(dispatcher);
+    skippedCalls = new SkippedCalls(clock);
+    new SubscriptionEditor(proposer, state, reports, skippedCalls).registerHandlers(dispatcher);
+  }
+
+  public SkippedCalls getSkippedCalls() {
+    return skippedCalls;
   }
 
   public List<GroupDelivery> listDeliveries(

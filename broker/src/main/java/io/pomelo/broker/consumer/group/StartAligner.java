@@ -137,9 +137,10 @@ final class StartAligner {
           nodes.get(askedIndex).nodeId(),
           FrameType.DESCRIBE_HANDOVER,
           new DescribeHandoverRequest(
-              topic.layoutVersion(),
-              id.consumerGroup(),
-              batch.stream().map(QueueMetadata::queueId).toList()),
+                  topic.layoutVersion(),
+                  id.consumerGroup(),
+                  batch.stream().map(QueueMetadata::queueId).toList())
+              .withoutSkippedCalls(),
           new NodeRequestSender.Callback() {
             @Override
             public void onResponse(ByteBuf body) {

@@ -39,12 +39,15 @@ final class SubscriptionEditor {
   private final GroupState state;
   private final GroupDirectory directory;
   private final FailureReports reports;
+  private final SkippedCalls skippedCalls;
   private int activeScanCount;
 
-  SubscriptionEditor(Proposer proposer, GroupState state, FailureReports reports) {
+  SubscriptionEditor(
+      Proposer proposer, GroupState state, FailureReports reports, SkippedCalls skippedCalls) {
     this.proposer = proposer;
     this.state = state;
     this.reports = reports;
+    this.skippedCalls = skippedCalls;
     directory = state.getDirectory();
   }
 
@@ -131,6 +134,13 @@ final class SubscriptionEditor {
       command.sendError(refusal.getErrorCode(), refusal.getMessage());
       return true;
     }
+    if (change.action() != Action.REDELIVER) {
+      change
+          .offsets()
+          .forEach(
+              target ->
+                  trackSkippedCalls(change.subscription(), change.action(), target, renewsGrants));
+    }
     boolean keepsHandovers =
         change.action() != Action.RESET && state.getFormatVersion() >= FormatVersion.V3;
     progressBySlot.forEach(
@@ -150,6 +160,49 @@ final class SubscriptionEditor {
     }
     command.sendResponse(Encodable.EMPTY);
     return true;
+  }
+
+  /**
+   * Call this before the progress changes. The owner of a sealed queue shows that the calls of the
+   * skipped messages have ended by releasing the queue or, if it keeps its grant, by its reports.
+   */
+  private void trackSkippedCalls(
+      SubscriptionId id, Action action, QueueOffset target, boolean renewsGrant) {
+    Subscription subscription = getSubscription(id, /* createsSubscription= */ false);
+    int queueId = target.queueId();
+    int slot = directory.getSlot(queueId);
+    QueueProgress previous = subscription.getProgress().getProgress(slot);
+    boolean skipsMessage =
+        action == Action.RESET
+            ? target.offset() > previous.watermark()
+            : !previous.containsOffset(target.offset());
+    if (!skipsMessage
+        || !state.getQueueTable().getSeals().isSealed(queueId)
+        || subscription.getOwnership().findOwner(slot) == null) {
+      return;
+    }
+    // Below format version 3, applying the command must revoke nothing, so only the timeout
+    // remains.
+    boolean revokesQueue = renewsGrant && state.getFormatVersion() >= FormatVersion.V3;
+    if (revokesQueue) {
+      subscription.getOwnership().revokeQueue(slot);
+    }
+    skippedCalls.addSkip(
+        id.consumerGroup(),
+        queueId,
+        action == Action.RESET
+            ? current -> previous.truncateAt(current.watermark())
+            : current -> current.withoutOffsets(new TreeSet<>(List.of(target.offset()))),
+        renewsGrant
+            ? () -> !revokesQueue || isRevoked(id, queueId)
+            : () -> isReportedByOwner(id, target));
+  }
+
+  private boolean isRevoked(SubscriptionId id, int queueId) {
+    Subscription subscription = directory.findSubscription(id);
+    return subscription != null
+        && containsQueue(subscription, queueId)
+        && subscription.getOwnership().isRevoked(directory.getSlot(queueId));
   }
 
   private void handleQueueReset(Request request, ResetQueueRequest reset) {
@@ -203,6 +256,7 @@ final class SubscriptionEditor {
     }
     int slot = directory.getSlot(start.queueId());
     QueueProgress progress = replacement.progress();
+    trackSkippedCalls(id, Action.RESET, start, /* renewsGrant= */ true);
     subscription.setProgress(slot, new QueueProgress(progress.watermark(), List.of()));
     // The merge keeps the lowest ranges for which the consumer group has memory.
     subscription.mergeProgress(slot, progress.watermark(), progress.ranges(), FormatVersion.V3);

@@ -15,6 +15,7 @@ import io.pomelo.protocol.inspection.SuspendGrantsRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -86,7 +87,25 @@ final class SuspensionService {
     state.setSuspended(suspension, suspend.isSuspended());
     Subscription subscription = state.getDirectory().findSubscription(suspend.subscription());
     int ownedCount = subscription == null ? 0 : subscription.getOwnership().countOwnedQueues();
-    command.sendResponse(target -> Wire.writeVarInt(target, ownedCount));
+    int revokedCount =
+        subscription == null ? 0 : countRevokedQueues(subscription, suspend.minOpenedVersion());
+    command.sendResponse(
+        target -> {
+          Wire.writeVarInt(target, ownedCount);
+          Wire.writeVarInt(target, revokedCount);
+        });
     return true;
+  }
+
+  private int countRevokedQueues(Subscription subscription, long minOpenedVersion) {
+    int topicId = subscription.getQueues().getTopicId();
+    return (int)
+        Objects.requireNonNull(state.getQueueTable().findTopicById(topicId))
+            .listQueues(context.groupId())
+            .stream()
+            .filter(queue -> queue.openedVersion() >= minOpenedVersion)
+            .mapToInt(queue -> state.getDirectory().getSlot(queue.queueId()))
+            .filter(subscription.getOwnership()::isRevoked)
+            .count();
   }
 }
