@@ -165,3 +165,31 @@ It and `BroadcastSequenceTest` now run alone, as `StoppedBroadcastTest` does. Th
 
 The test of `LateQueueTest` was first a part of `SubscriptionChangeTest`. It was isolated because it saturates the shared cluster, on the guess that this had made other
 tests' sends time out. The guess was wrong: they timed out again, and [rocketmq-overload.md](rocketmq-overload.md) has one real cause.
+
+## Changes for 0.3.0
+
+A model that wrote none of these changes compared the tests of 826a0891 with those of 5a480dc3, and two newer tests and two reproducers with their
+earlier versions. It read them and ran none. The history checker lost no line.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Simulator: upgrades | Begin at format version 1 or 2, instead of always at 1 | **Weaker for version 1**, which gets half as many runs. The checks are the same. The added random draw changes the run of each upgrade seed |
+| `TransactionCheckerTest` | Expects an unreadable record to be checked after its repair, instead of at once without its key | Stricter about P3's decision: an empty key caused wrong rollbacks. **Weaker about progress**: a record that is never repaired is never checked |
+| `SecuredClusterTest` | Repeats a start with a wrong secret until it gets 40100 | **Weaker about the code**: it allows another one for 70 s, although the node's retryable period is 5 s. Every attempt must still be refused for its credential |
+| gRPC tests: setup | Three run at a time, as configured, instead of about 40. Each node first gets a send, with retries | **Weaker**: less load, and a slow or failed first send to a node of the shared cluster fails no test. Assertions and timeouts are the same |
+| `ElectionTest`: long transfer from the leader (new in 0.3.0) | The transfer has a rate, 1.8 MB/s | **Weaker**: it required a stable leader at any rate. A second test requires that one at 60 kB/s is replaced, and that its equally slow successor is not |
+| `CodecPropertyTest` | Seven more types may decode from a prefix | **Weaker for these**, as their optional last fields require. An accepted prefix must still lose no byte |
+| `FieldParityTest` | A half message in another broker group must have an offset that names this group, instead of -1 | As strict: the documented value is compared exactly, with the group that delivers |
+| `SplitResetScenarioTest`: replay (new in 0.3.0) | Waits for the move that follows the split before it plans the reset | The same assertions, but **narrower**: no case has a split alone. `resetChangesNothingIfACallDoesNotReturn` begins right after a split, but completes no replay |
+| Reproducer: [stale block](bug-storage-stale-block-served-as-another-message.md) | Restores a block's previous zeros if no block held a rolled-back message | The same verdict, and it prefers the original fault. **Weaker guard**: it shows that the first segment is gone, but not that the zeros are in a recycled one. `SegmentFaultTest` checks the erasure |
+| Reproducer: reset to the latest before an upgrade | Accepts the refusal "needs format version 3" | As strict: its description allowed a refusal, any replay still fails, and the control must succeed |
+| `BackpressureTest` | An interrupted send must succeed and keep the interrupt status, instead of being refused | As strict. The old expectation contradicted [producers.md](../docs/producers.md) |
+| `ConsoleOutageTest` | Expects "at least" before partial sums | Stricter: the same numbers, and two more assertions |
+| `VersionNegotiationTest` | The current version instead of 2 | As strict: the group begins at the current version, which is now 3 |
+| `BroadcastSequenceTest` | Fills a queue before the split that seals it | As strict: the same queues and assertions |
+| `StockClients`, `GrpcProducer` | `close` fails after 120 s | Stricter: it had no timeout |
+
+The changes to `LocalLogStorage`, `FakeCluster`, `ScriptedBrokerGroup`, `QueueIdReuseTest`, `ProduceBodies`, `WellBehavedClient`, `FrameFuzzTest`,
+`GrpcScenario`, `RocketMqClients`, `LastEntryTest`, `ScrubTest`, `VolumeRollbackTest`, `LocalReplicatedLog`, `SimulatedNode`, `FilterEvaluatorTest`,
+`OrderFlowTest`, `PeerNetworkTest`, `RequestDecoderTest`, `Scenario`, `LoadedBucketTest` and the POM files are mechanical: new arguments, extracted
+methods, wider visibility, version numbers, and added cases or optional faults.
