@@ -29,6 +29,8 @@ import java.util.Map;
  * only when it is on two disks.
  */
 public final class SurvivorPromotion {
+  private static final Duration STEP_DOWN_TIMEOUT = Duration.ofSeconds(5);
+
   private static final Duration REPLICA_START_TIMEOUT = Duration.ofSeconds(30);
 
   /**
@@ -96,7 +98,10 @@ public final class SurvivorPromotion {
     for (Survivor survivor : survivors) {
       try (RemoteReplica replica =
           new RemoteReplica(view, survivor.groupId(), view.getNode(survivor.nodeId()))) {
-        replica.forceMembership(createMembership(survivor.groupId()));
+        // A survivor that was elected just before the outage has never served, and so reports no
+        // leader. It accepts a promotion only after it has stepped down.
+        Membership membership = createMembership(survivor.groupId());
+        Retries.runWithRetries(STEP_DOWN_TIMEOUT, () -> replica.forceMembership(membership));
       }
     }
     for (Survivor survivor : survivors) {
