@@ -1,97 +1,273 @@
 # Open problems
 
-The state of release 0.2.0, whose product code is commit b645bcc9. "By reading" marks what no run has confirmed.
+The state of 0.3.0, which is not released. "By reading" marks what no run has confirmed. Independent models reproduced 147 bugs in 0.2.0, and 66 more
+while those were being fixed. [runs-0.2.md](runs-0.2.md) has the speed of 0.2.0, including its unexplained stalls at high rates.
 
-## Failing checks
+## Open bugs
 
-| Problem | Evidence |
-|---|---|
-| `grpc-tests` hung for over 10 minutes in `.ci/run` on b645bcc9, after taking 86 s on 1166b73a. Not diagnosed. A thread dump showed: io.pomelo.grpctests.StockClients.close(StockClients.java:128) io.pomelo.grpctests.GrpcScenario.closeClients(GrpcScenario.java:52) | One run |
-| **Stalls at high rates, which may be a regression.** Without steal time, 11 of 13 windows at 130,000/s of 1 KiB and at 300,000 to 400,000/s of 256 B had a p99 of 126 to 1,445 ms. At 300,000/s, 0.1.0 had 58 and 17 ms, and 0.2.0 had 272. Another run saturated `plain` at 668,000/s, half of 0.1.0's figure. Untested suspects: the disk's sustained rate, segments without zero fill, and concurrent index syncs. Investigate this first | [runs-0.2.md](runs-0.2.md), [peers-0.2.md](peers-0.2.md) |
-| **The independent check fails P4 for stock consumers after a majority outage:** up to 12.6 s late through gRPC on b645bcc9, and 6.2 s through Remoting in three earlier runs. Native consumers got the same timers within 2.5 s. Nothing was lost or early. Timer order passes only with a rule that was corrected for clock offsets; the old one reports 10 pairs, which were not inspected. Bulk goodput was 44 to 66% of that in earlier checks, on other machines | [independent-check.md](independent-check.md) |
-| A gRPC FIFO consumer handled 10 to 30 messages/s of one key, fell 140 s behind, and after a crash handled buffered copies behind newer messages. The check then gave it a sixteenth of the load and allowed such copies. That is **less strict**, so its later results do not cover this | [independent-check.md](independent-check.md), finding 8 |
-| **Simulator seeds 81796 and 91867** deliver a timer 5,195 and 5,087 ms late. In the first, one node was down and the only follower compacted continuously. The second was not examined | `bin/simulate --first-seed SEED --seed-count 1 --trace` |
-| On 1166b73a, 96,301 of 96,304 seeds passed; seeds 44,448 to 48,151 did not finish. The third failure, seed 28233, committed up to the middle of an entry, because `CatchUpThrottle` reported a position from before a truncation. It passes on b645bcc9, but no unit test covers that fix | |
-| On a loaded machine, sends of `rocketmq-tests` timed out in admission in three full runs. Two causes are fixed, but the second was never shown to be that of the failures. By reading, one waiting 4 MiB batch fills the queue of a 256 MiB node. All RocketMQ producers of a node share one flow of the fair queue, so a heavy one can starve a light one. The tests can fail again | `RequestSequenceTest`; [rocketmq-overload.md](rocketmq-overload.md) |
-
-## Ways to lose, skip, duplicate or misorder a message
-
-| Problem | Evidence |
-|---|---|
-| A stock RocketMQ send can be stored behind its retry if its attempt had under 2.5 s left, and its batch is then delayed between two nodes | By reading; [rocketmq-adapter-faults.md](rocketmq-adapter-faults.md) |
-| A volume rollback is unnoticed if no witness is newer than the snapshot. Ids can repeat if no witness survives and the clocks repeat the lost period | [rollback-witnesses.md](rollback-witnesses.md) says why neither can be detected |
-| After a restore, a RocketMQ consumer without stored offsets skips messages if the queue reaches its old offset before its first pull | The same |
-| A client that misses all 1,023 generations of a queue id can use a later queue with that id. Wrap-around has unit tests only | By reading |
-| With three or more broker groups, a leader can miss a subscription of a group that was restored after a very short outage | By reading; [review-third.md](review-third.md) |
-| A RocketMQ client's start does not wait for a round to all broker groups, as a native one does. A broadcast client older than 4.9.3 that does not report its offsets after a reconnection starts a new queue at its end | By reading |
-| A gRPC client's retry after an unknown outcome can store a second copy. Its acknowledgements are durable after up to 100 ms | [docs/grpc.md](../docs/grpc.md) |
-| Both copies of a replica's newest marker and its last entry are damaged; or the third disk fails while a rebuilt node verifies its copy | Unchanged since 0.1.0 |
-| RocketMQ clients get RocketMQ's filter results, so `amount > 100` skips 150.5 for them. `KEYS` of messages from before format version 2 are found by sampling only | Deliberate; the second is a limit |
-| Clients and the command line of 0.1.0 keep their own faults, and so does a group at format version 1 | By design |
-
-## Late timers and stalls
-
-| Problem | Evidence |
-|---|---|
-| Two earlier runs broke P4 without a fault: delivery 4 to 8 s behind, and 7.9 s late in an idle drain. Three candidate causes are fixed, but none is proven. A consumer machine with a capped link still gets its timers late. With all three links capped, goodput fell from 42,100 to 36,200/s, which is unexplained | [late-timers.md](late-timers.md) |
-| An overloaded RocketMQ consumer on cold one-core nodes got a timer 6.6 s late in one of three runs | [rocketmq-overload.md](rocketmq-overload.md) |
-| If only its peers reach the leader, a stock client's send in flight fails. Sends resume after 3.2 s, or after up to 30 s with default client settings. Native clients of 0.1.0 are not relayed | The same |
-| One hot queue that a RocketMQ consumer's pulls cannot drain throttles its whole broker group | [docs/overload.md](../docs/overload.md) |
-| If a handler or an error closes a consumer, a hung call idles its queue for up to 10 s. A revoked queue whose calls take T can pause for 2T | [hung-handlers.md](hung-handlers.md) |
-| While a broker group has no leader, the topics that it shares do not expire, so the busiest reach their quota. A new `startAtLatest()` consumer receives nothing meanwhile. The rounds between leaders were not run on 24 or 333 groups | [subscription-copies.md](subscription-copies.md) |
-| Splits and moves need a leader in each group that gains queues. A restart at 300 operations/s with a cold cache takes 14 to 17 s, where earlier checks saw 5.3 s | [docs/memory.md](../docs/memory.md), [independent-check.md](independent-check.md) |
-| On a journaling file system, allocation without zeros doubled a bare commit's latency until segments were recycled | [commit-path.md](commit-path.md) |
-
-## Targets
-
-Figures are from short or single runs unless stated. [runs-0.2.md](runs-0.2.md) has the last series, on 42b14f0d, of which only one round was free of steal time.
-
-| Target | State | Figure and limit |
+| Bug | State | Test that is expected to fail |
 |---|---|---|
-| T1 | Missed | Saturated at 161,000/s, with 570 MiB/s written. No rate above 29,200/s passed in the last series. RocketMQ passed 7,142/s in another |
-| T2 | Met on 0.1.0; not shown on 0.2.0 | 319,000/s at 13% steal time |
-| T3, T4 | Not shown | 668,000/s beside Kafka's 1,365,000/s, and 1,378,000/s on another machine. 30,000 queues cost 4.1 µs a message, and 64 cost 3.3 |
-| T5 | Missed | 1.05 ms |
-| T6, T7 | Met in shortened runs on 0.1.0 | Not measured again |
-| T8, T9 | Partly missed | A kill takes 0.9 to 2.2 s, and a pause or isolation at most 1.8 s. A restart takes 3.3 to 3.9 s, and up to 6.7 s above peak or on slow disks |
-| T10 | Missed | Cold replay has one window with a delivery p99 of 142 ms. A backup has two of seven windows at about 92 ms. The ramp missed on machines with much steal time |
-| T11, T12 | Missed on 0.1.0 | p99 of 60 to 112 ms; 68% of linear. Not measured again |
-| T13 | Partly met | No violation. The light client's p99 is 69 to 85 ms in runs that were overloaded about half of the time, 252 ms in a heavier one, and 69 to 132 ms with halved disks, once with failed sends. [overload-runs.md](overload-runs.md) |
-| T14 | Half met | Timers are at most 4.9 s late. At 140,000/s, the backlog is gone 9 to 14 s after the return |
-| T15 | Met once at 120,000/s | 0.6 and 1.5 s, for native clients. Up to 2.7 s, once with failed sends, on machines above their peak |
-| T16 | Missed | 448,000/s for five minutes, saturated, with 15 million failed sends, at 518 MiB/s and at most 1.5 cores a node. The disk's limit was not measured in that run. One 12 s run on another machine held 500,000/s with a p99 of 19.1 ms |
-| T17 | Missed | 80,000/s of 1 KiB passes, and 130,000/s has a p99 of 36 ms. A request costs the leader 13 to 15 µs, 80% of it in the kernel. [request-path.md](request-path.md) |
-| T18 | Missed | 39 µs at 29,200/s (target 30), 93 to 101 from a fleet in disturbed runs (50; it was 80), and 20 at 130,000/s (13). The client library falls to a quarter at 29,200/s, and to about a half for a fleet |
-| Twice RocketMQ through its own client | Partly shown | Remoting at 64 queues: 85,714/s passes, where RocketMQ misses 42,857. At 30,000 queues, no passing rate was found for either. gRPC: 6,000/s against 1,100 |
+| [remoting-lite-pull-commit-ignored-after-replay](bug-remoting-lite-pull-commit-ignored-after-replay.md) | Open without an attempt | **Missing** |
+| [remoting-resumed-orderly-member-leaves-gap](bug-remoting-resumed-orderly-member-leaves-gap.md) | Open without an attempt | **Missing** |
+| [remoting-seek-after-old-reset-skips](bug-remoting-seek-after-old-reset-skips.md) | Open without an attempt | **Missing** |
+| [remoting-shared-client-broadcast-skips-new-topic](bug-remoting-shared-client-broadcast-skips-new-topic.md) | Open without an attempt | **Missing** |
+| [restore-added-group-acknowledges-lost-sends](bug-restore-added-group-acknowledges-lost-sends.md) | Open without an attempt | **Missing** |
+| [restore-controller-awaits-added-group](bug-restore-controller-awaits-added-group.md) | Open without an attempt | **Missing** |
+| [restore-second-group-restore-ignores-addresses](bug-restore-second-group-restore-ignores-addresses.md) | Open without an attempt | **Missing** |
+| [broker-invented-timer-handle-accepted](bug-broker-invented-timer-handle-accepted.md) | Open without an attempt | Yes |
+| [broker-leader-change-ends-replay-allowance](bug-broker-leader-change-ends-replay-allowance.md) | Open without an attempt | Yes |
+| [broker-pending-timers-fill-disk](bug-broker-pending-timers-fill-disk.md) | Open without an attempt | Yes |
+| [cli-timer-count-exceeds-range](bug-cli-timer-count-exceeds-range.md) | Open without an attempt | Yes |
+| [damaged-marker-and-last-entry-lose-entry](bug-damaged-marker-and-last-entry-lose-entry.md) | Open without an attempt | Yes |
+| [growth-commit-order-waits-after-split](bug-growth-commit-order-waits-after-split.md) | Open without an attempt | Yes |
+| [growth-open-transaction-exhausts-quota](bug-growth-open-transaction-exhausts-quota.md) | Partly fixed | Yes |
+| [growth-timer-overlaps-key-across-seal](bug-growth-timer-overlaps-key-across-seal.md) | Open without an attempt | Yes |
+| [grpc-crash-loop-never-dead-letters](bug-grpc-crash-loop-never-dead-letters.md) | Partly fixed | Yes |
+| [grpc-hung-fifo-listener-blocks-other-keys](bug-grpc-hung-fifo-listener-blocks-other-keys.md) | Open after a failed attempt | Yes |
+| [grpc-idle-client-pins-queues](bug-grpc-idle-client-pins-queues.md) | Open without an attempt | Yes |
+| [grpc-stale-fifo-copies](bug-grpc-stale-fifo-copies.md) | Partly fixed | Yes |
+| [history-recalled-timer-delivered](bug-history-recalled-timer-delivered.md) | Partly fixed | Yes |
+| [namespaces-share-topics](bug-namespaces-share-topics.md) | Open without an attempt | Yes |
+| [outside-remoting-restarted-producer-gets-no-checks](bug-outside-remoting-restarted-producer-gets-no-checks.md) | Open without an attempt | Yes |
+| [outside-remoting-vip-channel-fails](bug-outside-remoting-vip-channel-fails.md) | Fixed for producers; open after a failed attempt for consumers | Yes |
+| [recovery-promoted-controller-awaits-removed-group](bug-recovery-promoted-controller-awaits-removed-group.md) | Open without an attempt | Yes |
+| [remoting-delayed-send-stored-late](bug-remoting-delayed-send-stored-late.md) | Partly fixed | Yes |
+| [retried-stock-send-stored-twice](bug-retried-stock-send-stored-twice.md) | Partly fixed | Yes |
+| [rollback-without-witness-loses-entries](bug-rollback-without-witness-loses-entries.md) | Open without an attempt | Yes |
+| [security-message-quota-overdraft-blocks-sends](bug-security-message-quota-overdraft-blocks-sends.md) | Open without an attempt | Yes |
+| [storage-lowered-disk-budget-refuses-sends](bug-storage-lowered-disk-budget-refuses-sends.md) | Open without an attempt | Yes |
+| [storage-start-fails-on-full-btrfs](bug-storage-start-fails-on-full-btrfs.md) | Open without an attempt | Yes |
 
-`pomelo consume` ran at 400,000 lines/s on 30,000 queues, and `produce` at 524,000. 0.1.0 had 638,000 and 958,000 on another machine. They were not compared on one.
-Apply is still serial: [both alternatives](core-scaling.md) were no faster on two and four cores, and the disk spoiled the runs on eight.
+## Fixed, with a remaining case
+
+The first case passes. The bug's file names a further one, mostly by reading, that has no test.
+
+[broker-deleted-topic-keeps-disk-space](bug-broker-deleted-topic-keeps-disk-space.md),
+[broker-slow-clock-expires-new-data](bug-broker-slow-clock-expires-new-data.md),
+[broker-slow-consumers-delay-other-timers](bug-broker-slow-consumers-delay-other-timers.md),
+[client-spring-after-commit-send-lost](bug-client-spring-after-commit-send-lost.md),
+[growth-blocking-transaction-not-listed](bug-growth-blocking-transaction-not-listed.md),
+[growth-dead-letter-add-stores-copy-and-fails](bug-growth-dead-letter-add-stores-copy-and-fails.md),
+[growth-latest-start-skips-waiting-message](bug-growth-latest-start-skips-waiting-message.md),
+[history-refused-send-delivered](bug-history-refused-send-delivered.md),
+[outside-deleted-topic-retries-reach-new-topic](bug-outside-deleted-topic-retries-reach-new-topic.md),
+[outside-remoting-broadcast-skips-new-topic](bug-outside-remoting-broadcast-skips-new-topic.md),
+[recovery-promotion-drops-added-group](bug-recovery-promotion-drops-added-group.md),
+[recovery-returning-node-erases-abandoned-entries](bug-recovery-returning-node-erases-abandoned-entries.md),
+[remoting-broadcast-reset-refuses-sends](bug-remoting-broadcast-reset-refuses-sends.md),
+[remoting-open-transaction-blocks-other-keys](bug-remoting-open-transaction-blocks-other-keys.md),
+[remoting-recreated-topic-skipped](bug-remoting-recreated-topic-skipped.md),
+[remoting-restarted-consumer-cannot-unlock](bug-remoting-restarted-consumer-cannot-unlock.md),
+[remoting-search-by-time-skips-later-messages](bug-remoting-search-by-time-skips-later-messages.md),
+[security-deleted-credential-returns-after-crash](bug-security-deleted-credential-returns-after-crash.md),
+[security-trial-restore-drops-authentication](bug-security-trial-restore-drops-authentication.md),
+[storage-damaged-range-not-released-election-storm](bug-storage-damaged-range-not-released-election-storm.md),
+[storage-stale-block-served-as-another-message](bug-storage-stale-block-served-as-another-message.md).
+
+## Older bugs
+
+| Ids | Subject | State |
+|---|---|---|
+| K2, K5, K12 | Remoting delays by one clock; an unverified rebuilt node; a missed subscription | Fixed |
+| K1, K3, K4 | Stock sends stored twice or late; stale gRPC FIFO copies | K1 and K3 are partly fixed, and K4 is open without an attempt; see above |
+| K6, K7, K8, K14, K17, K23, K25 | Rollback without a witness; damaged markers; timers at a split; namespaces; invented handles; timers fill the disk; a replay's quota | Open without an attempt; see above |
+| K9, K10, K31 | Remoting order across growth; Remoting offsets after a restore; disk budget and unreadable metadata | Reused queue ids and push consumers were changed by reading, and the metadata is fixed. The rest is not tried |
+| K18 | Late timers of stock consumers | Open, without a test. gRPC timers were 7.6 s late after all nodes were killed |
+| K11, K13, K15, K16 | Starts at the latest under skew; old clients and queue generations; searches that omit messages; the migration's limits | Not tried |
+| K19 to K22 | Late native timers: two simulator seeds, overlapping faults, repeated crashes and stalled disks | Not tried. On three shared cores, a burst of 3.3 million was 9.1 s late, as on 0.2.0 |
+| K24, K26 to K30 | Refusals during compaction or a group's outage; unfair overload; partly cut-off Remoting members; hung calls | Not tried |
+| K32 to K34 | Peer handshakes on the replica thread; forged dead letters; secrets in the clear | Not tried |
+| V1 to V4 | [The console](bug-console-reports.md) | Fixed |
+| W1 to W3 | Tests that hang or fail by chance | The hang, the ports and `BroadcastSequenceTest` are fixed. The second dead letter was not reproduced, and one cause is fixed. See below for the rest |
+| W4 to W8 | Weakened checks | Not tried |
+
+## Unconfirmed
+
+- U2, U4, U5, U7 to U9, U13, U14, U16 and U20, and parts of U3, U6, U10, U12 and U19, were reproduced, and are among the named bugs.
+- Not tried: lost or miscounted retries in a migration (U1), its quota and packaging (U17), a retry that passes a filter (U3), an inherited deleted subscription (U6),
+  a manifest above one frame (U10), unaccounted memory (U11), recursion in recovery (U12), lateness on saturated machines (U15), the Node.js logger (U18),
+  and an unclosed `EmbeddedBroker` (U19).
+- By reading, the new deduplication lets two Remoting half messages with one id and content share a transaction, and can refuse a restarted client whose clock is behind.
 
 ## Checks that are missing
 
-- Many regression tests of 0.2.0 use new APIs, and were not run on 0.1.0. For those, the "before" is a reproducer's result or the code
-  just before the fix. [reproducers.md](reproducers.md) has the results on 0.2.0.
-- The last review pass found no lost message, but did not cover every module. [review-third.md](review-third.md) lists what it omitted.
-  The change from 0.1.0 has had no complete reading for duplication and complexity.
-- [test-changes.md](test-changes.md) lists four cases that changed tests no longer cover. Two changed cases of `AdmissionSchedulerTest`, and the isolation of
-  `UnreachableLeaderTest`, have had no second reader. One case of `OverloadScenarioTest` measures 95 ms against its limit of 100.
-- The generator changed in two ways that may ease the workload, and that need a second reader: a member's handlers share one carrier thread, and at high
-  rates an order's steps use a subset of the clients. See [generator-cost.md](generator-cost.md). The changed tests of `bench` have had none either.
-- Backup and promotion are not in the simulator. A restore's deliveries are checked on a numbered stream beside `flash-sale`, and that workload's own data only by `storage verify`.
-- The migration was not repeated on b645bcc9. It ran from one source broker group, without TLS or ACL, and cannot be resumed.
-- The container image was never built, and no pod was run. arm64, the systemd unit and the Grafana dashboard were not run.
-- The gRPC clients for Go, Python, Rust, C++ and C# are untested. RocketMQ's proxy was mostly untuned in [the comparison](peers-0.2.md).
-- The runs with real 30-minute timers and with a 250 ms round trip were not repeated. That a stopped consumer slows no one has one real run; the
-  `slow-consumers` case in its present form has never passed. Sync latency under compaction is inconclusive.
-- The test suite was not run on two cores since 6416f03c. Idle CPU and the `baseline` commit were not measured again.
-- Metrics and an open console cost 3% of node CPU in the mean, which is within the noise, so the limit of 3% is undecided. [observability.md](observability.md) has the runs.
+- Each first case was rerun once, on a package from the time of its fix. None was rerun on the final code. That of
+  storage-stale-block-served-as-another-message passes only in a changed, weaker form. A rerun is not recorded for five fixes of RocketMQ sends and checks.
+- No independent attempt was made to break the gRPC consumer fixes, or the fixes of the regressions. In every other area, such an attempt covered only some fixes.
+- Many tests of Remoting offsets and sends, of memory limits, and of the regressions were not run without their fixes.
+- The cost of the fixes is not measured. Erasing recycled segments may double the log's writes.
+- Rolling upgrades from 0.1.0 and 0.2.0 had no violation and no failed send on ad5cc537, but only at 2,000 messages/s on one group.
+- There is no data fixture of format version 3, and no large run of new simulator seeds.
+- [test-changes.md](test-changes.md) lists the tests that became weaker. `FailureCopyTest` now derives its size from the message id's length, without a second reader.
+- `OverloadScenarioTest.overloadWithOneFollowerDownKeepsGoodputAndPunctuality` passes with its seed, but 2 of 6 seeds exceed its limit. Smaller commit windows lost goodput.
+- `AbandonedSendTest` and `FieldParityTest.retryAndDeadLetter` each failed once on a loaded machine, for unknown reasons. Under heavy load, sends of `rocketmq-tests` still time out.
 
-## Not built
+## Fixed
 
-- **Speed:** followers that accept producers, which is the remaining option for a fleet; io_uring for the log; fewer than six syncs a commit.
-- **Java API:** about 20 value types of the API are still in `io.pomelo.protocol`; see [application-artifacts.md](application-artifacts.md).
-- **Operations:** RocketMQ clients need a restart to trust a new authority.
-- **Structure:** a split of `Replica`, which has 699 lines; one copy of the start logic of `EmbeddedBroker` and `InProcessBroker`, of the
-  constants of `RecoveryEvent` and `RecoveryPath`, and of `ParallelTasks` and `ConcurrentRequests`; one handover gate instead of two; directories that group the test and measurement modules; libraries for the console's charts and for `YamlMapping`.
-  `PomeloClient` is exempt from the check for package cycles. The report's field `excused` keeps its name, because it is documented.
-- **Docs:** the pages on consumers, the command line, monitoring and RocketMQ are still terse. The plots in docs/performance.md are from 0.1.0.
+[alerts-election-burst-not-counted](bug-alerts-election-burst-not-counted.md),
+[alerts-lost-group-raises-no-critical-alert](bug-alerts-lost-group-raises-no-critical-alert.md),
+[backup-accepts-misplaced-index-block](bug-backup-accepts-misplaced-index-block.md),
+[broker-check-has-empty-key-after-damage](bug-broker-check-has-empty-key-after-damage.md),
+[broker-commit-evicts-dead-letter-acknowledgement](bug-broker-commit-evicts-dead-letter-acknowledgement.md),
+[broker-fast-leader-clock-stamps-future](bug-broker-fast-leader-clock-stamps-future.md),
+[broker-foreign-file-expires-all-history](bug-broker-foreign-file-expires-all-history.md),
+[broker-large-message-fan-out-stops-node](bug-broker-large-message-fan-out-stops-node.md),
+[broker-old-timer-expires-all-history](bug-broker-old-timer-expires-all-history.md),
+[broker-one-unread-message-expires-most-history](bug-broker-one-unread-message-expires-most-history.md),
+[broker-open-transactions-refuse-plain-sends](bug-broker-open-transactions-refuse-plain-sends.md),
+[broker-overload-starves-large-send](bug-broker-overload-starves-large-send.md),
+[broker-quota-ignores-smaller-file-system](bug-broker-quota-ignores-smaller-file-system.md),
+[broker-redelivered-letter-lost-after-filter-change](bug-broker-redelivered-letter-lost-after-filter-change.md),
+[broker-small-message-backlog-fills-disk](bug-broker-small-message-backlog-fills-disk.md),
+[broker-sparse-timers-late-after-long-outage](bug-broker-sparse-timers-late-after-long-outage.md),
+[broker-timer-burst-exhausts-heap](bug-broker-timer-burst-exhausts-heap.md),
+[broker-transaction-list-wrong-waiting-count](bug-broker-transaction-list-wrong-waiting-count.md),
+[cli-empty-key-discards-all-dead-letters](bug-cli-empty-key-discards-all-dead-letters.md),
+[cli-failed-alter-splits-topic](bug-cli-failed-alter-splits-topic.md), [cli-failed-output-exits-zero](bug-cli-failed-output-exits-zero.md),
+[cli-interrupted-pipeline-blocks-keys](bug-cli-interrupted-pipeline-blocks-keys.md),
+[cli-locale-and-queue-list-misread](bug-cli-locale-and-queue-list-misread.md), [cli-produce-alters-text](bug-cli-produce-alters-text.md),
+[cli-stopped-produce-blocks-keys](bug-cli-stopped-produce-blocks-keys.md),
+[cli-table-prints-control-characters](bug-cli-table-prints-control-characters.md),
+[client-busy-virtual-workers-starve-process](bug-client-busy-virtual-workers-starve-process.md),
+[client-close-interrupts-calls-it-started](bug-client-close-interrupts-calls-it-started.md),
+[client-consumer-stalls-after-thread-limit](bug-client-consumer-stalls-after-thread-limit.md),
+[client-dead-letter-leaves-hung-batch-blocked](bug-client-dead-letter-leaves-hung-batch-blocked.md),
+[client-exception-description-stops-consumer](bug-client-exception-description-stops-consumer.md),
+[client-future-timeout-breaks-key-order-and-close](bug-client-future-timeout-breaks-key-order-and-close.md),
+[client-interrupt-ends-blocked-send](bug-client-interrupt-ends-blocked-send.md),
+[client-keyless-sends-return-to-dead-group](bug-client-keyless-sends-return-to-dead-group.md),
+[client-latest-reader-skips-after-partial-start](bug-client-latest-reader-skips-after-partial-start.md),
+[client-ordered-consumer-never-catches-up-after-failures](bug-client-ordered-consumer-never-catches-up-after-failures.md),
+[client-reader-leaks-failed-messages](bug-client-reader-leaks-failed-messages.md),
+[client-reader-polling-starves-fetches](bug-client-reader-polling-starves-fetches.md),
+[client-reset-after-split-overlaps-key](bug-client-reset-after-split-overlaps-key.md),
+[client-retry-drops-origin-properties](bug-client-retry-drops-origin-properties.md),
+[client-short-close-timeout-interrupts-early](bug-client-short-close-timeout-interrupts-early.md),
+[client-slow-checks-block-free-slots](bug-client-slow-checks-block-free-slots.md),
+[client-spring-delivers-rolled-back-postgres-order](bug-client-spring-delivers-rolled-back-postgres-order.md),
+[client-spring-guard-misses-other-data-source](bug-client-spring-guard-misses-other-data-source.md),
+[client-spring-lazy-initialization-stalls](bug-client-spring-lazy-initialization-stalls.md),
+[client-spring-lazy-listener-never-starts-after-outage](bug-client-spring-lazy-listener-never-starts-after-outage.md),
+[client-spring-listener-application-exits](bug-client-spring-listener-application-exits.md),
+[client-spring-order-commits-without-message](bug-client-spring-order-commits-without-message.md),
+[client-spring-routing-data-source-loses-messages](bug-client-spring-routing-data-source-loses-messages.md),
+[client-starvation-probe-blocks-event-loop](bug-client-starvation-probe-blocks-event-loop.md),
+[client-timer-waits-for-prefetched-backlog](bug-client-timer-waits-for-prefetched-backlog.md),
+[controller-topics-not-colocated-after-shrink](bug-controller-topics-not-colocated-after-shrink.md),
+[growth-clients-keep-replaced-node](bug-growth-clients-keep-replaced-node.md),
+[growth-dead-letter-add-overlaps-key](bug-growth-dead-letter-add-overlaps-key.md),
+[growth-dead-letter-add-stalls-healthy-group](bug-growth-dead-letter-add-stalls-healthy-group.md),
+[growth-deleted-subscription-stays](bug-growth-deleted-subscription-stays.md),
+[growth-discarded-dead-letters-return](bug-growth-discarded-dead-letters-return.md),
+[growth-find-misses-overdue-timer](bug-growth-find-misses-overdue-timer.md),
+[growth-forward-reset-cannot-pass-hung-call](bug-growth-forward-reset-cannot-pass-hung-call.md),
+[growth-health-trusts-removed-node](bug-growth-health-trusts-removed-node.md),
+[growth-open-transaction-stalls-other-keys](bug-growth-open-transaction-stalls-other-keys.md),
+[growth-redeliver-stalls-all-keys-behind-hung-call](bug-growth-redeliver-stalls-all-keys-behind-hung-call.md),
+[growth-repeated-add-group-adds-second-group](bug-growth-repeated-add-group-adds-second-group.md),
+[growth-repeated-splits-livelock-consumer](bug-growth-repeated-splits-livelock-consumer.md),
+[growth-reset-runs-key-concurrently](bug-growth-reset-runs-key-concurrently.md),
+[growth-reset-to-latest-overlaps-key](bug-growth-reset-to-latest-overlaps-key.md),
+[growth-reset-to-latest-rewinds-before-upgrade](bug-growth-reset-to-latest-rewinds-before-upgrade.md),
+[growth-reset-to-offset-skips-successor-messages](bug-growth-reset-to-offset-skips-successor-messages.md),
+[growth-reset-to-time-skips-waiting-message](bug-growth-reset-to-time-skips-waiting-message.md),
+[growth-split-backlog-misorders-key](bug-growth-split-backlog-misorders-key.md),
+[growth-timer-waits-for-other-transaction](bug-growth-timer-waits-for-other-transaction.md),
+[grpc-checks-go-to-producers-without-checker](bug-grpc-checks-go-to-producers-without-checker.md),
+[grpc-checks-slow-without-controller](bug-grpc-checks-slow-without-controller.md),
+[grpc-close-hangs-after-node-restart](bug-grpc-close-hangs-after-node-restart.md),
+[grpc-confirmed-ack-discarded-after-pause](bug-grpc-confirmed-ack-discarded-after-pause.md),
+[grpc-dead-lettered-fifo-message-handled-late](bug-grpc-dead-lettered-fifo-message-handled-late.md),
+[grpc-epoch-seconds-timer-fires-at-once](bug-grpc-epoch-seconds-timer-fires-at-once.md),
+[grpc-fifo-acks-not-committed-in-time](bug-grpc-fifo-acks-not-committed-in-time.md),
+[grpc-fifo-failure-blocks-other-keys](bug-grpc-fifo-failure-blocks-other-keys.md),
+[grpc-isolated-node-keeps-clients](bug-grpc-isolated-node-keeps-clients.md),
+[grpc-large-invisible-message-stops-subscription](bug-grpc-large-invisible-message-stops-subscription.md),
+[grpc-large-message-exhausts-node-heap](bug-grpc-large-message-exhausts-node-heap.md),
+[grpc-lost-response-hides-messages](bug-grpc-lost-response-hides-messages.md),
+[grpc-native-member-takes-foreign-retry](bug-grpc-native-member-takes-foreign-retry.md),
+[grpc-nodejs-filters-share-connection](bug-grpc-nodejs-filters-share-connection.md),
+[grpc-nodejs-large-body-blocks-consumer](bug-grpc-nodejs-large-body-blocks-consumer.md),
+[grpc-nodejs-retry-delays-in-milliseconds](bug-grpc-nodejs-retry-delays-in-milliseconds.md),
+[grpc-parallel-checks-deadlock-producer](bug-grpc-parallel-checks-deadlock-producer.md),
+[grpc-push-consumer-uses-one-node](bug-grpc-push-consumer-uses-one-node.md),
+[grpc-redelivered-dead-letter-never-arrives](bug-grpc-redelivered-dead-letter-never-arrives.md),
+[grpc-refused-change-erases-handle](bug-grpc-refused-change-erases-handle.md),
+[grpc-refused-filter-displaces-running-one](bug-grpc-refused-filter-displaces-running-one.md),
+[grpc-retry-has-wrong-delivery-timestamp](bug-grpc-retry-has-wrong-delivery-timestamp.md),
+[grpc-retry-invisibility-ends-early](bug-grpc-retry-invisibility-ends-early.md),
+[grpc-retry-of-other-topic-never-arrives](bug-grpc-retry-of-other-topic-never-arrives.md),
+[grpc-stale-filter-skips-messages](bug-grpc-stale-filter-skips-messages.md),
+[history-fast-clock-delays-retries](bug-history-fast-clock-delays-retries.md),
+[history-grpc-silent-consumer-holds-timers](bug-history-grpc-silent-consumer-holds-timers.md),
+[history-grpc-unreachable-node-keeps-queues](bug-history-grpc-unreachable-node-keeps-queues.md),
+[history-remoting-paused-consumer-keeps-queues](bug-history-remoting-paused-consumer-keeps-queues.md),
+[outside-grpc-two-topic-consumer-falls-behind](bug-outside-grpc-two-topic-consumer-falls-behind.md),
+[outside-large-properties-never-dead-lettered](bug-outside-large-properties-never-dead-lettered.md),
+[outside-remoting-new-group-skips-after-start](bug-outside-remoting-new-group-skips-after-start.md),
+[outside-remoting-skips-long-dead-letter-topic](bug-outside-remoting-skips-long-dead-letter-topic.md),
+[raft-slow-leader-link-never-fails-over](bug-raft-slow-leader-link-never-fails-over.md),
+[recovery-backup-copies-diverged-replica](bug-recovery-backup-copies-diverged-replica.md),
+[recovery-backup-leftovers-block-later-backups](bug-recovery-backup-leftovers-block-later-backups.md),
+[recovery-backup-loses-retried-messages](bug-recovery-backup-loses-retried-messages.md),
+[recovery-discard-log-leaves-no-leader](bug-recovery-discard-log-leaves-no-leader.md),
+[recovery-elected-rebuilt-node-hides-unverified-copy](bug-recovery-elected-rebuilt-node-hides-unverified-copy.md),
+[recovery-late-restored-node-freezes-topology](bug-recovery-late-restored-node-freezes-topology.md),
+[recovery-latest-member-skips-after-restore](bug-recovery-latest-member-skips-after-restore.md),
+[recovery-low-rate-backup-never-ends](bug-recovery-low-rate-backup-never-ends.md),
+[recovery-member-stalls-after-restore-of-split-topic](bug-recovery-member-stalls-after-restore-of-split-topic.md),
+[recovery-promotion-at-format-1-skips-messages](bug-recovery-promotion-at-format-1-skips-messages.md),
+[recovery-promotion-reverts-other-groups-address](bug-recovery-promotion-reverts-other-groups-address.md),
+[recovery-verify-backup-skips-older-backups](bug-recovery-verify-backup-skips-older-backups.md),
+[remoting-after-native-replays-part-of-key](bug-remoting-after-native-replays-part-of-key.md),
+[remoting-blocked-consumer-ignores-reset](bug-remoting-blocked-consumer-ignores-reset.md),
+[remoting-drain-skips-producer-without-session](bug-remoting-drain-skips-producer-without-session.md),
+[remoting-fast-clock-ends-check-immunity](bug-remoting-fast-clock-ends-check-immunity.md),
+[remoting-finished-predecessor-blocks-locks](bug-remoting-finished-predecessor-blocks-locks.md),
+[remoting-follower-commit-undoes-reset](bug-remoting-follower-commit-undoes-reset.md),
+[remoting-invalid-group-stops-other-consumers](bug-remoting-invalid-group-stops-other-consumers.md),
+[remoting-key-lookup-misses-order-key](bug-remoting-key-lookup-misses-order-key.md),
+[remoting-lite-pull-undoes-reset](bug-remoting-lite-pull-undoes-reset.md), [remoting-migrated-timers-early](bug-remoting-migrated-timers-early.md),
+[remoting-migrated-timers-reordered](bug-remoting-migrated-timers-reordered.md),
+[remoting-migration-delivers-recalled-timers](bug-remoting-migration-delivers-recalled-timers.md),
+[remoting-migration-drops-timers-with-one-id](bug-remoting-migration-drops-timers-with-one-id.md),
+[remoting-new-group-stalls-without-controller](bug-remoting-new-group-stalls-without-controller.md),
+[remoting-orderly-broadcast-stalls](bug-remoting-orderly-broadcast-stalls.md),
+[remoting-recall-cancels-acknowledged-timer](bug-remoting-recall-cancels-acknowledged-timer.md),
+[remoting-refused-group-deletion-erases-offsets](bug-remoting-refused-group-deletion-erases-offsets.md),
+[remoting-remove-group-fails-sends](bug-remoting-remove-group-fails-sends.md),
+[remoting-replay-after-split-reordered](bug-remoting-replay-after-split-reordered.md),
+[remoting-republish-sends-to-wrong-topic](bug-remoting-republish-sends-to-wrong-topic.md),
+[remoting-restart-skips-other-members-tags](bug-remoting-restart-skips-other-members-tags.md),
+[remoting-second-member-undoes-restore-reset](bug-remoting-second-member-undoes-restore-reset.md),
+[remoting-split-starves-lite-pull](bug-remoting-split-starves-lite-pull.md),
+[restore-fast-clock-freezes-topology](bug-restore-fast-clock-freezes-topology.md),
+[restore-send-refused-as-deleted](bug-restore-send-refused-as-deleted.md),
+[restore-send-stored-in-other-topic](bug-restore-send-stored-in-other-topic.md),
+[restore-start-omits-removed-group](bug-restore-start-omits-removed-group.md),
+[security-accepted-host-name-fails-tls](bug-security-accepted-host-name-fails-tls.md),
+[security-deleted-grpc-credential-keeps-receiving](bug-security-deleted-grpc-credential-keeps-receiving.md),
+[security-native-check-ignores-topic-permission](bug-security-native-check-ignores-topic-permission.md),
+[security-one-tag-expression-stops-node](bug-security-one-tag-expression-stops-node.md),
+[security-one-zstd-message-stops-node](bug-security-one-zstd-message-stops-node.md),
+[security-producer-retries-wrong-credential](bug-security-producer-retries-wrong-credential.md),
+[security-quotas-not-enforced](bug-security-quotas-not-enforced.md),
+[security-remoting-heartbeat-stops-node](bug-security-remoting-heartbeat-stops-node.md),
+[security-request-quota-delays-deliveries](bug-security-request-quota-delays-deliveries.md),
+[security-unauthenticated-remoting-headers-stop-node](bug-security-unauthenticated-remoting-headers-stop-node.md),
+[security-valid-credential-terminates-consumers](bug-security-valid-credential-terminates-consumers.md),
+[security-yaml-tilde-and-alias-misread](bug-security-yaml-tilde-and-alias-misread.md),
+[server-connections-exhaust-descriptors](bug-server-connections-exhaust-descriptors.md),
+[server-relays-exhaust-descriptors](bug-server-relays-exhaust-descriptors.md),
+[storage-bad-block-in-metadata-stops-node](bug-storage-bad-block-in-metadata-stops-node.md),
+[storage-brief-full-leader-disk-erases-history](bug-storage-brief-full-leader-disk-erases-history.md),
+[storage-compacted-read-error-never-repaired](bug-storage-compacted-read-error-never-repaired.md),
+[storage-damaged-queue-stalls-other-queues](bug-storage-damaged-queue-stalls-other-queues.md),
+[storage-deleted-segment-stops-node](bug-storage-deleted-segment-stops-node.md),
+[storage-directory-sync-enospc-stops-node](bug-storage-directory-sync-enospc-stops-node.md),
+[storage-failed-sync-acknowledged-after-restart](bug-storage-failed-sync-acknowledged-after-restart.md),
+[storage-large-message-deposes-leaders](bug-storage-large-message-deposes-leaders.md), storage-missing-index-file-blocks-snapshot,
+storage-one-enospc-erases-history, [storage-slow-fsync-election-livelock](bug-storage-slow-fsync-election-livelock.md),
+[storage-snapshot-fills-disk-and-never-ends](bug-storage-snapshot-fills-disk-and-never-ends.md),
+[storage-snapshot-never-ends-on-slow-link](bug-storage-snapshot-never-ends-on-slow-link.md),
+[storage-timer-body-write-error-ignored](bug-storage-timer-body-write-error-ignored.md).

@@ -18,6 +18,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.rocketmq.client.consumer.DefaultMQPullConsumer;
 import org.apache.rocketmq.client.producer.DefaultMQProducer;
 import org.apache.rocketmq.common.message.Message;
+import org.apache.rocketmq.common.message.MessageClientIDSetter;
 import org.apache.rocketmq.common.message.MessageExt;
 import org.apache.rocketmq.common.message.MessageQueue;
 import org.apache.rocketmq.remoting.protocol.RemotingCommand;
@@ -69,7 +70,9 @@ class FailureCopyTest extends Scenario {
 
   @Test
   void messageWithTheLargestPropertiesIsDeadLettered() throws Exception {
-    producer.send(createMessage("large", "context", "x".repeat(32_660)));
+    // The client's message id is a property too, and is longer on a host with an IPv6 address.
+    int length = 32_692 - MessageClientIDSetter.createUniqID().length();
+    producer.send(createMessage("large", "context", "x".repeat(length)));
     MessageExt original = readTopic(topic, 1).getFirst();
 
     sendBack(original, DEAD_LETTER_LEVEL);
