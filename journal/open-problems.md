@@ -7,6 +7,7 @@ while those were being fixed. [runs-0.2.md](runs-0.2.md) has the speed of 0.2.0,
 
 | Bug | State | Test that is expected to fail |
 |---|---|---|
+| remoting-calls-share-transaction | Open | **Missing** |
 | [remoting-lite-pull-commit-ignored-after-replay](bug-remoting-lite-pull-commit-ignored-after-replay.md) | Open without an attempt | **Missing** |
 | [remoting-resumed-orderly-member-leaves-gap](bug-remoting-resumed-orderly-member-leaves-gap.md) | Open without an attempt | **Missing** |
 | [remoting-seek-after-old-reset-skips](bug-remoting-seek-after-old-reset-skips.md) | Open without an attempt | **Missing** |
@@ -87,18 +88,19 @@ The first case passes. The bug's file names a further one, mostly by reading, th
 - Not tried: lost or miscounted retries in a migration (U1), its quota and packaging (U17), a retry that passes a filter (U3), an inherited deleted subscription (U6),
   a manifest above one frame (U10), unaccounted memory (U11), recursion in recovery (U12), lateness on saturated machines (U15), the Node.js logger (U18),
   and an unclosed `EmbeddedBroker` (U19).
-- By reading, the new deduplication lets two Remoting half messages with one id and content share a transaction, and can refuse a restarted client whose clock is behind.
+- By reading, the new deduplication can refuse a restarted client whose clock is behind.
 
 ## Checks that are missing
 
 - Each first case was rerun once, on a package from the time of its fix. None was rerun on the final code. That of
-  storage-stale-block-served-as-another-message passes only in a changed, weaker form. A rerun is not recorded for five fixes of RocketMQ sends and checks.
+  storage-stale-block-served-as-another-message passes only in a changed, weaker form.
 - No independent attempt was made to break the gRPC consumer fixes, or the fixes of the regressions. In every other area, such an attempt covered only some fixes.
-- Many tests of Remoting offsets and sends, of memory limits, and of the regressions were not run without their fixes.
+- Many tests of Remoting offsets, of memory limits, and of the regressions were not run without their fixes.
 - The cost of the fixes is not measured. Erasing recycled segments may double the log's writes.
 - Rolling upgrades from 0.1.0 and 0.2.0 had no violation and no failed send on ad5cc537, but only at 2,000 messages/s on one group.
 - There is no data fixture of format version 3, and no large run of new simulator seeds.
 - [test-changes.md](test-changes.md) lists the tests that became weaker. `FailureCopyTest` now derives its size from the message id's length, without a second reader.
+  The fix of [a promotion's refusal](bug-recovery-promotion-refused-by-unready-leader.md) has no deterministic test.
 - `OverloadScenarioTest.overloadWithOneFollowerDownKeepsGoodputAndPunctuality` passes with its seed, but 2 of 6 seeds exceed its limit. Smaller commit windows lost goodput.
 - `AbandonedSendTest` and `FieldParityTest.retryAndDeadLetter` each failed once on a loaded machine, for unknown reasons. Under heavy load, sends of `rocketmq-tests` still time out.
 
