@@ -7,7 +7,7 @@ while those were being fixed. [runs-0.2.md](runs-0.2.md) has the speed of 0.2.0,
 
 | Bug | State | Test that is expected to fail |
 |---|---|---|
-| remoting-calls-share-transaction | Open | **Missing** |
+| [remoting-calls-share-transaction](bug-remoting-calls-share-transaction.md) | Partly fixed | Yes |
 | [remoting-lite-pull-commit-ignored-after-replay](bug-remoting-lite-pull-commit-ignored-after-replay.md) | Open without an attempt | **Missing** |
 | [remoting-resumed-orderly-member-leaves-gap](bug-remoting-resumed-orderly-member-leaves-gap.md) | Open without an attempt | **Missing** |
 | [remoting-seek-after-old-reset-skips](bug-remoting-seek-after-old-reset-skips.md) | Open without an attempt | **Missing** |

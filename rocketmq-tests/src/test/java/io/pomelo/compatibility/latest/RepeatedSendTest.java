@@ -118,6 +118,23 @@ class RepeatedSendTest extends Scenario {
   }
 
   @Test
+  void callsWithAKeyThatNoRecentCallGeneratedHaveSeparateTransactions() throws Exception {
+    sendHalfMessageTwice(60_000);
+
+    assertThat(listMessages()).hasSize(2);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "remoting-calls-share-transaction",
+      message = "(?s).*transactions of two calls.*")
+  void callsWithOneRecentKeyHaveSeparateTransactions() throws Exception {
+    sendHalfMessageTwice(0);
+
+    assertThat(listMessages()).as("transactions of two calls").hasSize(2);
+  }
+
+  @Test
   void attemptThatArrivesAfterItsTimeoutIsNotStored() throws Exception {
     createTopic(1);
     Message late = createMessage("late", SHARDING_KEY, "order-1");
@@ -165,6 +182,15 @@ class RepeatedSendTest extends Scenario {
     }
 
     assertThat(listMessages()).as("messages of the key").hasSize(1);
+  }
+
+  private void sendHalfMessageTwice(long keyAgeMs) throws Exception {
+    createTopic(1);
+    Message half = createMessage("half", "TRAN_MSG", true);
+    MessageAccessor.putProperty(half, "PGROUP", group);
+    long bornAtMs = beginCall(half) + keyAgeMs;
+    sendAttempt(FIRST_GROUP_NODE, createAttempt(half, bornAtMs + 1));
+    sendAttempt(FIRST_GROUP_NODE, createAttempt(half, bornAtMs));
   }
 
   private void recallAttemptAfterAcknowledgement(int nodeId) throws Exception {

@@ -17,11 +17,13 @@ final class SendAttempts {
 
   /**
    * Only a half message gets a call id. For any other, a retry after a lost acknowledgement equals
-   * a second send of the same object, which must be stored.
+   * a second send of the same object, which must be stored. A key that the present call has not
+   * generated can belong to several calls.
    */
   static boolean hasCallId(RocketMqMessage message) {
-    return message.isTransactional()
-        && UniqueKey.tryParse(message) != null
+    UniqueKey key = message.isTransactional() ? UniqueKey.tryParse(message) : null;
+    return key != null
+        && key.ageMs() <= UniqueKey.MAX_CALL_DURATION_MS
         && !message.getProperties().containsKey(ACKNOWLEDGED_PROPERTY)
         && !message.getProperties().containsKey(RECEIVED_PROPERTY);
   }
