@@ -89,12 +89,18 @@ The first case passes. The bug's file names a further one, mostly by reading, th
   a manifest above one frame (U10), unaccounted memory (U11), recursion in recovery (U12), lateness on saturated machines (U15), the Node.js logger (U18),
   and an unclosed `EmbeddedBroker` (U19).
 - By reading, the new deduplication can refuse a restarted client whose clock is behind.
+- An independent model read the disk and retention fixes, ran nothing, and suspects these:
+  - A new leader applies a stale `quotaCapacityBytes` (`GroupCapacity.recordSample`), and temporary files on two disks shrink the automatic quota
+    (`TopicSizeScan.evaluateTopic`). Either would delete unconsumed messages under the `drop` policy. Both are new in 0.3.0.
+  - `SnapshotReceiver.needsSpaceOfOldState` can discard the last good copy of a record. This is new in 0.3.0.
+  - An older leader may not parse the capacity field of `AppendResponse`, which a file system smaller than `disk-budget` adds.
+  - Topic deletions under 10 s apart each reset `deletionPassMs` in `CompactionService`, which postpones freeing their space.
 
 ## Checks that are missing
 
 - Each first case was rerun once, on a package from the time of its fix. None was rerun on the final code. That of
   storage-stale-block-served-as-another-message passes only in a changed, weaker form.
-- No independent attempt was made to break the gRPC consumer fixes, or the fixes of the regressions. In every other area, such an attempt covered only some fixes.
+- No independent attempt was made to break the gRPC consumer fixes, the disk and retention fixes, or the fixes of the regressions. In every other area, such an attempt covered only some fixes.
 - Many tests of Remoting offsets, of memory limits, and of the regressions were not run without their fixes.
 - The cost of the fixes is not measured. Erasing recycled segments may double the log's writes.
 - Rolling upgrades from 0.1.0 and 0.2.0 had no violation and no failed send on ad5cc537, but only at 2,000 messages/s on one group.
@@ -103,6 +109,8 @@ The first case passes. The bug's file names a further one, mostly by reading, th
   The fix of [a promotion's refusal](bug-recovery-promotion-refused-by-unready-leader.md) has no deterministic test.
 - `OverloadScenarioTest.overloadWithOneFollowerDownKeepsGoodputAndPunctuality` passes with its seed, but 2 of 6 seeds exceed its limit. Smaller commit windows lost goodput.
 - `AbandonedSendTest` and `FieldParityTest.retryAndDeadLetter` each failed once on a loaded machine, for unknown reasons. Under heavy load, sends of `rocketmq-tests` still time out.
+- `RequestSequenceTest.newGroupOfALongQueueKeepsTheOffsetOfItsFirstPull` failed once, on 42275637, while a second build ran. `SendScheduler`, which is new in 0.3.0,
+  refused a send with code 14: it had "no buffer space to decode it" within 1,500 ms. This may be a regression rather than a fault of the test.
 
 ## Fixed
 
