@@ -111,6 +111,8 @@ The first case passes. The bug's file names a further one, mostly by reading, th
 - `AbandonedSendTest` and `FieldParityTest.retryAndDeadLetter` each failed once on a loaded machine, for unknown reasons. Under heavy load, sends of `rocketmq-tests` still time out.
 - `RequestSequenceTest.newGroupOfALongQueueKeepsTheOffsetOfItsFirstPull` failed once, on 42275637, while a second build ran. `SendScheduler`, which is new in 0.3.0,
   refused a send with code 14: it had "no buffer space to decode it" within 1,500 ms. This may be a regression rather than a fault of the test.
+- `ExtremeOperationsTest` of `rocketmq-tests` failed once, on 9c91cc52, while a second build ran: a send of the largest batch threw `RemotingSendRequestException`.
+  The cause is unknown. Each of these two tests passed in three other builds, but **no full `.ci/run` of 0.3.0 has passed**.
 
 ## Fixed
 
