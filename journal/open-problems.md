@@ -113,6 +113,10 @@ The first case passes. The bug's file names a further one, mostly by reading, th
   refused a send with code 14: it had "no buffer space to decode it" within 1,500 ms. This may be a regression rather than a fault of the test.
 - `ExtremeOperationsTest` of `rocketmq-tests` failed once, on 9c91cc52, while a second build ran: a send of the largest batch threw `RemotingSendRequestException`.
   The cause is unknown. Each of these two tests passed in three other builds, but **no full `.ci/run` of 0.3.0 has passed**.
+- `FailureCopyTest`'s change may hide a newly stored property. Compare the largest accepted properties with those of 0.2.0.
+- The eight open bugs marked **Missing**, K18 and most remaining cases need a test that is expected to fail.
+- storage-missing-index-file-blocks-snapshot and storage-one-enospc-erases-history have no journal file under their own names.
+- Of the test and simulator classes with lines removed or changed since 5a480dc3, 2 are not named in [test-changes.md](test-changes.md). A second reader must confirm that each is covered.
 
 ## Fixed
 
