@@ -6,4 +6,4 @@
 - **Fix:** The version follows from the backup's time, so all nodes of a restore get one plan, and a late one cannot undo a replacement either.
   A group's leader sends an unpublished plan to the controller, which exceeds it. That covers the restore of a single group.
 - **Test:** `ClusterBackupTest#nodesThatAreRestoredAtDifferentTimesGetTheSamePlan`, `TopologyRecoveryTest#controllerExceedsPlanThatOnlyAGroupWithoutControllerNodesHas`.
-- **Limit:** By reading, a running controller ignores new addresses in the restore of a single group if it has begun a restore generation since the backup. Restore at the published addresses.
+- **Regression:** [A second restore ignored new addresses](bug-restore-second-group-restore-ignores-addresses.md).

@@ -142,6 +142,7 @@ public final class Broker implements StateMachine, RequestHandler {
             recordIds,
             budgets,
             queues,
+            queues.getExclusion(),
             timers,
             transactions,
             sessions,
@@ -239,6 +240,7 @@ public final class Broker implements StateMachine, RequestHandler {
   /** Handles a request. Its body must have passed {@code ProduceBatch.validateFrame}. */
   @Override
   public void handleRequest(Request request, ByteBuf body) {
+    queues.getExclusion().checkNotExcluded();
     dispatcher.handleRequest(request, body);
   }
 

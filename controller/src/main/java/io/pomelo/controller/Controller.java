@@ -296,6 +296,7 @@ public final class Controller implements StateMachine, RequestHandler {
     }
     if (report != null) {
       Objects.requireNonNull(driver).addReport(report, watch.knownVersion());
+      driver.getRecovery().checkGroupRecoverable(report.groupId());
       if (log.getFormatVersion() >= FormatVersion.V2) {
         catalog.getBudgets().proposeBudget(report, proposer);
       }

@@ -5,6 +5,7 @@ import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.GroupMetadata;
 import io.pomelo.protocol.metadata.MetadataUpdate;
 import io.pomelo.protocol.metadata.Topology;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -13,6 +14,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Passes metadata updates to a broker group, except one that would delete its messages by omitting
  * it. A removal first drains the group, so only a controller that has lost the group sends that.
+ * The group is then excluded: it serves no client until a controller knows it again.
  */
 public final class GroupRemovalGuard implements Consumer<MetadataUpdate> {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupRemovalGuard.class);
@@ -20,34 +22,65 @@ public final class GroupRemovalGuard implements Consumer<MetadataUpdate> {
   private final int groupId;
   private final Supplier<ClusterMetadata> appliedMetadata;
   private final Consumer<MetadataUpdate> updateListener;
-  private long refusedVersion;
+  private final BooleanSupplier isExcluded;
+  private final Runnable exclusionListener;
 
   public GroupRemovalGuard(
       int groupId,
       Supplier<ClusterMetadata> appliedMetadata,
-      Consumer<MetadataUpdate> updateListener) {
+      Consumer<MetadataUpdate> updateListener,
+      BooleanSupplier isExcluded,
+      Runnable exclusionListener) {
     this.groupId = groupId;
     this.appliedMetadata = appliedMetadata;
     this.updateListener = updateListener;
+    this.isExcluded = isExcluded;
+    this.exclusionListener = exclusionListener;
   }
 
   @Override
   public void accept(MetadataUpdate update) {
-    GroupMetadata group = appliedMetadata.get().getTopology().findGroup(groupId);
+    if (isGroupLost(update)) {
+      excludeGroup();
+    } else {
+      updateListener.accept(update);
+    }
+  }
+
+  void excludeGroup() {
+    if (!isExcluded.getAsBoolean()) {
+      LOGGER.error(
+          "Group {} keeps its messages, and refuses clients: the controller was restored to a state that lacks the group",
+          groupId);
+    }
+    exclusionListener.run();
+  }
+
+  /**
+   * Ends an exclusion if the controller has since copied the group's version from another group.
+   */
+  void onControllerResponse(MetadataUpdate update) {
+    if (isExcluded.getAsBoolean() && update.version() == appliedMetadata.get().getVersion()) {
+      updateListener.accept(update);
+    }
+  }
+
+  private boolean isGroupLost(MetadataUpdate update) {
+    ClusterMetadata applied = appliedMetadata.get();
+    GroupMetadata group = applied.getTopology().findGroup(groupId);
     Topology topology = update.topology();
     if (group == null
-        || !group.isActive()
         || topology == null
-        || topology.findGroup(groupId) != null
         || RestoreGeneration.getGeneration(update.version())
-            == RestoreGeneration.getGeneration(appliedMetadata.get().getVersion())) {
-      updateListener.accept(update);
-    } else if (update.version() != refusedVersion) {
-      refusedVersion = update.version();
-      LOGGER.error(
-          "Group {} keeps its messages, and refuses metadata version {}: the controller was restored to a state that lacks the group",
-          groupId,
-          update.version());
+            == RestoreGeneration.getGeneration(applied.getVersion())) {
+      return false;
     }
+    GroupMetadata listedGroup = topology.findGroup(groupId);
+    if (listedGroup != null) {
+      // The restored controller may have given the id to a new group.
+      return !listedGroup.initialDirectoryIds().equals(group.initialDirectoryIds());
+    }
+    return group.isActive()
+        || applied.streamTopics().anyMatch(topic -> !topic.listRanges(groupId).isEmpty());
   }
 }

@@ -4,6 +4,7 @@ import io.pomelo.controller.GrowthStep.Action;
 import io.pomelo.controller.MetadataCatalog.UnpublishedMove;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.growth.GroupReport;
 import io.pomelo.protocol.growth.GrowthStatus;
 import io.pomelo.protocol.growth.GrowthWait;
@@ -98,7 +99,11 @@ final class GrowthDriver {
   }
 
   void addReport(GroupReport report, long appliedVersion) {
-    if (catalog.getMetadata().getTopology().findGroup(report.groupId()) != null) {
+    ClusterMetadata metadata = catalog.getMetadata();
+    // A report of an earlier generation may be from a lost group whose id has been reused.
+    if (metadata.getTopology().findGroup(report.groupId()) != null
+        && RestoreGeneration.getGeneration(appliedVersion)
+            >= RestoreGeneration.getGeneration(metadata.getVersion())) {
       reports.addReport(report, appliedVersion);
     }
     recovery.recordVersion(report.groupId(), appliedVersion);

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
@@ -83,6 +84,26 @@ final class MetadataRecovery {
    * Returns the groups that have not reported, or that have a version which the controller lacks.
    */
   List<Integer> listAwaitedGroupIds() {
+    return listPossibleGroupIds().stream()
+        .filter(groupId -> !catalog.isGroupRemoved(groupId))
+        .filter(groupId -> !versionsByGroupId.containsKey(groupId) || isAhead(groupId))
+        .toList();
+  }
+
+  /**
+   * Throws GROUP_NOT_FOUND if the recovery continues without a group that has reported. That group
+   * would otherwise accept sends until the generation begins.
+   */
+  void checkGroupRecoverable(int groupId) {
+    if (isPending()
+        && !catalog.isGroupRemoved(groupId)
+        && !listPossibleGroupIds().contains(groupId)) {
+      throw new PomeloException(
+          ErrorCode.GROUP_NOT_FOUND, "the restored cluster has no group " + groupId);
+    }
+  }
+
+  private Set<Integer> listPossibleGroupIds() {
     Topology published = catalog.getMetadata().getTopology();
     Set<Integer> groupIds = new TreeSet<>();
     published.groups().forEach(group -> groupIds.add(group.groupId()));
@@ -92,14 +113,14 @@ final class MetadataRecovery {
     }
     versionsByGroupId.forEach(
         (groupId, reported) -> {
-          if (clock.getMonotonicNanos() - reported.receivedNanos() < UNKNOWN_GROUP_TIMEOUT_NANOS) {
+          // Such a group sends its plan next, which cannot replace one of a later version.
+          if (reported.version() > plannedTopology.version()
+              && clock.getMonotonicNanos() - reported.receivedNanos()
+                  < UNKNOWN_GROUP_TIMEOUT_NANOS) {
             groupIds.add(groupId);
           }
         });
-    return groupIds.stream()
-        .filter(groupId -> !catalog.isGroupRemoved(groupId))
-        .filter(groupId -> !versionsByGroupId.containsKey(groupId) || isAhead(groupId))
-        .toList();
+    return groupIds;
   }
 
   /** {@code topology} is the newest that the node has from any source. */

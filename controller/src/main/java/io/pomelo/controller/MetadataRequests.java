@@ -31,6 +31,7 @@ public final class MetadataRequests implements MetadataSynchronizer.RequestSende
   private final NodeRequestSender transport;
   private final Supplier<BootstrapPlan> plan;
   private final Supplier<GroupReport> report;
+  private final GroupRemovalGuard guard;
 
   /** The controller nodes that have been sent the plan, and have known no leader since. */
   private final Set<Integer> informedNodeIds = new HashSet<>();
@@ -41,11 +42,13 @@ public final class MetadataRequests implements MetadataSynchronizer.RequestSende
       int groupId,
       NodeRequestSender transport,
       Supplier<BootstrapPlan> plan,
-      Supplier<GroupReport> report) {
+      Supplier<GroupReport> report,
+      GroupRemovalGuard guard) {
     this.groupId = groupId;
     this.transport = transport;
     this.plan = plan;
     this.report = report;
+    this.guard = guard;
   }
 
   @Override
@@ -59,6 +62,7 @@ public final class MetadataRequests implements MetadataSynchronizer.RequestSende
           @Override
           public void onUpdate(MetadataUpdate update) {
             informedNodeIds.clear();
+            guard.onControllerResponse(update);
             long planVersion = plan.get().topology().version();
             // Only a restore or a promotion creates a first value, and the controller exceeds it.
             if (planVersion > update.version() || RestoreGeneration.isFirstValue(planVersion)) {
@@ -79,6 +83,9 @@ public final class MetadataRequests implements MetadataSynchronizer.RequestSende
    * metadata it has to await.
    */
   private void handleWatchFailure(int nodeId, ErrorCode errorCode, int leaderId) {
+    if (errorCode == ErrorCode.GROUP_NOT_FOUND) {
+      guard.excludeGroup();
+    }
     if (errorCode != ErrorCode.NOT_LEADER || leaderId != ErrorResponse.NO_LEADER) {
       informedNodeIds.remove(nodeId);
     } else if (informedNodeIds.add(nodeId)) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.GroupMetadata;
+import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,11 +23,43 @@ class GroupRemovalGuardTest {
         applied.changeTopology(List.of(node), applied.getGroups().subList(0, 1), List.of(0));
     List<Long> passedVersions = new ArrayList<>();
     GroupRemovalGuard guard =
-        new GroupRemovalGuard(1, () -> applied, update -> passedVersions.add(update.version()));
+        new GroupRemovalGuard(
+            1,
+            () -> applied,
+            update -> passedVersions.add(update.version()),
+            () -> false,
+            () -> {});
 
     guard.accept(reduced.skipToVersion(RestoreGeneration.getFirstValue(1)).getUpdateSince(0));
     guard.accept(reduced.getUpdateSince(0));
 
     assertThat(passedVersions).containsExactly(reduced.getVersion());
+  }
+
+  @Test
+  void groupIsExcludedIfItsIdIsReusedAndReturnsIfTheControllerHasItsVersion() {
+    ClusterMetadata applied =
+        ClusterMetadata.createInitial(
+            new UUID(1, 2), List.of(new NodeMetadata(0, 0, "a:7400", "a:7401")), List.of(0));
+    List<String> events = new ArrayList<>();
+    GroupRemovalGuard guard =
+        new GroupRemovalGuard(
+            0,
+            () -> applied,
+            update -> events.add("version " + update.version()),
+            () -> events.contains("exclusion"),
+            () -> events.add("exclusion"));
+    GroupMetadata otherGroup =
+        new GroupMetadata(0, null, GroupStatus.ACTIVE, List.of(new UUID(3, 4)));
+
+    guard.onControllerResponse(applied.getUpdateSince(1));
+    guard.accept(
+        applied
+            .skipToVersion(RestoreGeneration.getFirstValue(1))
+            .changeTopology(applied.getNodes(), List.of(otherGroup), List.of(0))
+            .getUpdateSince(1));
+    guard.onControllerResponse(applied.getUpdateSince(1));
+
+    assertThat(events).containsExactly("exclusion", "version 1");
   }
 }

@@ -2,12 +2,14 @@ package io.pomelo.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.ManualClock;
+import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.frame.Request;
@@ -29,6 +31,7 @@ import io.pomelo.protocol.metadata.RebalanceRequest;
 import io.pomelo.protocol.metadata.SetGroupStatusRequest;
 import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.metadata.WatchMetadataRequest;
 import io.pomelo.raft.machine.LocalReplicatedLog;
 import io.pomelo.storage.checkpoint.Checkpoint;
@@ -135,6 +138,42 @@ class GrowthTest {
 
     assertThatThrownBy(() -> createTopic("orders", 1))
         .hasMessageContaining("waits for the metadata of groups [1]");
+  }
+
+  @Test
+  void restoredControllerRefusesAndDoesNotAwaitAGroupThatItsPlanLacks() {
+    log.setRestoreGeneration(2);
+    Topology backup = initialMetadata.getTopology();
+    Topology planned =
+        new Topology(
+            RestoreGeneration.getFirstValue(1),
+            backup.nodes(),
+            backup.groups(),
+            backup.controllerNodeIds());
+    recoverMetadata(planned);
+
+    Throwable refusal = catchThrowable(() -> synchronizeGroup(1, 5));
+    synchronizeGroup(0, 1);
+    recoverMetadata(planned);
+
+    createTopic("orders", 1);
+    assertThat(refusal).hasMessageContaining("has no group 1");
+  }
+
+  @Test
+  void reportOfAnEarlierGenerationDoesNotReplaceThatOfAGroupWithTheSameId() {
+    log.setRestoreGeneration(1);
+    synchronizeGroup(0, 1);
+    recoverMetadata(initialMetadata.getTopology());
+    createTopic("orders", 8);
+    addGroup(1);
+    long version = rebalanceGroups();
+
+    synchronizeGroup(1, version);
+    synchronizeGroup(1, 5);
+    synchronizeGroup(0, version);
+
+    assertThat(synchronizeGroup(0, version).version()).isEqualTo(version + 1);
   }
 
   @Test
@@ -248,6 +287,11 @@ class GrowthTest {
     MemoryCheckpointBuilder builder = new MemoryCheckpointBuilder();
     controller.captureCheckpoint(builder);
     replaceController(builder.publish());
+  }
+
+  private void recoverMetadata(Topology plannedTopology) {
+    controller.recoverMetadata((_, _, _, _) -> {}, plannedTopology);
+    log.applyCommands(controller);
   }
 
   private void replaceController(Checkpoint checkpoint) {

@@ -69,17 +69,22 @@ public final class NodeReplicas {
 
     Supplier<Topology> topology = () -> plan.get().topology();
     balancer = new LeaderBalancer(broker, groupId, topology, clock);
+    GroupRemovalGuard guard =
+        new GroupRemovalGuard(
+            groupId,
+            () -> getBroker().getMetadata(),
+            update -> getBroker().proposeMetadataUpdate(update),
+            () -> getBroker().getQueues().getExclusion().isExcluded(),
+            () -> getBroker().getQueues().getExclusion().proposeExclusion());
     synchronizer =
         new MetadataSynchronizer(
             clock,
             broker::isLeader,
             () -> getBroker().getMetadata(),
             () -> topology.get().controllerNodeIds(),
-            new MetadataRequests(groupId, requestSender, plan, () -> getBroker().createReport()),
-            new GroupRemovalGuard(
-                groupId,
-                () -> getBroker().getMetadata(),
-                update -> getBroker().proposeMetadataUpdate(update)));
+            new MetadataRequests(
+                groupId, requestSender, plan, () -> getBroker().createReport(), guard),
+            guard);
   }
 
   private void addReplica(int groupId, Replica<?> replica) {

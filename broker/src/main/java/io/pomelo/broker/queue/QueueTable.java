@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.core.Command;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.core.Dispatcher;
 import io.pomelo.broker.core.MemoryLedger;
@@ -59,6 +60,7 @@ public final class QueueTable implements BrokerComponent {
   private final QueueIndexStore indexStore;
   private final VisibilityTimeline timeline = new VisibilityTimeline();
   private final QueueSeals seals;
+  private final GroupExclusion exclusion;
   private final List<QueueListener> listeners = new ArrayList<>();
   private final List<Consumer<TopicMetadata>> deletionListeners = new ArrayList<>();
   private final Int2ObjectHashMap<TopicMetadata> topicsById = new Int2ObjectHashMap<>();
@@ -89,6 +91,7 @@ public final class QueueTable implements BrokerComponent {
             context.options().getIndexMemoryBytes(),
             checkpoint);
     seals = new QueueSeals(indexStore);
+    exclusion = new GroupExclusion(context, checkpoint);
     context
         .memory()
         .registerRecount(MemoryUse.QUEUES, () -> streamQueueIds().count() * MemoryUse.QUEUE_BYTES);
@@ -104,16 +107,25 @@ public final class QueueTable implements BrokerComponent {
       restoreState(section);
     }
     capturedMetadataVersion = metadata.getVersion();
-    dispatcher.registerCommandHandler(
-        CommandType.UPDATE_METADATA,
-        command -> {
-          installMetadata(
-              metadata.applyUpdate(MetadataUpdate.decode(command.body())),
-              context.log().getFormatVersion() < FormatVersion.V2 ? 0 : command.position());
-          return true;
-        });
+    dispatcher.registerCommandHandler(CommandType.UPDATE_METADATA, this::applyMetadataUpdate);
     dispatcher.registerRequestHandler(
         FrameType.GET_METADATA, GetMetadataRequest::decode, this::handleGetMetadata);
+  }
+
+  /** A command without a body excludes the group. */
+  private boolean applyMetadataUpdate(Command command) {
+    if (!command.body().isReadable()) {
+      exclusion.applyExclusion(true);
+      return true;
+    }
+    MetadataUpdate update = MetadataUpdate.decode(command.body());
+    installMetadata(
+        metadata.applyUpdate(update),
+        context.log().getFormatVersion() < FormatVersion.V2 ? 0 : command.position());
+    if (update.version() == metadata.getVersion()) {
+      exclusion.applyExclusion(false);
+    }
+    return true;
   }
 
   /**
@@ -174,6 +186,10 @@ public final class QueueTable implements BrokerComponent {
    */
   public MemoryLedger getMemory() {
     return context.memory();
+  }
+
+  public GroupExclusion getExclusion() {
+    return exclusion;
   }
 
   public QueueSeals getSeals() {

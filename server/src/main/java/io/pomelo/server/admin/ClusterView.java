@@ -87,7 +87,7 @@ public record ClusterView(
   }
 
   /** Unlike {@link #findLeader}, this includes a leader that does not serve yet. */
-  boolean isLeaderKnown(int groupId) {
+  public boolean isLeaderKnown(int groupId) {
     return listMembers(groupId).stream()
         .flatMap(member -> findReplica(groupId, member).stream())
         .anyMatch(replica -> replica.leaderId() >= 0);

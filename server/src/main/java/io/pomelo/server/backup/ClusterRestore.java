@@ -3,6 +3,7 @@ package io.pomelo.server.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.raft.config.Membership;
 import io.pomelo.raft.config.ReplicaOptions;
@@ -30,6 +31,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,19 +129,16 @@ public final class ClusterRestore {
     List<NodeMetadata> nodes =
         oldPlan.topology().nodes().stream().map(node -> findNewAddresses(node, configs)).toList();
     // With the current time, the plan of a node that is restored late would override newer ones.
-    BootstrapPlan plan = oldPlan.relocateNodes(nodes, manifest.timeMs());
+    BootstrapPlan backupPlan = oldPlan.relocateNodes(nodes, manifest.timeMs());
     List<NodeConfig> selected =
-        configs.stream()
-            .filter(config -> plan.topology().findNode(config.nodeId()) != null)
-            .filter(filter)
-            .toList();
+        configs.stream().filter(config -> hasNode(config.nodeId())).filter(filter).toList();
     if (selected.isEmpty()) {
       throw new ConfigurationException("no node of the backup is selected in " + cluster.path());
     }
     for (NodeConfig config : selected) {
       checkEmpty(config.dataDirectory());
     }
-    checkRunningNodes(cluster, plan, selected);
+    BootstrapPlan plan = reconcileWithRunningNodes(cluster, backupPlan, selected);
     for (NodeConfig config : configs) {
       if (plan.topology().findNode(config.nodeId()) == null) {
         cluster.markRemoved(config.nodeId());
@@ -153,17 +152,13 @@ public final class ClusterRestore {
     return selected;
   }
 
-  /**
-   * A running controller publishes all addresses of a restored node's plan, so an outdated
-   * configuration file would undo the replacement of a node in another group.
-   */
-  private static void checkRunningNodes(
+  /** Returns {@code plan}, or one that moves the selected groups within the running cluster. */
+  private BootstrapPlan reconcileWithRunningNodes(
       ClusterDirectory cluster, BootstrapPlan plan, List<NodeConfig> selected) throws IOException {
+    Predicate<NodeMetadata> isInSelectedGroup =
+        node -> selected.stream().anyMatch(config -> config.groupId() == node.groupId());
     List<NodeMetadata> otherNodes =
-        plan.topology().nodes().stream()
-            .filter(
-                node -> selected.stream().noneMatch(config -> config.groupId() == node.groupId()))
-            .toList();
+        plan.topology().nodes().stream().filter(isInSelectedGroup.negate()).toList();
     ClusterView view;
     try {
       view =
@@ -172,12 +167,50 @@ public final class ClusterRestore {
               otherNodes.stream().map(node -> HostPort.parse(node.clientAddress())).toList());
     } catch (IOException _) {
       // No other group runs.
-      return;
+      return plan;
     }
+    if (!view.plan().hasSameOrigin(plan)) {
+      return plan;
+    }
+    checkRunningNodes(cluster, view, otherNodes);
+    Topology running = view.plan().topology();
+    if (selected.stream().anyMatch(config -> running.findNode(config.nodeId()) == null)) {
+      return plan;
+    }
+    List<NodeMetadata> movedNodes =
+        plan.topology().nodes().stream()
+            .filter(isInSelectedGroup)
+            .filter(node -> !running.nodes().contains(node))
+            // The file of a node that serves in its group is outdated.
+            .filter(
+                node ->
+                    selected.stream().anyMatch(config -> config.nodeId() == node.nodeId())
+                        || view.findReplica(node.groupId(), node)
+                            .filter(replica -> replica.leaderId() >= 0)
+                            .isEmpty())
+            .toList();
+    if (movedNodes.isEmpty() && running.version() >= plan.topology().version()) {
+      return plan;
+    }
+    // Groups that are restored one after another get equal versions, and need equal addresses.
+    List<NodeMetadata> backupNodes = manifest.decodePlan().topology().nodes();
+    return view.plan()
+        .relocateNodes(
+            Stream.concat(
+                    movedNodes.stream(),
+                    otherNodes.stream()
+                        .filter(
+                            node ->
+                                !backupNodes.contains(node) && !view.isLeaderKnown(node.groupId())))
+                .toList(),
+            manifest.timeMs());
+  }
+
+  /** An outdated configuration file could undo the replacement of a node in another group. */
+  private static void checkRunningNodes(
+      ClusterDirectory cluster, ClusterView view, List<NodeMetadata> otherNodes) {
     for (NodeMetadata node : otherNodes) {
-      if (view.plan().hasSameOrigin(plan)
-          && view.reports().containsKey(node.nodeId())
-          && !view.getNode(node.nodeId()).equals(node)) {
+      if (view.reports().containsKey(node.nodeId()) && !view.getNode(node.nodeId()).equals(node)) {
         throw new ConfigurationException(
             "node %d runs at %s, but %s has %s; correct that file, or stop the node"
                 .formatted(

@@ -11,6 +11,7 @@ import io.pomelo.server.Node;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.server.config.Setting;
 import io.pomelo.server.config.Settings;
+import io.pomelo.storage.file.LocalFileSystem;
 import io.pomelo.storage.file.MemoryFileSystem;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -42,6 +43,10 @@ final class InProcessNode implements AutoCloseable {
 
   void start() throws IOException {
     node = Node.start(NodeConfig.parse(settings), fileSystem, failures::add);
+  }
+
+  void startOnLocalDisk(NodeConfig config) throws IOException {
+    node = Node.start(config, new LocalFileSystem(), failures::add);
   }
 
   NodeStatus fetchStatus() throws IOException {

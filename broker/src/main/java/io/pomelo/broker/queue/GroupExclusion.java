@@ -1,0 +1,86 @@
+package io.pomelo.broker.queue;
+
+import io.netty.buffer.Unpooled;
+import io.pomelo.broker.core.BrokerComponent;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.core.CommandType;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.node.HealthCause;
+import io.pomelo.protocol.node.HealthIssue;
+import io.pomelo.storage.checkpoint.Checkpoint;
+import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import java.util.List;
+
+/**
+ * Whether a restored controller continues without this group. Such a group keeps its messages and
+ * refuses all requests, because no consumer of the cluster would get what it acknowledges.
+ */
+public final class GroupExclusion implements BrokerComponent {
+  private static final String SECTION = "group-exclusion";
+
+  private final BrokerContext context;
+  private boolean isCommitted;
+
+  /** Precedes the commit on the leader, and is the only state below format version 3. */
+  private boolean isKnownToLeader;
+
+  GroupExclusion(BrokerContext context, Checkpoint checkpoint) {
+    this.context = context;
+    isCommitted = checkpoint.getSection(SECTION) != null;
+  }
+
+  public boolean isExcluded() {
+    return isCommitted || isKnownToLeader;
+  }
+
+  /** Excludes the group until it applies current metadata, if this replica leads. */
+  public void proposeExclusion() {
+    if (context.log().isLeader()) {
+      isKnownToLeader = true;
+      if (!isCommitted && context.log().getFormatVersion() >= FormatVersion.V3) {
+        context.proposer().proposeCommand(CommandType.UPDATE_METADATA, Encodable.EMPTY);
+      }
+    }
+  }
+
+  void applyExclusion(boolean isExcluded) {
+    isCommitted = isExcluded;
+    isKnownToLeader = false;
+  }
+
+  /** Throws the retryable REPLICA_UNAVAILABLE while the group is excluded. */
+  public void checkNotExcluded() {
+    if (isExcluded()) {
+      throw new PomeloException(ErrorCode.REPLICA_UNAVAILABLE, describeCause());
+    }
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    isKnownToLeader = false;
+  }
+
+  @Override
+  public void captureCheckpoint(CheckpointBuilder builder) {
+    if (isCommitted) {
+      builder.addSection(SECTION, Unpooled.buffer());
+    }
+  }
+
+  @Override
+  public void collectHealthIssues(List<HealthIssue> issues) {
+    if (isExcluded()) {
+      issues.add(
+          new HealthIssue(
+              HealthCause.DATA_LOST,
+              "The node refuses clients, and its messages are not delivered: " + describeCause()));
+    }
+  }
+
+  private String describeCause() {
+    return "the controller was restored to a state that lacks group " + context.groupId();
+  }
+}
