@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.rocketmq.client.exception.MQBrokerException;
+import org.apache.rocketmq.client.impl.MQClientManager;
 import org.apache.rocketmq.client.producer.DefaultMQProducer;
 import org.apache.rocketmq.common.message.Message;
 import org.apache.rocketmq.common.message.MessageQueue;
@@ -25,6 +26,7 @@ class AbandonedSendTest extends Scenario {
     List<Long> followerPids = new ArrayList<>();
     for (int groupId = 0; groupId < TestCluster.GROUP_COUNT; groupId++) {
       int leaderId = cluster.awaitLeader(groupId);
+      awaitMaster(producer, groupId, leaderId);
       IntStream.range(3 * groupId, 3 * groupId + 3)
           .filter(nodeId -> nodeId != leaderId)
           .forEach(nodeId -> followerPids.add(cluster.findPid(nodeId).orElseThrow()));
@@ -53,6 +55,17 @@ class AbandonedSendTest extends Scenario {
     var received = consumeOrderly();
     awaitBodies(received, List.of("last"));
     assertThat(getBodies(received)).doesNotContain("default timeout", "short timeout");
+  }
+
+  /** A route can name a follower, which answers no send while it is suspended. */
+  private static void awaitMaster(DefaultMQProducer producer, int groupId, int nodeId) {
+    var client = MQClientManager.getInstance().getOrCreateMQClientInstance(producer);
+    awaitAssertion(
+        () -> {
+          client.updateTopicRouteInfoFromNameServer(TestCluster.getClusterName());
+          assertThat(client.findBrokerAddressInPublish("group-" + groupId))
+              .isEqualTo(TestCluster.getAddress(nodeId));
+        });
   }
 
   private Message createKeyedMessage(String body) {

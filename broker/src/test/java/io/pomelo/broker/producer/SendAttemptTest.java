@@ -8,6 +8,7 @@ import io.pomelo.broker.BrokerFixture;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.producer.LeaderTime;
@@ -91,6 +92,18 @@ class SendAttemptTest {
     sendTimedAttempt("higher request id", 3, 1, 300_000);
 
     assertThat(fixture.readBodies("orders")).hasSize(4);
+  }
+
+  /** In a container, a restarted process can have the same client id. Its request ids restart. */
+  @Test
+  @ExpectedFailure(
+      bug = "remoting-restarted-client-with-slow-clock-refused",
+      message = "(?s).*sends of both processes.*")
+  void clientCanRestartWithAnEarlierClock() {
+    sendTimedAttempt("first", 1, 5000, 900_000);
+    sendTimedAttempt("restarted", 2, 3, 840_000);
+
+    assertThat(fixture.readBodies("orders")).as("sends of both processes").hasSize(2);
   }
 
   @Test

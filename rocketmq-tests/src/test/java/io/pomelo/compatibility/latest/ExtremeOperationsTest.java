@@ -120,7 +120,7 @@ class ExtremeOperationsTest {
         String topic = "shared-" + random.nextInt(SHARED_TOPIC_COUNT);
         try {
           nativeOperations.ensureTopic(topic);
-          operations.get(step % operations.size()).runOperation(topic);
+          runUnwrapped(operations.get(step % operations.size()), topic);
           acceptedCount++;
         } catch (PomeloException
             | MQClientException
@@ -134,6 +134,18 @@ class ExtremeOperationsTest {
       }
     }
     return acceptedCount;
+  }
+
+  /**
+   * A client closes its connection when one send times out. If that fails another thread's route
+   * query, MQClientInstance wraps the RemotingException.
+   */
+  private static void runUnwrapped(Operation operation, String topic) throws Exception {
+    try {
+      operation.runOperation(topic);
+    } catch (IllegalStateException e) {
+      throw e.getCause() instanceof RemotingException cause ? cause : e;
+    }
   }
 
   /** A legal operation, which the cluster may refuse. */

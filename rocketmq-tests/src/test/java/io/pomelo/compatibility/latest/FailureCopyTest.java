@@ -71,7 +71,10 @@ class FailureCopyTest extends Scenario {
   @Test
   void messageWithTheLargestPropertiesIsDeadLettered() throws Exception {
     // The client's message id is a property too, and is longer on a host with an IPv6 address.
-    int length = 32_692 - MessageClientIDSetter.createUniqID().length();
+    int length = 32_694 - MessageClientIDSetter.createUniqID().length();
+    assertThatThrownBy(
+            () -> producer.send(createMessage("large", "context", "x".repeat(length + 1))))
+        .hasMessageContaining("properties size is 32769 bytes");
     producer.send(createMessage("large", "context", "x".repeat(length)));
     MessageExt original = readTopic(topic, 1).getFirst();
 

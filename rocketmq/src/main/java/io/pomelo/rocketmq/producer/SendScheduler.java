@@ -268,7 +268,11 @@ final class SendScheduler {
     return !request.getHeader().isOneWay()
         && (getNowNanos() - send.bornNanos() > MAX_AGE_NANOS || !request.getConnection().isOpen())
         && send.response()
-            .completeExceptionally(newRefusal("the node had no buffer space to decode it"));
+            .completeExceptionally(
+                newRefusal(
+                    decodedBytes.isExceeded()
+                        ? "the node had no buffer space to decode it"
+                        : "the node was busy with other requests"));
   }
 
   private SendDeadline computeDeadline(RemotingRequest request, long bornNanos) {

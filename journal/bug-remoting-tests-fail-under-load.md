@@ -1,0 +1,14 @@
+# Four Remoting tests each failed once on a loaded machine
+
+- **Found by:** full builds that shared their machine with other work.
+- **`ExtremeOperationsTest`, fixed in the test:** the client's log shows that it closed its own connection at a send's timeout. That failed another
+  thread's route query, which `MQClientInstance` wraps in an `IllegalStateException`. The test accepted the same exception unwrapped, and now unwraps it.
+- **`AbandonedSendTest`, cause inferred:** it failed after 4 s, which fits a client that closes its connection to a suspended node at another request's
+  timeout. `MasterSelector` can name a follower as the master, and the test suspends the followers. It now waits until the route names the leaders.
+  The client's log is lost, and the failure was not reproduced.
+- **`RequestSequenceTest`, cause partly known:** three other small sends were refused by the same node in one second, each after 2.0 s. A running event
+  loop refuses at 1.6 s, so the loop had stalled, while the test pool had at least 71 threads. Refusing is then correct, because a request does not state its timeout.
+  The refusal wrongly named buffer space, and now does so only if the budget is exceeded. `SendScheduler` and its limit were already in 0.2.0.
+- **Stalls measured:** stack samples of six nodes on three cores showed stalls of up to 1.35 s, nearly all while a node initialized Jackson for its
+  first route. Whether that was the stall in the failed build is unknown.
+- **`FieldParityTest.retryAndDeadLetter`, unconfirmed:** its log is lost, and it was not reproduced.
