@@ -7,5 +7,5 @@
   17 s.
 - **Test:** `EarlyExpiryTest#deletedTopicFreesItsSpaceBehindOlderMessages`.
 
-Cost: each series of deletions scans all indexes. Open, by reading: log that is more than half live stays, and so does all of it on a node that
+Cost: deletions cause a scan of all indexes, at most every 10 s. Open, by reading: log that is more than half live stays, and so does all of it on a node that
 restarts within 10 s. Both are freed under disk pressure.

@@ -82,6 +82,10 @@ public final class CompactionService implements BrokerComponent {
   private long maintainedPosition = -1;
 
   private long deletionPassMs = NO_PASS;
+
+  /** A pass that starts before this time is too early for the latest deletion. */
+  private long finalDeletionPassMs;
+
   private long deletionPosition;
   private boolean followsDeletion;
   private long nextCheckMs;
@@ -104,7 +108,8 @@ public final class CompactionService implements BrokerComponent {
     nextRequiredPassMs = nextCheckMs;
     liveRecords.addDeletionListener(
         () -> {
-          deletionPassMs = readMonotonicMs() + DELETION_PASS_DELAY_MS;
+          finalDeletionPassMs = readMonotonicMs() + DELETION_PASS_DELAY_MS;
+          deletionPassMs = Math.min(deletionPassMs, finalDeletionPassMs);
           deletionPosition = context.dispatcher().getCommandPosition();
         });
     releaseTimeMs = nextCheckMs - RECENT_RELEASE_MS;
@@ -178,7 +183,7 @@ public final class CompactionService implements BrokerComponent {
     } else if (store.hasDamagedFiles()) {
       startPass(startPosition, LEVELS.getFirst().copyCost(), nowMs);
     } else if (nowMs >= deletionPassMs && !needsCheckpoint()) {
-      deletionPassMs = NO_PASS;
+      deletionPassMs = nowMs < finalDeletionPassMs ? nowMs + DELETION_PASS_DELAY_MS : NO_PASS;
       followsDeletion = true;
       startPass(deletionPosition, DELETION_COPY_COST, nowMs);
     } else if (store.getDiskBytes() > 0

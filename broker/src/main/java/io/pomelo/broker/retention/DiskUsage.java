@@ -165,9 +165,9 @@ public final class DiskUsage {
         getRetainedStartPosition() + reclaimedBytes + log.getSegmentSize());
   }
 
-  /** Returns the space that remains for topics whose expiry another group's outage has stopped. */
-  long getOutageSpaceBytes() {
-    return (long) (groupCapacity.getQuotaCapacityBytes() * OUTAGE_SHARE) - getRetainedBytes();
+  /** Returns what remains of {@code capacityBytes} for topics whose expiry another group's outage has stopped. */
+  long getOutageSpaceBytes(long capacityBytes) {
+    return (long) (capacityBytes * OUTAGE_SHARE) - getRetainedBytes();
   }
 
   double getRetainedShare() {

@@ -38,6 +38,8 @@ final class GroupCapacity {
     currentBytes = capacityBytes;
     if (replica.isLeader() && !isShortOfSpace) {
       quotaCapacityBytes = getCapacityBytes();
+    } else {
+      quotaCapacityBytes = Math.max(quotaCapacityBytes, getLocalBytes());
     }
   }
 
@@ -54,7 +56,7 @@ final class GroupCapacity {
   }
 
   /**
-   * As {@link #getCapacityBytes}, but keeps its value while space is short. Disks that another
+   * As {@link #getCapacityBytes}, but does not fall while space is short. Disks that another
    * program fills then cause DISK_FULL, which clients retry, and no quota refuses or drops
    * messages.
    */

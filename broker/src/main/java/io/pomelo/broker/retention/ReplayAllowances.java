@@ -2,7 +2,9 @@ package io.pomelo.broker.retention;
 
 import io.pomelo.broker.queue.QueueTable;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Keeps a replay from refusing a topic's sends. A backward reset or a new subscription adds
@@ -16,6 +18,15 @@ final class ReplayAllowances {
   private record TopicState(long minOffsetSum, long allowedBytes, boolean isExceeded) {}
 
   private final Map<Integer, TopicState> statesByTopicId = new TreeMap<>();
+  private final Set<Integer> inheritedTopicIds = new TreeSet<>();
+
+  /**
+   * Reports that the previous leader accepted the topic's sends. If its first measurement exceeds
+   * the quota, a replay is assumed to be running.
+   */
+  void inheritTopic(int topicId) {
+    inheritedTopicIds.add(topicId);
+  }
 
   /**
    * Records a topic's measurement, and returns whether it exceeds both the quota and the allowance.
@@ -24,7 +35,8 @@ final class ReplayAllowances {
     TopicState previous = statesByTopicId.getOrDefault(topicId, new TopicState(0, 0, false));
     long backlogBytes = backlog.getTotalBytes();
     boolean startsReplay =
-        !previous.isExceeded() && backlog.getMinOffsetSum() < previous.minOffsetSum();
+        (inheritedTopicIds.remove(topicId) && backlogBytes > quotaBytes)
+            || (!previous.isExceeded() && backlog.getMinOffsetSum() < previous.minOffsetSum());
     long allowedBytes =
         startsReplay ? backlogBytes : Math.min(previous.allowedBytes(), backlogBytes);
     boolean isExceeded =

@@ -80,6 +80,11 @@ final class RetentionProposer {
     this.diskUsage = diskUsage;
     this.quotas = quotas;
     meters = new TopicSizeScan.Meters(queues);
+    for (TopicMetadata topic : queues.getMetadata().listTopics()) {
+      if (quotas.findRefusalMessage(topic.topicId()) == null) {
+        meters.replays().inheritTopic(topic.topicId());
+      }
+    }
     reclaimPlanner = new ReclaimPlanner(context, queues, consumers, diskUsage, liveRecords);
     sizeScanCapacityBytes = getQuotaCapacityBytes();
     expiryScanEndNanos = context.clock().getMonotonicNanos();
@@ -169,9 +174,13 @@ final class RetentionProposer {
               queues,
               consumers,
               meters,
-              sizeScanCapacityBytes,
-              diskUsage.getOutageSpaceBytes());
+              measureSpace(sizeScanCapacityBytes),
+              measureSpace(context.options().diskBudgetBytes()));
     }
+  }
+
+  private TopicSizeScan.Space measureSpace(long capacityBytes) {
+    return new TopicSizeScan.Space(capacityBytes, diskUsage.getOutageSpaceBytes(capacityBytes));
   }
 
   private long getQuotaCapacityBytes() {

@@ -50,6 +50,18 @@ final class TopicSizeScan {
    */
   private static final long YOUNG_BACKLOG_MS = 5000;
 
+  /**
+   * A topic with the drop policy is refused only this far above the default quota of the disks, so
+   * that it still reaches that of a slightly larger budget.
+   */
+  private static final double DROP_POLICY_REFUSAL_FACTOR = 1.25;
+
+  /** A capacity, and the part of it that remains for reserved messages. */
+  record Space(long capacityBytes, long outageBytes) {}
+
+  /** The limits of a topic's backlog and of its reserved messages. */
+  private record Quotas(long backlogBytes, long reservedBytes) {}
+
   /** The meters of one term of leadership. */
   record Meters(
       QueueMeter backlog, QueueMeter retained, QueueMeter reserved, ReplayAllowances replays) {
@@ -72,8 +84,8 @@ final class TopicSizeScan {
   private final QueueTable queues;
   private final ConsumerService consumers;
   private final ReplayAllowances replays;
-  private final long capacityBytes;
-  private final long outageSpaceBytes;
+  private final Space diskSpace;
+  private final Space budgetSpace;
   private final Deque<IndexWalk> walks = new ArrayDeque<>();
   private final List<MeasuredTopic> unevaluatedTopics = new ArrayList<>();
   private final List<QuotaViolation> violations = new ArrayList<>();
@@ -85,14 +97,14 @@ final class TopicSizeScan {
       QueueTable queues,
       ConsumerService consumers,
       Meters meters,
-      long capacityBytes,
-      long outageSpaceBytes) {
-    this.capacityBytes = capacityBytes;
-    this.outageSpaceBytes = outageSpaceBytes;
+      Space diskSpace,
+      Space budgetSpace) {
+    this.diskSpace = diskSpace;
+    this.budgetSpace = budgetSpace;
     this.context = context;
     this.queues = queues;
     this.consumers = consumers;
-    headroomBytes = capacityBytes;
+    headroomBytes = diskSpace.capacityBytes();
     replays = meters.replays();
     replays.removeDeletedTopics(queues);
     meters.backlog().removeDeletedQueues();
@@ -190,7 +202,7 @@ final class TopicSizeScan {
   }
 
   /** Returns a size of records like those in {@code measurement}, without their index entries. */
-  private long computeDefaultQuotaBytes(TopicMeasurement measurement, long unusedDiskBytes) {
+  private long computeDefaultQuotaBytes(TopicMeasurement measurement, long capacityBytes, long unusedDiskBytes) {
     long usedBytes = estimateDiskBytes(measurement);
     double recordShare =
         usedBytes == 0 ? 1 : (double) measurement.getTotalBytes() / (double) usedBytes;
@@ -216,30 +228,44 @@ final class TopicSizeScan {
           Math.min(headroomBytes, config.retentionBytes() - measured.retained().getTotalBytes());
       searchCutoff(topicId, measured.retained(), config.retentionBytes());
     }
-    TopicMeasurement backlog = measured.backlog();
-    long defaultQuotaBytes =
-        computeDefaultQuotaBytes(
-            backlog, (long) (capacityBytes * TOTAL_BACKLOG_SHARE) - totalBacklogBytes);
-    long quotaBytes =
-        config.backlogQuotaBytes() > 0
-            ? computeExplicitQuotaBytes(measured, defaultQuotaBytes)
-            : defaultQuotaBytes;
-    boolean isRefused = evaluateBacklog(measured.topic(), backlog, quotaBytes);
+    // Dropping cannot be undone, so it follows the budget, which other programs' files do not change.
+    boolean isDropping = config.backlogPolicy() == BacklogPolicy.DROP;
+    Quotas quotas = computeQuotas(measured, isDropping ? budgetSpace : diskSpace, totalBacklogBytes);
+    long quotaBytes = quotas.backlogBytes();
+    if (isDropping && config.backlogQuotaBytes() == 0) {
+      long diskQuotaBytes = computeQuotas(measured, diskSpace, totalBacklogBytes).backlogBytes();
+      quotaBytes = Math.min(quotaBytes, Blocks.alignUp((long) (diskQuotaBytes * DROP_POLICY_REFUSAL_FACTOR)));
+    }
+    boolean isRefused =
+        evaluateBacklog(measured.topic(), measured.backlog(), quotaBytes, isDropping ? quotas.backlogBytes() : Long.MAX_VALUE);
     TopicMeasurement reserved = measured.reserved();
     if (isRefused || reserved == null) {
       return;
     }
-    // A small explicit quota limits the consumers' lag, which reserved messages are no part of.
-    long reserveQuotaBytes =
-        Math.max(config.backlogQuotaBytes(), computeDefaultQuotaBytes(reserved, outageSpaceBytes));
+    long reserveQuotaBytes = quotas.reservedBytes();
     if (reserved.getTotalBytes() <= reserveQuotaBytes) {
       return;
     }
-    if (config.backlogPolicy() == BacklogPolicy.DROP) {
+    if (isDropping) {
       searchCutoff(topicId, reserved, reserveQuotaBytes);
     } else {
       violations.add(new QuotaViolation(topicId, QuotaViolation.UNKNOWN_GROUP, reserveQuotaBytes));
     }
+  }
+
+  private Quotas computeQuotas(MeasuredTopic measured, Space space, long totalBacklogBytes) {
+    long capacityBytes = space.capacityBytes();
+    long explicitBytes = measured.topic().config().backlogQuotaBytes();
+    long defaultBytes =
+        computeDefaultQuotaBytes(
+            measured.backlog(), capacityBytes, (long) (capacityBytes * TOTAL_BACKLOG_SHARE) - totalBacklogBytes);
+    TopicMeasurement reserved = measured.reserved();
+    long reservedBytes =
+        reserved == null ? 0 : computeDefaultQuotaBytes(reserved, capacityBytes, space.outageBytes());
+    // A small explicit quota limits the consumers' lag, which reserved messages are no part of.
+    return new Quotas(
+        explicitBytes > 0 ? computeExplicitQuotaBytes(measured, defaultBytes) : defaultBytes,
+        Math.max(explicitBytes, reservedBytes));
   }
 
   /**
@@ -263,7 +289,7 @@ final class TopicSizeScan {
   }
 
   /** Returns whether the backlog refuses the topic's sends. */
-  private boolean evaluateBacklog(TopicMetadata topic, TopicMeasurement backlog, long quotaBytes) {
+  private boolean evaluateBacklog(TopicMetadata topic, TopicMeasurement backlog, long quotaBytes, long dropQuotaBytes) {
     int topicId = topic.topicId();
     TopicConfig config = topic.config();
     headroomBytes = Math.min(headroomBytes, quotaBytes - backlog.getTotalBytes());
@@ -281,9 +307,8 @@ final class TopicSizeScan {
     if (config.backlogQuotaBytes() == 0 && slowest.hasMembers() && isYoung(largest)) {
       return false;
     }
-    if (config.backlogPolicy() == BacklogPolicy.DROP) {
-      searchCutoff(topicId, backlog, quotaBytes);
-    } else if (exceedsAllowance) {
+    searchCutoff(topicId, backlog, dropQuotaBytes);
+    if (exceedsAllowance && quotaBytes < dropQuotaBytes) {
       violations.add(new QuotaViolation(topicId, slowest.consumerGroup(), quotaBytes));
       return true;
     }

@@ -7,6 +7,7 @@ import io.pomelo.broker.BrokerFixture;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.broker.core.BrokerOptions;
+import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -110,14 +111,20 @@ class EarlyExpiryTest {
 
   @Test
   void automaticQuotaFollowsFileSystemsThatAreSmallerThanTheBudget() {
+    assertStalledTopicLeavesSpaceOnSmallDisks(orders);
+  }
+
+  private void assertStalledTopicLeavesSpaceOnSmallDisks(TopicMetadata topic) {
     group.getNodes().forEach(node -> node.getFileSystem().setCapacityBytes(BUDGET_BYTES / 2));
     group.runFor(5000);
 
+    long deadlineMs = group.getTimeMs() + 100 * (2 * BUDGET_BYTES / 30_000);
     while (brokers
         .producer
-        .sendBatch(TestMessage.of(orders, "a", "x".repeat(30_000)))
+        .sendBatch(TestMessage.of(topic, "a", "x".repeat(30_000)))
         .rejections()
         .isEmpty()) {
+      assertThat(group.getTimeMs()).as("time of the first refusal").isLessThan(deadlineMs);
       group.runFor(100);
     }
 
@@ -148,14 +155,65 @@ class EarlyExpiryTest {
     MemoryFileSystem disk = group.awaitLeader().getFileSystem();
     long expectedBytes = disk.getUsedBytes() - BUDGET_BYTES / 3;
 
+    deleteTopic(orders);
+
+    group.runUntil("the space is free", 60_000, () -> disk.getUsedBytes() < expectedBytes);
+    assertHistoryShare(0.03);
+  }
+
+  @Test
+  void laterDeletionsDoNotPostponeFreeingATopic() {
+    brokers.sendTraffic(0.03);
+    sendOrders(0.4);
+    MemoryFileSystem disk = group.awaitLeader().getFileSystem();
+    long expectedBytes = disk.getUsedBytes() - BUDGET_BYTES / 3;
+
+    deleteTopic(orders);
+    for (int index = 0; index < 8; index++) {
+      TopicMetadata topic = brokers.createTopic("temporary-" + index, TopicConfig.DEFAULT);
+      brokers.producer.send(TestMessage.of(topic, "a", "deleted"));
+      deleteTopic(topic);
+      group.runFor(5000);
+    }
+
+    assertThat(disk.getUsedBytes()).as("used bytes").isLessThan(expectedBytes);
+  }
+
+  @Test
+  void temporaryFilesOnAllDisksDropNoUnconsumedMessage() {
+    TopicMetadata events = createDroppingTopic();
+    int messageCount = (int) (BUDGET_BYTES * 0.3 / 30_000);
+    for (int index = 0; index < messageCount; index++) {
+      brokers.producer.send(TestMessage.of(events, "a", "x".repeat(30_000)));
+      group.runFor(20);
+    }
+
+    group.getNodes().forEach(node -> node.getFileSystem().setCapacityBytes(BUDGET_BYTES * 6 / 10));
+    group.runFor(15_000);
+
+    assertThat(brokers.fetchBodies(group.awaitLeader(), events).size()).isEqualTo(messageCount);
+  }
+
+  @Test
+  void droppingTopicDoesNotFillFileSystemsThatAreSmallerThanTheBudget() {
+    assertStalledTopicLeavesSpaceOnSmallDisks(createDroppingTopic());
+  }
+
+  private TopicMetadata createDroppingTopic() {
+    return brokers.createTopic(
+        "events", TopicConfig.DEFAULT.withBacklogQuota(0, BacklogPolicy.DROP));
+  }
+
+  private void deleteTopic(TopicMetadata topic) {
     ClusterMetadata metadata = brokers.getBroker().getMetadata();
     brokers
         .getBroker()
         .proposeMetadataUpdate(
-            metadata.deleteTopic(orders.name()).getUpdateSince(metadata.getVersion()));
-
-    group.runUntil("the space is free", 60_000, () -> disk.getUsedBytes() < expectedBytes);
-    assertHistoryShare(0.03);
+            metadata.deleteTopic(topic.name()).getUpdateSince(metadata.getVersion()));
+    group.runUntil(
+        "the topic is deleted",
+        5000,
+        () -> brokers.getBroker().getMetadata().getVersion() > metadata.getVersion());
   }
 
   private void sendOrders(double budgetShare) {

@@ -37,9 +37,6 @@ class SendRefusalTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "broker-leader-change-ends-replay-allowance",
-      message = "BACKLOG_QUOTA_EXCEEDED")
   void replayKeepsItsAllowanceUnderANewLeader() {
     ClusterMetadata metadata = brokers.getBroker().getMetadata();
     TopicConfig config =
