@@ -165,7 +165,10 @@ public final class DiskUsage {
         getRetainedStartPosition() + reclaimedBytes + log.getSegmentSize());
   }
 
-  /** Returns what remains of {@code capacityBytes} for topics whose expiry another group's outage has stopped. */
+  /**
+   * Returns what remains of {@code capacityBytes} for topics whose expiry another group's outage
+   * has stopped.
+   */
   long getOutageSpaceBytes(long capacityBytes) {
     return (long) (capacityBytes * OUTAGE_SHARE) - getRetainedBytes();
   }

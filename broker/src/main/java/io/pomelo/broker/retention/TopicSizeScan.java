@@ -202,7 +202,8 @@ final class TopicSizeScan {
   }
 
   /** Returns a size of records like those in {@code measurement}, without their index entries. */
-  private long computeDefaultQuotaBytes(TopicMeasurement measurement, long capacityBytes, long unusedDiskBytes) {
+  private long computeDefaultQuotaBytes(
+      TopicMeasurement measurement, long capacityBytes, long unusedDiskBytes) {
     long usedBytes = estimateDiskBytes(measurement);
     double recordShare =
         usedBytes == 0 ? 1 : (double) measurement.getTotalBytes() / (double) usedBytes;
@@ -228,16 +229,24 @@ final class TopicSizeScan {
           Math.min(headroomBytes, config.retentionBytes() - measured.retained().getTotalBytes());
       searchCutoff(topicId, measured.retained(), config.retentionBytes());
     }
-    // Dropping cannot be undone, so it follows the budget, which other programs' files do not change.
+    // Dropping cannot be undone, so it follows the budget, which other programs' files do not
+    // change.
     boolean isDropping = config.backlogPolicy() == BacklogPolicy.DROP;
-    Quotas quotas = computeQuotas(measured, isDropping ? budgetSpace : diskSpace, totalBacklogBytes);
+    Quotas quotas =
+        computeQuotas(measured, isDropping ? budgetSpace : diskSpace, totalBacklogBytes);
     long quotaBytes = quotas.backlogBytes();
     if (isDropping && config.backlogQuotaBytes() == 0) {
       long diskQuotaBytes = computeQuotas(measured, diskSpace, totalBacklogBytes).backlogBytes();
-      quotaBytes = Math.min(quotaBytes, Blocks.alignUp((long) (diskQuotaBytes * DROP_POLICY_REFUSAL_FACTOR)));
+      quotaBytes =
+          Math.min(
+              quotaBytes, Blocks.alignUp((long) (diskQuotaBytes * DROP_POLICY_REFUSAL_FACTOR)));
     }
     boolean isRefused =
-        evaluateBacklog(measured.topic(), measured.backlog(), quotaBytes, isDropping ? quotas.backlogBytes() : Long.MAX_VALUE);
+        evaluateBacklog(
+            measured.topic(),
+            measured.backlog(),
+            quotaBytes,
+            isDropping ? quotas.backlogBytes() : Long.MAX_VALUE);
     TopicMeasurement reserved = measured.reserved();
     if (isRefused || reserved == null) {
       return;
@@ -258,10 +267,14 @@ final class TopicSizeScan {
     long explicitBytes = measured.topic().config().backlogQuotaBytes();
     long defaultBytes =
         computeDefaultQuotaBytes(
-            measured.backlog(), capacityBytes, (long) (capacityBytes * TOTAL_BACKLOG_SHARE) - totalBacklogBytes);
+            measured.backlog(),
+            capacityBytes,
+            (long) (capacityBytes * TOTAL_BACKLOG_SHARE) - totalBacklogBytes);
     TopicMeasurement reserved = measured.reserved();
     long reservedBytes =
-        reserved == null ? 0 : computeDefaultQuotaBytes(reserved, capacityBytes, space.outageBytes());
+        reserved == null
+            ? 0
+            : computeDefaultQuotaBytes(reserved, capacityBytes, space.outageBytes());
     // A small explicit quota limits the consumers' lag, which reserved messages are no part of.
     return new Quotas(
         explicitBytes > 0 ? computeExplicitQuotaBytes(measured, defaultBytes) : defaultBytes,
@@ -289,7 +302,8 @@ final class TopicSizeScan {
   }
 
   /** Returns whether the backlog refuses the topic's sends. */
-  private boolean evaluateBacklog(TopicMetadata topic, TopicMeasurement backlog, long quotaBytes, long dropQuotaBytes) {
+  private boolean evaluateBacklog(
+      TopicMetadata topic, TopicMeasurement backlog, long quotaBytes, long dropQuotaBytes) {
     int topicId = topic.topicId();
     TopicConfig config = topic.config();
     headroomBytes = Math.min(headroomBytes, quotaBytes - backlog.getTotalBytes());

@@ -58,18 +58,50 @@ class BlockedRebuildTest {
   void unreadableCompactedFileOfTheSenderIsRepairedWithoutTheScrub() throws IOException {
     RepairFixture fixture = new RepairFixture(new ScrubOptions(1, 3_600_000));
     SimulatedNode<Broker> leader = fixture.group.awaitLeader();
-    Path file = fixture.listFiles(leader, StoredFile.COMPACTED_FILE).getFirst();
-    leader
-        .getFileSystem()
+    failReads(leader, fixture.listFiles(leader, StoredFile.COMPACTED_FILE).getFirst());
+
+    fixture.brokers.awaitRecovery(replaceFollower(fixture.brokers));
+
+    fixture.brokers.assertBodies(fixture.orders, fixture.sentBodies);
+  }
+
+  private static void failReads(SimulatedNode<Broker> node, Path file) {
+    node.getFileSystem()
         .setFaultInjector(
             (operation, path) -> {
               if (operation == Operation.READ && path.equals(file)) {
                 throw new IOException("Input/output error");
               }
             });
+  }
 
-    fixture.brokers.awaitRecovery(replaceFollower(fixture.brokers));
+  @Test
+  void oldStateRepairsTheSnapshotThatReplacesIt() throws IOException {
+    assertLastCopySurvivesRebuild(2 * BrokerGroup.DISK_BUDGET_BYTES);
+  }
 
+  @Test
+  void oldStateOnANearlyFullDiskRepairsTheSnapshotThatReplacesIt() throws IOException {
+    assertLastCopySurvivesRebuild(BrokerGroup.DISK_BUDGET_BYTES * 85 / 100);
+  }
+
+  private static void assertLastCopySurvivesRebuild(long capacityBytes) throws IOException {
+    RepairFixture fixture = new RepairFixture(new ScrubOptions(1, 3_600_000));
+    fixture.brokers.sendTraffic(1);
+    SimulatedNode<Broker> follower = fixture.brokers.findFollower();
+    follower.kill();
+    fixture.brokers.sendTraffic(1);
+    for (SimulatedNode<Broker> node : fixture.group.getNodes()) {
+      if (node.getNodeId() != follower.getNodeId()) {
+        failReads(node, fixture.listFiles(node, StoredFile.COMPACTED_FILE).getFirst());
+      }
+    }
+
+    follower.getFileSystem().setCapacityBytes(capacityBytes);
+    follower.start();
+
+    fixture.brokers.awaitRecovery(follower);
+    assertThat(RepairFixture.hasInstalledSnapshot(follower)).isTrue();
     fixture.brokers.assertBodies(fixture.orders, fixture.sentBodies);
   }
 

@@ -64,6 +64,12 @@ public final class SnapshotReceiver {
   private boolean wasLogPaused;
   private boolean isDiscardingState;
 
+  /**
+   * Whether chunks are fetched without being stored. The old state may hold the last copy of what
+   * the sender cannot read, so it is discarded only after the sender has read the whole snapshot.
+   */
+  private boolean isProbingSender;
+
   /** {@code onInstalled} receives the new state directory once it is durably the current one. */
   public SnapshotReceiver(
       ReplicaContext context,
@@ -92,7 +98,8 @@ public final class SnapshotReceiver {
    * download. {@code hasOldState} is false if the current state has no checkpoint.
    */
   public void poll(long headroomBytes, boolean hasOldState) {
-    if (hasOldState && !isDiscardingState && needsSpaceOfOldState()) {
+    isProbingSender = hasOldState && !isDiscardingState && needsSpaceOfOldState();
+    if (isProbingSender && download != null && download.readableBytes >= download.files.getSize()) {
       discardOldState();
     }
     if (isDiscardingState) {
@@ -110,7 +117,7 @@ public final class SnapshotReceiver {
     int leaderId = group.getLeaderId();
     long lagBytes = positions.getGroupCommitPosition() - positions.getCommitPosition();
     if (leaderId != GroupView.NO_NODE
-        && lagBytes <= context.options().maxInflightBytes()
+        && (isProbingSender || lagBytes <= context.options().maxInflightBytes())
         && context.getTimeMs() >= nextRequestTimeMs) {
       sendRequest(leaderId, new ManifestRequest(log.getStartPosition()));
     }
@@ -212,6 +219,9 @@ public final class SnapshotReceiver {
     private long offset;
     private int attemptCount;
 
+    /** The length of the prefix that the sender has read; at least {@code offset}. */
+    private long readableBytes;
+
     Download(int senderId, Manifest manifest) {
       this.senderId = senderId;
       this.manifest = manifest;
@@ -235,14 +245,14 @@ public final class SnapshotReceiver {
     }
 
     void poll() {
-      if (phase == Phase.AWAITING_CHUNK
+      if ((isProbingSender || phase == Phase.AWAITING_CHUNK)
           && context.getTimeMs() >= nextRequestTimeMs
           && rate.hasTokens(context.getTimeMs())) {
         // Without the sender, the new leader may be unable to commit until this node is rebuilt.
         int leaderId = group.getLeaderId();
         boolean isSenderReplaced = leaderId != GroupView.NO_NODE && leaderId != senderId;
         if (++attemptCount <= (isSenderReplaced ? 1 : MAX_CHUNK_ATTEMPTS)) {
-          sendRequest(senderId, new ChunkRequest(manifest.snapshotId(), offset));
+          sendRequest(senderId, new ChunkRequest(manifest.snapshotId(), getRequestedOffset()));
         } else {
           abandonFiles();
         }
@@ -251,22 +261,35 @@ public final class SnapshotReceiver {
       }
     }
 
+    private long getRequestedOffset() {
+      return isProbingSender ? readableBytes : offset;
+    }
+
     boolean tryAcceptChunk(Chunk chunk) {
-      if (phase != Phase.AWAITING_CHUNK
+      if ((!isProbingSender && phase != Phase.AWAITING_CHUNK)
           || chunk.snapshotId() != manifest.snapshotId()
-          || chunk.offset() != offset) {
+          || chunk.offset() != getRequestedOffset()) {
         return false;
+      }
+      int length = chunk.content().readableBytes();
+      rate.removeTokens(length);
+      readableBytes = Math.max(readableBytes, chunk.offset() + length);
+      if (isProbingSender) {
+        attemptCount = 0;
+        nextRequestTimeMs = 0;
+        return true;
       }
       byte[] content = ByteBufUtil.getBytes(chunk.content());
       phase = Phase.WRITING;
       offset += content.length;
-      rate.removeTokens(content.length);
       writes.submitTask(() -> files.writeChunk(chunk.offset(), content), this::finishChunk);
       return true;
     }
 
     private void finishChunk() {
-      if (offset < files.getSize()) {
+      if (download != this) {
+        deleteFiles();
+      } else if (offset < files.getSize()) {
         phase = Phase.AWAITING_CHUNK;
         attemptCount = 0;
         nextRequestTimeMs = 0;
@@ -313,8 +336,15 @@ public final class SnapshotReceiver {
           "{} restarts its snapshot transfer: node {} does not send offset {}",
           context.name(),
           senderId,
-          offset);
+          getRequestedOffset());
       download = null;
+      // A chunk may be waiting for space, and finishChunk then deletes the files.
+      if (phase != Phase.WRITING) {
+        deleteFiles();
+      }
+    }
+
+    private void deleteFiles() {
       executors.executeIo(
           executors.background(),
           () -> context.environment().fileSystem().deleteRecursively(files.getDirectory()));
