@@ -8,5 +8,5 @@
   `GroupRemovalGuard` refuses a restored controller's metadata that omits an active group.
 - **Test:** `TopologyRecoveryTest#promotionKeepsGroupThatTheSurvivorHasMissed`, `GroupRemovalGuardTest`.
 - **Rejected:** A topology version in each group report. The controller could not have reached a group whose addresses it lacks.
-- **Limit:** If no running node knows the added group during the promotion, the cluster continues without it. The group keeps its files and logs an error, but no command adds it again.
+- **Limit, unconfirmed:** If no running node knows the added group during the promotion, the cluster continues without it. The group keeps its files and [refuses clients](bug-restore-added-group-acknowledges-lost-sends.md), but no command adds it again.
 - **Cost:** Each command asks every node for its plan, and waits up to 2 s for silent ones in each round.

@@ -7,4 +7,5 @@
 - **Test:** `PromotionTest#returningNodeKeepsEntriesBelowTheStartOfTheLeadersLog`.
 - **Rejected:** Stopping every replica of an earlier generation, which includes a voter that merely lagged after a unanimous election.
 - **Limit:** By reading, a node that was absent during a rollback is still a voter, and still erases its log in this situation.
+  `PromotionTest#returningVoterKeepsEntriesBelowTheStartOfTheLeadersLog`, an expected failure, creates that state with a forced membership. It is unconfirmed with a real rollback.
 - **Cost:** A lost node that only lagged needs `storage discard-log` too.

@@ -6,4 +6,4 @@
 - **Fix:** The node stores the version of the credentials in its own file. After a restart, it accepts only `admin` until it has applied that version or has caught up.
 - **Test:** `RevocationTest#nodeWithoutALeaderRefusesCredentialThatWasDeletedAfterItsCheckpoint`.
 - **Rejected:** Refusing all credentials after every start until a leader is known, which would keep clients of healthy groups from that node.
-- **Limit:** The file is written in the background, so a crash during that one write still loses the change until the node finds a leader.
+- **Limit, unconfirmed:** The file is written in the background, so a crash during that one write still loses the change until the node finds a leader.

@@ -2,10 +2,12 @@ package io.pomelo.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
 import io.pomelo.raft.config.Membership;
+import io.pomelo.raft.config.Voter;
 import io.pomelo.raft.simulation.SimulatedNode;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,6 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class PromotionTest extends ThreeNodeTestBase {
   private List<CheckedMachine.AppliedCommand> abandonedHistory = List.of();
   private long abandonedPosition;
+  private boolean keepsAbsentVoter;
 
   @Test
   void groupOfVersion1ServesAtVersion2WithoutItsLostNode() {
@@ -45,17 +48,7 @@ class PromotionTest extends ThreeNodeTestBase {
   void returningNodeKeepsEntriesBelowTheStartOfTheLeadersLog(long seed) throws IOException {
     startGroup(seed);
     promoteFollower();
-    fixture.setLoadEnabled(true);
-    group.runUntil(
-        "the log prefix is deleted",
-        60_000,
-        () -> follower.getStatus().startPosition() > abandonedPosition);
-    fixture.setLoadEnabled(seed % 2 == 0);
-
-    leader.start();
-
-    group.runWhileChecking(
-        "the log is kept", 5000, () -> leader.getStatus().endPosition() == abandonedPosition);
+    assertLogKeptAfterPrefixDeletion(seed % 2 == 0);
     List<HealthIssue> issues = new ArrayList<>();
     leader.getReplica().collectHealthIssues(issues);
     assertThat(issues).extracting(HealthIssue::cause).contains(HealthCause.LOG_DIVERGED);
@@ -77,6 +70,33 @@ class PromotionTest extends ThreeNodeTestBase {
     fixture.assertConvergence();
   }
 
+  /** A late witness of a rollback also begins a generation in which the absent node is a voter. */
+  @Test
+  @ExpectedFailure(
+      bug = "recovery-returning-node-erases-abandoned-entries",
+      message = "the log is kept")
+  void returningVoterKeepsEntriesBelowTheStartOfTheLeadersLog() {
+    startGroup(1);
+    keepsAbsentVoter = true;
+    promoteFollower();
+
+    assertLogKeptAfterPrefixDeletion(false);
+  }
+
+  private void assertLogKeptAfterPrefixDeletion(boolean isLoadEnabled) {
+    fixture.setLoadEnabled(true);
+    group.runUntil(
+        "the log prefix is deleted",
+        60_000,
+        () -> follower.getStatus().startPosition() > abandonedPosition);
+    fixture.setLoadEnabled(isLoadEnabled);
+
+    leader.start();
+
+    group.runWhileChecking(
+        "the log is kept", 5000, () -> leader.getStatus().endPosition() == abandonedPosition);
+  }
+
   private void promoteFollower() {
     fixture.setLoadEnabled(false);
     group.runFor(1500);
@@ -86,6 +106,7 @@ class PromotionTest extends ThreeNodeTestBase {
     group.runFor(2500);
     abandonedHistory = List.copyOf(fixture.history);
     abandonedPosition = leader.getStatus().endPosition();
+    Voter absentVoter = leader.getVoter();
     leader.kill();
     otherFollower.kill();
     otherFollower.eraseDisk();
@@ -98,9 +119,12 @@ class PromotionTest extends ThreeNodeTestBase {
             follower
                 .getReplica()
                 .forceMembership(
-                    new Membership(
-                        List.of(follower.getVoter(), otherFollower.getVoter()),
-                        List.of(leader.getNodeId()))))
+                    keepsAbsentVoter
+                        ? new Membership(
+                            List.of(follower.getVoter(), otherFollower.getVoter(), absentVoter))
+                        : new Membership(
+                            List.of(follower.getVoter(), otherFollower.getVoter()),
+                            List.of(leader.getNodeId()))))
         .isTrue();
     group.awaitLeader();
   }
