@@ -70,6 +70,8 @@ class RestoreTest extends Scenario {
       UtilAll.deleteFile(cluster.getDataDirectory(nodeId).toFile());
       copyDirectory(directory.resolve("copy-" + nodeId), cluster.getDataDirectory(nodeId));
     }
+    // A node's reset request also resumes the member, which can then receive messages at any time.
+    memberMessages.clear();
     cluster.startNodes();
 
     // The broadcast consumer returns before the queue has reached its offset, and the member after.
@@ -77,7 +79,6 @@ class RestoreTest extends Scenario {
     broadcast.resume();
     awaitBodies(broadcastMessages, early);
     List<String> late = sendBodies("late", 10);
-    memberMessages.clear();
     member.resume();
     awaitBodies(memberMessages, late);
     assertThat(getBodies(memberMessages).stream().filter(body -> !body.startsWith("saved")))
