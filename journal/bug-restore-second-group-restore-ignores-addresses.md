@@ -1,10 +1,8 @@
-# A group that is restored on new hosts stays unreachable after an earlier restore
+# A second restore of a group ignores its new addresses
 
-- **Found by:** an independent model that tried to break the fixes of recovery.
-- **Symptom:** A group that was restored a second time, at new addresses, stayed unreachable. Release 0.2.0 does not do this.
-- **Cause:** `ClusterRestore` derived the plan's version from the backup's time, so it was below that of the running cluster.
-- **Fix:** If other groups run, the command moves the restored nodes within their topology, in the next generation. The plan thus also keeps groups and controller members that are newer than the backup.
-- **Test:** `PartialRestoreTest#secondRestoreOfAGroupPublishesItsAddresses`. Without the fix, the published addresses still differed after a minute.
-- **Rejected:** A version from the current time, which [a fast clock](bug-restore-fast-clock-freezes-topology.md) puts ahead of later generations.
-  A leader that publishes its own addresses, because an abandoned copy of the group could then displace the serving one.
-- **Limit, unconfirmed:** By reading, the addresses are still ignored if no other node ran during the second restore, or if a promotion precedes the start of the restored nodes. Repeating the restore corrects that.
+- **Found by:** an independent model that tried to break the recovery fixes.
+- **Symptom:** After a second restore on new ports, 47 of 100 sends were acknowledged.
+- **Cause:** The restored plan's version does not exceed that of the running topology.
+- **Failed attempt:** In fea977b8, `ClusterRestore` built on the running topology. The addresses were published, but in one of two full builds the cluster
+  stayed unhealthy for 60 s: the controller's leader had no acknowledgement from the restored member. The cause is unknown, and the change is undone.
+- **Test:** `PartialRestoreTest#secondRestoreOfAGroupPublishesItsAddresses` is expected to fail.

@@ -1,22 +1,24 @@
 # Open problems
 
-The state of 0.3.0, which is not released. "By reading" marks what no run has confirmed. Independent models reproduced 147 bugs in 0.2.0, and 66 more
+The state of 0.3.0, which is not released. "By reading" marks what no run has confirmed. Independent models reproduced 147 bugs in 0.2.0, and 73 more
 while those were being fixed. [runs-0.2.md](runs-0.2.md) has the speed of 0.2.0, including its unexplained stalls at high rates.
 
 ## Open bugs
 
 | Bug | State | Test that is expected to fail |
 |---|---|---|
+| [migration-omits-pop-messages](bug-migration-omits-pop-messages.md) | Open without an attempt | **Missing** |
+| [migration-omits-added-queues](bug-migration-omits-added-queues.md) | Open without an attempt | **Missing** |
+| [grpc-checks-go-to-producers-without-checker](bug-grpc-checks-go-to-producers-without-checker.md) | Partly fixed | **Missing** |
+| [remoting-restarted-client-with-slow-clock-refused](bug-remoting-restarted-client-with-slow-clock-refused.md) | Open without an attempt | Yes |
+| [recovery-returning-node-erases-abandoned-entries](bug-recovery-returning-node-erases-abandoned-entries.md) | Partly fixed | Yes |
+| [restore-second-group-restore-ignores-addresses](bug-restore-second-group-restore-ignores-addresses.md) | Open after a failed attempt | Yes |
 | [remoting-calls-share-transaction](bug-remoting-calls-share-transaction.md) | Partly fixed | Yes |
 | [remoting-lite-pull-commit-ignored-after-replay](bug-remoting-lite-pull-commit-ignored-after-replay.md) | Open without an attempt | **Missing** |
 | [remoting-resumed-orderly-member-leaves-gap](bug-remoting-resumed-orderly-member-leaves-gap.md) | Open without an attempt | **Missing** |
 | [remoting-seek-after-old-reset-skips](bug-remoting-seek-after-old-reset-skips.md) | Open without an attempt | **Missing** |
 | [remoting-shared-client-broadcast-skips-new-topic](bug-remoting-shared-client-broadcast-skips-new-topic.md) | Open without an attempt | **Missing** |
-| [restore-added-group-acknowledges-lost-sends](bug-restore-added-group-acknowledges-lost-sends.md) | Open without an attempt | **Missing** |
-| [restore-controller-awaits-added-group](bug-restore-controller-awaits-added-group.md) | Open without an attempt | **Missing** |
-| [restore-second-group-restore-ignores-addresses](bug-restore-second-group-restore-ignores-addresses.md) | Open without an attempt | **Missing** |
 | [broker-invented-timer-handle-accepted](bug-broker-invented-timer-handle-accepted.md) | Open without an attempt | Yes |
-| [broker-leader-change-ends-replay-allowance](bug-broker-leader-change-ends-replay-allowance.md) | Open without an attempt | Yes |
 | [broker-pending-timers-fill-disk](bug-broker-pending-timers-fill-disk.md) | Open without an attempt | Yes |
 | [cli-timer-count-exceeds-range](bug-cli-timer-count-exceeds-range.md) | Open without an attempt | Yes |
 | [damaged-marker-and-last-entry-lose-entry](bug-damaged-marker-and-last-entry-lose-entry.md) | Open without an attempt | Yes |
@@ -54,7 +56,6 @@ The first case passes. The bug's file names a further one, mostly by reading, th
 [outside-deleted-topic-retries-reach-new-topic](bug-outside-deleted-topic-retries-reach-new-topic.md),
 [outside-remoting-broadcast-skips-new-topic](bug-outside-remoting-broadcast-skips-new-topic.md),
 [recovery-promotion-drops-added-group](bug-recovery-promotion-drops-added-group.md),
-[recovery-returning-node-erases-abandoned-entries](bug-recovery-returning-node-erases-abandoned-entries.md),
 [remoting-broadcast-reset-refuses-sends](bug-remoting-broadcast-reset-refuses-sends.md),
 [remoting-open-transaction-blocks-other-keys](bug-remoting-open-transaction-blocks-other-keys.md),
 [remoting-recreated-topic-skipped](bug-remoting-recreated-topic-skipped.md),
@@ -69,9 +70,9 @@ The first case passes. The bug's file names a further one, mostly by reading, th
 
 | Ids | Subject | State |
 |---|---|---|
-| K2, K5, K12 | Remoting delays by one clock; an unverified rebuilt node; a missed subscription | Fixed |
+| K2, K5, K12, K25 | Remoting delays by one clock; an unverified rebuilt node; a missed subscription; a replay's quota | Fixed |
 | K1, K3, K4 | Stock sends stored twice or late; stale gRPC FIFO copies | K1 and K3 are partly fixed, and K4 is open without an attempt; see above |
-| K6, K7, K8, K14, K17, K23, K25 | Rollback without a witness; damaged markers; timers at a split; namespaces; invented handles; timers fill the disk; a replay's quota | Open without an attempt; see above |
+| K6, K7, K8, K14, K17, K23 | Rollback without a witness; damaged markers; timers at a split; namespaces; invented handles; timers fill the disk | Open without an attempt; see above |
 | K9, K10, K31 | Remoting order across growth; Remoting offsets after a restore; disk budget and unreadable metadata | Reused queue ids and push consumers were changed by reading, and the metadata is fixed. The rest is not tried |
 | K18 | Late timers of stock consumers | Open, without a test. gRPC timers were 7.6 s late after all nodes were killed |
 | K11, K13, K15, K16 | Starts at the latest under skew; old clients and queue generations; searches that omit messages; the migration's limits | Not tried |
@@ -80,7 +81,7 @@ The first case passes. The bug's file names a further one, mostly by reading, th
 | K32 to K34 | Peer handshakes on the replica thread; forged dead letters; secrets in the clear | Not tried |
 | V1 to V4 | [The console](bug-console-reports.md) | Fixed |
 | W1 to W3 | Tests that hang or fail by chance | The hang, the ports and `BroadcastSequenceTest` are fixed. The second dead letter was not reproduced, and one cause is fixed. See below for the rest |
-| W4 to W8 | Weakened checks | Not tried |
+| W4 to W8 | Weakened checks | A stricter timer bound for W6 passed 1,000 seeds on 276302ac, but is not merged. The rest is not tried |
 
 ## Unconfirmed
 
@@ -88,38 +89,41 @@ The first case passes. The bug's file names a further one, mostly by reading, th
 - Not tried: lost or miscounted retries in a migration (U1), its quota and packaging (U17), a retry that passes a filter (U3), an inherited deleted subscription (U6),
   a manifest above one frame (U10), unaccounted memory (U11), recursion in recovery (U12), lateness on saturated machines (U15), the Node.js logger (U18),
   and an unclosed `EmbeddedBroker` (U19).
-- By reading, the new deduplication can refuse a restarted client whose clock is behind.
-- An independent model read the disk and retention fixes, ran nothing, and suspects these:
-  - A new leader applies a stale `quotaCapacityBytes` (`GroupCapacity.recordSample`), and temporary files on two disks shrink the automatic quota
-    (`TopicSizeScan.evaluateTopic`). Either would delete unconsumed messages under the `drop` policy. Both are new in 0.3.0.
-  - `SnapshotReceiver.needsSpaceOfOldState` can discard the last good copy of a record. This is new in 0.3.0.
-  - An older leader may not parse the capacity field of `AppendResponse`, which a file system smaller than `disk-budget` adds.
-  - Topic deletions under 10 s apart each reset `deletionPassMs` in `CompactionService`, which postpones freeing their space.
+- By reading, in gRPC: a disconnect counts as an attempt for merely cached messages (`ReceiptTable.expireAllReceipts`); a push consumer cannot extend its invisibility;
+  a push consumer keeps its old FIFO mode; and only Node.js is exempt from pings.
+- By reading, in the core: `InspectionService.getLocation` ignores reused queue ids; `transaction list` shows an empty key for an unreadable record; and retries
+  may have 48 KiB of properties without a check of the format version, which 0.2.0 may reject.
+- By reading, `GroupExclusion` begins only when the restored controller answers, and below format version 3 it ends at a change of leader.
 
 ## Checks that are missing
 
-- Each first case was rerun once, on a package from the time of its fix. None was rerun on the final code. That of
-  storage-stale-block-served-as-another-message passes only in a changed, weaker form.
+- On 276302ac, 141 of the first 147 reproducers and 53 of the next 66 passed. Of the others, 17 showed their bug, and two ended in a harness error, because they reject the fix.
+  That of storage-stale-block-served-as-another-message passes only in a changed, weaker form. No later commit has had such a run, and no later fix an independent attempt to break it.
+- `OffsetSequenceTest.searchByTimeIncludesAnOverdueTimer` passes without its fix.
 - No independent attempt was made to break the gRPC consumer fixes, the disk and retention fixes, or the fixes of the regressions. In every other area, such an attempt covered only some fixes.
 - Many tests of Remoting offsets, of memory limits, and of the regressions were not run without their fixes.
-- The cost of the fixes is not measured. Erasing recycled segments may double the log's writes.
+- The cost of the fixes is measured only for `check-back-storm`, in three alternating runs of 5a480dc3 and 276302ac on 32 cores. Disk writes rose from 76, 77 and 77 MiB/s
+  to 119 in each run. Node CPU per message went from 22.4, 22.3 and 21.7 µs to 23.1, 26.2 and 22.6, and the acknowledgement p99 from 16.2, 16.5 and 16.3 ms to 16.3, 17.2 and 17.1.
+  No run had a failed send or a violation.
 - Rolling upgrades from 0.1.0 and 0.2.0 had no violation and no failed send on ad5cc537, but only at 2,000 messages/s on one group.
 - There is no data fixture of format version 3, and no large run of new simulator seeds.
 - [test-changes.md](test-changes.md) lists the tests that became weaker. `FailureCopyTest` now derives its size from the message id's length, without a second reader.
   The fix of [a promotion's refusal](bug-recovery-promotion-refused-by-unready-leader.md) has no deterministic test.
 - `OverloadScenarioTest.overloadWithOneFollowerDownKeepsGoodputAndPunctuality` passes with its seed, but 2 of 6 seeds exceed its limit. Smaller commit windows lost goodput.
-- `AbandonedSendTest` and `FieldParityTest.retryAndDeadLetter` each failed once on a loaded machine, for unknown reasons. Under heavy load, sends of `rocketmq-tests` still time out.
-- `RequestSequenceTest.newGroupOfALongQueueKeepsTheOffsetOfItsFirstPull` failed once, on 42275637, while a second build ran. `SendScheduler`, which is new in 0.3.0,
-  refused a send with code 14: it had "no buffer space to decode it" within 1,500 ms. This may be a regression rather than a fault of the test.
-- `ExtremeOperationsTest` of `rocketmq-tests` failed once, on 9c91cc52, while a second build ran: a send of the largest batch threw `RemotingSendRequestException`.
-  The cause is unknown. Each of these two tests passed in three other builds, but **no full `.ci/run` of 0.3.0 has passed**.
-- `FailureCopyTest`'s change may hide a newly stored property. Compare the largest accepted properties with those of 0.2.0.
-- The eight open bugs marked **Missing**, K18 and most remaining cases need a test that is expected to fail.
-- storage-missing-index-file-blocks-snapshot and storage-one-enospc-erases-history have no journal file under their own names.
+- `RequestSequenceTest` can [still fail under load](bug-remoting-tests-fail-under-load.md). `FieldParityTest.retryAndDeadLetter` and
+  `PushConsumerScenarioTest.orderlyConsumerDeadLettersAfterItsLastAttempt` have failed under load, for unknown reasons. No full `.ci/run` has passed after 276302ac.
+- The open bugs marked **Missing**, K18 and most remaining cases need a test that is expected to fail.
 - Of the test and simulator classes with lines removed or changed since 5a480dc3, 2 are not named in [test-changes.md](test-changes.md). A second reader must confirm that each is covered.
 
 ## Fixed
 
+[restore-added-group-acknowledges-lost-sends](bug-restore-added-group-acknowledges-lost-sends.md),
+[restore-controller-awaits-added-group](bug-restore-controller-awaits-added-group.md),
+[broker-leader-change-ends-replay-allowance](bug-broker-leader-change-ends-replay-allowance.md),
+[broker-new-leader-applies-stale-capacity](bug-broker-new-leader-applies-stale-capacity.md),
+[broker-repeated-deletions-keep-disk-space](bug-broker-repeated-deletions-keep-disk-space.md),
+[broker-temporary-files-drop-unconsumed-messages](bug-broker-temporary-files-drop-unconsumed-messages.md),
+[storage-rebuild-discards-last-copy](bug-storage-rebuild-discards-last-copy.md),
 [alerts-election-burst-not-counted](bug-alerts-election-burst-not-counted.md),
 [alerts-lost-group-raises-no-critical-alert](bug-alerts-lost-group-raises-no-critical-alert.md),
 [backup-accepts-misplaced-index-block](bug-backup-accepts-misplaced-index-block.md),
@@ -189,7 +193,6 @@ The first case passes. The bug's file names a further one, mostly by reading, th
 [growth-reset-to-time-skips-waiting-message](bug-growth-reset-to-time-skips-waiting-message.md),
 [growth-split-backlog-misorders-key](bug-growth-split-backlog-misorders-key.md),
 [growth-timer-waits-for-other-transaction](bug-growth-timer-waits-for-other-transaction.md),
-[grpc-checks-go-to-producers-without-checker](bug-grpc-checks-go-to-producers-without-checker.md),
 [grpc-checks-slow-without-controller](bug-grpc-checks-slow-without-controller.md),
 [grpc-close-hangs-after-node-restart](bug-grpc-close-hangs-after-node-restart.md),
 [grpc-confirmed-ack-discarded-after-pause](bug-grpc-confirmed-ack-discarded-after-pause.md),

@@ -193,3 +193,16 @@ The changes to `LocalLogStorage`, `FakeCluster`, `ScriptedBrokerGroup`, `QueueId
 `GrpcScenario`, `RocketMqClients`, `LastEntryTest`, `ScrubTest`, `VolumeRollbackTest`, `LocalReplicatedLog`, `SimulatedNode`, `FilterEvaluatorTest`,
 `OrderFlowTest`, `PeerNetworkTest`, `RequestDecoderTest`, `Scenario`, `LoadedBucketTest` and the POM files are mechanical: new arguments, extracted
 methods, wider visibility, version numbers, and added cases or optional faults.
+
+Another model that wrote none of them read the changes after 276302ac.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ExtremeOperationsTest` | An `IllegalStateException` caused by a `RemotingException` counts as a refusal | **Slightly weaker**. The unwrapped exception was already accepted |
+| `EarlyExpiryTest`: deleted topic | Waits up to 5 s for the deletion before the 60 s timeout starts | **Marginally weaker**. One deadline for both would restore it |
+| `EarlyExpiryTest`: small file systems | The first refusal has a deadline | Stricter |
+| `AbandonedSendTest` | Waits until the route names each leader | The same assertions, but **narrower**: no route names a suspended follower |
+| `RestoreTest` | Clears the member's messages before the restart, because a reset request resumed it early | At least as strict: the comparison covers every delivery since the restart |
+| `FailureCopyTest` | The properties are 2 bytes larger, and one more must be refused | Stricter |
+
+The changes to `BlockedRebuildTest`, `PromotionTest`, `GroupRemovalGuardTest` and `InProcessNode` are mechanical, and `SendRefusalTest` lost only its mark.

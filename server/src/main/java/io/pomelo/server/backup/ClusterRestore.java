@@ -3,7 +3,6 @@ package io.pomelo.server.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.pomelo.protocol.metadata.NodeMetadata;
-import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.raft.config.Membership;
 import io.pomelo.raft.config.ReplicaOptions;
@@ -31,7 +30,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,16 +127,19 @@ public final class ClusterRestore {
     List<NodeMetadata> nodes =
         oldPlan.topology().nodes().stream().map(node -> findNewAddresses(node, configs)).toList();
     // With the current time, the plan of a node that is restored late would override newer ones.
-    BootstrapPlan backupPlan = oldPlan.relocateNodes(nodes, manifest.timeMs());
+    BootstrapPlan plan = oldPlan.relocateNodes(nodes, manifest.timeMs());
     List<NodeConfig> selected =
-        configs.stream().filter(config -> hasNode(config.nodeId())).filter(filter).toList();
+        configs.stream()
+            .filter(config -> plan.topology().findNode(config.nodeId()) != null)
+            .filter(filter)
+            .toList();
     if (selected.isEmpty()) {
       throw new ConfigurationException("no node of the backup is selected in " + cluster.path());
     }
     for (NodeConfig config : selected) {
       checkEmpty(config.dataDirectory());
     }
-    BootstrapPlan plan = reconcileWithRunningNodes(cluster, backupPlan, selected);
+    checkRunningNodes(cluster, plan, selected);
     for (NodeConfig config : configs) {
       if (plan.topology().findNode(config.nodeId()) == null) {
         cluster.markRemoved(config.nodeId());
@@ -152,13 +153,17 @@ public final class ClusterRestore {
     return selected;
   }
 
-  /** Returns {@code plan}, or one that moves the selected groups within the running cluster. */
-  private BootstrapPlan reconcileWithRunningNodes(
+  /**
+   * A running controller publishes all addresses of a restored node's plan, so an outdated
+   * configuration file would undo the replacement of a node in another group.
+   */
+  private static void checkRunningNodes(
       ClusterDirectory cluster, BootstrapPlan plan, List<NodeConfig> selected) throws IOException {
-    Predicate<NodeMetadata> isInSelectedGroup =
-        node -> selected.stream().anyMatch(config -> config.groupId() == node.groupId());
     List<NodeMetadata> otherNodes =
-        plan.topology().nodes().stream().filter(isInSelectedGroup.negate()).toList();
+        plan.topology().nodes().stream()
+            .filter(
+                node -> selected.stream().noneMatch(config -> config.groupId() == node.groupId()))
+            .toList();
     ClusterView view;
     try {
       view =
@@ -167,50 +172,12 @@ public final class ClusterRestore {
               otherNodes.stream().map(node -> HostPort.parse(node.clientAddress())).toList());
     } catch (IOException _) {
       // No other group runs.
-      return plan;
+      return;
     }
-    if (!view.plan().hasSameOrigin(plan)) {
-      return plan;
-    }
-    checkRunningNodes(cluster, view, otherNodes);
-    Topology running = view.plan().topology();
-    if (selected.stream().anyMatch(config -> running.findNode(config.nodeId()) == null)) {
-      return plan;
-    }
-    List<NodeMetadata> movedNodes =
-        plan.topology().nodes().stream()
-            .filter(isInSelectedGroup)
-            .filter(node -> !running.nodes().contains(node))
-            // The file of a node that serves in its group is outdated.
-            .filter(
-                node ->
-                    selected.stream().anyMatch(config -> config.nodeId() == node.nodeId())
-                        || view.findReplica(node.groupId(), node)
-                            .filter(replica -> replica.leaderId() >= 0)
-                            .isEmpty())
-            .toList();
-    if (movedNodes.isEmpty() && running.version() >= plan.topology().version()) {
-      return plan;
-    }
-    // Groups that are restored one after another get equal versions, and need equal addresses.
-    List<NodeMetadata> backupNodes = manifest.decodePlan().topology().nodes();
-    return view.plan()
-        .relocateNodes(
-            Stream.concat(
-                    movedNodes.stream(),
-                    otherNodes.stream()
-                        .filter(
-                            node ->
-                                !backupNodes.contains(node) && !view.isLeaderKnown(node.groupId())))
-                .toList(),
-            manifest.timeMs());
-  }
-
-  /** An outdated configuration file could undo the replacement of a node in another group. */
-  private static void checkRunningNodes(
-      ClusterDirectory cluster, ClusterView view, List<NodeMetadata> otherNodes) {
     for (NodeMetadata node : otherNodes) {
-      if (view.reports().containsKey(node.nodeId()) && !view.getNode(node.nodeId()).equals(node)) {
+      if (view.plan().hasSameOrigin(plan)
+          && view.reports().containsKey(node.nodeId())
+          && !view.getNode(node.nodeId()).equals(node)) {
         throw new ConfigurationException(
             "node %d runs at %s, but %s has %s; correct that file, or stop the node"
                 .formatted(

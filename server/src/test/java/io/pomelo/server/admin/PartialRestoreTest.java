@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
@@ -53,6 +54,9 @@ class PartialRestoreTest {
   }
 
   @Test
+  @ExpectedFailure(
+      bug = "restore-second-group-restore-ignores-addresses",
+      message = "addresses after restore 2")
   void secondRestoreOfAGroupPublishesItsAddresses() throws IOException {
     cluster.startCluster(2);
     takeBackup();
@@ -67,6 +71,7 @@ class PartialRestoreTest {
           () ->
               assertThat(cluster.getNode(0).fetchMetadata().getNodes())
                   .extracting(node -> HostPort.parse(node.clientAddress()))
+                  .as("addresses after restore %d", restoreCount)
                   .isEqualTo(cluster.listAddresses()));
       cluster.awaitHealth();
     }
