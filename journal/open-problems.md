@@ -112,6 +112,9 @@ The first case passes. The bug's file names a further one, mostly by reading, th
 - `OverloadScenarioTest.overloadWithOneFollowerDownKeepsGoodputAndPunctuality` passes with its seed, but 2 of 6 seeds exceed its limit. Smaller commit windows lost goodput.
 - `RequestSequenceTest` can [still fail under load](bug-remoting-tests-fail-under-load.md). `FieldParityTest.retryAndDeadLetter` and
   `PushConsumerScenarioTest.orderlyConsumerDeadLettersAfterItsLastAttempt` have failed under load, for unknown reasons. No full `.ci/run` has passed after 276302ac.
+- Due: a full `.ci/run`; the cause of the failure of [a second restore](bug-restore-second-group-restore-ignores-addresses.md), and a second reader for its new mark;
+  a run of the corrected `RestoreTest` and `ExtremeOperationsTest`; and a run of the new case of `GroupRemovalGuardTest` without its fix.
+- The five newest disk and retention fixes have not run on real processes. The two reproducers of a restore beside an added group last passed before `ClusterRestore` was reverted.
 - The open bugs marked **Missing**, K18 and most remaining cases need a test that is expected to fail.
 - Of the test and simulator classes with lines removed or changed since 5a480dc3, 2 are not named in [test-changes.md](test-changes.md). A second reader must confirm that each is covered.
 
