@@ -93,6 +93,7 @@ final class DataLossFaults {
     if (random.nextBoolean(0.7)) {
       return damageStoppedMachine(durationNanos, this::flipRandomBits);
     }
+    targets.beginOutage();
     // The peers fire their timers and then delete the history, so a repair finds no copy.
     kernel.scheduleEvent(durationNanos / 3, () -> kernel.skipWallTime(SimulatedWorkload.MAX_DELAY));
     kernel.scheduleEvent(
@@ -183,6 +184,7 @@ final class DataLossFaults {
     List<Machine> peers =
         new ArrayList<>(cluster.getBrokerGroups().get(machine.getConfig().groupId()).getMachines());
     peers.remove(machine);
+    peers.forEach(targets::markAffected);
     Collections.shuffle(peers, random);
     kernel.getTrace().recordEvent("fault", "isolates " + peers.getFirst());
     UndoList isolation =

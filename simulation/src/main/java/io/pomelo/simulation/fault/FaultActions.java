@@ -166,6 +166,7 @@ final class FaultActions {
   }
 
   private void cutAllPower() {
+    targets.beginOutage();
     cluster.getMachines().forEach(Machine::cutPower);
   }
 

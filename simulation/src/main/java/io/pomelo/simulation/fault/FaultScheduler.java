@@ -49,7 +49,7 @@ public final class FaultScheduler implements ClusterObserver {
     this.cluster = cluster;
     this.workload = workload;
 
-    targets = new Targets(kernel, cluster, workload);
+    targets = new Targets(kernel, cluster, workload, this::beginOutage);
     dataLossFaults = new DataLossFaults(kernel, cluster, targets);
     actions = new FaultActions(kernel, cluster, workload, targets, dataLossFaults);
   }
@@ -142,7 +142,7 @@ public final class FaultScheduler implements ClusterObserver {
     if (!isWithinFaultModel(type)) {
       return;
     }
-    if (!isHealthy || !type.keepsTimerBound() || cluster.mayHoldDamage()) {
+    if (!type.keepsTimerBound()) {
       beginOutage();
     }
 
@@ -183,6 +183,7 @@ public final class FaultScheduler implements ClusterObserver {
   private void checkHealth() {
     isHealthy = activeCount == 0 && cluster.isHealthy() && workload.areClientsRunning();
     if (isHealthy) {
+      targets.onClusterHealthy();
       dataLossFaults.onClusterHealthy();
       outageEndNanos = Math.min(outageEndNanos, kernel.getTimeNanos() + CONSUMER_RECOVERY_NANOS);
     }

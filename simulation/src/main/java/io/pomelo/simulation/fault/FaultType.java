@@ -14,22 +14,22 @@ public enum FaultType {
   NODE_RESTART(true),
   POWER_LOSS(true),
   POWER_LOSS_OF_ALL_NODES(false),
-  CRASH_POINT(false),
+  CRASH_POINT(true),
   CRASH_POINT_IN_RECOVERY(true),
   CLOCK_STEP_FORWARD(true),
   CLOCK_STEP_BACKWARD(true),
   TIME_SKIP(false),
-  SLOW_DISK(false),
+  SLOW_DISK(true),
   LIMITED_DISK_THROUGHPUT(true),
   STALLED_DISK(true),
-  FULL_DISK(false),
+  FULL_DISK(true),
   SYNC_ERROR(true),
   WRITE_ERROR(true),
-  BIT_FLIP(false),
+  BIT_FLIP(true),
   /** Only the last fault of a run, since no further node may lose data. */
   BIT_FLIPS_ON_ALL_REPLICAS(false),
-  WIPED_DISK(false),
-  RESTORED_DISK(false),
+  WIPED_DISK(true),
+  RESTORED_DISK(true),
   ROLLED_BACK_VOLUME(true),
   CLIENT_PAUSE(false),
   CLIENT_CLOCK_STEP(true),
@@ -47,8 +47,8 @@ public enum FaultType {
   }
 
   /**
-   * Returns whether timers must be at most 5 s late when this is the only fault of a healthy
-   * cluster.
+   * Returns whether timers must be at most 5 s late during this fault, as long as faults affect only one
+   * machine of each broker group.
    */
   boolean keepsTimerBound() {
     return keepsTimerBound;

@@ -7,7 +7,9 @@ import io.pomelo.simulation.kernel.Kernel;
 import io.pomelo.simulation.network.Host;
 import io.pomelo.simulation.workload.ClientMachine;
 import io.pomelo.simulation.workload.SimulatedWorkload;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,12 +18,15 @@ final class Targets {
   private final Kernel kernel;
   private final SimulatedCluster cluster;
   private final SimulatedWorkload workload;
+  private final Runnable outageListener;
+  private final Set<Machine> affectedMachines = new HashSet<>();
   private @Nullable Machine forcedMachine;
 
-  Targets(Kernel kernel, SimulatedCluster cluster, SimulatedWorkload workload) {
+  Targets(Kernel kernel, SimulatedCluster cluster, SimulatedWorkload workload, Runnable outageListener) {
     this.kernel = kernel;
     this.cluster = cluster;
     this.workload = workload;
+    this.outageListener = outageListener;
   }
 
   /** Returns a node's machine; about half are those of leaders. */
@@ -49,7 +54,32 @@ final class Targets {
   <T> T chooseFrom(List<T> candidates) {
     T target = kernel.getRandom().chooseElement(candidates);
     kernel.getTrace().recordEvent("fault", "affects " + target);
+    if (target instanceof Machine machine) {
+      markAffected(machine);
+    }
     return target;
+  }
+
+  /** Begins an outage once faults affect two machines of one broker group. */
+  void markAffected(Machine machine) {
+    affectedMachines.add(machine);
+    List<Machine> group =
+        cluster.getBrokerGroups().get(machine.getConfig().groupId()).getMachines();
+    if (group.stream()
+            .filter(member -> affectedMachines.contains(member) || member.getDisk().mayHoldDamage())
+            .count()
+        > 1) {
+      beginOutage();
+    }
+  }
+
+  /** Excuses late timers until the cluster has recovered. */
+  void beginOutage() {
+    outageListener.run();
+  }
+
+  void onClusterHealthy() {
+    affectedMachines.clear();
   }
 
   List<Host> listNodeHosts() {
