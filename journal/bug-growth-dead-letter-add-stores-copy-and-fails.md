@@ -6,4 +6,8 @@
 - **Fix:** `CHANGE_PROGRESS` ends with offsets that are only checked. A dry-run flag would have made a leader of version 0.2 acknowledge them.
 - **Test:** `OperatorCommandScenarioTest#refusedDeadLetterStoresNoCopy`.
 - **Elsewhere:** `redeliver` and `--republish` use the same check.
-- **Remaining:** The key stays blocked at the limit. A commit that reaches the limit between the check and the acknowledgement still leaves one copy.
+- **Second case:** A commit that reached the limit between the check and the acknowledgement left one listed copy. The command now discards that copy,
+  unless an attempt to acknowledge may have taken effect; its error then names the copy. `#deadLetterThatIsRefusedAfterItsCheckIsNotListed` failed
+  without this with "Expecting empty but was".
+- **Remaining:** The command is still refused at the limit, and names the message to resolve first. A consumer of the dead-letter topic receives the
+  discarded copy. By reading, the same race repeats a copy of `redeliver` or `--republish`, which cannot be withdrawn.

@@ -9,6 +9,7 @@ import io.pomelo.client.MessageDetails;
 import io.pomelo.client.Producer;
 import io.pomelo.client.SubscriptionTotals;
 import io.pomelo.client.cluster.ClusterClient;
+import io.pomelo.client.cluster.RequestException;
 import io.pomelo.client.consumer.FailureTopics;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.Limits;
@@ -75,8 +76,35 @@ final class DeadLetterMover {
                   .thenCompose(
                       result ->
                           acknowledgeMessages(consumerGroup, List.of(original))
+                              .exceptionallyCompose(
+                                  failure ->
+                                      withdrawLetter(
+                                          result.getMessageId(), copy.getTopic(), failure))
                               .thenApply(changed -> result.getMessageId()));
             });
+  }
+
+  /**
+   * Fails with {@code failure}, with which the original's acknowledgement failed. It first discards
+   * the letter if the original is certain to stay unacknowledged.
+   */
+  private CompletableFuture<Void> withdrawLetter(String letterId, String topic, Throwable failure) {
+    CompletableFuture<Void> refusal = CompletableFuture.failedFuture(failure);
+    CompletableFuture<Void> refusalWithLetter =
+        LeaderRequests.addAdvice(refusal, "dead letter " + letterId + " was stored");
+    if (!(LeaderRequests.unwrapFailure(failure) instanceof RequestException e)
+        || e.getErrorCode() != ErrorCode.LIMIT_EXCEEDED
+        || e.isOutcomeUnknown()) {
+      return refusalWithLetter;
+    }
+    return requests
+        .loadView(topic)
+        .thenCompose(
+            current ->
+                new DeadLetterMover(cluster, current, producer, consumerGroup)
+                    .resolveDeadLetters(List.of(letterId), Resolution.DISCARD))
+        .exceptionallyCompose(discardFailure -> refusalWithLetter)
+        .thenCompose(discarded -> refusal);
   }
 
   CompletableFuture<Void> resolveDeadLetters(List<String> ids, Resolution resolution) {

@@ -12,8 +12,12 @@ import io.pomelo.client.MessageAdmin;
 import io.pomelo.client.MessageDetails;
 import io.pomelo.client.MessageQuery;
 import io.pomelo.protocol.consumer.QueueProgress;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.simulation.cluster.Machine;
+import io.pomelo.simulation.fault.UndoList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Dead letters, searches and deletions at the limits of a subscription and of its layout. */
@@ -23,17 +27,44 @@ class OperatorCommandScenarioTest {
 
   @Test
   void refusedDeadLetterStoresNoCopy() {
-    split.failingBodies.add("invalid");
-    List<Message> messages = new ArrayList<>();
-    for (int index = 0; index < QueueProgress.MAX_RANGE_COUNT + 10; index++) {
-      messages.add(split.topic.buildMessage("valid").key("healthy").build());
-      messages.add(split.topic.buildMessage("invalid").build());
-    }
-    String messageId = split.topic.sendMessages(messages).getLast().getMessageId();
+    String messageId = sendBeyondRangeLimit();
     split.startConsumer(ConsumerBuilder::ordered);
     scenario.runForMs(3000);
 
     assertThatThrownBy(() -> split.addDeadLetter(messageId)).hasMessageContaining("no space");
+
+    assertThat(
+            scenario.awaitResult(
+                split.admin.getDeadLetters().listDeadLettersAsync(NAME, MessageQuery.ALL, 10)))
+        .isEmpty();
+  }
+
+  @Test
+  void deadLetterThatIsRefusedAfterItsCheckIsNotListed() {
+    String messageId = sendBeyondRangeLimit();
+    split.failingBodies.add("valid");
+    split.startConsumer(ConsumerBuilder::ordered);
+    CompletableFuture<Runnable> partition = new CompletableFuture<>();
+    // The command creates the dead-letter topic between its check and its copy.
+    scenario.observeRequests(
+        FrameType.CREATE_TOPIC,
+        _ -> {
+          if (!partition.isDone()) {
+            partition.complete(
+                new UndoList()
+                    .blockBothDirections(
+                        List.of(split.topic.sender.machine.getHost()),
+                        scenario.cluster.getMachines().stream().map(Machine::getHost).toList()));
+          }
+        });
+    CompletableFuture<String> addition =
+        split.admin.getDeadLetters().addDeadLetterAsync(NAME, messageId);
+    Runnable unblock = scenario.awaitResult(partition);
+    split.failingBodies.remove("valid");
+    scenario.runForMs(1500);
+    unblock.run();
+
+    assertThatThrownBy(() -> scenario.awaitResult(addition)).hasMessageContaining("no space");
 
     assertThat(
             scenario.awaitResult(
@@ -102,5 +133,16 @@ class OperatorCommandScenarioTest {
 
   private Consumer startFilteredConsumer() {
     return split.startHandler(split.newConsumer().filteredTopic(NAME, "TAGS = 'new'"));
+  }
+
+  /** Returns the id of a failing message that follows the last range that a commit can hold. */
+  private String sendBeyondRangeLimit() {
+    split.failingBodies.add("invalid");
+    List<Message> messages = new ArrayList<>();
+    for (int index = 0; index < QueueProgress.MAX_RANGE_COUNT + 10; index++) {
+      messages.add(split.topic.buildMessage("valid").key("healthy").build());
+      messages.add(split.topic.buildMessage("invalid").build());
+    }
+    return split.topic.sendMessages(messages).getLast().getMessageId();
   }
 }
