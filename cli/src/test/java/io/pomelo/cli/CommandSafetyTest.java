@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.client.Message;
 import io.pomelo.client.PomeloClient;
-import io.pomelo.protocol.ExpectedFailure;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -75,9 +74,6 @@ class CommandSafetyTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "cli-timer-count-exceeds-range",
-      message = "timers in the range.*but was: 2")
   void timerCountExcludesTheRestOfASecond() {
     runCommand("topic create timers --queues 1").parseJson();
     long secondMs = System.currentTimeMillis() / 1000 * 1000 + 600_000;

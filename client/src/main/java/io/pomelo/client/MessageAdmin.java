@@ -25,9 +25,10 @@ public interface MessageAdmin {
   MessageSearch findScheduledTimers(MessageQuery query);
 
   /**
-   * Counts the pending timers by due time, without reading them. Intervals start at multiples of
-   * {@code interval}, and empty ones are omitted. An interval is longer where the brokers count
-   * less finely: by second, and by 1,000 s for timers that were sent over an hour ahead.
+   * Counts the pending timers that are due from {@code fromMs} to before {@code toMs}. Intervals
+   * start at multiples of {@code interval}, and empty ones are omitted. An interval is longer where
+   * the brokers count less finely: by second, and by 1,000 s for timers that were sent over an hour
+   * ahead.
    */
   List<TimerCount> countTimers(long fromMs, long toMs, Duration interval);
 

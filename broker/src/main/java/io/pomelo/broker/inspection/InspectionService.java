@@ -29,10 +29,14 @@ import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.protocol.security.Privilege;
+import io.pomelo.storage.compaction.ScanStatus;
 import io.pomelo.storage.log.LogRangeException;
 import io.pomelo.storage.log.ReadCallback;
 import io.pomelo.storage.schedule.TimerQuery;
+import io.pomelo.storage.schedule.TimerRangeCount;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 
 /** Serves FIND_MESSAGES, LOCATE_MESSAGE and COUNT_TIMERS on the leader. */
@@ -45,12 +49,15 @@ public final class InspectionService implements BrokerComponent {
   /** Whether a match is cancelled is known only at the end of its bucket, and most may be. */
   private static final int MAX_FILTERED_MATCHES = 4096;
 
+  private record PendingCount(Request request, TimerRangeCount count) {}
+
   private final BrokerContext context;
   private final QueueTable queues;
   private final TimerService timers;
   private final TransactionService transactions;
   private final ConsumerService consumers;
   private final LogTimeSearch timeSearch;
+  private final Deque<PendingCount> pendingCounts = new ArrayDeque<>();
   private int activeRequestCount;
 
   public InspectionService(
@@ -228,9 +235,52 @@ public final class InspectionService implements BrokerComponent {
   }
 
   private void handleCount(Request request, CountTimersRequest count) {
-    List<TimerCount> counts =
-        timers.countTimers(
-            Math.max(count.fromMs(), count.cursor().major()), count.toMs(), MAX_TIMER_COUNTS);
+    long fromMs = Math.max(count.fromMs(), count.cursor().major());
+    List<TimerCount> counts = timers.countTimers(fromMs, count.toMs(), MAX_TIMER_COUNTS);
+    if (count.isExact()
+        && !counts.isEmpty()
+        && (counts.getFirst().startMs() < fromMs || counts.getLast().endMs() > count.toMs())) {
+      admitRequest();
+      pendingCounts.add(
+          new PendingCount(
+              request, timers.startRangeCount(fromMs, count.toMs(), MAX_TIMER_COUNTS)));
+      context.requestPoll();
+    } else {
+      sendCounts(request, counts);
+    }
+  }
+
+  /** Only one count reads at a time, because it holds a bucket's cancellations in memory. */
+  @Override
+  public void poll() {
+    PendingCount pending = pendingCounts.peek();
+    if (pending == null) {
+      return;
+    }
+    ScanStatus status = advanceCount(pending);
+    if (status == ScanStatus.COMPLETE) {
+      pendingCounts.remove();
+      activeRequestCount--;
+    }
+    if (status != ScanStatus.READING) {
+      context.requestPoll();
+    }
+  }
+
+  private static ScanStatus advanceCount(PendingCount pending) {
+    try {
+      ScanStatus status = pending.count().advanceCount();
+      if (status == ScanStatus.COMPLETE) {
+        sendCounts(pending.request(), pending.count().getCounts());
+      }
+      return status;
+    } catch (IOException e) {
+      pending.request().sendError(ErrorCode.STORAGE_FAILURE, String.valueOf(e.getMessage()));
+      return ScanStatus.COMPLETE;
+    }
+  }
+
+  private static void sendCounts(Request request, List<TimerCount> counts) {
     request.sendResponse(
         new Page<>(
             counts,

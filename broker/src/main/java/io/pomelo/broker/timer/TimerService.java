@@ -19,6 +19,7 @@ import io.pomelo.storage.schedule.PurgeStep;
 import io.pomelo.storage.schedule.ScheduleContext;
 import io.pomelo.storage.schedule.ScheduleStore;
 import io.pomelo.storage.schedule.TimerQuery;
+import io.pomelo.storage.schedule.TimerRangeCount;
 import io.pomelo.storage.schedule.TimerSink;
 import io.pomelo.storage.schedule.TimerTargetScan;
 import io.pomelo.storage.staging.TimerBodyStore;
@@ -154,6 +155,11 @@ public final class TimerService implements BrokerComponent {
   /** See {@link ScheduleStore#countTimers}. */
   public List<TimerCount> countTimers(long fromMs, long toMs, int maxCount) {
     return store.countTimers(fromMs, toMs, maxCount);
+  }
+
+  /** See {@link ScheduleStore#startRangeCount}. */
+  public TimerRangeCount startRangeCount(long fromMs, long toMs, int maxCount) {
+    return store.startRangeCount(fromMs, toMs, maxCount);
   }
 
   public TimerTargetScan scanTargets() {

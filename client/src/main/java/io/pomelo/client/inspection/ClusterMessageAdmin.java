@@ -105,6 +105,12 @@ public final class ClusterMessageAdmin implements MessageAdmin {
   @Override
   public CompletableFuture<List<TimerCount>> countTimersAsync(
       long fromMs, long toMs, Duration interval) {
+    return countTimersAsync(fromMs, toMs, interval, /* isExact= */ true);
+  }
+
+  /** See {@link CountTimersRequest#isExact}. */
+  CompletableFuture<List<TimerCount>> countTimersAsync(
+      long fromMs, long toMs, Duration interval, boolean isExact) {
     if (interval.toSeconds() < 1 || interval.toNanosPart() != 0) {
       throw new IllegalArgumentException(
           "interval is "
@@ -121,7 +127,7 @@ public final class ClusterMessageAdmin implements MessageAdmin {
                         requests.readAllPages(
                             groupId,
                             FrameType.COUNT_TIMERS,
-                            cursor -> new CountTimersRequest(fromMs, toMs, cursor),
+                            cursor -> new CountTimersRequest(fromMs, toMs, cursor, isExact),
                             TimerCount::decode)))
         .thenApply(counts -> mergeCounts(counts, interval.toMillis()));
   }

@@ -93,6 +93,7 @@ public final class ClusterReachableGroups implements ReachableGroups {
   @Override
   public CompletableFuture<List<TimerCount>> countTimersAsync(
       long fromMs, long toMs, Duration interval) {
-    return new ClusterMessageAdmin(requests, "").countTimersAsync(fromMs, toMs, interval);
+    return new ClusterMessageAdmin(requests, "")
+        .countTimersAsync(fromMs, toMs, interval, /* isExact= */ false);
   }
 }

@@ -162,6 +162,11 @@ public final class ScheduleStore {
     return counts;
   }
 
+  /** Like {@link #countTimers}, without the timers outside the range. The caller advances it. */
+  public TimerRangeCount startRangeCount(long fromMs, long toMs, int maxCount) {
+    return new TimerRangeCount(scans, toDueMs(fromMs), toMs, maxCount);
+  }
+
   public RepairableStore getRepairableStore() {
     return queues.getRepairableStore();
   }
