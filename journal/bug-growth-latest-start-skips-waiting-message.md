@@ -9,5 +9,16 @@
 - **Elsewhere:** Copied and rewound subscriptions use the same step. Readers had it too:
   [growth-latest-reader-skips-waiting-message](bug-growth-latest-reader-skips-waiting-message.md).
 - **Cost:** Such a start needs one answer from every group that has sealed queues of the topic.
-- **Remaining:** By reading: if the successor's group is down at the start, and the key's transaction is committed and handled before that group asks,
-  the gap remains. So does one in a third generation, if the waiting messages need over 1,024 ranges in the second.
+
+Two further cases were found by reading, and reproduced in the simulator. Their tests are in `SplitResetScenarioTest`.
+
+| Case | Without the fix | Fix | Test |
+|---|---|---|---|
+| The successor's group is down at the start, and the transaction is committed and handled before that group asks | `created, shipped` | The request has the time of the start, and the response includes the keys that became visible since | `subscriptionAtLatestKeepsAKeyThatWasHandledDuringAnOutageOfItsSuccessor` |
+| The waiting messages need over 1,024 ranges, so the second generation delivers other keys too, which the third skips | `1, 3`, in one of the test's two layouts | The leader proceeds by generation, and a group answers only for queues whose start is final | `subscriptionAtLatestLeavesNoGapInAThirdGeneration` |
+
+The second fix costs one request for each generation and group. If over 16,384 messages of the second generation become unacknowledged, the third
+starts at its first message; no test covers that.
+
+Unconfirmed, by reading: the first case remains if the sealed queue's leader runs version 0.2, or if over 524,288 messages that were held at the seal
+are released during the outage.

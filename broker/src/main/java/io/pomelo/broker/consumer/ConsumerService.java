@@ -92,6 +92,16 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
     return coordinator.getSkippedCalls();
   }
 
+  /** See {@link SubscriptionSynchronizer#mayMoveBack}. */
+  public boolean mayMoveBack(String consumerGroup, int queueId) {
+    return synchronizer.mayMoveBack(consumerGroup, queueId);
+  }
+
+  /** See {@link GroupState#getLatestStartMs}. */
+  public long getLatestStartMs(String consumerGroup, int queueId) {
+    return groups.getLatestStartMs(consumerGroup, queueId);
+  }
+
   /** See {@link GroupState#awaitsAlignment}. */
   public boolean awaitsAlignment(String consumerGroup, int queueId) {
     return groups.awaitsAlignment(consumerGroup, queueId);

@@ -4,10 +4,12 @@ import io.pomelo.broker.consumer.ConsumerService;
 import io.pomelo.broker.consumer.group.TopicLookup;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.queue.LogTimeSearch;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.broker.timer.TimerService;
 import io.pomelo.broker.transaction.TransactionService;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
@@ -121,11 +123,8 @@ public final class GrowthService implements BrokerComponent {
         .confirmLeadership(
             confirmed -> {
               if (confirmed && context.log().isLeader()) {
-                HandoverRead read =
-                    new HandoverRead(
-                        queues.getIndexStore(), context.recordReader(), request, query.timerKeys());
-                query.queueIds().forEach(queueId -> addQueue(read, query, queueId));
-                read.readKeys();
+                request.runOrRefuse(() -> describeQueues(request, query));
+
               } else {
                 request.sendError(
                     ErrorCode.NOT_LEADER,
@@ -133,6 +132,30 @@ public final class GrowthService implements BrokerComponent {
                     "the node lost leadership before a majority confirmed it");
               }
             });
+  }
+
+  private void describeQueues(Request request, DescribeHandoverRequest query) {
+    String consumerGroup = query.consumerGroup();
+    HandoverRead read =
+        new HandoverRead(
+            queues.getIndexStore(), context.recordReader(), request, query.timerKeys());
+    query.queueIds().forEach(queueId -> addQueue(read, query, queueId));
+    if (query.startMs() == 0 || query.queueIds().isEmpty()) {
+      read.readKeys();
+      return;
+    }
+    if (query.queueIds().stream()
+        .anyMatch(queueId -> consumers.mayMoveBack(consumerGroup, queueId))) {
+      throw new PomeloException(
+          ErrorCode.METADATA_STALE,
+          "the start of consumer group '" + consumerGroup + "' is not final in this broker group");
+    }
+    long startMs =
+        Math.min(
+            query.startMs(),
+            consumers.getLatestStartMs(consumerGroup, query.queueIds().getFirst()));
+    new LogTimeSearch(queues.getTimeline(), context.recordReader())
+        .findPosition(startMs, position -> read.readKeysSince(queues, position));
   }
 
   private void addQueue(HandoverRead read, DescribeHandoverRequest query, int queueId) {
@@ -145,6 +168,9 @@ public final class GrowthService implements BrokerComponent {
         queues.hasRetainedMessages(queueId) ? queues.getSeals().getHandoverOffset(queueId) : 0;
     List<Integer> heldKeys = transactions.getSealedQueueHolds().listKeys(queueId);
     QueueProgress progress = consumers.findProgress(consumerGroup, queueId);
+    if (progress == null && query.startMs() != 0) {
+      progress = new QueueProgress(handoverOffset, List.of());
+    }
     if (progress == null) {
       read.addState(
           new HandoverState(
@@ -157,7 +183,7 @@ public final class GrowthService implements BrokerComponent {
               ? progress
               : consumers.getSkippedCalls().excludeSkippedOffsets(consumerGroup, queueId, progress),
           heldKeys,
-          consumers.awaitsAlignment(consumerGroup, queueId));
+          query.startMs() == 0 && consumers.awaitsAlignment(consumerGroup, queueId));
     }
   }
 }

@@ -1,6 +1,8 @@
 package io.pomelo.broker.growth;
 
 import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.queue.OffsetSearch;
+import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.consumer.OffsetRange;
 import io.pomelo.protocol.consumer.QueueProgress;
@@ -33,6 +35,9 @@ final class HandoverRead implements QueueIndexStore.ReadCallback {
 
   private static final int READ_ENTRY_COUNT = 256;
 
+  /** Bounds {@link #readKeysSince}, which normally finds only messages that were held at a seal. */
+  private static final int MAX_RECENT_MESSAGES = 1 << 19;
+
   /** The keys of one queue's unacknowledged messages, and the requested ones that have a timer. */
   private record QueueKeys(Set<Integer> unacknowledged, Set<Integer> delayed) {}
 
@@ -52,7 +57,9 @@ final class HandoverRead implements QueueIndexStore.ReadCallback {
   private final List<Supplier<HandoverState>> states = new ArrayList<>();
   private final Deque<Run> unreadRuns = new ArrayDeque<>();
   private final IndexEntries cachedEntries = new IndexEntries(READ_ENTRY_COUNT);
+  private final List<Run> wholeQueues = new ArrayList<>();
   private long remainingMessageCount = MAX_LISTED_MESSAGES;
+  private long remainingRecentCount = MAX_RECENT_MESSAGES;
 
   HandoverRead(
       QueueIndexStore indexStore,
@@ -79,6 +86,7 @@ final class HandoverRead implements QueueIndexStore.ReadCallback {
       boolean mayMoveBack) {
     QueueKeys keys = new QueueKeys(new LinkedHashSet<>(), new HashSet<>());
     keysByQueue.add(keys);
+    wholeQueues.add(new Run(queueId, 0, handoverOffset, keys));
     List<Run> runs = new ArrayList<>();
     long startOffset = progress.watermark();
     for (Iterator<OffsetRange> acknowledged = progress.ranges().iterator();
@@ -103,6 +111,33 @@ final class HandoverRead implements QueueIndexStore.ReadCallback {
                 hasBacklog || mayMoveBack,
                 List.copyOf(keys.unacknowledged()),
                 heldKeys));
+  }
+
+  /** Like {@link #readKeys}, but no message from {@code visiblePosition} counts as acknowledged. */
+  void readKeysSince(QueueTable queues, long visiblePosition) {
+    while (!wholeQueues.isEmpty()) {
+      Run run = wholeQueues.removeLast();
+      if (queues.findTopic(run.queueId()) == null
+          || OffsetSearch.endsBefore(queues, run.queueId(), visiblePosition)) {
+        continue;
+      }
+      OffsetSearch.findOffset(
+          queues,
+          run.queueId(),
+          visiblePosition,
+          offset -> {
+            long count = Math.min(run.endOffset() - offset, remainingRecentCount);
+            if (count > 0) {
+              remainingRecentCount -= count;
+              unreadRuns.add(
+                  new Run(run.queueId(), run.endOffset() - count, run.endOffset(), run.keys()));
+            }
+            readKeysSince(queues, visiblePosition);
+          },
+          this::onFailure);
+      return;
+    }
+    readKeys();
   }
 
   /** Reads the remaining keys, and then sends the response. */

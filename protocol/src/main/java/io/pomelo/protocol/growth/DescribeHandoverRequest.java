@@ -14,13 +14,17 @@ import java.util.List;
  *     timer. A broker before version 0.3 ignores them
  * @param ignoresSkippedCalls whether a message that an operator has acknowledged counts as handled
  *     even if its handler call may still be running
+ * @param startMs 0, or the time of the subscription's start at the latest. Messages that became
+ *     visible since then count as unacknowledged, and the request fails with METADATA_STALE while
+ *     that start may still move back in one of the queues. It needs {@code ignoresSkippedCalls}
  */
 public record DescribeHandoverRequest(
     long requiredMetadataVersion,
     String consumerGroup,
     List<Integer> queueIds,
     List<Integer> timerKeys,
-    boolean ignoresSkippedCalls)
+    boolean ignoresSkippedCalls,
+    long startMs)
     implements Encodable {
   public static final int MAX_QUEUE_COUNT = 1024;
   public static final int MAX_TIMER_KEYS = 16_384;
@@ -40,17 +44,24 @@ public record DescribeHandoverRequest(
         consumerGroup,
         queueIds,
         timerKeys,
-        /* ignoresSkippedCalls= */ false);
+        /* ignoresSkippedCalls= */ false,
+        /* startMs= */ 0);
   }
 
   /** Returns the request for only the keys that have yet to be delivered. */
   public DescribeHandoverRequest withoutSkippedCalls() {
+    return withStartMs(0);
+  }
+
+  /** Like {@link #withoutSkippedCalls}, with the keys delivered since {@code newStartMs}. */
+  public DescribeHandoverRequest withStartMs(long newStartMs) {
     return new DescribeHandoverRequest(
         requiredMetadataVersion,
         consumerGroup,
         queueIds,
         timerKeys,
-        /* ignoresSkippedCalls= */ true);
+        /* ignoresSkippedCalls= */ true,
+        newStartMs);
   }
 
   public static DescribeHandoverRequest decode(ByteBuf source) {
@@ -64,8 +75,9 @@ public record DescribeHandoverRequest(
     // Empty timerKeys are encoded only before ignoresSkippedCalls.
     boolean ignoresSkippedCalls =
         (timerKeys.isEmpty() || source.isReadable()) && source.readBoolean();
+    long startMs = ignoresSkippedCalls && source.isReadable() ? source.readLong() : 0;
     return new DescribeHandoverRequest(
-        requiredMetadataVersion, consumerGroup, queueIds, timerKeys, ignoresSkippedCalls);
+        requiredMetadataVersion, consumerGroup, queueIds, timerKeys, ignoresSkippedCalls, startMs);
   }
 
   @Override
@@ -77,6 +89,9 @@ public record DescribeHandoverRequest(
     }
     if (ignoresSkippedCalls) {
       target.writeBoolean(true);
+    }
+    if (startMs != 0) {
+      target.writeLong(startMs);
     }
   }
 }

@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.DeadLetterAdmin.Resolution;
+import io.pomelo.client.GrowthAdmin;
+import io.pomelo.client.Message;
 import io.pomelo.client.ResetPlan;
 import io.pomelo.client.ResetTarget;
 import io.pomelo.client.Transaction;
 import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.metadata.GroupStatus;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -230,6 +234,69 @@ class SplitResetScenarioTest {
     scenario.awaitResult(
         split.admin.getGrowth().setGroupStatusAsync(split.sourceGroupId, GroupStatus.ACTIVE));
     scenario.checkPromises();
+  }
+
+  @Test
+  void subscriptionAtLatestKeepsAKeyThatWasHandledDuringAnOutageOfItsSuccessor() {
+    Transaction transaction = sendBehindSealedTransaction(true);
+    var _ = scenario.beginMajorityOutage();
+    List<Runnable> restarts =
+        scenario.cluster.getBrokerGroups().get(1 - split.sourceGroupId).getMachines().stream()
+            .map(Scenario::stopNode)
+            .toList();
+    var _ =
+        split
+            .topic
+            .sender
+            .client
+            .newConsumer(NAME)
+            .topics(NAME)
+            .startAtLatest()
+            .startAsync(message -> split.handledBodies.add(message.getBodyAsString()));
+    scenario.runForMs(8000);
+    scenario.awaitResult(transaction.commitAsync());
+    scenario.runForMs(3000);
+
+    restarts.forEach(Runnable::run);
+    scenario.awaitRecovery();
+    split.sendBodies("shipped");
+
+    scenario.runUntil("the last message is handled", () -> split.handledBodies.contains("shipped"));
+    assertThat(split.handledBodies).containsExactly("created", "paid", "shipped");
+  }
+
+  /** Beyond the limit of ranges, the second generation delivers the other key too. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void subscriptionAtLatestLeavesNoGapInAThirdGeneration(boolean isMove) {
+    Transaction transaction = split.prepareTransaction("created");
+    split.sealQueue(true);
+    List<Message> messages = new ArrayList<>();
+    for (int index = 0; index < QueueProgress.MAX_RANGE_COUNT + 10; index++) {
+      messages.add(split.topic.buildMessage("waiting").build());
+      messages.add(split.topic.buildMessage("1").key("other").build());
+    }
+    split.topic.sendMessages(messages);
+    if (isMove) {
+      GrowthAdmin growth = split.admin.getGrowth();
+      scenario.awaitResult(growth.setGroupStatusAsync(split.sourceGroupId, GroupStatus.ACTIVE));
+      scenario.awaitResult(
+          growth.setGroupStatusAsync(1 - split.sourceGroupId, GroupStatus.DRAINING_BY_RETENTION));
+      scenario.runForMs(5000);
+    } else {
+      split.raiseQueueCount(2);
+    }
+    split.topic.sendBodies("other", List.of("2"));
+    scenario.runForMs(3000);
+
+    split.startConsumer(ConsumerBuilder::startAtLatest);
+    split.topic.sendBodies("other", List.of("3"));
+
+    scenario.runForMs(3000);
+    scenario.awaitResult(transaction.commitAsync());
+
+    scenario.runUntil("the last message is handled", () -> split.handledBodies.contains("3"));
+    assertThat(split.handledBodies.stream().distinct()).containsSubsequence("1", "2", "3");
   }
 
   @Test

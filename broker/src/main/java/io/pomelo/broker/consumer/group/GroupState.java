@@ -17,6 +17,7 @@ import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.consumer.TopicSubscription;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.growth.CompleteHandoversRequest;
+import io.pomelo.protocol.inspection.SubscriptionHistory;
 import io.pomelo.protocol.inspection.SubscriptionHistory.Start;
 import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.QueueIds;
@@ -197,6 +198,19 @@ public final class GroupState {
         && suspensions
             .streamSuspensions(new SubscriptionId(consumerGroup, topic.getTopicId()))
             .anyMatch(Suspension::awaitsAlignment);
+  }
+
+  /** Returns when the group's subscription to the queue began at the latest, or Long.MAX_VALUE. */
+  public long getLatestStartMs(String consumerGroup, int queueId) {
+    TopicQueues topic = directory.findTopicOfQueue(queueId);
+    if (topic == null) {
+      return Long.MAX_VALUE;
+    }
+    SubscriptionHistory history =
+        registry.getEntry(new SubscriptionId(consumerGroup, topic.getTopicId())).history();
+    return history.hasCurrentStart() && history.start() == Start.LATEST
+        ? history.createdMs()
+        : Long.MAX_VALUE;
   }
 
   /** Returns whether the membership is gone for good, as opposed to current or not yet applied. */

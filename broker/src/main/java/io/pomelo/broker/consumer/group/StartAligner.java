@@ -5,6 +5,8 @@ import io.pomelo.broker.consumer.group.GrantSuspensions.Suspension;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.consumer.QueueProgress;
 import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
@@ -18,12 +20,16 @@ import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /**
@@ -64,11 +70,51 @@ final class StartAligner {
     }
   }
 
+  /**
+   * Returns whether an alignment, or the copy of a subscription that is missing here, may yet make
+   * skipped messages of the queue unacknowledged.
+   */
+  boolean mayMoveBack(String consumerGroup, int queueId) {
+    TopicMetadata topic = state.getQueueTable().findTopic(queueId);
+    QueueMetadata queue = topic == null ? null : topic.findQueue(context.groupId(), queueId);
+    if (topic == null
+        || queue == null
+        || state.getFormatVersion() < FormatVersion.V3
+        || !state.getQueueTable().hasRetainedMessages(queueId)
+        || !topic.hasPredecessors(queue)) {
+      return false;
+    }
+    SubscriptionId id = new SubscriptionId(consumerGroup, topic.topicId());
+    if (state.getDirectory().findSubscription(id) == null) {
+      return canCreate(id);
+    }
+    return state.getSuspensions().stream()
+        .filter(suspension -> suspension.awaitsAlignment() && suspension.subscription().equals(id))
+        .anyMatch(
+            suspension -> {
+              Alignment alignment = alignments.get(suspension);
+              return alignment == null || !alignment.hasAligned(queue);
+            });
+  }
+
+  private boolean canCreate(SubscriptionId id) {
+    try {
+      state.checkCreation(id);
+      return true;
+    } catch (PomeloException _) {
+      return false;
+    }
+  }
+
   void onLeadershipLost() {
     alignments.clear();
   }
 
-  /** Asks for the keys of all sealed queues, scans the successors, and then ends the suspension. */
+  /**
+   * Asks for the keys of sealed queues, scans their successors, and then ends the suspension. It
+   * proceeds by generation, since a scan can add keys for the next one. A group therefore waits
+   * only for older generations of other groups, and no cycle arises.
+   */
   private final class Alignment {
     private final Suspension suspension;
     private final SubscriptionId id;
@@ -77,6 +123,14 @@ final class StartAligner {
     private final Map<Integer, List<Integer>> keysByQueueIndex = new HashMap<>();
     private long nextStepNanos = context.clock().getMonotonicNanos();
     private int nodeIndex;
+
+    /** The indexes of the queues that have been moved back by too many messages to list. */
+    private final Set<Integer> backlogIndexes = new HashSet<>();
+
+    private long lastProposedPosition;
+
+    /** The {@code openedVersion} of the queue whose scan began last. */
+    private long scannedVersion;
 
     /** Whether a scan is running, or the end has been proposed. */
     private boolean isWaiting;
@@ -89,13 +143,37 @@ final class StartAligner {
       if (subscription == null || topic == null) {
         return;
       }
-      unscannedQueues.addAll(state.listSkippedSuccessors(subscription));
-      for (int groupId : topic.listGroupIds()) {
-        topic.listQueues(groupId).stream()
-            .filter(QueueMetadata::isSealed)
-            .gather(Gatherers.windowFixed(DescribeHandoverRequest.MAX_QUEUE_COUNT))
-            .forEach(undescribedBatches::add);
-      }
+      state.listSkippedSuccessors(subscription).stream()
+          .sorted(Comparator.comparingLong(QueueMetadata::openedVersion))
+          .forEach(unscannedQueues::add);
+      topic.listGroupIds().stream()
+          .flatMap(
+              groupId ->
+                  topic.listQueues(groupId).stream()
+                      .filter(QueueMetadata::isSealed)
+                      .collect(Collectors.groupingBy(QueueMetadata::openedVersion))
+                      .values()
+                      .stream())
+          .flatMap(
+              generation ->
+                  generation.stream()
+                      .gather(Gatherers.windowFixed(DescribeHandoverRequest.MAX_QUEUE_COUNT)))
+          .sorted(Comparator.comparingLong(batch -> batch.getFirst().openedVersion()))
+          .forEach(undescribedBatches::add);
+    }
+
+    boolean hasAligned(QueueMetadata queue) {
+      return (unscannedQueues.isEmpty()
+              || unscannedQueues.getFirst().openedVersion() > queue.openedVersion())
+          && (!isWaiting || scannedVersion > queue.openedVersion())
+          && context.dispatcher().getCommandPosition() >= lastProposedPosition;
+    }
+
+    private boolean canScanNextQueue() {
+      return !unscannedQueues.isEmpty()
+          && (undescribedBatches.isEmpty()
+              || undescribedBatches.getFirst().getFirst().openedVersion()
+                  >= unscannedQueues.getFirst().openedVersion());
     }
 
     void runStep(NodeRequestSender sender) {
@@ -109,11 +187,9 @@ final class StartAligner {
           || (undescribedBatches.isEmpty() && keysByQueueIndex.isEmpty())) {
         isWaiting = true;
         suspension.proposeEnd(context.proposer());
-      } else if (undescribedBatches.isEmpty()) {
+      } else if (canScanNextQueue()) {
         delayNextStep(0);
-        for (int count = 0;
-            count < QUEUES_PER_STEP && !isWaiting && !unscannedQueues.isEmpty();
-            count++) {
+        for (int count = 0; count < QUEUES_PER_STEP && !isWaiting && canScanNextQueue(); count++) {
           scanQueue(topic, unscannedQueues.remove());
         }
       } else if (topic
@@ -140,12 +216,12 @@ final class StartAligner {
                   topic.layoutVersion(),
                   id.consumerGroup(),
                   batch.stream().map(QueueMetadata::queueId).toList())
-              .withoutSkippedCalls(),
+              .withStartMs(state.getRegistry().getEntry(id).history().createdMs()),
           new NodeRequestSender.Callback() {
             @Override
             public void onResponse(ByteBuf body) {
               if (undescribedBatches.remove(batch)) {
-                addKeys(batch, DescribeHandoverResponse.decode(body).queues());
+                addKeys(topic, batch, DescribeHandoverResponse.decode(body).queues());
                 nodeIndex = askedIndex;
                 delayNextStep(0);
               }
@@ -158,27 +234,48 @@ final class StartAligner {
           });
     }
 
-    private void addKeys(List<QueueMetadata> batch, List<HandoverState> states) {
+    private void addKeys(
+        TopicMetadata topic, List<QueueMetadata> batch, List<HandoverState> states) {
       for (int index = 0; index < batch.size(); index++) {
         List<Integer> keys = states.get(index).listPendingKeys();
         if (!keys.isEmpty()) {
+          keysByQueueIndex.put(batch.get(index).index(), keys);
+        }
+        // A queue that no alignment has moved back has a backlog only for lack of a subscription.
+        if (states.get(index).hasBacklog()
+            && topic.listPredecessors(batch.get(index)).stream()
+                .map(QueueMetadata::index)
+                .anyMatch(keysByQueueIndex::containsKey)) {
+          backlogIndexes.add(batch.get(index).index());
           keysByQueueIndex.put(batch.get(index).index(), keys);
         }
       }
     }
 
     private void scanQueue(TopicMetadata topic, QueueMetadata queue) {
+      if (keysByQueueIndex.isEmpty()) {
+        return;
+      }
+      List<QueueMetadata> predecessors = topic.listPredecessors(queue);
       List<Integer> keys =
-          topic.listPredecessors(queue).stream()
+          predecessors.stream()
               .flatMap(
                   predecessor ->
                       keysByQueueIndex.getOrDefault(predecessor.index(), List.of()).stream())
               .toList();
       QueueOffset start =
           new QueueOffset(queue.queueId(), state.getWatermark(id.consumerGroup(), queue.queueId()));
-      if (keys.isEmpty() || start.offset() <= 0) {
+      if (start.offset() <= 0) {
         return;
       }
+      if (predecessors.stream().map(QueueMetadata::index).anyMatch(backlogIndexes::contains)) {
+        proposeProgress(start, new QueueProgress(0, List.of()));
+        return;
+      }
+      if (keys.isEmpty()) {
+        return;
+      }
+      scannedVersion = queue.openedVersion();
       isWaiting = true;
       new KeyReplayScan(
               state.getIndexStore(),
@@ -188,7 +285,7 @@ final class StartAligner {
               _ -> {
                 // The index store has reported the damage to the repair.
                 isWaiting = false;
-                unscannedQueues.add(queue);
+                unscannedQueues.addFirst(queue);
                 delayNextStep(RESPONSE_TIMEOUT_NANOS);
               })
           .startScan();
@@ -200,11 +297,12 @@ final class StartAligner {
       if (progress.watermark() < start.offset()
           && context.log().isLeader()
           && equals(alignments.get(suspension))) {
-        context
-            .proposer()
-            .proposeCommand(
-                CommandType.REPLACE_PROGRESS,
-                new ProgressReplacement(id, start, progress, /* isReset= */ false));
+        lastProposedPosition =
+            context
+                .proposer()
+                .proposeCommand(
+                    CommandType.REPLACE_PROGRESS,
+                    new ProgressReplacement(id, start, progress, /* isReset= */ false));
       }
     }
 

@@ -286,4 +286,9 @@ public final class SubscriptionSynchronizer {
     return sourcesByGroupId.computeIfAbsent(
         groupId, _ -> new SubscriptionSource(context, queueTable, merger, groupId, confirmedMs));
   }
+
+  /** See {@link StartAligner#mayMoveBack}. */
+  public boolean mayMoveBack(String consumerGroup, int queueId) {
+    return startAligner.mayMoveBack(consumerGroup, queueId);
+  }
 }
