@@ -8,7 +8,8 @@
 - **Open:** other Remoting messages. `MessageClientIDSetter.setUniqID` keeps the id of a reused object, so "acknowledged, node dies, sent again" and
   "node dies, retried" produce the same requests. Both are stored. A send-back that times out and its fallback send also still store two retries.
 - **Limit:** a half message that is repeated after 3.5 s, or after its decision, opens its own transaction. Otherwise a check of the first attempt
-  could roll back a local transaction that has only just begun.
+  could roll back a local transaction that has only just begun. So does one whose first attempt
+  [may have been acknowledged](bug-remoting-calls-share-transaction.md).
 - **Wrong guess:** the first version kept the queue that the client chose for a half message without a key, and its test found one copy in each broker
   group.
 - **Test:** `SendAttemptTest`, and `RepeatedSendTest` of both protocols. `attemptsOfAPlainMessageAreStoredOnce` is expected to fail.

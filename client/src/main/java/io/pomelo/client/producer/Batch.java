@@ -147,7 +147,7 @@ final class Batch {
               new StoredMessage(
                   new MessageId(
                       firstMessageId.clusterPrefix(), firstMessageId.groupId(), stored.recordId()),
-                  stored.deliverAtMs()));
+                  stored.deliverAtMs(), /* isRepeated= */ true));
         } else {
           send.setFailure(
               new SendRefusedException(

@@ -150,9 +150,10 @@ final class PendingSend extends ClientFuture<SendResult> {
   /** Returns the results of all messages, given the result of this future. */
   List<StoredMessage> listResults(SendResult firstResult) {
     List<StoredMessage> results = new ArrayList<>(messages.size());
-    MessageId id = ((StoredMessage) firstResult).id();
+    StoredMessage first = (StoredMessage) firstResult;
+    MessageId id = first.id();
     for (int i = 0; i < messages.size(); i++) {
-      results.add(new StoredMessage(id, getDeliverAtMs(i)));
+      results.add(new StoredMessage(id, getDeliverAtMs(i), first.isRepeated()));
       id = id.addOffset(messages.get(i).getContent().getRecordSize());
     }
     return results;

@@ -15,9 +15,15 @@ import org.jspecify.annotations.Nullable;
  * An acknowledged message. A timer handle is its id, its due time and a checksum of both, joined by
  * hyphens. The broker cancels without reading the timer, so only the checksum keeps an altered
  * handle from being reported as cancelled while its timer fires.
+ *
+ * @param isRepeated whether another attempt with the send's call id has stored the message
  */
-public record StoredMessage(MessageId id, long deliverAtMs) implements SendResult {
+public record StoredMessage(MessageId id, long deliverAtMs, boolean isRepeated) implements SendResult {
   private static final Pattern TIMER_HANDLE = Pattern.compile("(.+)-(\\d{1,18})-\\p{XDigit}{8}");
+
+  public StoredMessage(MessageId id, long deliverAtMs) {
+    this(id, deliverAtMs, false);
+  }
 
   /**
    * Returns the message that {@code timerHandle} names, or null if the handle is malformed or

@@ -1,5 +1,11 @@
 package io.pomelo.compatibility.latest;
 
+import io.pomelo.rocketmq.producer.Fingerprints;
+import io.pomelo.protocol.record.MessageRecord;
+import io.pomelo.protocol.producer.SendAttempt;
+import io.pomelo.client.producer.SendDeadline;
+import io.pomelo.client.producer.BatchingTransactionProducer;
+import io.pomelo.client.TransactionState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.client.MessageDetails;
@@ -102,19 +108,19 @@ class RepeatedSendTest extends Scenario {
 
   @Test
   void attemptsOfAHalfMessageShareOneTransaction() throws Exception {
-    createTopic(1);
+    awaitRetryRecognition(createTopic(1), 10);
     Message half = createMessage("half", "TRAN_MSG", true);
     MessageAccessor.putProperty(half, "PGROUP", group);
     long bornAtMs = beginCall(half);
     RemotingCommand delayedAttempt = createAttempt(half, bornAtMs);
-    sendAttempt(FIRST_GROUP_NODE, createAttempt(half, bornAtMs + 10));
+    storeUnacknowledgedHalfMessage(half, bornAtMs + 10);
     sendAttempt(SECOND_GROUP_NODE, delayedAttempt);
-    assertThat(listMessages()).hasSize(1);
+    assertThat(listCopies(half)).hasSize(1);
 
     half.putUserProperty("__transactionId__", MessageClientIDSetter.getUniqID(half));
     sendAttempt(FIRST_GROUP_NODE, createAttempt(half, bornAtMs + 20));
     sendAttempt(FIRST_GROUP_NODE, createAttempt(half, bornAtMs + 30));
-    assertThat(listMessages()).hasSize(3);
+    assertThat(listCopies(half)).hasSize(3);
   }
 
   @Test
@@ -125,13 +131,26 @@ class RepeatedSendTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "remoting-calls-share-transaction",
-      message = "(?s).*transactions of two calls.*")
   void callsWithOneRecentKeyHaveSeparateTransactions() throws Exception {
     sendHalfMessageTwice(0);
 
     assertThat(listMessages()).as("transactions of two calls").hasSize(2);
+  }
+
+  @Test
+  void simultaneousCallsWithOneKeyHaveSeparateTransactions() throws Exception {
+    awaitRetryRecognition(createTopic(1), 10);
+    Message half = createMessage("half", "TRAN_MSG", true);
+    MessageAccessor.putProperty(half, "PGROUP", group);
+    try (RawClient first = openClient(FIRST_GROUP_NODE);
+        RawClient second = openClient(SECOND_GROUP_NODE)) {
+      long bornAtMs = beginCall(half);
+      first.writeRequest(createAttempt(half, bornAtMs));
+      sendAttempt(second, createAttempt(half, bornAtMs));
+      assertThat(first.readResponse().getCode()).isEqualTo(ResponseCode.SUCCESS);
+    }
+
+    assertThat(listCopies(half)).as("transactions of two calls").hasSize(2);
   }
 
   @Test
@@ -225,13 +244,27 @@ class RepeatedSendTest extends Scenario {
   /** Stores what an attempt leaves if its node dies before the acknowledgement. */
   private void storeUnacknowledgedTimer(Message timer, long bornAtMs) {
     long dueTimeMs = timer.getDeliverTimeMs() > 0 ? timer.getDeliverTimeMs() : bornAtMs + 600_000;
-    RocketMqMessage message =
-        new RocketMqMessage(
-            new Envelope(bornAtMs, HostAddress.UNKNOWN, 0, 0),
-            timer.getProperties(),
-            timer.getBody());
+    RocketMqMessage message = convertMessage(timer, bornAtMs);
     addResource(openNativeClient().newProducer()).send(message.toBuilder(topic, dueTimeMs).build());
     assertThat(listScheduledTimers()).hasSize(1);
+  }
+
+  private void storeUnacknowledgedHalfMessage(Message half, long bornAtMs) throws Exception {
+    RocketMqMessage message = convertMessage(half, bornAtMs);
+    SendDeadline deadline =
+        new SendDeadline(
+            System.nanoTime() + TIMEOUT.toNanos(),
+            () -> false,
+            new SendAttempt(Fingerprints.hashMessage(topic, message), bornAtMs, null));
+    var producer = addResource(openNativeClient().newTransactionProducer(group, _ -> TransactionState.UNKNOWN));
+    ((BatchingTransactionProducer) producer)
+        .prepareBefore(message.toBuilder(topic, MessageRecord.NOT_DELAYED).build(), deadline)
+        .get();
+  }
+
+  private static RocketMqMessage convertMessage(Message message, long bornAtMs) {
+    return new RocketMqMessage(
+        new Envelope(bornAtMs, HostAddress.UNKNOWN, 0, 0), message.getProperties(), message.getBody());
   }
 
   /** Returns the born time. The key names a process of its own, which other tests do not affect. */
@@ -284,6 +317,11 @@ class RepeatedSendTest extends Scenario {
     RemotingCommand response = client.invokeRequest(attempt);
     assertThat(response.getCode()).as(response.getRemark()).isEqualTo(ResponseCode.SUCCESS);
     return response;
+  }
+
+  private List<MessageDetails> listCopies(Message message) {
+    String key = MessageClientIDSetter.getUniqID(message);
+    return listMessages().stream().filter(copy -> key.equals(copy.properties().get("UNIQ_KEY"))).toList();
   }
 
   private List<MessageDetails> listMessages() {

@@ -1,5 +1,8 @@
 package io.pomelo.rocketmq.producer;
 
+import io.pomelo.client.producer.StoredMessage;
+import java.util.function.Supplier;
+import java.util.Objects;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.runtime.ClientFuture;
@@ -28,7 +31,8 @@ import java.util.function.BooleanSupplier;
  * Distinguishes a client's retry of a timer from a second send of the same message object. Both
  * have the same content, but a second send follows an acknowledgement. A node can fail at any time
  * after one, so it first reports it to a majority of the timer's broker group. A send is a retry
- * only if a majority of every group has no such report.
+ * only if a majority of every group has no such report. The same holds for half messages of
+ * overlapping calls with one key.
  */
 final class RecentTimers {
   /** The acknowledgement is then sent anyway, because its timer is stored. */
@@ -39,7 +43,7 @@ final class RecentTimers {
 
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
 
-  private record Attempt(RemotingConnection connection, long ageMs, CompletableFuture<?> outcome) {}
+  private record Attempt(RemotingConnection connection, long attemptId) {}
 
   private record Report(List<Long> keyHashes, CompletableFuture<Void> completion) {}
 
@@ -65,16 +69,52 @@ final class RecentTimers {
     if (key == null) {
       return CompletableFuture.completedFuture(0L);
     }
-    long keyHash = Fingerprints.hashFields(message.getProperty(MessageProperties.UNIQUE_KEY));
+    TimerSendQuery query = createQuery(message, key);
     CompletableFuture<Boolean> startsCall =
         !key.mayBeRepeated() || key.ageMs() > UniqueKey.MAX_CALL_DURATION_MS
             ? CompletableFuture.completedFuture(true)
-            : queryAllNodes(new TimerSendQuery(keyHash, key.ageMs(), List.of()));
-    Attempt attempt = new Attempt(connection, key.ageMs(), outcome);
+            : queryAllNodes(query);
+    return trackAttempt(connection, query, startsCall.thenCompose(_ -> outcome))
+        .thenApply(_ -> startsCall.join() ? 0 : key.ageMs());
+  }
+
+  /**
+   * Completes with the transaction that may be acknowledged for a half message with a call id. The
+   * attempt keeps another one's transaction only if no client can get that as well, since each of
+   * them would decide it.
+   *
+   * @param storeSeparately stores the message again, without its call id
+   */
+  CompletableFuture<StoredMessage> recordHalfMessage(
+      RemotingConnection connection,
+      RocketMqMessage message,
+      CompletableFuture<StoredMessage> outcome,
+      Supplier<CompletableFuture<StoredMessage>> storeSeparately) {
+    TimerSendQuery query = createQuery(message, Objects.requireNonNull(UniqueKey.tryParse(message)));
+    CompletableFuture<StoredMessage> result =
+        outcome
+            .thenCompose(stored -> stored.isRepeated() ? queryAllNodes(query) : CompletableFuture.completedFuture(false))
+            .thenCompose(hasOtherCall -> hasOtherCall && connection.isOpen() ? storeSeparately.get() : outcome);
+    return trackAttempt(connection, query, result.thenApply(stored -> stored.id().groupId()))
+        .thenCompose(_ -> result);
+  }
+
+  private TimerSendQuery createQuery(RocketMqMessage message, UniqueKey key) {
+    return new TimerSendQuery(
+        Fingerprints.hashFields(message.getProperty(MessageProperties.UNIQUE_KEY)),
+        key.ageMs(),
+        gateway.getRuntime().getRandom().nextLong(),
+        List.of());
+  }
+
+  /** Keeps the attempt pending until its acknowledgement is reported, or it has failed. */
+  private CompletableFuture<Void> trackAttempt(
+      RemotingConnection connection, TimerSendQuery query, CompletableFuture<Integer> outcome) {
+    long keyHash = query.uniqueKeyHash();
+    Attempt attempt = new Attempt(connection, query.attemptId());
     Set<Attempt> attempts = pendingAttemptsByKeyHash.computeIfAbsent(keyHash, _ -> new HashSet<>());
     attempts.add(attempt);
-    return startsCall
-        .thenCompose(_ -> outcome)
+    return outcome
         .thenCompose(
             groupId ->
                 connection.isOpen()
@@ -84,14 +124,13 @@ final class RecentTimers {
             (_, _) -> {
               attempts.remove(attempt);
               pendingAttemptsByKeyHash.remove(keyHash, Set.of());
-            })
-        .thenApply(_ -> startsCall.join() ? 0 : key.ageMs());
+            });
   }
 
   /** Returns whether this node may still acknowledge another attempt than the asking one. */
   boolean hasPendingAttempt(TimerSendQuery query) {
     return pendingAttemptsByKeyHash.getOrDefault(query.uniqueKeyHash(), Set.of()).stream()
-        .anyMatch(attempt -> attempt.ageMs() != query.ageMs() && attempt.connection().isOpen());
+        .anyMatch(attempt -> attempt.attemptId() != query.attemptId() && attempt.connection().isOpen());
   }
 
   private CompletableFuture<Void> reportAcknowledgement(int groupId, long keyHash) {

@@ -1,5 +1,6 @@
 package io.pomelo.rocketmq.producer;
 
+import io.pomelo.protocol.producer.SendAttempt;
 import io.pomelo.client.Message;
 import io.pomelo.client.ProducerOptions;
 import io.pomelo.client.SendRefusedException;
@@ -130,11 +131,15 @@ public final class SendService {
 
   private CompletableFuture<RemotingResponse> storeAndRespond(
       RemotingRequest request, SendRequest send, SendDeadline deadline) {
+    RocketMqMessage first = send.messages().getFirst();
+    if (SendAttempts.hasCallId(first)) {
+      return storeHalfMessage(request, send, deadline)
+          .thenCompose(stored -> createResponse(send, List.of(stored), 0));
+    }
     CompletableFuture<List<SendResult>> results =
         storeMessages(
             send,
             message -> deadline.withAttempt(SendAttempts.describeAttempt(request, send, message)));
-    RocketMqMessage first = send.messages().getFirst();
     CompletableFuture<Long> retryAgeMs =
         DueTimes.computeDueTimeMs(first.getProperties(), 0) == MessageRecord.NOT_DELAYED
             ? CompletableFuture.completedFuture(0L)
@@ -144,6 +149,21 @@ public final class SendService {
                 results.thenApply(stored -> ((StoredMessage) stored.getFirst()).id().groupId()));
     return results.thenCompose(
         stored -> retryAgeMs.thenCompose(ageMs -> createResponse(send, stored, ageMs)));
+  }
+
+  private CompletableFuture<StoredMessage> storeHalfMessage(
+      RemotingRequest request, SendRequest send, SendDeadline deadline) {
+    Function<SendAttempt, CompletableFuture<StoredMessage>> store =
+        attempt ->
+            storeMessages(send, _ -> deadline.withAttempt(attempt))
+                .thenApply(results -> (StoredMessage) results.getFirst());
+    RocketMqMessage message = send.messages().getFirst();
+    SendAttempt attempt = SendAttempts.describeAttempt(request, send, message);
+    return recentTimers.recordHalfMessage(
+        request.getConnection(),
+        message,
+        store.apply(attempt),
+        () -> store.apply(new SendAttempt(null, attempt.bornAtMs(), attempt.timing())));
   }
 
   private static void checkTransaction(SendRequest send, RocketMqMessage message) {

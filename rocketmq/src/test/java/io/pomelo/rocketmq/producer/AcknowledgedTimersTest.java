@@ -27,6 +27,6 @@ class AcknowledgedTimersTest {
   }
 
   private boolean queryKey(long keyHash, long ageMs, long nowMs) {
-    return timers.handleQuery(new TimerSendQuery(keyHash, ageMs, List.of()), nowMs);
+    return timers.handleQuery(new TimerSendQuery(keyHash, ageMs, 0, List.of()), nowMs);
   }
 }
