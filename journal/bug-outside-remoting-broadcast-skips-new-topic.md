@@ -10,3 +10,5 @@
   still start at their ends. The test failed without it too. The likely cause, inferred from a passing run's trace: the query for the end of a queue
   that had just been removed failed, so the consumer did not seem new. That query now returns 0.
 - **Cost:** One search for each started queue.
+- **Test of the open case:** `OffsetSequenceTest#broadcastConsumerOfANewTopicStartsAtItsStartTime` is expected to fail.
+- **Failed attempt:** Asking the client for its start time with request 307 passed that test in only one of two runs, for an unknown reason.

@@ -8,3 +8,4 @@
 - **Elsewhere:** Open: a reset of a group without connected members still subscribes it, because that is also how a new clustering group gets its
   start.
 - **Cost:** None known.
+- **Test of the open case:** `OffsetSequenceTest#resetOfAStoppedBroadcastGroupLeavesNoSubscription` is expected to fail.

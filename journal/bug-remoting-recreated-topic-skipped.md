@@ -9,3 +9,4 @@
 - **Elsewhere:** A topic that returns to a broker group takes the same path. Open: a lite-pull or broadcast consumer that also reconnects is not
   noticed if the new queue is already longer than its offset.
 - **Cost:** One entry for each connection and queue. The leader's part needs format version 3.
+- **Test of the open case:** `OffsetSequenceTest#offsetOfADeletedTopicIsNotUsedAfterAReconnection` is expected to fail.

@@ -7,3 +7,4 @@
 - **Test:** `OffsetSequenceTest#restartedConsumerReleasesItsLockAtShutdown`.
 - **Elsewhere:** Open: such a process's release in a rebalance looks exactly like a delayed one, and still waits for the lease.
 - **Cost:** Format version 3. This release takes 1.4 s instead of 0.4 s.
+- **Test of the open case:** `OffsetSequenceTest#restartedConsumerReleasesItsLockInARebalance` is expected to fail.

@@ -34,11 +34,23 @@ public record CommitOffsetsRequest(
    * @param holderId as in {@link LockQueuesRequest}
    * @param allowsRewind whether {@code offset} also replaces a higher watermark
    * @param confirmsReset whether the consumer starts at {@code offset} because it has learned of a
-   *     reset
+   *     reset, unless the commit {@linkplain #isResumption is a resumption}
    */
   public record OffsetCommit(
       int queueId, long holderId, long offset, boolean allowsRewind, boolean confirmsReset)
       implements Encodable {
+    /**
+     * Returns whether a push consumer has regained a lock, and continues at its own offset. That
+     * replaces a higher watermark, but is otherwise an ordinary commit.
+     */
+    public boolean isResumption() {
+      return allowsRewind && confirmsReset;
+    }
+
+    public boolean isStart() {
+      return confirmsReset && !allowsRewind;
+    }
+
     static OffsetCommit decode(ByteBuf source) {
       return new OffsetCommit(
           Wire.readVarInt(source),

@@ -10,6 +10,7 @@ import io.pomelo.client.Producer;
 import io.pomelo.client.TopicSettings;
 import io.pomelo.compatibility.Scenario;
 import io.pomelo.compatibility.TestCluster;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.consumer.LockQueuesRequest;
 import java.nio.ByteBuffer;
@@ -28,9 +29,12 @@ import org.apache.rocketmq.remoting.protocol.RemotingCommand;
 import org.apache.rocketmq.remoting.protocol.RemotingSerializable;
 import org.apache.rocketmq.remoting.protocol.RequestCode;
 import org.apache.rocketmq.remoting.protocol.ResponseCode;
+import org.apache.rocketmq.remoting.protocol.body.ConsumerRunningInfo;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The requests with which stock consumers start, follow a reset and lock, in queues of group 0. */
 @Timeout(300)
@@ -106,16 +110,7 @@ class OffsetSequenceTest extends Scenario {
     sendMessages(3);
     sendHeartbeat(LITE_PULL, CLUSTERING);
     assertThat(pullBodies(0)).hasSize(3);
-    assertSuccess(invokeOnQueue(tool, RequestCode.DELETE_TOPIC_IN_BROKER, Map.of()));
-    awaitAssertion(
-        () -> {
-          assertSuccess(
-              invokeOnQueue(
-                  tool,
-                  RequestCode.UPDATE_AND_CREATE_TOPIC,
-                  Map.of("readQueueNums", 1, "writeQueueNums", 1, "perm", 6)));
-          sendMessages(5);
-        });
+    recreateTopic();
 
     commitOffset(3);
 
@@ -189,10 +184,7 @@ class OffsetSequenceTest extends Scenario {
 
   @Test
   void restartedConsumerReleasesItsLockAtShutdown() throws Exception {
-    RemotingCommand lock =
-        RawClient.createRequest(RequestCode.LOCK_BATCH_MQ, Map.of(), createLockBody("member"));
-    lock.setOpaque(lock.getOpaque() + (1 << 29));
-    assertSuccess(tool.invokeRequest(lock));
+    lockInEarlierProcess();
     sendHeartbeat(PUSH, CLUSTERING);
     long renewalNanos = System.nanoTime();
     assertThat(tryLock("member")).isTrue();
@@ -273,6 +265,162 @@ class OffsetSequenceTest extends Scenario {
 
     assertThat(response.getCode()).isEqualTo(ResponseCode.PULL_NOT_FOUND);
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(wait);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newConsumerKeepsItsSeekAfterAReset(boolean isResetConfirmed) throws Exception {
+    sendMessages(5);
+    commitOffset(5);
+    reconnectConsumer();
+    resetToEarliest();
+    if (isResetConfirmed) {
+      assertThat(queryOffset(consumer)).isEqualTo("0");
+      commitOffset(5);
+      reconnectConsumer();
+    }
+    sendHeartbeat(LITE_PULL, CLUSTERING);
+    assertSuccess(invokeOnQueue(consumer, RequestCode.GET_MIN_OFFSET, Map.of()));
+    queryEndOffset();
+    assertThat(pullBodies(1)).hasSize(4);
+
+    commitOffset(2);
+
+    assertThat(pullBodies(2)).as("messages after the seek").hasSize(3);
+    assertThat(queryOffset(tool)).isEqualTo("2");
+  }
+
+  @Test
+  void orderlyMemberThatRegainsALockRewindsTheGroupToItsOffset() throws Exception {
+    sendMessages(5);
+    commitOffset(5);
+    reconnectConsumer();
+    sendHeartbeat(PUSH, CLUSTERING);
+    assertThat(tryLock("member")).isTrue();
+
+    commitOffset(2);
+    assertThat(queryOffset(tool)).as("offset after the resumption").isEqualTo("2");
+
+    assertThat(tryLock("member")).isTrue();
+    commitOffset(1);
+    assertThat(queryOffset(tool)).as("offset after an outdated commit").isEqualTo("2");
+  }
+
+  @Test
+  void broadcastConsumerStartsAtItsHeartbeatAfterAnotherGroupsQuery() throws Exception {
+    sendHeartbeat(PUSH, BROADCASTING);
+    sendMessages(3);
+    queryEndOffset();
+    sendMessages(1);
+    queryEndOffset();
+
+    assertThat(pullBodies(3)).hasSize(4);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "outside-remoting-broadcast-skips-new-topic", message = "messages since the start")
+  void broadcastConsumerOfANewTopicStartsAtItsStartTime() throws Exception {
+    sendMessages(1);
+    // A start includes the messages of its own millisecond.
+    Thread.sleep(5);
+    ConsumerRunningInfo info = new ConsumerRunningInfo();
+    info.getProperties().put("consumeFromWhere", "CONSUME_FROM_LAST_OFFSET");
+    info.getProperties()
+        .put(ConsumerRunningInfo.PROP_CONSUMER_START_TIMESTAMP, "" + System.currentTimeMillis());
+    consumer.setResponseBody(RequestCode.GET_CONSUMER_RUNNING_INFO, info.encode());
+    sendMessages(3);
+    Thread.sleep(5);
+    queryEndOffset();
+
+    assertThat(pullBodies(4)).as("messages since the start").hasSize(3);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "remoting-lite-pull-commit-ignored-after-replay",
+      message = "offset after the replay")
+  void litePullConsumerCommitsAReplayThatEndsAtItsOldOffset() throws Exception {
+    sendMessages(5);
+    sendHeartbeat(LITE_PULL, CLUSTERING);
+    commitOffset(5);
+    resetToEarliest();
+    assertMovedToStart(5);
+    assertThat(pullBodies(0)).hasSize(5);
+    assertThat(pullBodies(5)).isEmpty();
+
+    commitOffset(5);
+
+    assertThat(queryOffset(tool)).as("offset after the replay").isEqualTo("5");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "remoting-broadcast-reset-refuses-sends", message = "subscribed topics")
+  void resetOfAStoppedBroadcastGroupLeavesNoSubscription() throws Exception {
+    sendMessages(3);
+    sendHeartbeat(PUSH, BROADCASTING);
+    assertSuccess(invokeOnQueue(consumer, RequestCode.UNREGISTER_CLIENT, Map.of()));
+    awaitAssertion(this::resetToEarliest);
+    sendHeartbeat(PUSH, BROADCASTING);
+    assertThat(pullBodies(0)).hasSize(3);
+
+    assertThat(listSubscribedTopics()).as("subscribed topics").doesNotContain(topic);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "remoting-recreated-topic-skipped", message = "offset in the new topic")
+  void offsetOfADeletedTopicIsNotUsedAfterAReconnection() throws Exception {
+    sendMessages(3);
+    assertThat(pullBodies(0)).hasSize(3);
+    recreateTopic();
+    reconnectConsumer();
+    sendHeartbeat(LITE_PULL, CLUSTERING);
+
+    pullQueue(3);
+    commitOffset(5);
+
+    assertThat(queryOffset(tool)).as("offset in the new topic").isEqualTo("0");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "remoting-restarted-consumer-cannot-unlock", message = "successor's lock")
+  void restartedConsumerReleasesItsLockInARebalance() throws Exception {
+    lockInEarlierProcess();
+    sendHeartbeat(PUSH, CLUSTERING);
+    assertThat(tryLock("member")).isTrue();
+
+    assertSuccess(
+        consumer.invokeRequest(RequestCode.UNLOCK_BATCH_MQ, Map.of(), createLockBody("member")));
+
+    assertThat(tryLock("successor")).as("successor's lock").isTrue();
+  }
+
+  private void recreateTopic() throws Exception {
+    assertSuccess(invokeOnQueue(tool, RequestCode.DELETE_TOPIC_IN_BROKER, Map.of()));
+    awaitAssertion(
+        () -> {
+          assertSuccess(
+              invokeOnQueue(
+                  tool,
+                  RequestCode.UPDATE_AND_CREATE_TOPIC,
+                  Map.of("readQueueNums", 1, "writeQueueNums", 1, "perm", 6)));
+          sendMessages(5);
+        });
+  }
+
+  private void lockInEarlierProcess() throws Exception {
+    RemotingCommand lock =
+        RawClient.createRequest(RequestCode.LOCK_BATCH_MQ, Map.of(), createLockBody("member"));
+    lock.setOpaque(lock.getOpaque() + (1 << 29));
+    assertSuccess(tool.invokeRequest(lock));
+  }
+
+  private void reconnectConsumer() throws Exception {
+    consumer.close();
+    consumer = addResource(new RawClient(0));
+  }
+
+  private void queryEndOffset() throws Exception {
+    assertSuccess(invokeOnQueue(consumer, RequestCode.GET_MAX_OFFSET, Map.of()));
   }
 
   /** The first queue of each layout has the lowest hashes. */

@@ -10,6 +10,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Map;
 import org.apache.rocketmq.common.MQVersion;
 import org.apache.rocketmq.remoting.protocol.RemotingCommand;
@@ -22,6 +23,7 @@ final class RawClient implements AutoCloseable {
   private final Socket socket;
   private final DataInputStream input;
   private final Deque<RemotingCommand> serverRequests = new ArrayDeque<>();
+  private final Map<Integer, byte[]> responseBodiesByCode = new HashMap<>();
 
   RawClient(int nodeId) throws IOException {
     this(HostPort.parse(TestCluster.getAddress(nodeId)));
@@ -84,12 +86,24 @@ final class RawClient implements AutoCloseable {
     writeRequest(RemotingCommand.createResponseCommand(0, ""));
   }
 
+  /** Answers the node's requests with {@code code} while this client reads. */
+  void setResponseBody(int code, byte[] body) {
+    responseBodiesByCode.put(code, body);
+  }
+
   boolean isClosedByServer() throws IOException {
     return input.read() < 0;
   }
 
   private RemotingCommand readCommand() throws Exception {
     RemotingCommand command = RemotingCommand.decode(input.readNBytes(input.readInt()));
+    if (!command.isResponseType() && responseBodiesByCode.containsKey(command.getCode())) {
+      RemotingCommand response = RemotingCommand.createResponseCommand(0, "");
+      response.setOpaque(command.getOpaque());
+      response.setBody(responseBodiesByCode.get(command.getCode()));
+      writeRequest(response);
+      return readCommand();
+    }
     // The node probes a silent host with this request.
     return !command.isResponseType()
             && command.getCode() == RequestCode.GET_CONSUMER_STATUS_FROM_CLIENT

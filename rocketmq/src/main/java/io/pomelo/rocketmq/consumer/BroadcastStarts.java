@@ -16,6 +16,7 @@ import io.pomelo.rocketmq.session.ConsumerData;
 import io.pomelo.rocketmq.session.SubscriptionData;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -57,6 +58,12 @@ final class BroadcastStarts {
   /** Covers the age of a client's route, and a client's clock that is ahead. */
   private static final long SUBSCRIPTION_TIME_MARGIN_MS = 60_000;
 
+  /** The time for which a query awaits its pull although a newer one has followed. */
+  private static final long MAX_QUERY_AGE_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  /** The consumers of one connection whose queries can precede their heartbeat. */
+  private static final int MAX_UNDECLARED_CONSUMERS = 64;
+
   /** The queue numbers of a burst of queries, in one topic and layout. */
   private static final class Burst {
     final BitSet numbers = new BitSet();
@@ -65,7 +72,7 @@ final class BroadcastStarts {
   }
 
   /** {@code subscribedAtMs} is 0 if no heartbeat had declared a broadcast consumer. */
-  private record EndQuery(long offset, Burst burst, long subscribedAtMs) {}
+  private record EndQuery(long offset, Burst burst, long subscribedAtMs, long answeredNanos) {}
 
   /** The first pull of each queue number by one consumer, in one topic and layout. */
   private static final class FirstPulls {
@@ -84,11 +91,24 @@ final class BroadcastStarts {
 
   /** One connection's requests for one topic. */
   private static final class History {
-    final Map<Integer, EndQuery> queriesByNumber = new HashMap<>();
+    /** The newest first. Each of the connection's consumers sends its own. */
+    final Map<Integer, List<EndQuery>> queriesByNumber = new HashMap<>();
+
     final Map<String, FirstPulls> pullsByGroup = new HashMap<>();
     final Set<GroupQueue> startedQueues = new HashSet<>();
     final Map<String, CompletableFuture<Set<MessageQueue>>> offsetTablesByGroup = new HashMap<>();
     Burst burst = new Burst();
+
+    /** Returns the queue's newest query that got {@code offset}, or else its newest. */
+    @Nullable EndQuery findQuery(int number, long offset) {
+      List<EndQuery> queries = queriesByNumber.get(number);
+      return queries == null
+          ? null
+          : queries.stream()
+              .filter(query -> query.offset() == offset)
+              .findFirst()
+              .orElse(queries.getFirst());
+    }
   }
 
   private final Gateway gateway;
@@ -119,9 +139,17 @@ final class BroadcastStarts {
     int number = request.getInt("queueId", 0);
     history.burst.lastQueryNanos = nowNanos;
     history.burst.numbers.set(number);
-    history.queriesByNumber.put(
-        number,
-        new EndQuery(offset, history.burst, findSubscriptionTimeMs(session, request.getTopic())));
+    List<EndQuery> queries =
+        history.queriesByNumber.computeIfAbsent(number, _ -> new ArrayList<>(1));
+    queries.removeIf(
+        query ->
+            query.offset() == offset || nowNanos - query.answeredNanos() > MAX_QUERY_AGE_NANOS);
+    queries.addFirst(
+        new EndQuery(
+            offset, history.burst, findSubscriptionTimeMs(session, request.getTopic()), nowNanos));
+    if (queries.size() > session.getConsumers().size() + MAX_UNDECLARED_CONSUMERS) {
+      queries.removeLast();
+    }
   }
 
   /** Notes a search by time, which starts a push consumer, but is a seek for any other. */
@@ -159,7 +187,7 @@ final class BroadcastStarts {
     int number = request.getInt("queueId", 0);
     if (!pulls.numbers.get(number)) {
       pulls.numbers.set(number);
-      EndQuery query = history.queriesByNumber.get(number);
+      EndQuery query = history.findQuery(number, request.getLong("queueOffset"));
       pulls.hasOwnOffset |=
           query == null
               || query.burst().layoutVersion != pulls.layoutVersion
@@ -189,7 +217,7 @@ final class BroadcastStarts {
     }
     // After an error, the client repeats the pull.
     var _ = pull.thenRun(() -> history.startedQueues.add(key));
-    EndQuery query = history.queriesByNumber.get(queue.getNumber());
+    EndQuery query = history.findQuery(queue.getNumber(), pull.getOffset());
     boolean isPush = pull.isFromPushConsumer() || !PullFilters.hasExpression(request);
     if (pull.getOffset() == 0 || (query == null ? !isPush : query.offset() != pull.getOffset())) {
       return null;

@@ -4,6 +4,7 @@ import io.pomelo.rocketmq.cluster.LocalQueue;
 import io.pomelo.rocketmq.session.ClientSession;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /**
  * Remembers each connection's last offsets under the names that its client has for the queues. A
@@ -24,7 +25,14 @@ final class ClientPositions {
     long reportedOffset = -1;
 
     boolean hasQueried;
+    boolean hasUnconfirmedSeek;
     boolean isPushConsumer;
+
+    /** When the client was last granted the queue's lock. */
+    OptionalLong lockedNanos = OptionalLong.empty();
+
+    /** Whether another holder of the lock may have committed more than this client has handled. */
+    boolean isResuming;
 
     /** Identifies the queue in which {@link HandoverGate} has found that no key waits. */
     long handedOverVersion = -1;

@@ -120,7 +120,10 @@ final class LockService {
             })
         .thenApply(
             granted -> {
-              granted.forEach(queue -> lockedQueues.add(queue.toMessageQueue()));
+              for (LocalQueue queue : granted) {
+                offsets.getTracker().recordLock(session, group, queue);
+                lockedQueues.add(queue.toMessageQueue());
+              }
               return RemotingResponse.ofJson(Map.of("lockOKMQSet", lockedQueues));
             });
   }

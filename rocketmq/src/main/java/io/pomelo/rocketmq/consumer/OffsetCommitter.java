@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 
@@ -33,7 +34,7 @@ final class OffsetCommitter {
   private static final Duration FLUSH_INTERVAL = Duration.ofMillis(500);
 
   /** The broker may accept one client's commit and not another's, so they are not merged. */
-  private record CommitKey(int queueId, long holderId, long connectionId, boolean confirmsReset) {}
+  private record CommitKey(int queueId, long holderId, long connectionId, boolean isStart) {}
 
   private record HolderQueue(long holderId, int queueId) {
     HolderQueue(OffsetCommit commit) {
@@ -70,14 +71,18 @@ final class OffsetCommitter {
 
   private final Gateway gateway;
   private final ObjLongConsumer<Origin> resetHandler;
+  private final Consumer<Origin> resumptionHandler;
   private final PeriodicTask flushTask;
   private final Map<String, PendingCommits> pendingByGroup = new HashMap<>();
 
   /**
    * {@code resetHandler} receives the origin and the expected offset of each of the {@link
-   * CommitOffsetsResponse#resetCommits}.
+   * CommitOffsetsResponse#resetCommits}. {@code resumptionHandler} receives the origin of each
+   * resumption that the leader has answered.
    */
-  OffsetCommitter(Gateway gateway, ObjLongConsumer<Origin> resetHandler) {
+  OffsetCommitter(
+      Gateway gateway, ObjLongConsumer<Origin> resetHandler, Consumer<Origin> resumptionHandler) {
+    this.resumptionHandler = resumptionHandler;
     this.resetHandler = resetHandler;
     this.gateway = gateway;
     flushTask = new PeriodicTask(gateway.getRuntime(), FLUSH_INTERVAL, this::flushIdleGroups);
@@ -97,6 +102,14 @@ final class OffsetCommitter {
             origin.queue().getQueueId(), origin.session().getHolderId(), offset, false, true));
   }
 
+  /** See {@link OffsetCommit#isResumption}. */
+  void addResumption(Origin origin, long offset) {
+    addReport(
+        origin,
+        new OffsetCommit(
+            origin.queue().getQueueId(), origin.session().getHolderId(), offset, true, true));
+  }
+
   private void addReport(Origin origin, OffsetCommit commit) {
     PendingCommits pending = getPending(origin.group());
     pending.queueIds.add(commit.queueId());
@@ -105,10 +118,7 @@ final class OffsetCommitter {
         Math.max(pending.requiredMetadataVersion, origin.queue().metadata().openedVersion());
     CommitKey key =
         new CommitKey(
-            commit.queueId(),
-            commit.holderId(),
-            origin.source().connectionId(),
-            commit.confirmsReset());
+            commit.queueId(), commit.holderId(), origin.source().connectionId(), commit.isStart());
     // The later report replaces even a higher one, since a reset may lie between them. It also
     // moves to the end of the batch, behind the start that it follows.
     Report earlier = pending.commits.remove(key);
@@ -123,7 +133,7 @@ final class OffsetCommitter {
                     commit.holderId(),
                     Math.max(earlier.commit().offset(), commit.offset()),
                     true,
-                    false)
+                    earlier.commit().isResumption())
                 : commit));
   }
 
@@ -194,7 +204,13 @@ final class OffsetCommitter {
             reports.stream().map(report -> report.origin().source()).toList());
     return gateway
         .callLeader(new Call<>(FrameType.COMMIT_OFFSETS, request, CommitOffsetsResponse::decode))
-        .thenAccept(response -> reportResets(reports, response.resetCommits()));
+        .thenAccept(
+            response -> {
+              reports.stream()
+                  .filter(report -> report.commit().isResumption())
+                  .forEach(report -> resumptionHandler.accept(report.origin()));
+              reportResets(reports, response.resetCommits());
+            });
   }
 
   /** A response names only holders, so a refusal is attributed to the holder's first report. */

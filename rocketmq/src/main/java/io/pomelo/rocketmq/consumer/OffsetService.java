@@ -35,7 +35,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.IntConsumer;
 
 /** Reads, commits and resets the offsets of consumer groups, and reads those of queues. */
@@ -90,12 +89,7 @@ final class OffsetService {
   public void registerHandlers(RequestDispatcher dispatcher) {
     dispatcher.registerHandler(RequestCode.QUERY_CONSUMER_OFFSET, this::handleQuery);
     dispatcher.registerHandler(RequestCode.UPDATE_CONSUMER_OFFSET, this::handleUpdate);
-    dispatcher.registerHandler(
-        RequestCode.GET_MIN_OFFSET,
-        request ->
-            readOffset(
-                request,
-                queue -> gateway.readOffsets(queue).thenApply(QueueDescription::startOffset)));
+    dispatcher.registerHandler(RequestCode.GET_MIN_OFFSET, this::handleRangeQuery);
     dispatcher.registerHandler(RequestCode.GET_MAX_OFFSET, this::handleEndQuery);
     dispatcher.registerHandler(RequestCode.SEARCH_OFFSET_BY_TIMESTAMP, this::handleSearch);
     dispatcher.registerHandler(
@@ -358,9 +352,17 @@ final class OffsetService {
         .orElse(range.endOffset());
   }
 
-  private CompletableFuture<RemotingResponse> readOffset(
-      RemotingRequest request, Function<LocalQueue, CompletableFuture<Long>> query) {
-    return gateway.applyToQueue(request, query, 0L).thenApply(OffsetService::createResponse);
+  private CompletableFuture<RemotingResponse> handleRangeQuery(RemotingRequest request) {
+    ClientSession session = sessions.getSession(request);
+    return gateway
+        .applyToQueue(
+            request,
+            queue -> {
+              tracker.recordRangeQuery(session, queue);
+              return gateway.readOffsets(queue).thenApply(QueueDescription::startOffset);
+            },
+            0L)
+        .thenApply(OffsetService::createResponse);
   }
 
   private static RemotingResponse createResponse(long offset) {

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,12 @@ final class OffsetTracker {
   /** A client reports all its queues in one burst, and pauses for 10 s at each reset request. */
   private static final Duration RESET_BATCH_DELAY = Duration.ofMillis(200);
 
+  /** Has the position of requests that name no consumer group. */
+  private static final String NO_GROUP = "";
+
+  /** Clients renew their locks every 20 s. After a longer interval, a lock may have expired. */
+  private static final long MAX_RENEWAL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(25);
+
   private record ResetRecipient(ClientSession session, String group, String topic) {}
 
   private final Gateway gateway;
@@ -57,7 +64,9 @@ final class OffsetTracker {
     this.clientOffsets = clientOffsets;
     this.resetListener = resetListener;
     positions = new ClientPositions(maxPositionCount);
-    committer = new OffsetCommitter(gateway, this::handleRefusal);
+    committer =
+        new OffsetCommitter(
+            gateway, this::handleRefusal, origin -> getPosition(origin).isResuming = false);
   }
 
   OffsetCommitter getCommitter() {
@@ -71,6 +80,61 @@ final class OffsetTracker {
     position.openedVersion = origin.queue().metadata().openedVersion();
     position.reportedOffset = -1;
     position.hasQueried = true;
+    position.isResuming = false;
+  }
+
+  /** Notes a query for the queue's lowest offset, with which a client validates each seek. */
+  void recordRangeQuery(ClientSession session, LocalQueue queue) {
+    positions.getPosition(session, NO_GROUP, queue).hasQueried = true;
+  }
+
+  /**
+   * Records the start of a pull consumer that begins with a seek instead of an offset query, so
+   * that no earlier reset moves it. Returns null for any other pull. It must precede {@link
+   * #recordPull}.
+   */
+  @Nullable CompletableFuture<Void> confirmSeek(Pull pull, int sequence) {
+    Origin origin = new Origin(pull.getSession(), pull.getGroup(), pull.getQueue(), sequence);
+    Position position = getPosition(origin);
+    if (position.isUnused() && !pull.isFromPushConsumer()) {
+      position.hasUnconfirmedSeek =
+          positions.getPosition(origin.session(), NO_GROUP, origin.queue()).hasQueried;
+    }
+    if (!position.hasUnconfirmedSeek) {
+      return null;
+    }
+    return gateway
+        .readOffsets(origin.queue(), origin.group())
+        .thenCompose(
+            state -> {
+              if (findState(origin) != null || !(state.isReset() || state.requiresConfirmation())) {
+                return CompletableFuture.allOf();
+              }
+              committer.addStart(origin, state.offsets().watermark());
+              return committer.flushCommits(origin.group()).thenAccept(_ -> {});
+            })
+        .thenRun(() -> position.hasUnconfirmedSeek = false);
+  }
+
+  /**
+   * Notes a granted lock. A client that had lost it unknowingly sends no offset query, and repeats
+   * messages that the group has committed. Its successor must continue where that replay ends.
+   */
+  void recordLock(ClientSession session, String group, LocalQueue queue) {
+    Position position = positions.getPosition(session, group, queue);
+    long nowNanos = gateway.getMonotonicNanos();
+    position.isResuming |=
+        position.lockedNanos.isEmpty()
+            || nowNanos - position.lockedNanos.getAsLong() > MAX_RENEWAL_INTERVAL_NANOS;
+    position.lockedNanos = OptionalLong.of(nowNanos);
+  }
+
+  private void addPushCommit(Origin origin, Position position, long holderId, long offset) {
+    if (position.isResuming) {
+      committer.addResumption(origin, offset);
+    } else {
+      committer.addCommit(origin, holderId, offset, false);
+    }
   }
 
   /** Commits what a pull implies. {@code commitOffset} is negative if the pull carries none. */
@@ -110,7 +174,7 @@ final class OffsetTracker {
       position.reportedOffset = pull.getOffset();
     }
     if (commitOffset >= 0 && admitCommit(origin, position, commitOffset)) {
-      committer.addCommit(origin, origin.session().getHolderId(), commitOffset, false);
+      addPushCommit(origin, position, origin.session().getHolderId(), commitOffset);
     }
     committer.flushStarts(pull.getGroup());
   }
@@ -151,11 +215,13 @@ final class OffsetTracker {
     }
     if (admitCommit(origin, position, offset)) {
       // Pull consumers and tools seek. A push consumer's lower offset is only outdated.
-      committer.addCommit(
-          origin,
-          holderId == CommitOffsetsRequest.NO_HOLDER && isOneWay ? UNIDENTIFIED_CONSUMER : holderId,
-          offset,
-          !isPush);
+      long committerId =
+          holderId == CommitOffsetsRequest.NO_HOLDER && isOneWay ? UNIDENTIFIED_CONSUMER : holderId;
+      if (isPush) {
+        addPushCommit(origin, position, committerId, offset);
+      } else {
+        committer.addCommit(origin, committerId, offset, true);
+      }
     }
   }
 

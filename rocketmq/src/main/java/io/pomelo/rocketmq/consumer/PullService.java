@@ -147,6 +147,8 @@ final class PullService {
     boolean hasCommit =
         (request.getInt("sysFlag", 0) & COMMIT_OFFSET_FLAG) != 0
             || (pull.isFromPushConsumer() && commitOffset > 0);
+    CompletableFuture<Void> seek =
+        offsets.getTracker().confirmSeek(pull, request.getHeader().opaque());
     offsets
         .getTracker()
         .recordPull(pull, hasCommit ? commitOffset : -1, request.getHeader().opaque());
@@ -154,12 +156,12 @@ final class PullService {
     CompletableFuture<Void> correction = broadcastStarts.correctFirstPull(request, pull);
     CompletableFuture<Void> keys =
         HandoverGate.loadPendingKeys(gateway, pull, offsets.getTracker().getPosition(pull));
-    if (correction == null && keys == null) {
+    if (seek == null && correction == null && keys == null) {
       servePull(pull);
     } else {
       var _ =
           CompletableFuture.allOf(
-                  Stream.of(correction, keys)
+                  Stream.of(seek, correction, keys)
                       .filter(Objects::nonNull)
                       .toArray(CompletableFuture<?>[]::new))
               .whenComplete(

@@ -3,6 +3,7 @@ package io.pomelo.broker.consumer.group;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.consumer.CommitOffsetsRequest;
 import io.pomelo.protocol.consumer.CommitSource;
 import java.util.List;
 import java.util.stream.Stream;
@@ -40,9 +41,20 @@ record ResetConfirmations(long firstConfirmedMs, List<CommitSource> starts) impl
             .toList());
   }
 
-  /** Returns the state after a commit from {@code source}, or null if it follows no start. */
-  @Nullable ResetConfirmations admitCommit(CommitSource source) {
+  /**
+   * Returns the state after a commit from {@code source}, or null if it follows no start.
+   *
+   * @param isRewind whether a refusal would move a pull consumer forward
+   */
+  @Nullable ResetConfirmations admitCommit(CommitSource source, boolean isRewind) {
     CommitSource start = starts.stream().filter(source::hasSameClient).findFirst().orElse(null);
+    // A start without a client id may be this client's seek on an earlier connection.
+    if (start == null
+        && isRewind
+        && !starts.isEmpty()
+        && starts.getFirst().clientId() == CommitOffsetsRequest.NO_HOLDER) {
+      return withStart(source);
+    }
     if (start == null || source.sequence() - start.sequence() < 0) {
       return null;
     }

@@ -282,34 +282,35 @@ public final class SelfAssignmentService {
       long watermark,
       long timeMs) {
     int queueId = commit.queueId();
+    boolean maySeek = commit.allowsRewind() && !commit.isResumption();
     if (!assignment.requiresConfirmation(queueId)) {
       // A push consumer that has not started here has its offset from an earlier queue.
       return !assignment.isUnstarted(queueId)
           || watermark > 0
           || commit.offset() == 0
-          || commit.confirmsReset()
-          || commit.allowsRewind();
+          || commit.isStart()
+          || maySeek;
     }
     Map<Integer, ResetConfirmations> confirmationsByQueueId =
         assignment.getConfirmationsByQueueId();
-    ResetConfirmations confirmations =
-        confirmationsByQueueId.computeIfAbsent(
-            queueId, _ -> new ResetConfirmations(timeMs, List.of()));
-    if (commit.confirmsReset()) {
-      confirmations = commit.offset() <= watermark ? confirmations.withStart(source) : null;
+    ResetConfirmations previous =
+        confirmationsByQueueId.getOrDefault(queueId, new ResetConfirmations(timeMs, List.of()));
+    if (maySeek
+        && source.clientId() != CommitOffsetsRequest.NO_HOLDER
+        && timeMs - previous.firstConfirmedMs() > PULL_CONSUMER_CONFIRMATION_MS) {
+      confirmationsByQueueId.remove(queueId);
+      return true;
+    }
+    ResetConfirmations confirmations = previous;
+    if (commit.isStart()) {
+      confirmations = commit.offset() <= watermark ? previous.withStart(source) : null;
     } else if (!isFromTool(commit)) {
-      confirmations = confirmations.admitCommit(source);
+      confirmations = previous.admitCommit(source, maySeek && commit.offset() < watermark);
     }
     if (confirmations == null) {
       return false;
     }
-    if (commit.allowsRewind()
-        && source.clientId() != CommitOffsetsRequest.NO_HOLDER
-        && timeMs - confirmations.firstConfirmedMs() > PULL_CONSUMER_CONFIRMATION_MS) {
-      confirmationsByQueueId.remove(queueId);
-    } else {
-      confirmationsByQueueId.put(queueId, confirmations);
-    }
+    confirmationsByQueueId.put(queueId, confirmations);
     return true;
   }
 

@@ -231,6 +231,46 @@ class SelfAssignmentTest {
     assertThat(lockSuccessor(Handover.UNCHECKED, 0).queueIds()).isEmpty();
   }
 
+  @Test
+  void pullConsumerNeedsNoStartFiveMinutesAfterAReset() {
+    confirmReset(HOLDER, 3);
+    assertThat(commitFromPullConsumer(1)).isFalse();
+
+    fixture.advanceMs(301_000);
+
+    assertThat(commitFromPullConsumer(1)).isTrue();
+  }
+
+  @Test
+  void unidentifiedStartAdmitsALowerOffsetFromAnotherConnection() {
+    confirmReset(CommitOffsetsRequest.NO_HOLDER, 3);
+
+    assertThat(commitFromPullConsumer(4)).isFalse();
+    assertThat(commitFromPullConsumer(1)).isTrue();
+    assertThat(commitFromPullConsumer(2)).isTrue();
+  }
+
+  @Test
+  void resumptionDoesNotUndoAReset() {
+    confirmReset(HOLDER, 3);
+    fixture.advanceMs(301_000);
+
+    commitFrom(new CommitSource(OTHER, 2, 1), new OffsetCommit(0, OTHER, 1, true, true));
+
+    assertThat(getWatermark(0)).isEqualTo(3);
+  }
+
+  private void confirmReset(long clientId, long offset) {
+    commitOffset(HOLDER, 0, false);
+    changeProgress(ChangeProgressRequest.Action.RESET, offset);
+    assertThat(commitFrom(new CommitSource(clientId, 1, 0), offset, true)).isTrue();
+  }
+
+  private boolean commitFromPullConsumer(long offset) {
+    return commitFrom(
+        new CommitSource(OTHER, 2, ++sequence), new OffsetCommit(0, OTHER, offset, true, false));
+  }
+
   private LockQueuesResponse lockSuccessor(Handover handover, long version) {
     return executeRequest(
             FrameType.LOCK_QUEUES,
@@ -259,7 +299,10 @@ class SelfAssignmentTest {
 
   /** Returns whether the commit was accepted. */
   private boolean commitFrom(CommitSource source, long offset, boolean isStart) {
-    OffsetCommit commit = new OffsetCommit(0, source.clientId(), offset, false, isStart);
+    return commitFrom(source, new OffsetCommit(0, source.clientId(), offset, false, isStart));
+  }
+
+  private boolean commitFrom(CommitSource source, OffsetCommit commit) {
     return executeRequest(
             FrameType.COMMIT_OFFSETS,
             new CommitOffsetsRequest(GROUP, 0, List.of(commit), List.of(source)))
