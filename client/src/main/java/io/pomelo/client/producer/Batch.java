@@ -147,7 +147,8 @@ final class Batch {
               new StoredMessage(
                   new MessageId(
                       firstMessageId.clusterPrefix(), firstMessageId.groupId(), stored.recordId()),
-                  stored.deliverAtMs(), /* isRepeated= */ true));
+                  stored.deliverAtMs(),
+                  /* isRepeated= */ true));
         } else {
           send.setFailure(
               new SendRefusedException(

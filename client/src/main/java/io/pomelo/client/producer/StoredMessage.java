@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isRepeated whether another attempt with the send's call id has stored the message
  */
-public record StoredMessage(MessageId id, long deliverAtMs, boolean isRepeated) implements SendResult {
+public record StoredMessage(MessageId id, long deliverAtMs, boolean isRepeated)
+    implements SendResult {
   private static final Pattern TIMER_HANDLE = Pattern.compile("(.+)-(\\d{1,18})-\\p{XDigit}{8}");
 
   public StoredMessage(MessageId id, long deliverAtMs) {

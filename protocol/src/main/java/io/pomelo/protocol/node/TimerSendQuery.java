@@ -14,7 +14,8 @@ import java.util.List;
  * @param acknowledgedKeyHashes unless empty, the request only reports that these timers are about
  *     to be acknowledged, and the response is true
  */
-public record TimerSendQuery(long uniqueKeyHash, long ageMs, long attemptId, List<Long> acknowledgedKeyHashes)
+public record TimerSendQuery(
+    long uniqueKeyHash, long ageMs, long attemptId, List<Long> acknowledgedKeyHashes)
     implements Encodable {
   public static TimerSendQuery createReport(List<Long> acknowledgedKeyHashes) {
     return new TimerSendQuery(0, 0, 0, acknowledgedKeyHashes);
@@ -22,7 +23,10 @@ public record TimerSendQuery(long uniqueKeyHash, long ageMs, long attemptId, Lis
 
   public static TimerSendQuery decode(ByteBuf source) {
     return new TimerSendQuery(
-        source.readLong(), source.readLong(), source.readLong(), Wire.readList(source, ByteBuf::readLong));
+        source.readLong(),
+        source.readLong(),
+        source.readLong(),
+        Wire.readList(source, ByteBuf::readLong));
   }
 
   @Override

@@ -318,7 +318,9 @@ class OffsetSequenceTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure(bug = "outside-remoting-broadcast-skips-new-topic", message = "messages since the start")
+  @ExpectedFailure(
+      bug = "outside-remoting-broadcast-skips-new-topic",
+      message = "messages since the start")
   void broadcastConsumerOfANewTopicStartsAtItsStartTime() throws Exception {
     sendMessages(1);
     // A start includes the messages of its own millisecond.

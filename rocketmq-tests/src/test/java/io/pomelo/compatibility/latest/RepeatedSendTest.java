@@ -1,20 +1,20 @@
 package io.pomelo.compatibility.latest;
 
-import io.pomelo.rocketmq.producer.Fingerprints;
-import io.pomelo.protocol.record.MessageRecord;
-import io.pomelo.protocol.producer.SendAttempt;
-import io.pomelo.client.producer.SendDeadline;
-import io.pomelo.client.producer.BatchingTransactionProducer;
-import io.pomelo.client.TransactionState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.client.MessageDetails;
 import io.pomelo.client.MessageQuery;
+import io.pomelo.client.TransactionState;
+import io.pomelo.client.producer.BatchingTransactionProducer;
+import io.pomelo.client.producer.SendDeadline;
 import io.pomelo.compatibility.Scenario;
 import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.protocol.producer.SendAttempt;
+import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.rocketmq.message.Envelope;
 import io.pomelo.rocketmq.message.HostAddress;
 import io.pomelo.rocketmq.message.RocketMqMessage;
+import io.pomelo.rocketmq.producer.Fingerprints;
 import io.pomelo.rocketmq.producer.RecallHandle;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import java.util.List;
@@ -256,7 +256,9 @@ class RepeatedSendTest extends Scenario {
             System.nanoTime() + TIMEOUT.toNanos(),
             () -> false,
             new SendAttempt(Fingerprints.hashMessage(topic, message), bornAtMs, null));
-    var producer = addResource(openNativeClient().newTransactionProducer(group, _ -> TransactionState.UNKNOWN));
+    var producer =
+        addResource(
+            openNativeClient().newTransactionProducer(group, _ -> TransactionState.UNKNOWN));
     ((BatchingTransactionProducer) producer)
         .prepareBefore(message.toBuilder(topic, MessageRecord.NOT_DELAYED).build(), deadline)
         .get();
@@ -264,7 +266,9 @@ class RepeatedSendTest extends Scenario {
 
   private static RocketMqMessage convertMessage(Message message, long bornAtMs) {
     return new RocketMqMessage(
-        new Envelope(bornAtMs, HostAddress.UNKNOWN, 0, 0), message.getProperties(), message.getBody());
+        new Envelope(bornAtMs, HostAddress.UNKNOWN, 0, 0),
+        message.getProperties(),
+        message.getBody());
   }
 
   /** Returns the born time. The key names a process of its own, which other tests do not affect. */
@@ -321,7 +325,9 @@ class RepeatedSendTest extends Scenario {
 
   private List<MessageDetails> listCopies(Message message) {
     String key = MessageClientIDSetter.getUniqID(message);
-    return listMessages().stream().filter(copy -> key.equals(copy.properties().get("UNIQ_KEY"))).toList();
+    return listMessages().stream()
+        .filter(copy -> key.equals(copy.properties().get("UNIQ_KEY")))
+        .toList();
   }
 
   private List<MessageDetails> listMessages() {

@@ -1,10 +1,8 @@
 package io.pomelo.rocketmq.producer;
 
-import io.pomelo.client.producer.StoredMessage;
-import java.util.function.Supplier;
-import java.util.Objects;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.client.cluster.Call;
+import io.pomelo.client.producer.StoredMessage;
 import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
@@ -23,9 +21,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Distinguishes a client's retry of a timer from a second send of the same message object. Both
@@ -90,11 +90,18 @@ final class RecentTimers {
       RocketMqMessage message,
       CompletableFuture<StoredMessage> outcome,
       Supplier<CompletableFuture<StoredMessage>> storeSeparately) {
-    TimerSendQuery query = createQuery(message, Objects.requireNonNull(UniqueKey.tryParse(message)));
+    TimerSendQuery query =
+        createQuery(message, Objects.requireNonNull(UniqueKey.tryParse(message)));
     CompletableFuture<StoredMessage> result =
         outcome
-            .thenCompose(stored -> stored.isRepeated() ? queryAllNodes(query) : CompletableFuture.completedFuture(false))
-            .thenCompose(hasOtherCall -> hasOtherCall && connection.isOpen() ? storeSeparately.get() : outcome);
+            .thenCompose(
+                stored ->
+                    stored.isRepeated()
+                        ? queryAllNodes(query)
+                        : CompletableFuture.completedFuture(false))
+            .thenCompose(
+                hasOtherCall ->
+                    hasOtherCall && connection.isOpen() ? storeSeparately.get() : outcome);
     return trackAttempt(connection, query, result.thenApply(stored -> stored.id().groupId()))
         .thenCompose(_ -> result);
   }
@@ -130,7 +137,8 @@ final class RecentTimers {
   /** Returns whether this node may still acknowledge another attempt than the asking one. */
   boolean hasPendingAttempt(TimerSendQuery query) {
     return pendingAttemptsByKeyHash.getOrDefault(query.uniqueKeyHash(), Set.of()).stream()
-        .anyMatch(attempt -> attempt.attemptId() != query.attemptId() && attempt.connection().isOpen());
+        .anyMatch(
+            attempt -> attempt.attemptId() != query.attemptId() && attempt.connection().isOpen());
   }
 
   private CompletableFuture<Void> reportAcknowledgement(int groupId, long keyHash) {

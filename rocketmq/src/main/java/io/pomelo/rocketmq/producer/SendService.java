@@ -1,6 +1,5 @@
 package io.pomelo.rocketmq.producer;
 
-import io.pomelo.protocol.producer.SendAttempt;
 import io.pomelo.client.Message;
 import io.pomelo.client.ProducerOptions;
 import io.pomelo.client.SendRefusedException;
@@ -13,6 +12,7 @@ import io.pomelo.client.producer.StoredMessage;
 import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.node.TimerSendQuery;
+import io.pomelo.protocol.producer.SendAttempt;
 import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.protocol.security.Privilege;
 import io.pomelo.rocketmq.cluster.BrokerDirectory;

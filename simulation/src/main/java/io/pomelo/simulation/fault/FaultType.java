@@ -47,8 +47,8 @@ public enum FaultType {
   }
 
   /**
-   * Returns whether timers must be at most 5 s late during this fault, as long as faults affect only one
-   * machine of each broker group.
+   * Returns whether timers must be at most 5 s late during this fault, as long as faults affect
+   * only one machine of each broker group.
    */
   boolean keepsTimerBound() {
     return keepsTimerBound;

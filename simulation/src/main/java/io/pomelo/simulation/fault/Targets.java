@@ -22,7 +22,11 @@ final class Targets {
   private final Set<Machine> affectedMachines = new HashSet<>();
   private @Nullable Machine forcedMachine;
 
-  Targets(Kernel kernel, SimulatedCluster cluster, SimulatedWorkload workload, Runnable outageListener) {
+  Targets(
+      Kernel kernel,
+      SimulatedCluster cluster,
+      SimulatedWorkload workload,
+      Runnable outageListener) {
     this.kernel = kernel;
     this.cluster = cluster;
     this.workload = workload;
