@@ -1,10 +1,21 @@
-# A timer runs beside another call of its key across a seal (open)
+# A timer runs beside another call of its key across a seal (partly fixed)
 
 - **Found by:** The documents stated it for timers that are pending at the seal. A model that reviewed the causes of other bugs found the second case
   by reading.
 - **Symptom:** A sealed queue's timer runs during a call of its key in the successor. So does a late commit during the call of a successor's timer.
 - **Cause:** A successor waits for its predecessors, but a predecessor that gains a message does not wait for its successors.
-- **Status:** Open; no fix was built. The queues can have different owners in different groups, so a fix must forward the message to the successor, or
-  lock the key between members.
-- **Test:** `SplitTransactionScenarioTest#timerOfASealedQueueWaitsForTheRunningCallInTheSuccessor` and
-  `#lateCommitWaitsForTheRunningTimerInTheSuccessor`, both expected failures.
+- **Fix:** Before a consumer that orders by key starts a task, it looks for a running task of that key in its other queues of the topic, in any
+  broker group, and waits for it. That covers every reader, and every member that owns both queues.
+- **Test:** `SplitTransactionScenarioTest#timerOfASealedQueueWaitsForTheRunningCallInTheSuccessor`, `#lateCommitWaitsForTheRunningTimerInTheSuccessor`
+  and `#timersOfASealedQueueOverlapNoCallOfOneMember`.
+- **Remaining:** Two members that own one of the queues each, `orderedByQueue()` and Remoting consumers.
+  `#timersOfASealedQueueOverlapNoCallOfAnotherMember` is an expected failure. These designs were examined in the code, and not built:
+
+  | Design | Obstacle |
+  |---|---|
+  | Index the timer in the successor | A schedule event has only the low half of the key hash, and the high half selects the queue. Delivery, lookups by id and `verify` take the queue from the record. It cannot cross broker groups |
+  | Send a copy to the successor's group | It changes the message id, and a timer then needs two groups to be punctual |
+  | Lock the key between the members | Each successor would need its predecessor's group until the last timer, up to 366 days |
+  | Grant a sealed queue and its successors to one member | A split would add no parallelism until the last timer |
+
+- **Cost:** While a topic has sealed queues, each task looks at each sealed range. A waiting key keeps one message, and reads the others again.

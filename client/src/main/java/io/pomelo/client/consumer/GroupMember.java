@@ -80,7 +80,7 @@ final class GroupMember implements MessageSource, NodeListener {
     this.nextRequest = new Deadline(context.getClock());
     this.dispatcher =
         new HandlerDispatcher(
-            context, queues, lease, replicas, this::getMembershipId, this::returnCredit);
+            context, sourceSet, queues, lease, replicas, this::getMembershipId, this::returnCredit);
     this.topics = new TopicSet(context.cluster(), queues, dispatcher);
     context.cluster().getConnections().addListener(this);
   }

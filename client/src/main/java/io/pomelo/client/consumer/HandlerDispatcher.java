@@ -25,6 +25,7 @@ final class HandlerDispatcher {
   private static final int MAX_BLOCKED_KEY_BYTES = 4096;
 
   private final ConsumerContext context;
+  private final SourceSet sources;
   private final OwnedQueues queues;
   private final MessageBuffer messages;
   private final Prefetcher prefetcher = new Prefetcher();
@@ -42,12 +43,14 @@ final class HandlerDispatcher {
   /** {@code budgetListener} runs after handled or dropped messages have left the budget. */
   HandlerDispatcher(
       ConsumerContext context,
+      SourceSet sources,
       OwnedQueues queues,
       Deadline lease,
       ReplicaSelector replicas,
       LongSupplier membershipId,
       Runnable budgetListener) {
     this.context = context;
+    this.sources = sources;
     this.queues = queues;
     this.lease = lease;
     this.messages = new MessageBuffer(context.options().isEmbedded());
@@ -273,9 +276,10 @@ final class HandlerDispatcher {
     if (fifo.getMessageCount() > 0 && fifo.getFirstMessage().isReleased()) {
       messages.dropMessages(fifo, 0);
     }
+    // A newer grant may have suspended the same key.
+    isResumeDue |= queue.isStopped() && fifo.getState() == State.RUNNING;
+    fifo.resumeWaiters();
     if (queue.isStopped()) {
-      // A newer grant may have suspended the same key.
-      isResumeDue |= fifo.getState() == State.RUNNING;
       messages.removeFifo(fifo);
       stoppingGrants.updateGrant(queue);
     } else if (fifo.getMessageCount() == 0 && !fifo.hasDroppedMessages()) {
@@ -300,6 +304,14 @@ final class HandlerDispatcher {
   }
 
   private void startTask(KeyFifo fifo) {
+    KeyFifo running = sources.findRunningFifoOfKey(fifo);
+    if (running != null) {
+      // Without its first message, the FIFO would miss its turn during the refetch.
+      messages.dropMessages(fifo, 1);
+      fifo.setState(State.WAITING);
+      running.addWaiter(() -> advanceFifo(fifo));
+      return;
+    }
     fifo.prepareAttempt();
     HandlerTask task = new HandlerTask(this, fifo, context.options().isEmbedded());
     fifo.setRunningTask(task);
@@ -339,6 +351,7 @@ final class HandlerDispatcher {
       messages.reserveBytes(fifo, MAX_BLOCKED_KEY_BYTES);
     }
     fifo.setState(State.WAITING);
+    fifo.resumeWaiters();
     BlockedKeys.Entry blocked =
         blockedKeys.recordFailure(
             fifo.getQueue(),

@@ -1,6 +1,8 @@
 package io.pomelo.client.consumer;
 
 import io.pomelo.protocol.consumer.OffsetRange;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,9 @@ final class KeyFifo {
   private int reservedBytes;
 
   private @Nullable HandlerTask runningTask;
+
+  /** Continue the FIFOs of this key in other queues once this one is no longer running. */
+  private @Nullable List<Runnable> waiters;
 
   KeyFifo(OwnedQueue queue, long key) {
     this.queue = queue;
@@ -209,6 +214,25 @@ final class KeyFifo {
   void onMessagesWaiting() {
     if (runningTask != null) {
       runningTask.markAwaited();
+    }
+  }
+
+  /** Has {@link #resumeWaiters} run {@code waiter}. The FIFO must be running. */
+  void addWaiter(Runnable waiter) {
+    if (waiters == null) {
+      waiters = new ArrayList<>();
+    }
+    waiters.add(waiter);
+    onMessagesWaiting();
+  }
+
+  /** Call this when a task has ended and before the next starts, so that no waiter starves. */
+  void resumeWaiters() {
+    List<Runnable> resumed = waiters;
+    if (resumed != null) {
+      waiters = null;
+      setState(State.WAITING);
+      resumed.forEach(Runnable::run);
     }
   }
 }

@@ -70,7 +70,13 @@ final class QueueReader implements MessageSource {
     this.replicas = new ReplicaSelector(context, groupId);
     this.dispatcher =
         new HandlerDispatcher(
-            context, queues, lease, replicas, () -> FetchRequest.NO_MEMBERSHIP, this::sendFetches);
+            context,
+            sourceSet,
+            queues,
+            lease,
+            replicas,
+            () -> FetchRequest.NO_MEMBERSHIP,
+            this::sendFetches);
     this.topics = new TopicSet(context.cluster(), queues, dispatcher);
     this.lateStartOffsets = new LateStartOffsets(context, groupId);
     this.nextDescribe = new Deadline(context.getClock());

@@ -1,14 +1,17 @@
 package io.pomelo.client.consumer;
 
 import io.pomelo.client.cluster.MetadataCache;
+import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.QueueMetadata;
+import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link MessageSource}s of one consumer: one for each broker group that has queues of its
@@ -32,6 +36,9 @@ final class SourceSet {
 
   /** The groups whose source has lost its last queue, and is leaving. */
   private final Set<Integer> leavingGroupIds = new HashSet<>();
+
+  /** The current layouts of the topics that have sealed queues, by topic id. */
+  private final Map<Integer, TopicMetadata> sealedLayouts = new HashMap<>();
 
   private final HandoverScheduler handovers;
   private final long startVersion;
@@ -86,6 +93,41 @@ final class SourceSet {
   /** See {@link HandoverScheduler#beginHandover}. */
   void beginHandover(OwnedQueue queue, HandlerDispatcher dispatcher, Handover.Listener listener) {
     handovers.beginHandover(queue, dispatcher, listener);
+  }
+
+  /**
+   * Returns a FIFO of the same topic and key that is running in another queue. A sealed queue gains
+   * timers and commits after its successors have passed their {@link Handover}.
+   */
+  @Nullable KeyFifo findRunningFifoOfKey(KeyFifo fifo) {
+    if (sealedLayouts.isEmpty()
+        || context.options().ordering() != Ordering.BY_KEY
+        || fifo.getKey() == KeyHash.NO_KEY) {
+      return null;
+    }
+    TopicMetadata topic = sealedLayouts.get(fifo.getQueue().getTopic().metadata().topicId());
+    if (topic == null) {
+      return null;
+    }
+    for (QueueRange range : topic.sealedRanges()) {
+      KeyFifo running = findRunningFifo(range, fifo);
+      if (running != null) {
+        return running;
+      }
+    }
+    return findRunningFifo(topic.routeKey(fifo.getKey()), fifo);
+  }
+
+  private @Nullable KeyFifo findRunningFifo(QueueRange range, KeyFifo fifo) {
+    if (!range.hashRange().contains(KeyHash.getRoutingHash(fifo.getKey()))) {
+      return null;
+    }
+    MessageSource source = sourcesByGroupId.get(range.groupId());
+    OwnedQueue queue =
+        source == null ? null : source.getQueues().findQueue(range.getQueueId(fifo.getKey()));
+    KeyFifo other =
+        queue == null || queue.equals(fifo.getQueue()) ? null : queue.findFifo(fifo.getKey());
+    return other != null && other.getState() == KeyFifo.State.RUNNING ? other : null;
   }
 
   void beginClose() {
@@ -201,6 +243,11 @@ final class SourceSet {
   }
 
   private void distributeTopic(SubscribedTopic topic) {
+    if (topic.metadata().sealedRanges().isEmpty()) {
+      sealedLayouts.remove(topic.metadata().topicId());
+    } else {
+      sealedLayouts.put(topic.metadata().topicId(), topic.metadata());
+    }
     for (int groupId : topic.metadata().listGroupIds()) {
       sourcesByGroupId.computeIfAbsent(
           groupId,

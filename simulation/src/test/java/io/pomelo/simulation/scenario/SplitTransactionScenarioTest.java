@@ -16,8 +16,11 @@ import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.metadata.TransactionOrder;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,7 +121,6 @@ class SplitTransactionScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "growth-timer-overlaps-key-across-seal", message = "order of returns")
   void lateCommitWaitsForTheRunningTimerInTheSuccessor() {
     Transaction transaction = split.prepareTransaction("1");
     split.raiseQueueCount(2);
@@ -130,7 +132,6 @@ class SplitTransactionScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "growth-timer-overlaps-key-across-seal", message = "order of returns")
   void timerOfASealedQueueWaitsForTheRunningCallInTheSuccessor() {
     split.topic.sendMessages(
         List.of(split.topic.buildMessage("timer").delay(Duration.ofSeconds(3)).build()));
@@ -140,6 +141,57 @@ class SplitTransactionScenarioTest {
     assertThat(split.runDuringCall(5000, CompletableFuture::allOf)).isCompleted();
 
     assertThat(split.handledBodies).as("order of returns").containsExactly("2", "timer");
+  }
+
+  @Test
+  void timersOfASealedQueueOverlapNoCallOfOneMember() {
+    assertThat(listOverlappingKeys(1)).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "growth-timer-overlaps-key-across-seal", message = "overlapping calls")
+  void timersOfASealedQueueOverlapNoCallOfAnotherMember() {
+    assertThat(listOverlappingKeys(2)).as("keys with overlapping calls").isEmpty();
+  }
+
+  /** In each of two successors, a call runs while a timer of its key fires in the sealed queue. */
+  private static List<String> listOverlappingKeys(int memberCount) {
+    SplitTopic target = new SplitTopic(1);
+    List<String> keys = new ScriptedTopic(target.scenario, "halves", 2).listKeys();
+    for (int index = 0; index < keys.size(); index++) {
+      Duration delay = Duration.ofSeconds(7 + 10L * index);
+      target.topic.sendMessages(
+          List.of(target.topic.buildMessage("timer").key(keys.get(index)).delay(delay).build()));
+    }
+    target.raiseQueueCount(2);
+    Set<String> runningKeys = new HashSet<>();
+    List<String> overlappingKeys = new ArrayList<>();
+    for (int member = 0; member < memberCount; member++) {
+      var _ =
+          target
+              .newConsumer()
+              .topics(NAME)
+              .startAsync(
+                  message -> {
+                    if (!runningKeys.add(message.getKey())) {
+                      overlappingKeys.add(message.getKey());
+                    }
+                    if (message.getBodyAsString().equals("slow")) {
+                      target.scenario.runForMs(4000);
+                    }
+                    runningKeys.remove(message.getKey());
+                    target.handledBodies.add(message.getBodyAsString());
+                  });
+    }
+    target.scenario.runForMs(4000);
+    for (String key : keys) {
+      var _ =
+          target.topic.sender.producer.sendAsync(
+              target.topic.buildMessage("slow").key(key).build());
+      target.scenario.runForMs(10_000);
+    }
+    assertThat(target.handledBodies).containsExactlyInAnyOrder("slow", "slow", "timer", "timer");
+    return overlappingKeys;
   }
 
   @Test
