@@ -170,7 +170,7 @@ final class MetadataCatalog implements Encodable {
     metadata =
         switch (change) {
           case CreateTopicRequest create -> createTopic(create);
-          case AlterTopicRequest alter -> metadata.alterTopic(alter);
+          case AlterTopicRequest alter -> metadata.alterTopic(alter, formatVersion);
           case RaiseQueueCountRequest raise ->
               raiseQueueCount(metadata.getTopic(raise.name()), raise.queueCount());
           case DeleteTopicRequest delete -> deleteTopic(metadata.getTopic(delete.name()));

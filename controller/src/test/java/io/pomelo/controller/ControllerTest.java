@@ -125,6 +125,30 @@ class ControllerTest {
   }
 
   @Test
+  void firstValueOfAMissingAttributeIsKeptAndWaitsForNoUpgrade() {
+    createTopic("orders", 3);
+    addMissingNamespace("early");
+    assertThat(controller.getMetadata().getAttributes().valuesByTopic()).isEmpty();
+    for (int groupId = 0; groupId < 3; groupId++) {
+      controller.apply(
+          GroupBudgets.COMMAND_TYPE, Unpooled.buffer().writeInt(groupId).writeLong(1L << 30), 0, 0);
+    }
+
+    addMissingNamespace("first");
+    addMissingNamespace("second");
+
+    assertThat(controller.getMetadata().getAttributes().getValues("orders"))
+        .containsEntry("namespace", "first");
+  }
+
+  private void addMissingNamespace(String namespace) {
+    changeTopic(
+        FrameType.ALTER_TOPIC,
+        AlterTopicRequest.ofMissingAttributes(
+            newOperationId(), "orders", Map.of("namespace", namespace)));
+  }
+
+  @Test
   void smallTopicsRotateOverGroups() {
     assertThat(IntStream.range(0, 4).map(i -> createTopic("topic-" + i, 1).routeKey(1).groupId()))
         .containsExactly(0, 1, 2, 0);

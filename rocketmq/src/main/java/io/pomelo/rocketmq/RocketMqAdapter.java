@@ -5,6 +5,7 @@ import io.pomelo.client.ProducerOptions;
 import io.pomelo.client.cluster.ClusterClient;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.client.runtime.ServerAddress;
+import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.node.TimerSendQuery;
 import io.pomelo.protocol.security.ConnectionLogin;
 import io.pomelo.rocketmq.admin.ConnectionAdminService;
@@ -22,6 +23,8 @@ import io.pomelo.rocketmq.producer.PauseDetector;
 import io.pomelo.rocketmq.producer.SendService;
 import io.pomelo.rocketmq.remoting.ConnectionBudgets;
 import io.pomelo.rocketmq.remoting.RemotingConnection;
+import io.pomelo.rocketmq.remoting.RemotingRequest;
+import io.pomelo.rocketmq.remoting.RequestCode;
 import io.pomelo.rocketmq.remoting.RequestDispatcher;
 import io.pomelo.rocketmq.session.SessionRegistry;
 import java.net.InetSocketAddress;
@@ -95,6 +98,7 @@ public final class RocketMqAdapter {
     consumers = new ConsumerServices(gateway, brokers, sessions, reader, options.bufferBytes());
     ProducerOptions producerOptions = options.createProducerOptions();
 
+    dispatcher.setRequestCheck(this::checkNamespace);
     sessions.registerHandlers(dispatcher);
     consumers.registerHandlers(dispatcher);
     new RouteService(gateway, brokers).registerHandlers(dispatcher);
@@ -118,6 +122,19 @@ public final class RocketMqAdapter {
     channel.closeFuture().addListener(_ -> connectionCount--);
     gateway.startMetadataRefresh();
     hosts.addConnection(RemotingConnection.serveChannel(channel, login, budgets, dispatcher));
+  }
+
+  /** The client's route query has claimed the topic, and its heartbeat the consumer group. */
+  private void checkNamespace(RemotingRequest request) {
+    String namespace = request.getNamespace();
+    if (!namespace.isEmpty()) {
+      gateway.getNamespaces().checkNamespace(namespace, request.getTopic());
+      if (request.getCode().getAction() == RequestCode.Action.CONSUME) {
+        gateway
+            .getNamespaces()
+            .checkNamespace(namespace, TopicNames.getRetryTopic(request.getGroup()));
+      }
+    }
   }
 
   public boolean confirmTimerSend(TimerSendQuery query) {

@@ -13,10 +13,12 @@ import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.metadata.TransactionOrder;
+import io.pomelo.rocketmq.settings.TopicNamespaces;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -177,12 +179,18 @@ public final class TopicCommand {
               paramLabel = "N",
               description = "Raise the queue count. Each key's order is kept, also under load.")
           @Nullable Integer queueCount,
+      @Option(
+              names = "--namespace",
+              paramLabel = "NAME",
+              description =
+                  "The only RocketMQ namespace that may use the topic; '*' for all, '' for the next one that uses it.")
+          @Nullable String namespace,
       @Mixin SettingOptions settings,
       @Mixin ClientOptions clientOptions,
       @Mixin OutputOption output) {
     checkQueueCount("alter", queueCount);
     boolean changesSettings = !settings.toSettings().equals(TopicSettings.NONE);
-    if (queueCount == null && !changesSettings) {
+    if (queueCount == null && namespace == null && !changesSettings) {
       throw newUsageError(
           "alter", "Missing required argument(s): pass --queues, --retention or another setting");
     }
@@ -190,6 +198,10 @@ public final class TopicCommand {
     ClusterAdminClient.checkSettings(name, settings.toSettings());
     try (PomeloClient client = clientOptions.openClient()) {
       AdminClient admin = client.newAdminClient();
+      if (namespace != null) {
+        admin.changeTopicAttributes(
+            TopicNamespaces.getAttributeTopic(name), Map.of(TopicNamespaces.ATTRIBUTE, namespace));
+      }
       TopicMetadata topic =
           queueCount == null ? null : admin.getGrowth().raiseQueueCount(name, queueCount);
       if (topic == null || changesSettings) {

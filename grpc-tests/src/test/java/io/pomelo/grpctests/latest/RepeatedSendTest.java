@@ -13,8 +13,8 @@ import apache.rocketmq.v2.SendMessageResponse;
 import apache.rocketmq.v2.SystemProperties;
 import io.pomelo.grpctests.GrpcScenario;
 import io.pomelo.grpctests.StockClients;
-import io.pomelo.protocol.ExpectedFailure;
 import java.util.UUID;
+import org.apache.rocketmq.client.apis.consumer.FilterExpression;
 import org.apache.rocketmq.shaded.com.google.protobuf.ByteString;
 import org.apache.rocketmq.shaded.com.google.protobuf.Timestamp;
 import org.awaitility.Awaitility;
@@ -43,7 +43,6 @@ class RepeatedSendTest extends GrpcScenario {
   }
 
   @Test
-  @ExpectedFailure(bug = "namespaces-share-topics", message = "(?s).*send of a second namespace.*")
   void namespacesDoNotShareATopic() {
     sendUntilStored(1, createTimerRequest("production"));
     try (RawClient client = new RawClient(target.getEndpoint(1))) {
@@ -56,6 +55,23 @@ class RepeatedSendTest extends GrpcScenario {
           .as("send of a second namespace")
           .isIn(Code.BAD_REQUEST, Code.TOPIC_NOT_FOUND);
     }
+  }
+
+  @Test
+  void stockClientsOfASecondNamespaceAreRefusedTheTopicAndTheGroup() throws Exception {
+    clients.configuration.setNamespace("production");
+    clients.startProducer().send(clients.buildMessage("paid").build());
+    StockClients.receiveMessages(clients.startSimpleConsumer(), 1, StockClients.TIMEOUT);
+    String stagingTopic = clients.topic + "-staging";
+    createTopic(stagingTopic, 2, "MIXED");
+    clients.configuration.setNamespace("staging");
+
+    assertThatThrownBy(clients::startSimpleConsumer)
+        .hasStackTraceContaining("topic '%s' belongs to namespace 'production'", clients.topic);
+    var consumer =
+        clients.startSimpleConsumer(clients.group, stagingTopic, FilterExpression.SUB_ALL);
+    assertThatThrownBy(() -> consumer.receive(1, StockClients.TIMEOUT))
+        .hasMessageContaining("group '%s' belongs to namespace 'production'", clients.group);
   }
 
   private SendMessageRequest createTimerRequest(String namespace) {

@@ -24,6 +24,7 @@ import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.security.Privilege;
 import io.pomelo.rocketmq.cluster.Gateway;
+import io.pomelo.rocketmq.settings.TopicNamespaces;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -85,6 +86,15 @@ public final class ReceiptService {
             computePollEndNanos(call, getPollingMs(request)),
             computePollEndNanos(call, MAX_POLL_MS));
 
+    String namespace = call.getNamespace(request.getGroup());
+    TopicNamespaces namespaces = gateway.getNamespaces();
+    return namespaces
+        .claimTopic(call.getPrincipal(), namespace, name.topic())
+        .thenCompose(_ -> namespaces.claimGroup(call.getPrincipal(), namespace, name.group()))
+        .thenCompose(_ -> addPoll(name, poll));
+  }
+
+  private CompletableFuture<Void> addPoll(SubscriptionName name, Poll poll) {
     if (consumers.findConsumer(name) != null) {
       consumers.addPoll(name, poll);
       return CompletableFuture.allOf();
@@ -98,8 +108,9 @@ public final class ReceiptService {
               + name.topic()
               + "' through their original topics");
     }
-    call.getConnection().chargeRequest();
-    return call.retryUntilDeadline(gateway::loadLatestMetadata)
+    poll.call().getConnection().chargeRequest();
+    return poll.call()
+        .retryUntilDeadline(gateway::loadLatestMetadata)
         .thenAccept(
             metadata -> {
               var _ = metadata.getTopic(name.topic());

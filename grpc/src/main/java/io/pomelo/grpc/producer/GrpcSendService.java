@@ -79,8 +79,23 @@ public final class GrpcSendService {
     }
     Limits.checkLimit("batch size", request.getMessagesCount(), MAX_BATCH_MESSAGES, "messages");
     SendDeadline deadline = computeDeadline(call, request.getMessages(0).getSystemProperties());
+    List<ConvertedSend> sends = convertMessages(call, request);
+    CompletableFuture<?>[] claims =
+        request.getMessagesList().stream()
+            .map(apache.rocketmq.v2.Message::getTopic)
+            .map(
+                topic ->
+                    gateway
+                        .getNamespaces()
+                        .claimTopic(call.getPrincipal(), call.getNamespace(topic), topic.getName()))
+            .toArray(CompletableFuture<?>[]::new);
+    return CompletableFuture.allOf(claims).thenCompose(_ -> storeMessages(call, sends, deadline));
+  }
+
+  private CompletableFuture<SendMessageResponse> storeMessages(
+      GrpcCall<?> call, List<ConvertedSend> sends, SendDeadline deadline) {
     List<CompletableFuture<SendResultEntry>> entries = new ArrayList<>();
-    for (ConvertedSend send : convertMessages(call, request)) {
+    for (ConvertedSend send : sends) {
       CompletableFuture<SendResult> result =
           send.isTransactional()
               ? transactions.prepareMessage(
@@ -231,6 +246,9 @@ public final class GrpcSendService {
   private CompletableFuture<RecallMessageResponse> recallMessage(
       GrpcCall<?> call, RecallMessageRequest request) {
     call.getPrincipal().checkPermission(Privilege.PRODUCE, request.getTopic().getName());
+    gateway
+        .getNamespaces()
+        .checkNamespace(call.getNamespace(request.getTopic()), request.getTopic().getName());
     call.getConnection().chargeRequest();
     return RecallHandle.parse(request.getRecallHandle())
         .cancelTimer(

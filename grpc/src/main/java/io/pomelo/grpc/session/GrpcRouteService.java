@@ -126,7 +126,12 @@ public final class GrpcRouteService {
         (long) endpoints.getSerializedSize() + topic.getSerializedSize(),
         MAX_ENDPOINTS_BYTES,
         "bytes");
-    return call.retryUntilDeadline(() -> gateway.loadMetadataWithTopic(topic.getName()))
+    return call.retryUntilDeadline(
+            () ->
+                gateway
+                    .getNamespaces()
+                    .claimTopic(call.getPrincipal(), call.getNamespace(topic), topic.getName())
+                    .thenCompose(_ -> gateway.loadMetadataWithTopic(topic.getName())))
         .thenApply(
             metadata -> {
               String type =

@@ -130,7 +130,14 @@ public final class TelemetryService {
     if (settings.hasPublishing()) {
       producers.addProducer(
           stream,
-          settings.getPublishing().getTopicsList().stream().map(Resource::getName).toList());
+          settings.getPublishing().getTopicsList().stream()
+              .filter(
+                  topic ->
+                      gateway
+                          .getNamespaces()
+                          .isPermitted(stream.getNamespace(topic), topic.getName()))
+              .map(Resource::getName)
+              .toList());
       sendSettings(stream, ClientSettings.createForProducer(settings));
       return CompletableFuture.allOf();
     }

@@ -2,6 +2,7 @@ package io.pomelo.grpc.transport;
 
 import apache.rocketmq.v2.ChangeInvisibleDurationResponse;
 import apache.rocketmq.v2.Code;
+import apache.rocketmq.v2.Resource;
 import apache.rocketmq.v2.Status;
 import com.google.protobuf.Message;
 import io.grpc.Context;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class GrpcCall<R extends Message> {
   private static final Metadata.Key<String> CLIENT_ID = createHeaderKey("x-mq-client-id");
   private static final Metadata.Key<String> LANGUAGE = createHeaderKey("x-mq-language");
+  private static final Metadata.Key<String> NAMESPACE = createHeaderKey("x-mq-namespace");
 
   /** The heap objects of a call, and its usual headers. */
   private static final int OVERHEAD_BYTES = 4096;
@@ -81,6 +83,13 @@ public final class GrpcCall<R extends Message> {
 
   public String getClientId() {
     return Objects.requireNonNullElse(headers.get(CLIENT_ID), "");
+  }
+
+  /** Some clients state their namespace only in a header, and others only in each resource. */
+  public String getNamespace(Resource resource) {
+    return resource.getResourceNamespace().isEmpty()
+        ? Objects.requireNonNullElse(headers.get(NAMESPACE), "")
+        : resource.getResourceNamespace();
   }
 
   public String getLanguage() {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * ALTER_TOPIC. A null setting keeps its value; {@link TopicConfig} defines the others.
  *
  * @param attributes changes of the {@link TopicAttributes}
+ * @param keepsAttributes whether an attribute that has a value keeps it, from format version 3
  */
 public record AlterTopicRequest(
     UUID operationId,
@@ -24,7 +25,8 @@ public record AlterTopicRequest(
     @Nullable Long backlogQuotaBytes,
     @Nullable BacklogPolicy backlogPolicy,
     @Nullable Long transactionTimeoutMs,
-    Map<String, String> attributes)
+    Map<String, String> attributes,
+    boolean keepsAttributes)
     implements MetadataChangeRequest {
   public AlterTopicRequest {
     TopicNames.checkName(name);
@@ -49,13 +51,20 @@ public record AlterTopicRequest(
         backlogQuotaBytes,
         backlogPolicy,
         transactionTimeoutMs,
-        Map.of());
+        Map.of(),
+        false);
   }
 
   public static AlterTopicRequest ofAttributes(
       UUID operationId, String name, Map<String, String> attributes) {
     return new AlterTopicRequest(
-        operationId, name, null, null, null, null, null, null, Map.copyOf(attributes));
+        operationId, name, null, null, null, null, null, null, Map.copyOf(attributes), false);
+  }
+
+  public static AlterTopicRequest ofMissingAttributes(
+      UUID operationId, String name, Map<String, String> attributes) {
+    return new AlterTopicRequest(
+        operationId, name, null, null, null, null, null, null, Map.copyOf(attributes), true);
   }
 
   public static AlterTopicRequest decode(ByteBuf source) {
@@ -68,7 +77,8 @@ public record AlterTopicRequest(
         readOptional(source, Wire::readVarLong),
         readOptional(source, BacklogPolicy::decode),
         readOptional(source, Wire::readVarLong),
-        source.isReadable() ? TopicAttributes.readValues(source) : Map.of());
+        source.isReadable() ? TopicAttributes.readValues(source) : Map.of(),
+        source.isReadable() && source.readBoolean());
   }
 
   @Override
@@ -81,8 +91,11 @@ public record AlterTopicRequest(
     writeOptional(target, backlogQuotaBytes, Wire::writeVarLong);
     writeOptional(target, backlogPolicy, (buffer, policy) -> policy.encode(buffer));
     writeOptional(target, transactionTimeoutMs, Wire::writeVarLong);
-    if (!attributes.isEmpty()) {
+    if (!attributes.isEmpty() || keepsAttributes) {
       TopicAttributes.writeValues(target, attributes);
+    }
+    if (keepsAttributes) {
+      target.writeBoolean(true);
     }
   }
 

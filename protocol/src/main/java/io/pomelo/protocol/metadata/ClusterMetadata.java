@@ -3,6 +3,7 @@ package io.pomelo.protocol.metadata;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.security.CredentialTable;
@@ -315,10 +316,14 @@ public final class ClusterMetadata implements Encodable {
   }
 
   /** Returns the next version, with the settings and attributes of {@code request}. */
-  public ClusterMetadata alterTopic(AlterTopicRequest request) {
+  public ClusterMetadata alterTopic(AlterTopicRequest request, int formatVersion) {
     String name = request.name();
+    Map<String, String> changes = new HashMap<>(request.attributes());
+    if (request.keepsAttributes() && formatVersion >= FormatVersion.V3) {
+      changes.keySet().removeAll(attributes.getValues(name).keySet());
+    }
     return alterTopic(name, request.overrideSettings(getTopic(name).config()))
-        .withAttributes(attributes.changeValues(name, request.attributes(), version + 1));
+        .withAttributes(attributes.changeValues(name, changes, version + 1));
   }
 
   private ClusterMetadata withAttributes(TopicAttributes newAttributes) {

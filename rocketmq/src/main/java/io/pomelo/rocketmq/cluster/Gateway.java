@@ -15,6 +15,7 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.rocketmq.message.HostAddress;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
+import io.pomelo.rocketmq.settings.TopicNamespaces;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -42,6 +43,7 @@ public final class Gateway {
   private final Map<String, LocalTopic> topicsByName = new HashMap<>();
   private final GroupClock clock;
   private final ClockPoller clockPoller;
+  private final TopicNamespaces namespaces = new TopicNamespaces(this);
   private long topicsVersion;
 
   /** {@code storeHost} is the address of this node's RocketMQ port. */
@@ -89,6 +91,10 @@ public final class Gateway {
 
   public ClientRuntime getRuntime() {
     return cluster.getRuntime();
+  }
+
+  public TopicNamespaces getNamespaces() {
+    return namespaces;
   }
 
   public int getNodeId() {

@@ -164,6 +164,11 @@ final class TransactionRelay {
             .filter(
                 member ->
                     member.getPrincipal().isPermitted(Privilege.PRODUCE, half.location().topic()))
+            .filter(
+                member ->
+                    gateway
+                        .getNamespaces()
+                        .isPermitted(member.getNamespace(), half.location().topic()))
             .map(ClientSession::getConnection)
             .filter(RemotingConnection::isWritable)
             .toList();

@@ -54,6 +54,11 @@ public final class RemotingRequest {
     return getString(code.getGroupField(), "");
   }
 
+  /** Returns the value of the client's {@code setNamespaceV2}, or an empty string. */
+  public String getNamespace() {
+    return getString("ns", "");
+  }
+
   public String getString(String name, String defaultValue) {
     return header.fields().getOrDefault(name, defaultValue);
   }

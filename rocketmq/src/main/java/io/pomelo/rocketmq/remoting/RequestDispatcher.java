@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +21,13 @@ public final class RequestDispatcher {
 
   private final Map<RequestCode, Function<RemotingRequest, CompletableFuture<RemotingResponse>>>
       handlers = new EnumMap<>(RequestCode.class);
+
+  private Consumer<RemotingRequest> requestCheck = _ -> {};
+
+  /** {@code check} precedes each handler, and refuses a request by throwing. */
+  public void setRequestCheck(Consumer<RemotingRequest> check) {
+    requestCheck = check;
+  }
 
   /** The handler runs on the event loop, and its future must complete there. */
   public void registerHandler(
@@ -53,6 +61,7 @@ public final class RequestDispatcher {
             request.getTopic(),
             request.getGroup());
       }
+      requestCheck.accept(request);
       return Objects.requireNonNull(handlers.get(request.getCode())).apply(request);
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);

@@ -31,6 +31,7 @@ public final class ClientSession {
   private final Map<String, Map<String, Long>> subscriptionTimesByGroup = new HashMap<>();
   private String clientId = "";
   private long holderId = CommitOffsetsRequest.NO_HOLDER;
+  private String namespace = "";
   private int version;
   private Principal principal;
 
@@ -64,6 +65,14 @@ public final class ClientSession {
   /** Returns the signer of the latest request that used this session. */
   public Principal getPrincipal() {
     return principal;
+  }
+
+  public String getNamespace() {
+    return namespace;
+  }
+
+  void setNamespace(String namespace) {
+    this.namespace = namespace;
   }
 
   void setPrincipal(Principal principal) {

@@ -18,6 +18,7 @@ import io.pomelo.rocketmq.remoting.RemotingResponse;
 import io.pomelo.rocketmq.remoting.RequestCode;
 import io.pomelo.rocketmq.remoting.RequestDispatcher;
 import io.pomelo.rocketmq.remoting.ResponseCode;
+import io.pomelo.rocketmq.settings.TopicNamespaces;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -98,8 +99,9 @@ public final class SessionRegistry {
     RemotingConnection connection = request.getConnection();
     ClientSession session = sessions.get(connection);
     if (session == null) {
-      return addSession(connection, request.getPrincipal());
+      session = addSession(connection, request.getPrincipal());
     }
+    session.setNamespace(request.getNamespace());
     session.setPrincipal(request.getPrincipal());
     return session;
   }
@@ -268,11 +270,19 @@ public final class SessionRegistry {
         refusal == null ? RemotingResponse.EMPTY : RequestDispatcher.convertFailure(refusal);
     // Consumption works without the controller, so a failure is left to the next heartbeat.
     CompletableFuture<RemotingResponse> creation =
-        LeaderRequests.runForEach(List.copyOf(consumers.keySet()), this::createRetryTopic)
+        LeaderRequests.runForEach(
+                List.copyOf(consumers.keySet()),
+                group -> createRetryTopic(group).thenCompose(_ -> claimGroup(session, group)))
             .thenApply(_ -> response);
     return hasNewGroup
         ? RetryTopicWait.limitWait(gateway, creation, () -> response)
         : CompletableFuture.completedFuture(response);
+  }
+
+  private CompletableFuture<?> claimGroup(ClientSession session, String group) {
+    return gateway
+        .getNamespaces()
+        .claimGroup(session.getPrincipal(), session.getNamespace(), group);
   }
 
   private CompletableFuture<Void> createRetryTopic(String group) {
@@ -285,11 +295,15 @@ public final class SessionRegistry {
   /**
    * A member is assigned its share of every topic's queues, so it must be permitted to read all.
    */
-  private static boolean authorizeConsumer(ClientSession session, ConsumerData consumer) {
+  private boolean authorizeConsumer(ClientSession session, ConsumerData consumer) {
     try {
       session.getPrincipal().checkPermission(Privilege.CONSUMER_GROUP, consumer.groupName());
+      TopicNamespaces namespaces = gateway.getNamespaces();
+      namespaces.checkNamespace(
+          session.getNamespace(), TopicNames.getRetryTopic(consumer.groupName()));
       for (String topic : consumer.subscriptionTable().keySet()) {
         session.getPrincipal().checkPermission(Privilege.CONSUME, topic);
+        namespaces.checkNamespace(session.getNamespace(), topic);
       }
       return true;
     } catch (PomeloException denial) {

@@ -1,0 +1,124 @@
+package io.pomelo.compatibility.latest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.pomelo.client.AdminClient;
+import io.pomelo.compatibility.Scenario;
+import io.pomelo.compatibility.TestCluster;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.rocketmq.client.consumer.DefaultMQPushConsumer;
+import org.apache.rocketmq.client.exception.MQClientException;
+import org.apache.rocketmq.client.producer.DefaultMQProducer;
+import org.apache.rocketmq.client.producer.LocalTransactionState;
+import org.apache.rocketmq.client.producer.TransactionListener;
+import org.apache.rocketmq.client.producer.TransactionMQProducer;
+import org.apache.rocketmq.common.consumer.ConsumeFromWhere;
+import org.apache.rocketmq.common.message.Message;
+import org.apache.rocketmq.common.message.MessageExt;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class NamespaceTest extends Scenario {
+  private AdminClient admin;
+
+  /** A cluster stores attributes only once each broker group has reported to the controller. */
+  @BeforeEach
+  void createTopicWithAttribute() throws Exception {
+    admin = openNativeClient().newAdminClient();
+    createTopic(2);
+    awaitAssertion(() -> admin.changeTopicAttributes(topic, Map.of("message.type", "MIXED")));
+  }
+
+  @Test
+  void secondNamespaceIsRefusedUntilTheTopicIsShared() throws Exception {
+    DefaultMQProducer production = startProducer("production", new DefaultMQProducer(group));
+    awaitAssertion(() -> production.fetchPublishMessageQueues(topic));
+    production.send(createMessage("production"));
+    DefaultMQProducer staging = startProducer("staging", new DefaultMQProducer(group));
+
+    assertThatThrownBy(() -> staging.send(createMessage("refused")))
+        .isInstanceOf(MQClientException.class);
+
+    admin.changeTopicAttributes(topic, Map.of("namespace", "*"));
+    awaitAssertion(() -> staging.send(createMessage("staging")));
+    assertThat(getBodies(readTopic(topic, 2))).containsExactlyInAnyOrder("production", "staging");
+  }
+
+  @Test
+  void consumerOfASecondNamespaceTakesNoMessageAndNoQueue() throws Exception {
+    DefaultMQProducer producer = startProducer("production", new DefaultMQProducer(group));
+    awaitAssertion(() -> producer.fetchPublishMessageQueues(topic));
+    List<MessageExt> production = consumeConcurrently(createConsumer("production"));
+    producer.send(createMessage("first"));
+    awaitBodies(production, List.of("first"));
+    List<MessageExt> staging = consumeConcurrently(createConsumer("staging"));
+    // A heartbeat interval, and the rebalance that a new member would cause.
+    Thread.sleep(5000);
+
+    List<String> bodies = createBodies(32);
+    for (String body : bodies) {
+      producer.send(createMessage(body));
+    }
+
+    awaitBodies(production, bodies);
+    assertThat(staging).isEmpty();
+  }
+
+  @Test
+  void producerOfAnotherNamespaceGetsNoCheck() throws Exception {
+    String stagingTopic = createName("topic");
+    admin.createTopic(stagingTopic, TestCluster.getBrokerCount());
+    List<String> stagingChecks = new CopyOnWriteArrayList<>();
+    TransactionMQProducer staging = startTransactionProducer("staging", stagingChecks);
+    awaitAssertion(() -> staging.fetchPublishMessageQueues(stagingTopic));
+    staging.send(new Message(stagingTopic, new byte[1]));
+    staging.getDefaultMQProducerImpl().getMqClientFactory().sendHeartbeatToAllBrokerWithLock();
+    List<String> checks = new CopyOnWriteArrayList<>();
+    TransactionMQProducer production = startTransactionProducer("production", checks);
+    awaitAssertion(() -> production.fetchPublishMessageQueues(topic));
+
+    List<String> bodies = createBodies(16);
+    for (String body : bodies) {
+      production.sendMessageInTransaction(createMessage(body), null);
+    }
+
+    awaitAssertion(
+        () -> assertThat(checks.containsAll(bodies) || !stagingChecks.isEmpty()).isTrue());
+    assertThat(stagingChecks).isEmpty();
+  }
+
+  private <T extends DefaultMQProducer> T startProducer(String namespace, T producer)
+      throws Exception {
+    producer.setNamespaceV2(namespace);
+    return startProducer(producer);
+  }
+
+  private DefaultMQPushConsumer createConsumer(String namespace) throws Exception {
+    DefaultMQPushConsumer consumer = createPushConsumer(group);
+    consumer.setNamespaceV2(namespace);
+    consumer.setConsumeFromWhere(ConsumeFromWhere.CONSUME_FROM_FIRST_OFFSET);
+    return consumer;
+  }
+
+  private TransactionMQProducer startTransactionProducer(String namespace, List<String> checks)
+      throws Exception {
+    TransactionMQProducer producer = new TransactionMQProducer(group);
+    producer.setTransactionListener(
+        new TransactionListener() {
+          @Override
+          public LocalTransactionState executeLocalTransaction(Message message, Object argument) {
+            return LocalTransactionState.UNKNOW;
+          }
+
+          @Override
+          public LocalTransactionState checkLocalTransaction(MessageExt message) {
+            checks.add(getBody(message));
+            return LocalTransactionState.COMMIT_MESSAGE;
+          }
+        });
+    return startProducer(namespace, producer);
+  }
+}
