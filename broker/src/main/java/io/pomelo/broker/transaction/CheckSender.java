@@ -15,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
@@ -50,7 +49,7 @@ final class CheckSender {
 
   private record Grant(int credits, long timeNanos) {}
 
-  /** A producer group's due transactions, and its members that have credits, in turn order. */
+  /** A producer group's due transactions, and its members that have credits, in a stable order. */
   private static final class ProducerGroup {
     final LongArrayQueue duePositions = new LongArrayQueue();
     final SequencedMap<ClientConnection, Grant> credits = new LinkedHashMap<>();
@@ -175,11 +174,30 @@ final class CheckSender {
     updateGroup(groupName, group);
   }
 
-  /** Sends one batch to the group's next member, which then moves to the end of the turn order. */
+  /**
+   * Returns the index of the member whose turn it is. Each transaction has its own rotation, since
+   * a shared one can send all its checks to a member that cannot answer. Those that were prepared
+   * in the same second share their batches.
+   */
+  private int selectMemberIndex(int transaction, int memberCount) {
+    return Math.floorMod(
+        TimeUnit.MILLISECONDS.toSeconds(transactions.getPreparedAtMs(transaction))
+            + transactions.getCheckCount(transaction),
+        memberCount);
+  }
+
+  /** Sends one batch to the member whose turn it is for the first due transaction. */
   private void sendChecks(String groupName, long nowNanos) {
     ProducerGroup group = getGroup(groupName);
+    int first = findFirstDueTransaction(group);
+    if (first == NO_ROW) {
+      updateGroup(groupName, group);
+      return;
+    }
+    int memberCount = group.credits.size();
+    int memberIndex = selectMemberIndex(first, memberCount);
     Map.Entry<ClientConnection, Grant> member =
-        Objects.requireNonNull(group.credits.pollFirstEntry());
+        group.credits.entrySet().stream().skip(memberIndex).findFirst().orElseThrow();
     ClientConnection connection = member.getKey();
     Grant grant = member.getValue();
     // A member that is silent or not reading loses its credits until it grants them again.
@@ -190,7 +208,9 @@ final class CheckSender {
     boolean hasDeniedCheck = false;
     for (int count = 0; count < maxCount && batch.getSize() < credits && !batch.isFull(); count++) {
       int transaction = transactions.findTransaction(group.duePositions.pollLong());
-      if (transaction != NO_ROW && !mayCheck(connection.getPrincipal(), transaction)) {
+      if (transaction != NO_ROW && selectMemberIndex(transaction, memberCount) != memberIndex) {
+        group.duePositions.addLong(transactions.getPosition(transaction));
+      } else if (transaction != NO_ROW && !mayCheck(connection.getPrincipal(), transaction)) {
         hasDeniedCheck = true;
         group.duePositions.addLong(transactions.getPosition(transaction));
       } else if (transaction != NO_ROW) {
@@ -215,6 +235,18 @@ final class CheckSender {
                     checks));
           });
     }
+  }
+
+  /** Skips a bounded number of decided transactions, and returns NO_ROW if it finds no open one. */
+  private int findFirstDueTransaction(ProducerGroup group) {
+    for (int count = 0; count < MAX_ENTRIES_PER_POLL && !group.duePositions.isEmpty(); count++) {
+      int transaction = transactions.findTransaction(group.duePositions.peekLong());
+      if (transaction != NO_ROW) {
+        return transaction;
+      }
+      group.duePositions.pollLong();
+    }
+    return NO_ROW;
   }
 
   /**

@@ -22,8 +22,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TransactionCheckerTest {
   @AutoClose private final BrokerFixture fixture = new BrokerFixture();
@@ -173,6 +176,34 @@ class TransactionCheckerTest {
     assertThat(permitted.takePushes(FrameType.CHECK_TRANSACTIONS))
         .flatExtracting(frame -> frame.decodeBody(TransactionList::decode).transactions())
         .anyMatch(check -> check.topic().equals("orders"));
+  }
+
+  /** A member may be unable to answer, such as a node whose gRPC producers have no checker. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void repeatedChecksOfEachTransactionReachEveryMember(int memberCount) {
+    List<RecordingConnection> members =
+        Stream.generate(RecordingConnection::new).limit(memberCount).toList();
+    // The transactions become due one by one, always in the same order.
+    for (int index = 0; index < memberCount; index++) {
+      prepareOrder("order-" + index);
+      fixture.advanceMs(100);
+    }
+    for (RecordingConnection connection : members) {
+      fixture.executeRequest(
+          connection, FrameType.GRANT_CHECK_CREDITS, new GrantCheckCreditsRequest("checkout", 100));
+    }
+
+    // This covers four checks.
+    fixture.advanceMs(11_000);
+
+    for (RecordingConnection connection : members) {
+      assertThat(connection.takePushes(FrameType.CHECK_TRANSACTIONS))
+          .flatExtracting(frame -> frame.decodeBody(TransactionList::decode).transactions())
+          .extracting(TransactionDescription::key)
+          .containsAll(
+              IntStream.range(0, memberCount).mapToObj(index -> "order-" + index).toList());
+    }
   }
 
   private long prepareOrder(String key) {
