@@ -1,9 +1,7 @@
-# A node cannot start on a full copy-on-write volume
+# A node could not start on a full copy-on-write volume
 
 - **Found by** an independent model that tested storage.
-- **Symptom:** Each start exits with "no disk space is left".
-- **Cause:** Recovery overwrites metadata files, and nothing releases the reserve before the log is open.
-- **Fix:** None was attempted. Deleting `broker/log/reserve` should let the node start.
-- **Test:** `RecoveryFaultTest#startReleasesTheReserveIfOverwritesNeedSpace`.
-
-The test is an expected failure.
+- **Symptom:** Each start exited with "no disk space is left".
+- **Cause:** Recovery overwrites metadata files, and nothing released the reserve before the log was open.
+- **Fix:** The recovery of the identity, the vote, the state directory and the log each release a part of the reserve when they lack space, and run again.
+- **Test:** `RecoveryFaultTest#startReleasesTheReserveIfOverwritesNeedSpace` and `FullVolumeStartTest`, on a simulated file system. It has not run on btrfs.

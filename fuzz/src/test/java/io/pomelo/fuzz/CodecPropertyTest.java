@@ -36,6 +36,7 @@ class CodecPropertyTest {
           "GetMetadataRequest",
           "GetOffsetsResponse",
           "GroupReport",
+          "HistoryUpdate",
           "LockQueuesRequest",
           "LockQueuesResponse",
           "NodeHealth",

@@ -45,6 +45,7 @@ import io.pomelo.raft.state.StoredLog;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.log.CommitLog;
+import io.pomelo.storage.log.DiskReserve;
 import io.pomelo.storage.log.LogPoint;
 import io.pomelo.storage.repair.RepairableStore;
 import java.io.IOException;
@@ -178,18 +179,21 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
       StateMachineFactory<M> factory)
       throws IOException {
     environment.fileSystem().createDirectories(directory);
-    PersistentState persistentState = PersistentState.open(directory, environment);
+    Path logDirectory = StoredLog.resolveDirectory(directory);
+    PersistentState persistentState =
+        DiskReserve.runRecoveryStep(
+            environment.fileSystem(),
+            logDirectory,
+            () -> PersistentState.open(directory, environment));
     boolean hasPeers = !initialMembership.getNodeIds().equals(List.of(identity.nodeId()));
     StateLoader<M> stateLoader = new StateLoader<>(directory, environment, factory, hasPeers);
-    StoredState state = stateLoader.recoverState();
+    StoredState state =
+        DiskReserve.runRecoveryStep(
+            environment.fileSystem(), logDirectory, stateLoader::recoverState);
     LogPoint checkpointPoint = state.getPositions().applied();
     StoredLog storedLog =
         StoredLog.open(
-            StoredLog.resolveDirectory(directory),
-            options.log(),
-            checkpointPoint,
-            initialMembership,
-            environment);
+            logDirectory, options.log(), checkpointPoint, initialMembership, environment);
     CommitLog log = storedLog.log();
     try {
       boolean isShortened = checkpointPoint.index() > log.getLast().index();

@@ -1,8 +1,8 @@
 package io.pomelo.raft;
 
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.raft.simulation.SimulatedNode;
 import io.pomelo.storage.file.Blocks;
+import io.pomelo.storage.file.FileDamage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The two cases that need a torn last entry to be distinguished from a corrupt one. */
 class LastEntryTest extends ThreeNodeTestBase {
@@ -52,7 +53,6 @@ class LastEntryTest extends ThreeNodeTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "damaged-marker-and-last-entry-lose-entry", message = "no node leads")
   void noNodeLeadsWithoutAnAcknowledgedEntryWhoseMarkerIsDamagedToo() throws IOException {
     Path markerFile = SimulatedNode.DIRECTORY.resolve("log/marker");
     for (int slot = 0; slot < 2; slot++) {
@@ -67,6 +67,21 @@ class LastEntryTest extends ThreeNodeTestBase {
 
       fixture.assertNoLeaderFor(10_000);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void noNodeLeadsWithoutAnAcknowledgedEntryWhoseMarkerBlockIsZeroed(int slot) throws IOException {
+    damageAcknowledgedEntry();
+    FileDamage.ZEROED_BLOCK.damageFile(
+        follower.getFileSystem(),
+        SimulatedNode.DIRECTORY.resolve("log/marker"),
+        (long) slot * Blocks.SIZE);
+
+    follower.start();
+    otherFollower.start();
+
+    fixture.assertNoLeaderFor(10_000);
   }
 
   private void damageAcknowledgedEntry() throws IOException {

@@ -2,7 +2,6 @@ package io.pomelo.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
@@ -72,9 +71,6 @@ class PromotionTest extends ThreeNodeTestBase {
 
   /** A late witness of a rollback also begins a generation in which the absent node is a voter. */
   @Test
-  @ExpectedFailure(
-      bug = "recovery-returning-node-erases-abandoned-entries",
-      message = "the log is kept")
   void returningVoterKeepsEntriesBelowTheStartOfTheLeadersLog() {
     startGroup(1);
     keepsAbsentVoter = true;

@@ -148,6 +148,36 @@ class VolumeRollbackTest extends ThreeNodeTestBase {
     assertThat(isDivergenceReported()).isFalse();
   }
 
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void divergedLogBelowTheStartOfTheLeadersLogIsKept(long seed) throws IOException {
+    startGroup(seed);
+    rollBackFollower(/* beginsTerm= */ false);
+    forgetLostCommands();
+    follower.start();
+    otherFollower.start();
+    fixture.setLoadEnabled(true);
+    List<SimulatedNode<CheckedMachine>> survivors = List.of(follower, otherFollower);
+    group.runUntil(
+        "the log prefix is deleted",
+        60_000,
+        () ->
+            survivors.stream()
+                .allMatch(node -> node.getStatus().startPosition() > lostCommit.endPosition()));
+    fixture.setLoadEnabled(false);
+    survivors.forEach(SimulatedNode::cutPower);
+    survivors.forEach(SimulatedNode::start);
+    group.awaitLeader();
+
+    leader.start();
+
+    group.runWhileChecking(
+        "the log is kept",
+        5000,
+        () -> leader.getStatus().endPosition() == lostCommit.endPosition());
+    assertThat(isDivergenceReported()).isTrue();
+  }
+
   private void rollBackFollower(boolean beginsTerm) throws IOException {
     settleLog();
     otherFollower.kill();

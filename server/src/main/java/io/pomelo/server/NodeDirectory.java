@@ -8,6 +8,7 @@ import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.raft.Replica;
 import io.pomelo.raft.config.Voter;
+import io.pomelo.raft.state.StoredLog;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.NodeConfig;
 import io.pomelo.storage.CorruptionException;
@@ -19,6 +20,7 @@ import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.file.OpenMode;
 import io.pomelo.storage.file.ReadOnlyFileSystem;
+import io.pomelo.storage.log.DiskReserve;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -72,8 +74,14 @@ public final class NodeDirectory implements AutoCloseable {
   /** Locks the directory. A new one gets its id from {@code random}. */
   public static NodeDirectory open(NodeConfig config, FileSystem fileSystem, RandomGenerator random)
       throws IOException {
+    Path path = config.dataDirectory();
     return new NodeDirectory(
-        config, fileSystem, DataDirectory.open(config.dataDirectory(), fileSystem, random));
+        config,
+        fileSystem,
+        DiskReserve.runRecoveryStep(
+            fileSystem,
+            StoredLog.resolveDirectory(path.resolve(ReplicaFactory.BROKER_NAME)),
+            () -> DataDirectory.open(path, fileSystem, random)));
   }
 
   /** Returns the plan in the data directory of a stopped node that has joined a cluster. */

@@ -7,9 +7,36 @@ import io.pomelo.protocol.node.CommitPoint;
 import java.util.List;
 import java.util.UUID;
 
-/** Lists the committed log prefix that each voter is known to have stored. */
-public record HistoryUpdate(boolean isResponseRequired, List<StoredPrefix> prefixes)
+/**
+ * Lists the committed log prefix that each voter is known to have stored.
+ *
+ * @param boundaries those of the sender's committed log; empty before release 0.3.0
+ */
+public record HistoryUpdate(
+    boolean isResponseRequired, List<StoredPrefix> prefixes, List<TermBoundary> boundaries)
     implements PeerMessage {
+  /** In the committed log, {@code previousTerm} ends and {@code nextTerm} begins at a position. */
+  public record TermBoundary(long position, long previousTerm, long nextTerm) implements Encodable {
+    /** Returns whether no log can have both this boundary and {@code point}. */
+    public boolean conflictsWith(CommitPoint point) {
+      return point.endPosition() > position ? point.term() < nextTerm : point.term() > previousTerm;
+    }
+
+    @Override
+    public void encode(ByteBuf target) {
+      target.writeLong(position).writeLong(previousTerm).writeLong(nextTerm);
+    }
+
+    /** Decodes a list that is the last field of {@code source}, and may be absent. */
+    public static List<TermBoundary> decodeOptionalList(ByteBuf source) {
+      return source.isReadable()
+          ? Wire.readList(
+              source,
+              _ -> new TermBoundary(source.readLong(), source.readLong(), source.readLong()))
+          : List.of();
+    }
+  }
+
   /**
    * The directory has stored the log up to {@code endPosition}, which ends an entry of {@code
    * term}.
@@ -38,9 +65,13 @@ public record HistoryUpdate(boolean isResponseRequired, List<StoredPrefix> prefi
   @Override
   public void encode(ByteBuf target) {
     Wire.writeList(target.writeBoolean(isResponseRequired), prefixes);
+    Wire.writeList(target, boundaries);
   }
 
   static HistoryUpdate decode(ByteBuf source) {
-    return new HistoryUpdate(source.readBoolean(), Wire.readList(source, StoredPrefix::decode));
+    return new HistoryUpdate(
+        source.readBoolean(),
+        Wire.readList(source, StoredPrefix::decode),
+        TermBoundary.decodeOptionalList(source));
   }
 }

@@ -2,8 +2,10 @@ package io.pomelo.raft.rollback;
 
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.RestoreGeneration;
+import io.pomelo.protocol.node.CommitPoint;
 import io.pomelo.raft.message.AppendRequest;
 import io.pomelo.raft.message.AppendResponse;
+import io.pomelo.raft.message.HistoryUpdate;
 import io.pomelo.raft.message.MessageHeader;
 import io.pomelo.raft.replication.Leader;
 import io.pomelo.raft.state.GroupView;
@@ -16,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -173,24 +174,35 @@ public final class DivergenceDetector {
 
   /**
    * Returns whether the local log may be erased, to restart it at {@code leaderStart}. The logs do
-   * not overlap, so a voter that a promotion has given up cannot tell whether it has further
-   * entries.
+   * not overlap, so only the leader's term boundaries show whether it has the local commits. A
+   * replica that a promotion has given up may also have commits that it does not know as such.
    */
   private boolean checkRestart(int leaderId, LogPoint leaderStart) {
+    CommitPoint committed = witnessedCommits.getCommittedPoint();
     if (!group.isVoter()
         || log.getLast().equals(log.getStart())
-        || RestoreGeneration.getGeneration(log.getLast().term())
-            >= RestoreGeneration.getGeneration(leaderStart.term())) {
+        || committed.term() == leaderStart.term()) {
       return true;
     }
-    Optional<Boolean> voterStatus = restoreDetector.queryVoterStatus(leaderId);
-    if (!voterStatus.orElse(true)) {
+    HistoryUpdate history = restoreDetector.queryLeaderHistory(leaderId).orElse(null);
+    if (history == null) {
+      return false;
+    }
+    if (RestoreGeneration.getGeneration(log.getLast().term())
+            < RestoreGeneration.getGeneration(leaderStart.term())
+        && history.prefixes().stream()
+            .noneMatch(prefix -> prefix.directoryId().equals(context.identity().directoryId()))) {
       recordDivergence(
           leaderId,
           "the group was promoted without this replica, and may lack its entries up to position "
               + log.getEndPosition());
+      return false;
     }
-    return voterStatus.orElse(false);
+    if (history.boundaries().stream().anyMatch(boundary -> boundary.conflictsWith(committed))) {
+      recordDivergence(leaderId, "that leader's history lacks the commit " + committed);
+      return false;
+    }
+    return true;
   }
 
   private void recordDivergence(int peerId, String reason) {

@@ -4,6 +4,7 @@ import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.config.Voter;
 import io.pomelo.raft.message.HistoryUpdate;
 import io.pomelo.raft.message.HistoryUpdate.StoredPrefix;
+import io.pomelo.raft.message.HistoryUpdate.TermBoundary;
 import io.pomelo.raft.message.MessageHeader;
 import io.pomelo.raft.replication.FollowerProgress;
 import io.pomelo.raft.replication.Leader;
@@ -15,6 +16,7 @@ import io.pomelo.raft.state.PersistentState;
 import io.pomelo.raft.state.ReplicaContext;
 import io.pomelo.raft.state.RoleTransitions;
 import io.pomelo.storage.log.CommitLog;
+import io.pomelo.storage.log.LogPoint;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -36,6 +38,9 @@ public final class RestoreDetector {
   /** How long a starting replica waits for peers that may be down. It keeps asking afterward. */
   private static final long STARTUP_TIMEOUT_MS = 1000;
 
+  /** The boundaries must fit in the space that is allocated for the vote. */
+  private static final int MAX_TERM_BOUNDARIES = 256;
+
   private final ReplicaContext context;
   private final CommitLog log;
   private final PersistentState persistentState;
@@ -49,8 +54,8 @@ public final class RestoreDetector {
   private int queriedLeaderId;
   private long queriedTerm = -1;
 
-  /** Whether the leader of {@link #queriedTerm} lists this directory. */
-  private Optional<Boolean> voterStatus = Optional.empty();
+  /** The response of the leader of {@link #queriedTerm}. */
+  private Optional<HistoryUpdate> leaderHistory = Optional.empty();
 
   private long nextQueryTimeMs;
   private long nextAnnouncementTimeMs;
@@ -80,28 +85,24 @@ public final class RestoreDetector {
   }
 
   /**
-   * Returns whether the current leader has this directory as a voter. The result is empty until
-   * {@code leaderId} has answered the query that this call starts.
+   * Returns the current leader's history, which lists every voter. The result is empty until {@code
+   * leaderId} has answered the query that this call starts.
    */
-  Optional<Boolean> queryVoterStatus(int leaderId) {
+  Optional<HistoryUpdate> queryLeaderHistory(int leaderId) {
     if (queriedTerm != persistentState.getTerm()) {
       queriedLeaderId = leaderId;
       queriedTerm = persistentState.getTerm();
-      voterStatus = Optional.empty();
+      leaderHistory = Optional.empty();
     }
-    if (voterStatus.isEmpty()) {
+    if (leaderHistory.isEmpty()) {
       sendUpdates(List.of(leaderId), /* isResponseRequired= */ true);
     }
-    return voterStatus;
+    return leaderHistory;
   }
 
   public void handleUpdate(MessageHeader sender, HistoryUpdate update) {
     if (sender.nodeId() == queriedLeaderId && sender.term() == queriedTerm) {
-      voterStatus =
-          Optional.of(
-              update.prefixes().stream()
-                  .anyMatch(
-                      prefix -> prefix.directoryId().equals(context.identity().directoryId())));
+      leaderHistory = Optional.of(update);
     }
     unansweredPeerIds.remove(sender.nodeId());
     for (StoredPrefix prefix : update.prefixes()) {
@@ -126,6 +127,7 @@ public final class RestoreDetector {
   }
 
   public void poll() {
+    recordTermBoundaries();
     long nowMs = context.getTimeMs();
     if (!unansweredPeerIds.isEmpty() && nowMs >= nextQueryTimeMs) {
       nextQueryTimeMs = nowMs + RaftTimeouts.HEARTBEAT_INTERVAL_MS;
@@ -137,6 +139,36 @@ public final class RestoreDetector {
       if (mergePrefixes(observePrefixes(leader))) {
         sendUpdates(group.getPeerIds(), /* isResponseRequired= */ false);
       }
+    }
+  }
+
+  /** Remembers where committed terms begin, which the log forgets with its prefix. */
+  private void recordTermBoundaries() {
+    List<TermBoundary> oldBoundaries = persistentState.getTermBoundaries();
+    long knownPosition = oldBoundaries.isEmpty() ? -1 : oldBoundaries.getLast().position();
+    if (knownPosition >= log.getEndPosition()) {
+      // The log was shortened, and a unanimous election may continue it differently.
+      persistentState.setTermBoundaries(
+          oldBoundaries.stream().filter(known -> known.position() < log.getEndPosition()).toList());
+      return;
+    }
+    List<TermBoundary> boundaries = new ArrayList<>();
+    long nextTerm = log.getLast().term();
+    for (LogPoint end = log.findTermEnd(nextTerm - 1);
+        end != null && end.endPosition() > knownPosition;
+        end = log.findTermEnd(nextTerm - 1)) {
+      // A boundary that is not durable could be replaced after a crash and a promotion.
+      if (end.endPosition() < positions.getDurableCommitPosition()) {
+        boundaries.addFirst(new TermBoundary(end.endPosition(), end.term(), nextTerm));
+      }
+      nextTerm = end.term();
+    }
+    if (!boundaries.isEmpty()) {
+      boundaries.addAll(0, oldBoundaries);
+      persistentState.setTermBoundaries(
+          List.copyOf(
+              boundaries.subList(
+                  Math.max(0, boundaries.size() - MAX_TERM_BOUNDARIES), boundaries.size())));
     }
   }
 
@@ -184,7 +216,7 @@ public final class RestoreDetector {
   private void sendUpdates(Collection<Integer> peerIds, boolean isResponseRequired) {
     List<StoredPrefix> prefixes = new ArrayList<>(persistentState.getStoredPrefixes());
     if (group.isLocalLeader()) {
-      // The list names every voter, for queryVoterStatus.
+      // The list names every voter, for queryLeaderHistory.
       for (Voter voter : group.getMembership().voters()) {
         if (prefixes.stream()
             .noneMatch(prefix -> prefix.directoryId().equals(voter.directoryId()))) {
@@ -192,7 +224,8 @@ public final class RestoreDetector {
         }
       }
     }
-    HistoryUpdate update = new HistoryUpdate(isResponseRequired, prefixes);
+    HistoryUpdate update =
+        new HistoryUpdate(isResponseRequired, prefixes, persistentState.getTermBoundaries());
     peerIds.forEach(peerId -> messenger.sendMessage(peerId, update));
   }
 }

@@ -194,6 +194,18 @@ public final class WitnessedCommits {
         Math.max(witnessedPosition, positions.getCommitPosition()), log.getEndPosition());
   }
 
+  /** Returns {@link #getCommittedPosition} with its term, or else the start of the log. */
+  CommitPoint getCommittedPoint() {
+    long position = Math.max(getCommittedPosition(), log.getStartPosition());
+    long term = log.getLast().term();
+    for (LogPoint end = log.findTermEnd(term - 1);
+        end != null && end.endPosition() >= position;
+        end = log.findTermEnd(term - 1)) {
+      term = end.term();
+    }
+    return new CommitPoint(term, position);
+  }
+
   /** Returns a commit that this replica has stored, or NONE while it cannot vouch for one. */
   public CommitPoint getStoredCommit() {
     long term = log.getLast().term();

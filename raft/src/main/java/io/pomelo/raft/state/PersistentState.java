@@ -9,6 +9,7 @@ import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.Wire;
 import io.pomelo.raft.config.ReplicaEnvironment;
 import io.pomelo.raft.message.HistoryUpdate.StoredPrefix;
+import io.pomelo.raft.message.HistoryUpdate.TermBoundary;
 import io.pomelo.raft.message.MessageHeader;
 import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.FileIdentity;
@@ -45,6 +46,7 @@ public final class PersistentState {
   private int votedFor;
   private long restoreId = MessageHeader.NOT_RESTORED;
   private List<StoredPrefix> storedPrefixes = List.of();
+  private List<TermBoundary> termBoundaries = List.of();
 
   /** While the log has no checkpoint, the last point that a leader may have counted. */
   private @Nullable LogPoint pointBeforeRebuild;
@@ -63,6 +65,7 @@ public final class PersistentState {
       FileIdentity savedIdentity = new FileIdentity(attachment.readLong(), attachment.readLong());
       storedPrefixes = Wire.readList(attachment, StoredPrefix::decode);
       pointBeforeRebuild = attachment.readBoolean() ? LogPoint.decode(attachment) : null;
+      termBoundaries = TermBoundary.decodeOptionalList(attachment);
       if (wasRestored || !savedIdentity.equals(fileIdentity)) {
         restoreId = drawRestoreId();
       }
@@ -110,7 +113,8 @@ public final class PersistentState {
             /* isRestored= */ true,
             new FileIdentity(0, 0),
             List.of(),
-            /* pointBeforeRebuild= */ null));
+            /* pointBeforeRebuild= */ null,
+            List.of()));
   }
 
   /**
@@ -123,7 +127,7 @@ public final class PersistentState {
     if (state.term() > 0) {
       LOGGER.warn(
           RecoveryEvent.VOTE_OR_MARKER_LOST.getMarker(),
-          "The log in {} has no intact sync marker; the replica catches up before it votes",
+          "The log in {} has lost a sync marker; the replica catches up before it votes",
           directory);
       ByteBuf attachment = Unpooled.copiedBuffer(state.attachment()).setBoolean(0, true);
       store.saveBlocking(
@@ -191,6 +195,15 @@ public final class PersistentState {
     saveState(() -> {});
   }
 
+  public List<TermBoundary> getTermBoundaries() {
+    return termBoundaries;
+  }
+
+  public void setTermBoundaries(List<TermBoundary> termBoundaries) {
+    this.termBoundaries = termBoundaries;
+    saveState(() -> {});
+  }
+
   public void rewriteFiles() {
     saveState(() -> {});
   }
@@ -201,7 +214,14 @@ public final class PersistentState {
 
   private void saveState(Runnable onDurable) {
     store.save(
-        encodeState(term, votedFor, isRestored(), fileIdentity, storedPrefixes, pointBeforeRebuild),
+        encodeState(
+            term,
+            votedFor,
+            isRestored(),
+            fileIdentity,
+            storedPrefixes,
+            pointBeforeRebuild,
+            termBoundaries),
         onDurable);
   }
 
@@ -211,7 +231,8 @@ public final class PersistentState {
       boolean isRestored,
       FileIdentity fileIdentity,
       List<StoredPrefix> storedPrefixes,
-      @Nullable LogPoint pointBeforeRebuild) {
+      @Nullable LogPoint pointBeforeRebuild,
+      List<TermBoundary> termBoundaries) {
     ByteBuf attachment = Unpooled.buffer().writeBoolean(isRestored);
     attachment.writeLong(fileIdentity.inode()).writeLong(fileIdentity.creationTimeNanos());
     Wire.writeList(attachment, storedPrefixes);
@@ -219,6 +240,7 @@ public final class PersistentState {
     if (pointBeforeRebuild != null) {
       pointBeforeRebuild.encode(attachment);
     }
+    Wire.writeList(attachment, termBoundaries);
     return new VoteState(term, votedFor, ByteBufUtil.getBytes(attachment));
   }
 

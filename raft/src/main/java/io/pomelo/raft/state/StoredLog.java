@@ -28,30 +28,32 @@ public record StoredLog(CommitLog log, Membership membership, long timestampMs) 
       Membership initialMembership,
       ReplicaEnvironment environment)
       throws IOException {
-    CommitLog log;
-    try {
-      log =
-          CommitLog.open(
-              directory,
-              options,
-              verifiedPoint,
-              environment.fileSystem(),
-              environment.executors(),
-              environment.allocator(),
-              environment.clock());
-    } catch (CorruptionException e) {
-      throw e.toStartupFailure();
-    }
-    try {
-      return readLastEntry(log, initialMembership);
-    } catch (IOException | RuntimeException e) {
-      LogPoint earlierPoint = log.findPoint(log.getLast().index() - 1);
-      log.close();
-      if (e instanceof CorruptionException && earlierPoint.index() < verifiedPoint.index()) {
-        // Recovery skipped the damaged entry. When it sees the damage, it shortens the log.
-        return open(directory, options, earlierPoint, initialMembership, environment);
+    while (true) {
+      CommitLog log;
+      try {
+        log =
+            CommitLog.open(
+                directory,
+                options,
+                verifiedPoint,
+                environment.fileSystem(),
+                environment.executors(),
+                environment.allocator(),
+                environment.clock());
+      } catch (CorruptionException e) {
+        throw e.toStartupFailure();
       }
-      throw e;
+      try {
+        return readLastEntry(log, initialMembership);
+      } catch (IOException | RuntimeException e) {
+        LogPoint earlierPoint = log.findPoint(log.getLast().index() - 1);
+        log.close();
+        if (!(e instanceof CorruptionException) || earlierPoint.index() >= verifiedPoint.index()) {
+          throw e;
+        }
+        // Recovery skipped the damaged entry. When it sees the damage, it shortens the log.
+        verifiedPoint = earlierPoint;
+      }
     }
   }
 

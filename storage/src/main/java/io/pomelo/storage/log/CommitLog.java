@@ -113,7 +113,11 @@ public final class CommitLog implements LogRetention, AutoCloseable {
       Clock clock)
       throws IOException {
     LogRecovery.RecoveredLog recovered =
-        LogRecovery.recoverLog(directory, options, checkpointPoint, fileSystem, allocator);
+        DiskReserve.runRecoveryStep(
+            fileSystem,
+            directory,
+            () ->
+                LogRecovery.recoverLog(directory, options, checkpointPoint, fileSystem, allocator));
     try {
       return new CommitLog(recovered, options, executors, allocator, clock);
     } catch (IOException | RuntimeException e) {

@@ -1,7 +1,9 @@
 package io.pomelo.storage.log;
 
+import io.pomelo.storage.DiskFullException;
 import io.pomelo.storage.file.Blocks;
 import io.pomelo.storage.file.FileHandle;
+import io.pomelo.storage.file.FileSystem;
 import io.pomelo.storage.file.OpenMode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,7 +15,13 @@ import java.nio.file.Path;
  * Shortening it lets a write that lacked space succeed. Methods block, and one thread calls them at
  * a time.
  */
-final class DiskReserve {
+public final class DiskReserve {
+  /** A step of recovery that can be repeated after it has failed at any point. */
+  @FunctionalInterface
+  public interface RecoveryStep<T> {
+    T run() throws IOException;
+  }
+
   private static final String FILE_NAME = "reserve";
   private static final int SEGMENT_COUNT = 4;
   private static final long MAX_BYTES = 128 << 20;
@@ -78,6 +86,29 @@ final class DiskReserve {
       size = newSize;
       // A journaling file system reuses the blocks only after it has committed the truncation.
       handle.sync();
+    }
+  }
+
+  /**
+   * Repeats {@code step} while it lacks space and the reserve in {@code logDirectory}, whose log is
+   * not open, has some. On a copy-on-write file system, even an overwrite needs space.
+   */
+  public static <T> T runRecoveryStep(
+      FileSystem fileSystem, Path logDirectory, RecoveryStep<T> step) throws IOException {
+    Path file = logDirectory.resolve(FILE_NAME);
+    for (int remainingParts = PART_COUNT; ; remainingParts--) {
+      try {
+        return step.run();
+      } catch (DiskFullException e) {
+        if (remainingParts == 0 || !fileSystem.exists(file)) {
+          throw e;
+        }
+        try (FileHandle handle = fileSystem.open(file, OpenMode.WRITE)) {
+          long blockCount = handle.getSize() / Blocks.SIZE;
+          handle.truncate(blockCount * (remainingParts - 1) / remainingParts * Blocks.SIZE);
+          handle.sync();
+        }
+      }
     }
   }
 }

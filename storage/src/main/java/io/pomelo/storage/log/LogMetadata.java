@@ -26,7 +26,7 @@ public final class LogMetadata {
   /**
    * Lets a log without an intact sync marker open. It then ends at its last intact entry, and may
    * lack acknowledged ones, so {@code recordLoss} runs first. That includes a log that does not
-   * exist.
+   * exist. It also runs if one slot is lost entirely, since that may have been the newer one.
    */
   public static void replaceLostMarkers(
       Path directory, FileSystem fileSystem, StorageExecutors.IoTask recordLoss)
@@ -36,6 +36,8 @@ public final class LogMetadata {
       if (fileSystem.exists(directory)) {
         SyncMarkerFile.writeVoidMarker(directory, fileSystem);
       }
+    } else if (SyncMarkerFile.hasLostSlot(directory, fileSystem)) {
+      recordLoss.run();
     }
   }
 }

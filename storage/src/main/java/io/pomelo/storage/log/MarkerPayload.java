@@ -3,7 +3,6 @@ package io.pomelo.storage.log;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.Wire;
-import io.pomelo.storage.DiskFullException;
 import io.pomelo.storage.file.FileFormat;
 import java.io.IOException;
 import java.util.List;
@@ -17,9 +16,12 @@ import org.jspecify.annotations.Nullable;
  *     was written after all of its entries were synced
  */
 record MarkerPayload(SyncMarker marker, ByteBuf entries) {
-  /** What remains of half a block after the envelope and the marker. */
+  /** What remains of half a block after the envelope, the marker and the trailer. */
   static final int MAX_EMBEDDED_BYTES =
-      SyncMarkerFile.COPY_OFFSET - FileFormat.HEADER_SIZE - SyncMarker.ENCODED_SIZE;
+      SyncMarkerFile.COPY_OFFSET
+          - FileFormat.HEADER_SIZE
+          - SyncMarker.ENCODED_SIZE
+          - MarkerTrailer.ENCODED_SIZE;
 
   MarkerPayload(SyncMarker marker) {
     this(marker, Unpooled.EMPTY_BUFFER);
@@ -70,19 +72,10 @@ record MarkerPayload(SyncMarker marker, ByteBuf entries) {
     if (!entries.isReadable()) {
       return;
     }
-    try (SegmentPool pool = new SegmentPool(files)) {
-      while (true) {
-        try (SegmentWriter writer = new SegmentWriter(files, pool)) {
-          writer.writeEntries(entries, marker.writeEpoch());
-          writer.sync();
-          return;
-        } catch (DiskFullException e) {
-          if (pool.getReserve().isEmpty()) {
-            throw e;
-          }
-          pool.getReserve().releasePart();
-        }
-      }
+    try (SegmentPool pool = new SegmentPool(files);
+        SegmentWriter writer = new SegmentWriter(files, pool)) {
+      writer.writeEntries(entries, marker.writeEpoch());
+      writer.sync();
     }
   }
 }

@@ -10,8 +10,10 @@ import io.pomelo.storage.file.OpenMode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 
@@ -32,7 +34,13 @@ final class SyncMarkerFile implements Closeable {
    */
   static final int COPY_OFFSET = Blocks.SIZE / 2;
 
+  /** Not zero, so that a sector that damage has zeroed never equals its previous content. */
+  private static final byte FILL_BYTE = (byte) 0xA5;
+
   private final Path file;
+
+  /** The sector checksums of what each slot contains. */
+  private final List<List<Integer>> checksumsBySlot = new ArrayList<>();
 
   private final ByteBuffer block = Blocks.allocateAligned(Blocks.SIZE);
   private final FileSystem fileSystem;
@@ -47,6 +55,10 @@ final class SyncMarkerFile implements Closeable {
     this.fileSystem = files.fileSystem();
     this.file = files.directory().resolve(FILE_NAME);
     this.handle = fileSystem.open(file, OpenMode.DIRECT_WRITE);
+    checksumsBySlot.addAll(Collections.nCopies(SLOT_COUNT, MarkerTrailer.computeChecksums(block)));
+    while (block.hasRemaining()) {
+      block.put(FILL_BYTE);
+    }
   }
 
   static List<CorruptionException> findDamagedSlots(Path directory, FileSystem fileSystem)
@@ -58,6 +70,37 @@ final class SyncMarkerFile implements Closeable {
           .ifPresent(failures::add);
     }
     return failures;
+  }
+
+  /**
+   * Returns whether a slot has no readable marker or trailer, so that nothing bounds the entries
+   * that it covered. A torn write cannot cause that, since a trailer is within one sector.
+   */
+  static boolean hasLostSlot(Path directory, FileSystem fileSystem) throws IOException {
+    Path file = directory.resolve(FILE_NAME);
+    for (long offset = 0; offset < SLOT_COUNT * Blocks.SIZE; offset += Blocks.SIZE) {
+      if (FORMAT.findDamage(fileSystem, file, offset).isPresent()
+          && FORMAT.findDamage(fileSystem, file, offset + COPY_OFFSET).isPresent()
+          && readTrailers(fileSystem, file, offset).isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static List<MarkerTrailer> readTrailers(FileSystem fileSystem, Path file, long slotOffset)
+      throws IOException {
+    List<MarkerTrailer> trailers = new ArrayList<>();
+    for (int offset : MarkerTrailer.OFFSETS) {
+      try (FileHandle reader = fileSystem.open(file, OpenMode.READ)) {
+        trailers.add(
+            MarkerTrailer.FORMAT.readValue(
+                reader, file, slotOffset + offset, MarkerTrailer::readFrom));
+      } catch (CorruptionException | NoSuchFileException e) {
+        // The caller decides by the trailers that remain.
+      }
+    }
+    return trailers;
   }
 
   /**
@@ -107,19 +150,49 @@ final class SyncMarkerFile implements Closeable {
           nextSlot = slot;
         }
       }
+      for (int slot = 0; slot < SLOT_COUNT; slot++) {
+        checksumsBySlot.set(slot, readSlotChecksums(reader, slot));
+      }
       if (!isExact) {
         try {
           latest =
               readLatestMarker(
                   reader, (long) nextSlot * Blocks.SIZE + COPY_OFFSET, latest, manifestMarker);
         } catch (CorruptionException e) {
-          // The whole block is unreadable, as after a torn write; the other slot is the lower
-          // bound.
+          latest = recoverFromTrailers(latest, manifestMarker);
         }
       }
     }
     lastPayload = latest;
     return new Recovered(latest.marker(), isExact);
+  }
+
+  private List<Integer> readSlotChecksums(FileHandle reader, int slot) {
+    ByteBuffer content = ByteBuffer.allocate(Blocks.SIZE);
+    try {
+      FileFormat.readStoredBytes(reader, file, content, (long) slot * Blocks.SIZE);
+    } catch (CorruptionException e) {
+      // Unreadable sectors count as zeros, which are no evidence of a torn write.
+    }
+    return MarkerTrailer.computeChecksums(content);
+  }
+
+  /**
+   * Returns the marker of the slot whose copies are both unreadable, unless that slot is the older
+   * one or its write was torn. In those cases {@code latest} covers all acknowledged entries.
+   */
+  private MarkerPayload recoverFromTrailers(MarkerPayload latest, SyncMarker manifestMarker)
+      throws IOException {
+    List<MarkerTrailer> trailers = readTrailers(fileSystem, file, (long) nextSlot * Blocks.SIZE);
+    boolean isWriteComplete =
+        !trailers.isEmpty()
+            && trailers.stream()
+                .allMatch(
+                    trailer ->
+                        trailer.marker().isExtensionOf(latest.marker())
+                            && trailer.marker().point().canFollow(manifestMarker.point())
+                            && !trailer.isWriteTorn(checksumsBySlot.get(nextSlot)));
+    return isWriteComplete ? new MarkerPayload(trailers.getFirst().marker()) : latest;
   }
 
   /** Returns the payload that was last recovered or written. */
@@ -154,8 +227,19 @@ final class SyncMarkerFile implements Closeable {
   void writeMarker(MarkerPayload payload) throws IOException {
     ByteBuffer encoded = FORMAT.encode(payload::writeTo).nioBuffer();
     block.clear().put(encoded.duplicate()).position(COPY_OFFSET).put(encoded).clear();
-    handle.writeFully(block, (long) nextSlot * Blocks.SIZE);
+    List<Integer> checksums = MarkerTrailer.computeChecksums(block);
+    ByteBuffer trailer =
+        MarkerTrailer.FORMAT
+            .encode(
+                MarkerTrailer.describeWrite(
+                    payload.marker(), checksumsBySlot.get(nextSlot), checksums))
+            .nioBuffer();
+    for (int offset : MarkerTrailer.OFFSETS) {
+      block.position(offset).put(trailer.duplicate());
+    }
+    handle.writeFully(block.clear(), (long) nextSlot * Blocks.SIZE);
     handle.sync();
+    checksumsBySlot.set(nextSlot, checksums);
     nextSlot = (nextSlot + 1) % SLOT_COUNT;
     lastPayload = payload;
   }

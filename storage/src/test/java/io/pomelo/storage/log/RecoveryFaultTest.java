@@ -3,7 +3,6 @@ package io.pomelo.storage.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.storage.DiskFullException;
 import io.pomelo.storage.file.FileDamage;
 import io.pomelo.storage.file.MemoryFileSystem;
@@ -64,7 +63,6 @@ class RecoveryFaultTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "storage-start-fails-on-full-btrfs", message = "no disk space is left")
   void startReleasesTheReserveIfOverwritesNeedSpace() throws IOException {
     long usedBytes = fileSystem.getUsedBytes();
     fileSystem.setFaultInjector(

@@ -2,10 +2,14 @@ package io.pomelo.storage.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.pomelo.storage.file.Blocks;
 import io.pomelo.storage.file.CrashInjector;
+import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.MemoryFileSystem;
+import io.pomelo.storage.file.OpenMode;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,7 +60,46 @@ class SyncMarkerFileTest {
     assertThat(reopenFile()).isEqualTo(new SyncMarkerFile.Recovered(LATER, false));
 
     fileSystem.flipBit(LogFixture.MARKER_FILE, SyncMarkerFile.COPY_OFFSET + 20);
+    assertThat(reopenFile()).isEqualTo(new SyncMarkerFile.Recovered(LATER, false));
+
+    for (int offset : MarkerTrailer.OFFSETS) {
+      fileSystem.flipBit(LogFixture.MARKER_FILE, offset);
+    }
     assertThat(reopenFile()).isEqualTo(new SyncMarkerFile.Recovered(INITIAL, false));
+    assertThat(SyncMarkerFile.hasLostSlot(LogFixture.DIRECTORY, fileSystem)).isTrue();
+  }
+
+  /** Each bit of the mask selects a sector that the write has reached. */
+  @Test
+  void tornSlotIsNeverTakenForADamagedOne() throws IOException {
+    ByteBuf entry =
+        LogFixture.createEntry(
+            LogPoint.ORIGIN, 1, MarkerPayload.MAX_EMBEDDED_BYTES - LogEntry.HEADER_SIZE);
+    SyncMarker marker = new SyncMarker(1, LogEntry.getPoint(entry, 0));
+    byte[] oldSlot = new byte[Blocks.SIZE];
+    byte[] newSlot = new byte[Blocks.SIZE];
+    try (FileHandle handle = fileSystem.open(LogFixture.MARKER_FILE, OpenMode.WRITE)) {
+      handle.readFully(ByteBuffer.wrap(oldSlot), 0);
+      markerFile.writeMarker(new MarkerPayload(marker, entry));
+      handle.readFully(ByteBuffer.wrap(newSlot), 0);
+      for (int mask = 0; mask < 255; mask++) {
+        for (int damagedOffset = 0; damagedOffset < Blocks.SIZE; damagedOffset += 254) {
+          for (int sector = 0; sector < 8; sector++) {
+            byte[] source = (mask >> sector & 1) == 0 ? oldSlot : newSlot;
+            handle.writeFully(ByteBuffer.wrap(source, sector * 512, 512), sector * 512L);
+          }
+          fileSystem.flipBit(LogFixture.MARKER_FILE, damagedOffset);
+
+          SyncMarker recovered = reopenFile().marker();
+
+          boolean hasEntry = markerFile.getLastPayload().entries().isReadable();
+          assertThat(recovered)
+              .as("mask %d, damage at %d", mask, damagedOffset)
+              .isEqualTo(hasEntry ? marker : INITIAL);
+          assertThat(SyncMarkerFile.hasLostSlot(LogFixture.DIRECTORY, fileSystem)).isFalse();
+        }
+      }
+    }
   }
 
   private SyncMarkerFile.Recovered reopenFile() throws IOException {
