@@ -3,7 +3,10 @@ package io.pomelo.server.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.BootstrapPlan;
+import io.pomelo.protocol.node.NodeRole;
+import io.pomelo.raft.Replica;
 import io.pomelo.raft.config.Membership;
 import io.pomelo.raft.config.ReplicaOptions;
 import io.pomelo.raft.config.Voter;
@@ -30,6 +33,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,19 +131,26 @@ public final class ClusterRestore {
     List<NodeMetadata> nodes =
         oldPlan.topology().nodes().stream().map(node -> findNewAddresses(node, configs)).toList();
     // With the current time, the plan of a node that is restored late would override newer ones.
-    BootstrapPlan plan = oldPlan.relocateNodes(nodes, manifest.timeMs());
+    BootstrapPlan backupPlan = oldPlan.relocateNodes(nodes, manifest.timeMs());
     List<NodeConfig> selected =
-        configs.stream()
-            .filter(config -> plan.topology().findNode(config.nodeId()) != null)
-            .filter(filter)
-            .toList();
+        configs.stream().filter(config -> hasNode(config.nodeId())).filter(filter).toList();
     if (selected.isEmpty()) {
       throw new ConfigurationException("no node of the backup is selected in " + cluster.path());
     }
     for (NodeConfig config : selected) {
       checkEmpty(config.dataDirectory());
     }
-    checkRunningNodes(cluster, plan, selected);
+    Predicate<NodeMetadata> isInSelectedGroup =
+        node -> selected.stream().anyMatch(config -> config.groupId() == node.groupId());
+    List<NodeMetadata> otherNodes =
+        backupPlan.topology().nodes().stream().filter(isInSelectedGroup.negate()).toList();
+    ClusterView view = fetchRunningCluster(cluster, backupPlan, selected, otherNodes);
+    BootstrapPlan plan =
+        view == null
+            ? backupPlan
+            : reconcileWithRunningNodes(view, backupPlan, selected, otherNodes);
+    boolean isControllerIntact =
+        view != null && hasControllerMajority(view, isInSelectedGroup.negate());
     for (NodeConfig config : configs) {
       if (plan.topology().findNode(config.nodeId()) == null) {
         cluster.markRemoved(config.nodeId());
@@ -148,22 +159,17 @@ public final class ClusterRestore {
       }
     }
     for (NodeConfig config : selected) {
-      restoreNode(config, plan);
+      restoreNode(config, plan, isControllerIntact);
     }
     return selected;
   }
 
-  /**
-   * A running controller publishes all addresses of a restored node's plan, so an outdated
-   * configuration file would undo the replacement of a node in another group.
-   */
-  private static void checkRunningNodes(
-      ClusterDirectory cluster, BootstrapPlan plan, List<NodeConfig> selected) throws IOException {
-    List<NodeMetadata> otherNodes =
-        plan.topology().nodes().stream()
-            .filter(
-                node -> selected.stream().noneMatch(config -> config.groupId() == node.groupId()))
-            .toList();
+  /** Returns the view of the cluster that {@code otherNodes} run, if it is that of the backup. */
+  private static @Nullable ClusterView fetchRunningCluster(
+      ClusterDirectory cluster,
+      BootstrapPlan plan,
+      List<NodeConfig> selected,
+      List<NodeMetadata> otherNodes) {
     ClusterView view;
     try {
       view =
@@ -172,12 +178,71 @@ public final class ClusterRestore {
               otherNodes.stream().map(node -> HostPort.parse(node.clientAddress())).toList());
     } catch (IOException _) {
       // No other group runs.
-      return;
+      return null;
     }
+    if (!view.plan().hasSameOrigin(plan)) {
+      return null;
+    }
+    checkRunningNodes(cluster, view, otherNodes);
+    return view;
+  }
+
+  /** Returns whether the members that match {@code isKept} can lead without the other ones. */
+  private static boolean hasControllerMajority(ClusterView view, Predicate<NodeMetadata> isKept) {
+    List<NodeMetadata> members = view.listMembers(ClusterView.CONTROLLER);
+    long voterCount =
+        members.stream()
+            .filter(isKept)
+            .map(member -> view.getRole(ClusterView.CONTROLLER, member))
+            .filter(role -> role != NodeRole.DOWN && role != NodeRole.LEARNER)
+            .count();
+    return 2 * voterCount > members.size();
+  }
+
+  /** Returns {@code plan}, or one that moves the selected groups within the running cluster. */
+  private BootstrapPlan reconcileWithRunningNodes(
+      ClusterView view,
+      BootstrapPlan plan,
+      List<NodeConfig> selected,
+      List<NodeMetadata> otherNodes) {
+    Topology running = view.plan().topology();
+    if (selected.stream().anyMatch(config -> running.findNode(config.nodeId()) == null)) {
+      return plan;
+    }
+    List<NodeMetadata> movedNodes =
+        plan.topology().nodes().stream()
+            .filter(node -> !otherNodes.contains(node))
+            .filter(node -> !running.nodes().contains(node))
+            // The file of a node that serves in its group is outdated.
+            .filter(
+                node ->
+                    selected.stream().anyMatch(config -> config.nodeId() == node.nodeId())
+                        || view.findReplica(node.groupId(), node)
+                            .filter(replica -> replica.leaderId() >= 0)
+                            .isEmpty())
+            .toList();
+    if (movedNodes.isEmpty() && running.version() >= plan.topology().version()) {
+      return plan;
+    }
+    // Groups that are restored one after another get equal versions, and need equal addresses.
+    List<NodeMetadata> backupNodes = manifest.decodePlan().topology().nodes();
+    return view.plan()
+        .relocateNodes(
+            Stream.concat(
+                    movedNodes.stream(),
+                    otherNodes.stream()
+                        .filter(
+                            node ->
+                                !backupNodes.contains(node) && !view.isLeaderKnown(node.groupId())))
+                .toList(),
+            manifest.timeMs());
+  }
+
+  /** An outdated configuration file could undo the replacement of a node in another group. */
+  private static void checkRunningNodes(
+      ClusterDirectory cluster, ClusterView view, List<NodeMetadata> otherNodes) {
     for (NodeMetadata node : otherNodes) {
-      if (view.plan().hasSameOrigin(plan)
-          && view.reports().containsKey(node.nodeId())
-          && !view.getNode(node.nodeId()).equals(node)) {
+      if (view.reports().containsKey(node.nodeId()) && !view.getNode(node.nodeId()).equals(node)) {
         throw new ConfigurationException(
             "node %d runs at %s, but %s has %s; correct that file, or stop the node"
                 .formatted(
@@ -217,7 +282,8 @@ public final class ClusterRestore {
     }
   }
 
-  private void restoreNode(NodeConfig config, BootstrapPlan plan) throws IOException {
+  private void restoreNode(NodeConfig config, BootstrapPlan plan, boolean isControllerIntact)
+      throws IOException {
     Path path = config.dataDirectory();
     PrivateFiles.restrictDataDirectory(path);
     ReplicaLimits limits = ReplicaLimits.deriveFrom(config.budgets(), config.scrub(), config.io());
@@ -234,11 +300,17 @@ public final class ClusterRestore {
     // A founding member keeps its replica after it has left the controller.
     if (controllerNodeIds.contains(config.nodeId())
         || plan.controllerNodeIds().contains(config.nodeId())) {
-      restoreReplica(
-          ClusterView.CONTROLLER,
-          path.resolve(ReplicaFactory.CONTROLLER_NAME),
-          limits.controllerReplica(),
-          createMembership(plan, controllerNodeIds));
+      Path directory = path.resolve(ReplicaFactory.CONTROLLER_NAME);
+      if (isControllerIntact) {
+        // A restored log ends with an entry of its own, in a term that the others may have used.
+        Replica.createEmptyVoter(directory, fileSystem);
+      } else {
+        restoreReplica(
+            ClusterView.CONTROLLER,
+            directory,
+            limits.controllerReplica(),
+            createMembership(plan, controllerNodeIds));
+      }
     }
     NodeDirectory.completeRestore(path, fileSystem, plan, createVoter(plan, config.nodeId()));
   }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pomelo.protocol.Encodable;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
@@ -54,9 +53,6 @@ class PartialRestoreTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "restore-second-group-restore-ignores-addresses",
-      message = "addresses after restore 2")
   void secondRestoreOfAGroupPublishesItsAddresses() throws IOException {
     cluster.startCluster(2);
     takeBackup();
@@ -75,6 +71,23 @@ class PartialRestoreTest {
                   .isEqualTo(cluster.listAddresses()));
       cluster.awaitHealth();
     }
+  }
+
+  /** The restored log ends with an entry of the next term, which the controller has had too. */
+  @Test
+  void restoredMemberRejoinsAControllerThatHasElectedAnotherLeader() throws IOException {
+    cluster.startCluster(2);
+    takeBackup();
+    int leaderId = cluster.awaitHealth().getLeader(ClusterView.CONTROLLER).nodeId();
+    cluster.stopNode(leaderId);
+    cluster.startNode(leaderId);
+    cluster.awaitHealth();
+    cluster.createTopic("payments");
+
+    restoreGroup(1);
+
+    InProcessCluster.awaitAssertion(
+        () -> assertThat(ClusterHealth.evaluateView(cluster.fetchView(0)).causes()).isEmpty());
   }
 
   private void awaitExclusion(int nodeId) {
