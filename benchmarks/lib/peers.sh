@@ -1,12 +1,12 @@
 # Makes measure_run use the clients, and optionally the brokers, of bin/peers. Sourced after measure.sh.
 peers=$benchmark_directory/../bin/peers
 
-# Replaces the generator by one with RocketMQ's own client.
+# Replaces the generator by one with RocketMQ's own client. Pomelo gets none of RocketMQ's tolerances.
 select_rocketmq_client() {
   "$peers" --help >/dev/null # Builds before anything is measured.
   start_generator() {
     POMELO_SERVER=127.0.0.1:$((BASE_PORT + 2)) start_peers_command "$1" "${generator_prefix[@]}" \
-      "${pid_recorder[@]}" "$work_directory" "$peers" rocketmq "${@:3}"
+      "${pid_recorder[@]}" "$work_directory" "$peers" rocketmq "${@:3}" --strict
   }
 }
 

@@ -8,6 +8,12 @@ import org.apache.rocketmq.common.message.MessageQueue;
 
 /** Reads the queues and settings of a cluster's brokers. Thread-safe. */
 interface BrokerReader {
+  /** In a broker's description: the wheel has fired all enqueued timers of earlier slots. */
+  String WHEEL_READ_TIME_MS = "wheelReadTimeMs";
+
+  /** In a broker's description: the wheel has enqueued all timers at lower offsets. */
+  String WHEEL_ENQUEUE_OFFSET = "wheelEnqueueOffset";
+
   long fetchEndOffset(MessageQueue queue);
 
   /**
@@ -26,5 +32,9 @@ interface BrokerReader {
         readMessages(queue, offset, endOffset),
         batch -> !batch.isEmpty(),
         batch -> readMessages(queue, batch.getLast().getQueueOffset() + 1, endOffset));
+  }
+
+  default Stream<MessageExt> streamMessages(MessageQueue queue, long offset, long endOffset) {
+    return streamBatches(queue, offset, endOffset).flatMap(List::stream);
   }
 }

@@ -29,10 +29,21 @@ final class MessageCopies {
             });
     // All messages of a batch must agree on this.
     copy.setWaitStoreMsgOK(true);
-    if (topic.startsWith(MixAll.RETRY_GROUP_TOPIC_PREFIX)) {
-      MessageAccessor.setReconsumeTime(copy, Integer.toString(original.getReconsumeTimes()));
-      MessageAccessor.setMaxReconsumeTimes(copy, Integer.toString(Integer.MAX_VALUE));
-    }
+    return copy;
+  }
+
+  /** Returns a retry of {@code group}, which the target delays according to {@code attempt}. */
+  static Message copyRetry(MessageExt original, String group, int attempt) {
+    Message copy = copyMessage(original, MixAll.getRetryTopic(group));
+    MessageAccessor.setReconsumeTime(copy, Integer.toString(attempt));
+    MessageAccessor.setMaxReconsumeTimes(copy, Integer.toString(Integer.MAX_VALUE));
+    return copy;
+  }
+
+  /** Returns a retry above its limit, for which the target creates the dead-letter topic. */
+  static Message copyDeadLetter(MessageExt original, String group) {
+    Message copy = copyRetry(original, group, Math.max(1, original.getReconsumeTimes()));
+    MessageAccessor.setMaxReconsumeTimes(copy, "0");
     return copy;
   }
 }

@@ -87,7 +87,8 @@ public final class MigrateCommand implements Callable<Integer> {
       copyUntilConfirmed(
           migration,
           "Start the applications on Pomelo. Press Enter when RocketMQ has no open transaction left.");
-      migration.copyMessages();
+      copyUntilTransactionsAreDecided(migration);
+      migration.finishMigration();
       output.accept("The migration is complete.");
       return ExitCode.OK;
     } catch (MigrationException e) {
@@ -106,6 +107,17 @@ public final class MigrateCommand implements Callable<Integer> {
       output.accept("Copied " + migration.copyMessages() + " messages.");
       roundNanos = System.nanoTime() - startNanos;
     } while (roundNanos > CAUGHT_UP_ROUND.toNanos() && roundNanos < previousNanos);
+  }
+
+  private void copyUntilTransactionsAreDecided(Migration migration) throws InterruptedException {
+    long reportedCount = 0;
+    for (long count; (count = migration.countUndecidedTransactions()) > 0; reportedCount = count) {
+      if (count != reportedCount) {
+        output.accept("Waiting for " + count + " undecided transactions in RocketMQ.");
+      }
+      migration.copyMessages();
+      Thread.sleep(ROUND_INTERVAL);
+    }
   }
 
   private void copyUntilConfirmed(Migration migration, String prompt)

@@ -2,51 +2,69 @@ package io.pomelo.migration;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import org.apache.rocketmq.common.MixAll;
 import org.apache.rocketmq.common.message.Message;
 import org.apache.rocketmq.common.message.MessageConst;
 import org.apache.rocketmq.common.message.MessageExt;
 import org.apache.rocketmq.common.message.MessageQueue;
-import org.jspecify.annotations.Nullable;
 
 /** The steps of one migration. None of them changes the source. */
 final class Migration {
   private final RemoteCluster source;
   private final RemoteCluster target;
   private final Map<String, TopicMirror> mirrorsByTopic = new TreeMap<>();
-  private final Map<String, MessageQueue> queuesByBrokerName = new TreeMap<>();
+  private final Set<String> brokerNames = new TreeSet<>();
+  private final Set<String> groups = new TreeSet<>();
   private final PendingTimers timers;
+  private final InvisibleMessages invisibleMessages;
+  private final FailedMessages failedMessages;
+  private final LongAdder timerCount = new LongAdder();
   private boolean isSwitched;
 
   Migration(RemoteCluster source, RemoteCluster target, List<String> topics) {
     this.source = source;
     this.target = target;
     topics.forEach(topic -> mirrorsByTopic.put(topic, new TopicMirror(source, target, topic)));
-    for (TopicMirror mirror : mirrorsByTopic.values()) {
-      mirror.createSubscriptions();
-      mirror
-          .getSourceQueues()
-          .forEach(queue -> queuesByBrokerName.put(queue.getBrokerName(), queue));
-    }
-    timers =
-        new PendingTimers(
-            source,
-            queuesByBrokerName.values(),
-            timer ->
-                findMirror(timer, timer.getProperty(MessageConst.PROPERTY_REAL_TOPIC)) != null);
+    timers = new PendingTimers(source, List.of(), this::mayNeedTimer);
+    invisibleMessages = new InvisibleMessages(source, mirrorsByTopic.keySet());
+    timers.setWheelObserver(invisibleMessages::recordWheelRecord);
+    failedMessages = new FailedMessages(source, target, mirrorsByTopic, timers);
+    mirrorsByTopic.values().forEach(TopicMirror::releaseConsumedCopies);
+    addGroupsAndBrokers();
   }
 
-  /** Copies what has entered the source's queues, and returns the number of messages. */
+  /**
+   * Copies what has entered the source's queues, and returns the number of messages. After the
+   * switch, it also moves the timers, retries and dead letters that the target does not have yet.
+   *
+   * <p>RocketMQ stores a record in its next location before it commits an offset behind it, and in
+   * a system queue before it fires. Offsets and ends are therefore fetched first, the system queues
+   * are read next, and the other queues last.
+   */
   long copyMessages() {
+    invisibleMessages.fetchReviveOffsets();
     ConcurrentRequests.runForEach(mirrorsByTopic.values(), TopicMirror::fetchSourceEnds);
-    if (!isSwitched) {
-      timers.readNewTimers();
+    if (isSwitched) {
+      failedMessages.fetchSourceEnds(brokerNames);
+    } else {
+      ConcurrentRequests.runForEach(mirrorsByTopic.values(), TopicMirror::checkSourceQueues);
     }
-    return mirrorsByTopic.values().stream().mapToLong(mirror -> mirror.copyMessages(timers)).sum();
+    timers.readNewTimers();
+    invisibleMessages.readReviveQueues();
+    long copiedCount =
+        mirrorsByTopic.values().stream().mapToLong(mirror -> mirror.copyMessages(timers)).sum();
+    if (isSwitched) {
+      failedMessages.moveQueuedMessages();
+      failedMessages.moveInvisibleMessages(invisibleMessages.takeUnacknowledged());
+      timers.transferTimers(this::sendTimer);
+    }
+    return copiedCount;
   }
 
   /**
@@ -54,66 +72,81 @@ final class Migration {
    */
   String switchClusters() {
     copyMessages();
-    Set<String> groups = new ConcurrentSkipListSet<>();
-    ConcurrentRequests.runForEach(
-        mirrorsByTopic.values(), mirror -> groups.addAll(mirror.transferOffsets()));
-    for (String group : groups) {
-      queuesByBrokerName.keySet().forEach(brokerName -> transferDueRetries(group, brokerName));
-    }
+    ConcurrentRequests.runForEach(mirrorsByTopic.values(), TopicMirror::transferOffsets);
+    addGroupsAndBrokers();
     isSwitched = true;
-    int timerCount =
-        timers.transferTimers(
-            (timer, dueTimeMs) ->
-                sendTimer(timer, timer.getProperty(MessageConst.PROPERTY_REAL_TOPIC), dueTimeMs));
+    copyMessages();
     return "Moved "
-        + timerCount
-        + " pending timers and retries, and the offsets of "
+        + (timerCount.sum() + failedMessages.getRetryCount())
+        + " pending timers and retries, "
+        + failedMessages.getDeadLetterCount()
+        + " dead letters, and the offsets of "
         + groups
         + ".";
   }
 
-  private void transferDueRetries(String group, String brokerName) {
-    MessageQueue queue = new MessageQueue(MixAll.getRetryTopic(group), brokerName, 0);
-    long committedOffset = source.findCommittedOffset(group, queue).orElse(0);
-    source
-        .streamBatches(
-            queue,
-            Math.min(committedOffset, source.searchOffset(queue, timers.getHorizonMs())),
-            source.fetchEndOffset(queue))
-        .flatMap(List::stream)
-        .filter(retry -> timers.recordArrival(retry) && retry.getQueueOffset() >= committedOffset)
-        .forEach(retry -> sendTimer(retry, queue.getTopic(), 0));
+  long countUndecidedTransactions() {
+    return brokerNames.stream()
+        .mapToLong(name -> HalfMessages.countUndecided(source, name, mirrorsByTopic.keySet()))
+        .sum();
   }
 
-  /** The target delays a retry by itself, according to its attempt. */
-  private void sendTimer(MessageExt timer, String topic, long dueTimeMs) {
-    TopicMirror mirror = findMirror(timer, topic);
-    if (mirror == null) {
-      return;
+  void finishMigration() {
+    copyMessages();
+    ConcurrentRequests.runForEach(mirrorsByTopic.values(), TopicMirror::checkSourceQueues);
+  }
+
+  /** A consumer can store a retry on a broker that has none of the moved topics. */
+  private void addGroupsAndBrokers() {
+    for (TopicMirror mirror : mirrorsByTopic.values()) {
+      groups.addAll(mirror.getGroups());
+      mirror.getSourceQueues().forEach(this::addBroker);
     }
-    Message copy = MessageCopies.copyMessage(timer, topic);
-    if (mirrorsByTopic.containsKey(topic)) {
+    groups.stream()
+        .flatMap(group -> Stream.of(MixAll.getRetryTopic(group), MixAll.getDLQTopic(group)))
+        .flatMap(topic -> source.listRoutedQueues(topic).stream())
+        .forEach(this::addBroker);
+  }
+
+  private void addBroker(MessageQueue queue) {
+    String name = queue.getBrokerName();
+    if (brokerNames.add(name)) {
+      Properties settings = source.describeBroker(queue);
+      timers.addBroker(name, settings);
+      invisibleMessages.addBroker(name, settings, timers.getHorizonMs());
+    }
+  }
+
+  /** The original topic selects the retries of a group that starts during the copy. */
+  private boolean mayNeedTimer(MessageExt timer) {
+    String topic = timer.getProperty(MessageConst.PROPERTY_REAL_TOPIC);
+    if (!topic.startsWith(MixAll.RETRY_GROUP_TOPIC_PREFIX)) {
+      return mirrorsByTopic.containsKey(topic);
+    }
+    String originalTopic = timer.getProperty(MessageConst.PROPERTY_RETRY_TOPIC);
+    return groups.contains(getGroup(topic))
+        || (originalTopic != null && mirrorsByTopic.containsKey(originalTopic));
+  }
+
+  private void sendTimer(MessageExt timer, long dueTimeMs) {
+    String topic = timer.getProperty(MessageConst.PROPERTY_REAL_TOPIC);
+    TopicMirror mirror = mirrorsByTopic.get(topic);
+    if (mirror != null) {
+      Message copy = MessageCopies.copyMessage(timer, topic);
       copy.setDeliverTimeMs(dueTimeMs);
       target.sendMessage(
           copy,
           mirror.findTargetQueue(
               timer.getBrokerName(),
               Integer.parseInt(timer.getProperty(MessageConst.PROPERTY_REAL_QUEUE_ID))));
-    } else {
-      target.sendMessage(
-          copy,
-          new MessageQueue(
-              topic, mirror.findTargetQueue(timer.getBrokerName(), 0).getBrokerName(), 0));
+      timerCount.increment();
+    } else if (groups.contains(getGroup(topic))) {
+      failedMessages.sendRetry(
+          MessageCopies.copyRetry(timer, getGroup(topic), timer.getReconsumeTimes()));
     }
   }
 
-  /**
-   * Returns the mirror of {@code topic}, or for a retry topic that of the message's original topic.
-   */
-  private @Nullable TopicMirror findMirror(MessageExt message, String topic) {
-    return mirrorsByTopic.get(
-        topic.startsWith(MixAll.RETRY_GROUP_TOPIC_PREFIX)
-            ? Objects.toString(message.getProperty(MessageConst.PROPERTY_RETRY_TOPIC), "")
-            : topic);
+  private static String getGroup(String retryTopic) {
+    return retryTopic.substring(MixAll.RETRY_GROUP_TOPIC_PREFIX.length());
   }
 }

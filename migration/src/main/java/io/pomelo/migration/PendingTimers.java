@@ -17,7 +17,7 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
@@ -36,7 +36,7 @@ import org.apache.rocketmq.common.topic.TopicValidator;
 final class PendingTimers {
   private static final String TIMER_TOPIC = "rmq_sys_wheel_timer";
 
-  /** A timer that was due this long before the start, plus the source's reported lag, has fired. */
+  /** The margin to the progress that a broker reports, for timers in its internal buffers. */
   private static final Duration MAX_FIRING_DELAY = Duration.ofMinutes(10);
 
   /** RocketMQ fires a timer early by up to its precision, and by its clock error. */
@@ -75,11 +75,16 @@ final class PendingTimers {
       long rollCount,
       long dueTimeMs,
       long sendTimeMs,
-      long firstOffset) {
+      long firstOffset,
+      boolean isTransferred) {
     static final Comparator<Timer> DELIVERY_ORDER =
         Comparator.comparingLong(Timer::dueTimeMs)
             .thenComparingLong(Timer::sendTimeMs)
             .thenComparingLong(Timer::firstOffset);
+
+    Timer markTransferred() {
+      return new Timer(queue, offset, rollCount, dueTimeMs, sendTimeMs, firstOffset, true);
+    }
 
     /** An arrival names its slot, but not its delay level. */
     boolean mayHaveFiredAs(MessageExt arrival) {
@@ -124,8 +129,11 @@ final class PendingTimers {
   private final List<SystemQueue> systemQueues = new ArrayList<>();
   private final Map<TimerId, List<Timer>> timersById = new HashMap<>();
   private final Set<SlotId> recalledSlots = new HashSet<>();
+  private Consumer<MessageExt> wheelObserver = _ -> {};
+  private boolean hasUntransferredTimers;
+
+  /** All timers that were due by this time, on their broker's clock, have fired. */
   private long horizonMs = System.currentTimeMillis() - MAX_FIRING_DELAY.toMillis();
-  private boolean isTransferred;
 
   /**
    * {@code brokerQueues} has any one queue of each broker, and {@code filter} selects the timers.
@@ -139,7 +147,12 @@ final class PendingTimers {
 
   /** Every message that was stored since this time must pass {@link #recordArrival}. */
   long getHorizonMs() {
-    return horizonMs - MAX_FIRING_LEAD.toMillis();
+    return Math.max(0, horizonMs - MAX_FIRING_LEAD.toMillis());
+  }
+
+  /** {@code observer} receives every record of the brokers' wheels, whatever the filter. */
+  void setWheelObserver(Consumer<MessageExt> observer) {
+    wheelObserver = observer;
   }
 
   /**
@@ -149,10 +162,16 @@ final class PendingTimers {
     for (SystemQueue system : systemQueues) {
       long endOffset = source.fetchEndOffset(system.queue);
       source
-          .streamBatches(system.queue, system.nextOffset, endOffset)
-          .flatMap(List::stream)
-          .filter(filter)
-          .forEach(message -> recordTimer(system, message));
+          .streamMessages(system.queue, system.nextOffset, endOffset)
+          .forEach(
+              message -> {
+                if (system.isWheel()) {
+                  wheelObserver.accept(message);
+                }
+                if (filter.test(message)) {
+                  recordTimer(system, message);
+                }
+              });
       system.nextOffset = endOffset;
     }
   }
@@ -169,19 +188,27 @@ final class PendingTimers {
     if (candidates.isEmpty()) {
       timersById.remove(id);
     }
-    return !isTransferred || fired.isEmpty();
+    return fired.filter(Timer::isTransferred).isEmpty();
   }
 
   /**
-   * Passes each timer and its due time to {@code sender}, and returns their count. The calls for
-   * one sharding key or queue are serial and in delivery order, because the target fires an overdue
-   * timer at once, and orders equal due times by arrival.
+   * Passes each timer once to {@code sender}, with its due time. The calls for one sharding key or
+   * queue are serial and in delivery order, because the target fires an overdue timer at once, and
+   * orders equal due times by arrival.
    */
-  int transferTimers(ObjLongConsumer<MessageExt> sender) {
-    isTransferred = true;
+  void transferTimers(ObjLongConsumer<MessageExt> sender) {
+    if (!hasUntransferredTimers) {
+      return;
+    }
+    hasUntransferredTimers = false;
     timersById.keySet().removeIf(id -> recalledSlots.contains(id.slot()));
     List<Timer> timers =
-        timersById.values().stream().flatMap(List::stream).sorted(Timer.DELIVERY_ORDER).toList();
+        timersById.values().stream()
+            .flatMap(List::stream)
+            .filter(timer -> !timer.isTransferred())
+            .sorted(Timer.DELIVERY_ORDER)
+            .toList();
+    timersById.values().forEach(siblings -> siblings.replaceAll(Timer::markTransferred));
     timers.stream()
         .gather(Gatherers.windowFixed(TRANSFER_BATCH_SIZE))
         .forEach(
@@ -191,7 +218,6 @@ final class PendingTimers {
                     sequence ->
                         sequence.forEach(
                             timer -> sender.accept(timer.message(), timer.dueTimeMs()))));
-    return timers.size();
   }
 
   private record LoadedTimer(MessageExt message, long dueTimeMs) {}
@@ -223,9 +249,8 @@ final class PendingTimers {
     NavigableMap<Long, Timer> byOffset = new TreeMap<>();
     neighbors.forEach(timer -> byOffset.put(timer.offset(), timer));
     source
-        .streamBatches(
+        .streamMessages(
             neighbors.getFirst().queue().queue, byOffset.firstKey(), byOffset.lastKey() + 1)
-        .flatMap(List::stream)
         .forEach(
             message -> {
               Timer timer = byOffset.get(message.getQueueOffset());
@@ -247,22 +272,43 @@ final class PendingTimers {
             message.getProperty(MessageConst.PROPERTY_REAL_QUEUE_ID));
   }
 
-  private void addBroker(String name, Properties settings) {
-    horizonMs -=
-        TimeUnit.SECONDS.toMillis(
-            Math.max(0, Long.parseLong(settings.getProperty("timerReadBehind", "0"))));
+  /** Starts to read a broker's timers, and moves the horizon before the oldest pending one. */
+  void addBroker(String name, Properties settings) {
     if (Boolean.parseBoolean(settings.getProperty("timerWheelEnable"))) {
       Duration precision =
           Duration.ofMillis(Long.parseLong(settings.getProperty("timerPrecisionMs")));
-      systemQueues.add(new SystemQueue(new MessageQueue(TIMER_TOPIC, name, 0), precision));
+      SystemQueue wheel = new SystemQueue(new MessageQueue(TIMER_TOPIC, name, 0), precision);
+      systemQueues.add(wheel);
+      // The RocksDB store of timers reports no progress.
+      boolean usesRocksDb = Boolean.parseBoolean(settings.getProperty("timerRocksDBEnable"));
+      lowerHorizon(usesRocksDb ? 0 : getNumber(settings, BrokerReader.WHEEL_READ_TIME_MS));
+      findRecord(wheel, getNumber(settings, BrokerReader.WHEEL_ENQUEUE_OFFSET))
+          .ifPresent(oldest -> lowerHorizon(oldest.getStoreTimestamp()));
     }
     String[] levels = settings.getProperty("messageDelayLevel").strip().split(" +", -1);
     for (int index = 0; index < levels.length; index++) {
       Duration delay = Duration.parse((levels[index].endsWith("d") ? "P" : "PT") + levels[index]);
-      systemQueues.add(
+      SystemQueue level =
           new SystemQueue(
-              new MessageQueue(TopicValidator.RMQ_SYS_SCHEDULE_TOPIC, name, index), delay));
+              new MessageQueue(TopicValidator.RMQ_SYS_SCHEDULE_TOPIC, name, index), delay);
+      systemQueues.add(level);
+      findRecord(level, getNumber(settings, "scheduleMessageOffset_" + (index + 1)))
+          .ifPresent(oldest -> lowerHorizon(level.getDueTimeMs(oldest)));
     }
+  }
+
+  private void lowerHorizon(long oldestDueTimeMs) {
+    horizonMs = Math.min(horizonMs, oldestDueTimeMs - MAX_FIRING_DELAY.toMillis());
+  }
+
+  private Optional<MessageExt> findRecord(SystemQueue system, long offset) {
+    return source.readMessages(system.queue, offset, source.fetchEndOffset(system.queue)).stream()
+        .findFirst();
+  }
+
+  /** Returns the first of a property's comma-separated numbers, or 0 without the property. */
+  private static long getNumber(Properties settings, String name) {
+    return Long.parseLong(settings.getProperty(name, "0").split(",", 2)[0]);
   }
 
   private void recordTimer(SystemQueue system, MessageExt message) {
@@ -275,6 +321,7 @@ final class PendingTimers {
         recalledSlots.add(new SlotId(topic, messageId, getSlotTimeMs(message)));
       }
     } else if (system.getDueTimeMs(message) > horizonMs) {
+      hasUntransferredTimers = true;
       addTimer(
           timersById.computeIfAbsent(new TimerId(topic, message), _ -> new ArrayList<>(1)),
           system,
@@ -293,16 +340,22 @@ final class PendingTimers {
         siblings.set(
             index,
             new Timer(
-                system, offset, rollCount, dueTimeMs, earlier.sendTimeMs(), earlier.firstOffset()));
+                system,
+                offset,
+                rollCount,
+                dueTimeMs,
+                earlier.sendTimeMs(),
+                earlier.firstOffset(),
+                earlier.isTransferred()));
         return;
       }
     }
     long sendTimeMs = rollCount == 0 ? message.getStoreTimestamp() : message.getBornTimestamp();
-    siblings.add(new Timer(system, offset, rollCount, dueTimeMs, sendTimeMs, offset));
+    siblings.add(new Timer(system, offset, rollCount, dueTimeMs, sendTimeMs, offset, false));
   }
 
   /** Returns 0 for a message that has not been in the wheel. */
-  private static long getSlotTimeMs(MessageExt message) {
+  static long getSlotTimeMs(MessageExt message) {
     return NumberUtils.toLong(message.getProperty(MessageConst.PROPERTY_TIMER_OUT_MS));
   }
 }

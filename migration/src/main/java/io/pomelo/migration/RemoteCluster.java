@@ -1,11 +1,14 @@
 package io.pomelo.migration;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Properties;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -16,6 +19,7 @@ import org.apache.rocketmq.client.ClientConfig;
 import org.apache.rocketmq.client.consumer.DefaultMQPullConsumer;
 import org.apache.rocketmq.client.consumer.PullResult;
 import org.apache.rocketmq.client.consumer.PullStatus;
+import org.apache.rocketmq.client.exception.MQBrokerException;
 import org.apache.rocketmq.client.exception.MQClientException;
 import org.apache.rocketmq.client.exception.OffsetNotFoundException;
 import org.apache.rocketmq.client.impl.MQClientAPIImpl;
@@ -23,11 +27,17 @@ import org.apache.rocketmq.client.impl.factory.MQClientInstance;
 import org.apache.rocketmq.client.producer.DefaultMQProducer;
 import org.apache.rocketmq.common.MixAll;
 import org.apache.rocketmq.common.message.Message;
+import org.apache.rocketmq.common.message.MessageAccessor;
 import org.apache.rocketmq.common.message.MessageExt;
 import org.apache.rocketmq.common.message.MessageQueue;
 import org.apache.rocketmq.remoting.RPCHook;
+import org.apache.rocketmq.remoting.protocol.RemotingCommand;
+import org.apache.rocketmq.remoting.protocol.RequestCode;
+import org.apache.rocketmq.remoting.protocol.ResponseCode;
 import org.apache.rocketmq.remoting.protocol.header.QueryConsumerOffsetRequestHeader;
 import org.apache.rocketmq.remoting.protocol.header.UpdateConsumerOffsetRequestHeader;
+import org.apache.rocketmq.remoting.protocol.route.QueueData;
+import org.apache.rocketmq.remoting.protocol.route.TopicRouteData;
 
 /** One of the two clusters, through RocketMQ's protocol. Thread-safe. */
 @SuppressWarnings("deprecation") // Only the pull consumer reads a given offset of a system topic.
@@ -86,6 +96,61 @@ final class RemoteCluster implements BrokerReader, AutoCloseable {
     }
   }
 
+  /** Returns the queues of a topic's current route, whatever their permissions, or none. */
+  Set<MessageQueue> listRoutedQueues(String topic) {
+    return retryCall(
+        () -> {
+          TopicRouteData route;
+          try {
+            route = getApi().getTopicRouteInfoFromNameServer(topic, TIMEOUT_MS);
+          } catch (MQClientException e) {
+            if (e.getResponseCode() != ResponseCode.TOPIC_NOT_EXIST) {
+              throw e;
+            }
+            return Set.of();
+          }
+          Set<MessageQueue> queues = new TreeSet<>();
+          for (QueueData broker : route.getQueueDatas()) {
+            if (client.findBrokerAddressInPublish(broker.getBrokerName()) == null) {
+              client.updateTopicRouteInfoFromNameServer(topic);
+            }
+            int queueCount = Math.max(broker.getReadQueueNums(), broker.getWriteQueueNums());
+            for (int queueId = 0; queueId < queueCount; queueId++) {
+              queues.add(new MessageQueue(topic, broker.getBrokerName(), queueId));
+            }
+          }
+          return queues;
+        });
+  }
+
+  /**
+   * Returns the end of each nonempty queue that a broker has of a topic. It asks the broker,
+   * because the name servers learn of a POP retry topic up to a minute after its creation.
+   */
+  Map<MessageQueue, Long> fetchEndOffsets(String topic, String brokerName) {
+    return retryCall(
+        () -> {
+          Map<MessageQueue, Long> endOffsets = new TreeMap<>();
+          try {
+            getApi()
+                .getTopicStatsInfo(
+                    getMaster(new MessageQueue(topic, brokerName, 0)), topic, TIMEOUT_MS)
+                .getOffsetTable()
+                .forEach((queue, offsets) -> endOffsets.put(queue, offsets.getMaxOffset()));
+          } catch (MQBrokerException e) {
+            if (e.getResponseCode() != ResponseCode.TOPIC_NOT_EXIST) {
+              throw e;
+            }
+          }
+          endOffsets.values().removeIf(endOffset -> endOffset == 0);
+          return endOffsets;
+        });
+  }
+
+  long fetchStartOffset(MessageQueue queue) {
+    return retryCall(() -> consumer.minOffset(queue));
+  }
+
   @Override
   public long fetchEndOffset(MessageQueue queue) {
     return retryCall(() -> consumer.maxOffset(queue));
@@ -106,6 +171,12 @@ final class RemoteCluster implements BrokerReader, AutoCloseable {
                 PullResult response = consumer.pull(queue, "*", pullOffset, PULL_BATCH_SIZE);
                 if (response.getNextBeginOffset() <= pullOffset) {
                   throw new MigrationException(queue + " does not serve offset " + pullOffset);
+                }
+                if (response.getPullStatus() == PullStatus.FOUND
+                    && response.getMsgFoundList().isEmpty()) {
+                  // The client silently drops a message that it cannot decode, and all after it.
+                  throw new MigrationException(
+                      "the message at offset " + pullOffset + " of " + queue + " is damaged");
                 }
                 return response;
               });
@@ -167,11 +238,39 @@ final class RemoteCluster implements BrokerReader, AutoCloseable {
     retryCall(() -> getApi().getBrokerRuntimeInfo(getMaster(queue), TIMEOUT_MS))
         .getTable()
         .forEach(properties::setProperty);
+    if (Boolean.parseBoolean(properties.getProperty("timerWheelEnable"))) {
+      ByteBuffer checkpoint = retryCall(() -> fetchTimerCheckpoint(queue));
+      // RocketMQ's TimerCheckpoint.encode defines the layout.
+      properties.setProperty(WHEEL_READ_TIME_MS, Long.toString(checkpoint.getLong(0)));
+      properties.setProperty(
+          WHEEL_ENQUEUE_OFFSET, Long.toString(checkpoint.getLong(2 * Long.BYTES)));
+    }
     return properties;
   }
 
+  private ByteBuffer fetchTimerCheckpoint(MessageQueue queue) throws Exception {
+    RemotingCommand response =
+        getApi()
+            .getRemotingClient()
+            .invokeSync(
+                getMaster(queue),
+                RemotingCommand.createRequestCommand(RequestCode.GET_TIMER_CHECK_POINT, null),
+                TIMEOUT_MS);
+    if (response.getCode() != ResponseCode.SUCCESS) {
+      throw new MQBrokerException(response.getCode(), response.getRemark());
+    }
+    return ByteBuffer.wrap(response.getBody());
+  }
+
   void sendMessage(Message message, MessageQueue queue) {
-    retryCall(() -> producer.send(message, queue));
+    retryCall(
+        () -> {
+          // The client removes a retry's attempt count and limit from the message that it sends.
+          Message attempt = MessageAccessor.cloneMessage(message);
+          MessageAccessor.setProperties(
+              attempt, MessageAccessor.deepCopyProperties(message.getProperties()));
+          return producer.send(attempt, queue);
+        });
   }
 
   /** Sends messages without delays, in order. A repeated batch can store duplicates. */

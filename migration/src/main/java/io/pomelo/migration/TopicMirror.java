@@ -1,19 +1,25 @@
 package io.pomelo.migration;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.apache.rocketmq.common.message.Message;
 import org.apache.rocketmq.common.message.MessageExt;
 import org.apache.rocketmq.common.message.MessageQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies one topic's queues to the target's queues of the same index, and translates offsets. The
@@ -23,8 +29,13 @@ final class TopicMirror {
   private static final String ORIGIN_PROPERTY = "MIGRATED_FROM";
   private static final int MAX_MARKS = 256;
 
+  /** The offsets of one queue that are read between two marks. */
+  private static final int MAX_SLICE_SIZE = 10_000;
+
+  private static final Duration RELEASE_INTERVAL = Duration.ofMillis(500);
+
   /** The target's messages below {@code targetOffsets} are from below {@code sourceOffsets}. */
-  private record Mark(List<Long> sourceOffsets, List<Long> targetOffsets) {}
+  private record Mark(long number, List<Long> sourceOffsets, List<Long> targetOffsets) {}
 
   private final RemoteCluster source;
   private final RemoteCluster target;
@@ -33,8 +44,18 @@ final class TopicMirror {
   private final List<MessageQueue> targetQueues;
   private final List<Integer> indexes;
 
-  /** The first mark and the newest ones, at which a search for a group's offsets can start. */
+  /** The marks at which a search for a group's offsets can start, from the oldest. */
   private final List<Mark> marks = new ArrayList<>();
+
+  /**
+   * The newest mark that each group has passed in the source. Its offsets in the target are there.
+   */
+  private final Map<String, Mark> marksByGroup = new HashMap<>();
+
+  /** The source offsets at the switch. Afterward, the target's offsets belong to the consumers. */
+  private @Nullable Map<String, List<Long>> transferredOffsets;
+
+  private long releaseTimeNanos;
 
   private List<Long> readOffsets = List.of();
   private List<Long> endOffsets = List.of();
@@ -58,6 +79,7 @@ final class TopicMirror {
     Collection<List<Long>> groupOffsets = fetchGroupOffsets().values();
     marks.add(
         new Mark(
+            0,
             indexes.stream()
                 .map(
                     index ->
@@ -67,6 +89,41 @@ final class TopicMirror {
                             .orElse(0))
                 .toList(),
             targetOffsets));
+  }
+
+  String getFirstTargetBroker() {
+    return targetQueues.getFirst().getBrokerName();
+  }
+
+  Set<String> getGroups() {
+    return marksByGroup.keySet();
+  }
+
+  /** Returns whether a message of the source lies below the transferred offset of {@code group}. */
+  boolean isSkipped(String group, MessageQueue queue, long offset) {
+    List<Long> offsets = transferredOffsets == null ? null : transferredOffsets.get(group);
+    int index = sourceQueues.indexOf(queue);
+    return offsets != null && index >= 0 && offset < offsets.get(index);
+  }
+
+  /**
+   * Throws if the source has a queue that is not copied. Copying it would not suffice, because a
+   * selector would then pick another queue in the target than the one with a key's backlog. After
+   * the switch, only a queue with messages matters.
+   */
+  void checkSourceQueues() {
+    Set<MessageQueue> addedQueues = new TreeSet<>(source.listRoutedQueues(topic));
+    addedQueues.removeAll(Set.copyOf(sourceQueues));
+    if (transferredOffsets != null) {
+      addedQueues.removeIf(queue -> source.fetchEndOffset(queue) == 0);
+    }
+    if (!addedQueues.isEmpty()) {
+      throw new MigrationException(
+          "the queues of topic '"
+              + topic
+              + "' have changed in RocketMQ, and nothing was copied from "
+              + addedQueues);
+    }
   }
 
   List<MessageQueue> getSourceQueues() {
@@ -86,18 +143,45 @@ final class TopicMirror {
 
   /** Returns the number of copied messages. */
   long copyMessages(PendingTimers timers) {
+    if (readOffsets.isEmpty()) {
+      readOffsets =
+          indexes.stream()
+              .map(
+                  index ->
+                      Math.min(
+                          marks.getFirst().sourceOffsets().get(index),
+                          source.searchOffset(sourceQueues.get(index), timers.getHorizonMs())))
+              .toList();
+    }
+    long copiedCount = 0;
+    do {
+      if (transferredOffsets == null
+          && System.nanoTime() - releaseTimeNanos > RELEASE_INTERVAL.toNanos()) {
+        releaseConsumedCopies();
+      }
+      List<Long> sliceEnds =
+          indexes.stream()
+              .map(
+                  index -> Math.min(endOffsets.get(index), readOffsets.get(index) + MAX_SLICE_SIZE))
+              .toList();
+      long sliceCount = copySlice(sliceEnds, timers);
+      readOffsets = sliceEnds;
+      copiedCount += sliceCount;
+      if (transferredOffsets == null && sliceCount > 0) {
+        addMark();
+      }
+    } while (!readOffsets.equals(endOffsets));
+    return copiedCount;
+  }
+
+  private long copySlice(List<Long> sliceEnds, PendingTimers timers) {
     LongAdder copiedCount = new LongAdder();
     ConcurrentRequests.runForEach(
         indexes,
         index -> {
-          MessageQueue queue = sourceQueues.get(index);
           long firstNeededOffset = marks.getFirst().sourceOffsets().get(index);
-          long offset =
-              readOffsets.isEmpty()
-                  ? Math.min(firstNeededOffset, source.searchOffset(queue, timers.getHorizonMs()))
-                  : readOffsets.get(index);
           source
-              .streamBatches(queue, offset, endOffsets.get(index))
+              .streamBatches(sourceQueues.get(index), readOffsets.get(index), sliceEnds.get(index))
               .forEach(
                   batch -> {
                     List<Message> copies =
@@ -112,29 +196,70 @@ final class TopicMirror {
                     copiedCount.add(copies.size());
                   });
         });
-    readOffsets = endOffsets;
-    if (copiedCount.sum() > 0) {
-      marks.add(new Mark(endOffsets, fetchTargetEnds()));
-    }
-    if (marks.size() > MAX_MARKS) {
-      marks.remove(1);
-    }
     return copiedCount.sum();
   }
 
-  /** Starts each group at the first copy that it has not consumed, and returns the groups. */
-  Set<String> transferOffsets() {
+  /** The distance between marks grows with their age, so that a group with any lag passes some. */
+  private void addMark() {
+    long number = marks.getLast().number() + 1;
+    marks.add(new Mark(number, readOffsets, fetchTargetEnds()));
+    if (marks.size() > MAX_MARKS) {
+      IntStream.range(1, marks.size() - 1)
+          .boxed()
+          .filter(index -> !marksByGroup.containsValue(marks.get(index)))
+          .min(
+              Comparator.comparingDouble(
+                  index ->
+                      (double) (marks.get(index + 1).number() - marks.get(index - 1).number())
+                          / (number - marks.get(index).number())))
+          .ifPresent(index -> marks.remove(index.intValue()));
+    }
+  }
+
+  /**
+   * Moves each group in the target to the newest mark that it has passed in the source. The target
+   * then keeps the later copies, and only those count toward its backlog quota. Returns the groups'
+   * source offsets.
+   */
+  Map<String, List<Long>> releaseConsumedCopies() {
     Map<String, List<Long>> offsetsByGroup = fetchGroupOffsets();
     offsetsByGroup.forEach(
         (group, offsets) -> {
+          // A group that is starting has no offsets for some queues yet.
+          Mark mark = findPassedMark(offsets).orElse(marks.getFirst());
+          if (!mark.equals(marksByGroup.put(group, mark))) {
+            ConcurrentRequests.runForEach(
+                indexes,
+                index ->
+                    target.commitOffset(
+                        group, targetQueues.get(index), mark.targetOffsets().get(index)));
+          }
+        });
+    releaseTimeNanos = System.nanoTime();
+    return offsetsByGroup;
+  }
+
+  private Optional<Mark> findPassedMark(List<Long> offsets) {
+    return marks.reversed().stream()
+        .filter(
+            mark ->
+                indexes.stream()
+                    .allMatch(index -> mark.sourceOffsets().get(index) <= offsets.get(index)))
+        .findFirst();
+  }
+
+  /** Starts each group at the first copy that it has not consumed. */
+  void transferOffsets() {
+    if (!source.listQueues(topic).equals(sourceQueues)
+        || !target.listQueues(topic).equals(targetQueues)) {
+      throw new MigrationException(
+          "the queues of topic '" + topic + "' have changed since the copy began");
+    }
+    transferredOffsets = releaseConsumedCopies();
+    transferredOffsets.forEach(
+        (group, offsets) -> {
           Mark start =
-              marks.reversed().stream()
-                  .filter(
-                      mark ->
-                          indexes.stream()
-                              .allMatch(
-                                  index -> mark.sourceOffsets().get(index) <= offsets.get(index)))
-                  .findFirst()
+              findPassedMark(offsets)
                   .orElseThrow(
                       () ->
                           new MigrationException(
@@ -145,32 +270,29 @@ final class TopicMirror {
                                   + "' since the copy began"));
           ConcurrentRequests.runForEach(
               indexes,
-              index -> {
-                long endOffset = marks.getLast().targetOffsets().get(index);
-                MessageQueue queue = targetQueues.get(index);
-                target.commitOffset(
-                    group,
-                    queue,
-                    target
-                        .streamBatches(queue, start.targetOffsets().get(index), endOffset)
-                        .flatMap(List::stream)
-                        .filter(copy -> !isConsumed(copy, offsets))
-                        .mapToLong(MessageExt::getQueueOffset)
-                        .findFirst()
-                        .orElse(endOffset));
-              });
+              index -> transferOffset(group, offsets, index, start.targetOffsets().get(index)));
         });
-    return offsetsByGroup.keySet();
   }
 
-  /** Subscribes the groups at the target, which then keeps the copies until they are consumed. */
-  void createSubscriptions() {
-    fetchGroupOffsets()
-        .keySet()
-        .forEach(
-            group ->
-                ConcurrentRequests.runForEach(
-                    targetQueues, queue -> target.commitOffset(group, queue, 0)));
+  private void transferOffset(String group, List<Long> groupOffsets, int index, long startOffset) {
+    MessageQueue queue = targetQueues.get(index);
+    long endOffset = marks.getLast().targetOffsets().get(index);
+    long offset =
+        target
+            .streamMessages(queue, startOffset, endOffset)
+            .filter(copy -> !isConsumed(copy, groupOffsets))
+            .mapToLong(MessageExt::getQueueOffset)
+            .findFirst()
+            .orElse(endOffset);
+    if (target.fetchStartOffset(queue) > startOffset) {
+      throw new MigrationException(
+          "the target has deleted copies in topic '"
+              + topic
+              + "' that consumer group '"
+              + group
+              + "' may need, because the group has moved back or the backlog policy is 'drop'");
+    }
+    target.commitOffset(group, queue, offset);
   }
 
   /** Omits groups without any offset, such as broadcast consumers. */

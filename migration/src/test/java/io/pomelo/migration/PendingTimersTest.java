@@ -25,7 +25,8 @@ class PendingTimersTest {
   private final long slotMs = nowMs + 3 * HOUR_MS;
   private final Map<MessageQueue, List<MessageExt>> queues = new ConcurrentHashMap<>();
   private final List<Long> dueTimes = new CopyOnWriteArrayList<>();
-  private final PendingTimers timers = new PendingTimers(new Source(), List.of(WHEEL), _ -> true);
+  private final Properties progress = new Properties();
+  private PendingTimers timers = new PendingTimers(new Source(), List.of(WHEEL), _ -> true);
 
   private final class Source implements BrokerReader {
     @Override
@@ -44,6 +45,7 @@ class PendingTimersTest {
       settings.setProperty("timerWheelEnable", "true");
       settings.setProperty("timerPrecisionMs", "1000");
       settings.setProperty("messageDelayLevel", "1h 2h");
+      settings.putAll(progress);
       return settings;
     }
   }
@@ -117,6 +119,45 @@ class PendingTimersTest {
     queues.values().stream().flatMap(List::stream).forEach(timer -> timer.setMsgId(getBody(timer)));
 
     assertThat(transferTimers()).containsExactly("1", "2", "3", "4", "5");
+  }
+
+  @Test
+  void movesAnOverdueTimerThatTheWheelHasNotEnqueued() {
+    progress.setProperty("wheelReadTimeMs", Long.toString(nowMs));
+    progress.setProperty("wheelEnqueueOffset", "1");
+    storeOverdueTimer("fired", nowMs - 5 * HOUR_MS);
+    storeOverdueTimer("overdue", nowMs - HOUR_MS);
+    timers = new PendingTimers(new Source(), List.of(WHEEL), _ -> true);
+
+    assertThat(transferTimers()).containsExactly("overdue");
+  }
+
+  @Test
+  void movesAPendingTimerOfABrokerWithASlowClock() {
+    progress.setProperty("wheelReadTimeMs", Long.toString(nowMs - 2 * HOUR_MS));
+    progress.setProperty("wheelEnqueueOffset", "2");
+    storeOverdueTimer("fired", nowMs - 5 * HOUR_MS);
+    storeOverdueTimer("pending", nowMs - HOUR_MS);
+    timers = new PendingTimers(new Source(), List.of(WHEEL), _ -> true);
+
+    assertThat(transferTimers()).containsExactly("pending");
+  }
+
+  @Test
+  void movesAnOverdueDelayLevel() {
+    progress.setProperty("wheelReadTimeMs", Long.toString(nowMs));
+    progress.setProperty("scheduleMessageOffset_1", "1,2");
+    storeRecord(getLevelQueue(1), createMessage("fired", nowMs - 5 * HOUR_MS));
+    storeRecord(getLevelQueue(1), createMessage("overdue", nowMs - 2 * HOUR_MS));
+    timers = new PendingTimers(new Source(), List.of(WHEEL), _ -> true);
+
+    assertThat(transferTimers()).containsExactly("overdue");
+  }
+
+  private void storeOverdueTimer(String body, long slotTimeMs) {
+    MessageExt timer = createTimer(body, slotTimeMs);
+    timer.setStoreTimestamp(slotTimeMs - 1000);
+    storeRecord(WHEEL, timer);
   }
 
   private List<String> transferTimers() {

@@ -152,7 +152,8 @@ public final class RocketMqCluster implements PeerCluster {
     processes.startBroker(index, arguments);
   }
 
-  private List<String> buildJavaArguments(String mainClass, Path config) {
+  /** Returns the JVM arguments of the server with {@code mainClass} and the file {@code config}. */
+  public List<String> buildJavaArguments(String mainClass, Path config) {
     List<String> arguments = new ArrayList<>();
     for (String openedPackage :
         List.of("java.lang", "java.nio", "sun.nio.ch", "jdk.internal.ref", "jdk.internal.misc")) {

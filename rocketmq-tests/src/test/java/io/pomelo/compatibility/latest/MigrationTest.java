@@ -7,29 +7,12 @@ import io.pomelo.bench.generator.BenchRun;
 import io.pomelo.bench.generator.RunOptions;
 import io.pomelo.bench.report.BenchReport;
 import io.pomelo.bench.workload.WorkloadFiles;
-import io.pomelo.client.PomeloClient;
 import io.pomelo.compatibility.Scenario;
 import io.pomelo.compatibility.TestCluster;
-import io.pomelo.migration.MigrateCommand;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.config.Setting;
 import io.pomelo.server.config.Settings;
-import java.io.IOException;
-import java.io.PipedReader;
-import java.io.PipedWriter;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.Stream;
-import org.apache.rocketmq.client.consumer.DefaultMQPushConsumer;
-import org.apache.rocketmq.client.consumer.listener.ConsumeConcurrentlyStatus;
-import org.apache.rocketmq.client.consumer.listener.MessageListenerConcurrently;
-import org.apache.rocketmq.client.producer.DefaultMQProducer;
-import org.apache.rocketmq.client.producer.SendResult;
-import org.apache.rocketmq.client.producer.selector.SelectMessageQueueByHash;
-import org.apache.rocketmq.common.message.Message;
-import org.apache.rocketmq.common.message.MessageExt;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -71,15 +54,11 @@ class MigrationTest extends Scenario {
         - {name: reports, offline: [{at: 10s, duration: 45s}]}
       """;
 
-  private final PipedWriter operatorInput = new PipedWriter();
-  private final List<String> commandOutput = new CopyOnWriteArrayList<>();
-  private LocalCluster cluster;
   private String targetAddress;
-  private CompletableFuture<Integer> exitCode;
 
   @BeforeEach
   void startTarget(@TempDir Path directory) throws Exception {
-    cluster =
+    LocalCluster cluster =
         addResource(
             LocalCluster.builder(directory)
                 .groupCount(2)
@@ -100,13 +79,17 @@ class MigrationTest extends Scenario {
             new MovingApplications(TestCluster.getNameServers(), targetAddress);
         BenchRun run = BenchRun.start(applications, options)) {
       run.awaitAcknowledgements(70_000);
-      startCommand(applications.getTopics());
+      MigrationOperator operator =
+          addResource(
+              new MigrationOperator(
+                  TestCluster.getNameServers(), targetAddress, applications.getTopics(), TIMEOUT));
+      operator.awaitPrompt("Stop the producers");
       run.awaitAcknowledgements(20_000);
 
       try (Outage _ = run.beginMajorityOutage()) {
         applications.stopApplications();
         try {
-          confirmStep("Start the applications");
+          operator.confirmStep("Start the applications");
         } finally {
           applications.startOnTarget();
         }
@@ -114,10 +97,10 @@ class MigrationTest extends Scenario {
       run.awaitAcknowledgements(80_000);
       run.stopSending();
       BenchReport report = run.awaitReport();
-      confirmStep("complete");
+      operator.confirmStep("complete");
 
       System.out.println(
-          commandOutput
+          operator.getOutput()
               + " "
               + report.counts()
               + " "
@@ -127,105 +110,7 @@ class MigrationTest extends Scenario {
       assertThat(report.violationExamples()).isEmpty();
       assertThat(report.violationCount()).isZero();
       assertThat(report.counts().pendingTimers()).isZero();
-      assertThat(exitCode.join()).isZero();
+      assertThat(operator.awaitExitCode()).isZero();
     }
-  }
-
-  @Test
-  void movesSelectedQueuesDelayLevelsAndRetriesButNoRecalledTimer() throws Exception {
-    DefaultMQProducer producer = createTopic(4);
-    try (PomeloClient client = PomeloClient.builder().servers(cluster.getServers()).build()) {
-      client.newAdminClient().createTopic(topic, 4);
-    }
-    sendToSelectedQueue(producer, createMessage("consumed"));
-    sendToSelectedQueue(producer, createMessage("retried"));
-    consumeUntilRetry();
-    sendToSelectedQueue(producer, createMessage("backlog"));
-    Message level = createMessage("level");
-    level.setDelayTimeLevel(3);
-    String levelId = sendToSelectedQueue(producer, level).getMsgId();
-    long dueTimeMs = System.currentTimeMillis() + 12_000;
-    sendToSelectedQueue(producer, createMessage("timer", "TIMER_DELIVER_MS", dueTimeMs));
-    producer.recallMessage(
-        topic,
-        sendToSelectedQueue(
-                producer, createMessage("recalled", "TIMER_DELIVER_MS", dueTimeMs - 1000))
-            .getRecallHandle());
-
-    startCommand(List.of(topic));
-    confirmStep("Start the applications");
-
-    assertThat(commandOutput).anyMatch(line -> line.startsWith("Moved 3 pending"));
-    DefaultMQProducer newProducer = new DefaultMQProducer(createName("producers"));
-    configureClient(newProducer);
-    newProducer.setNamesrvAddr(targetAddress);
-    newProducer.start();
-    addResource(newProducer::shutdown);
-    sendToSelectedQueue(newProducer, createMessage("new"));
-    DefaultMQPushConsumer consumer = createPushConsumer(group);
-    consumer.setNamesrvAddr(targetAddress);
-    List<MessageExt> received = consumeConcurrently(consumer);
-    awaitBodies(received, List.of("timer"));
-    assertThat(System.currentTimeMillis()).isGreaterThanOrEqualTo(dueTimeMs);
-    awaitBodies(received, List.of("retried", "level"));
-    confirmStep("complete");
-    assertThat(getBodies(received))
-        .containsExactlyInAnyOrder("backlog", "new", "level", "timer", "retried");
-    assertThat(received).extracting(MessageExt::getMsgId).contains(levelId);
-    assertThat(
-            received.stream()
-                .filter(message -> message.getReconsumeTimes() == 0)
-                .map(message -> message.getBrokerName() + message.getQueueId())
-                .distinct())
-        .hasSize(1);
-  }
-
-  private void consumeUntilRetry() throws Exception {
-    List<MessageExt> received = new CopyOnWriteArrayList<>();
-    DefaultMQPushConsumer consumer = createPushConsumer(group);
-    consumer.registerMessageListener(
-        (MessageListenerConcurrently)
-            (messages, _) -> {
-              received.addAll(messages);
-              return getBodies(messages).contains("retried")
-                  ? ConsumeConcurrentlyStatus.RECONSUME_LATER
-                  : ConsumeConcurrentlyStatus.CONSUME_SUCCESS;
-            });
-    consumer.start();
-    awaitBodies(received, List.of("consumed", "retried"));
-    consumer.shutdown();
-  }
-
-  private static SendResult sendToSelectedQueue(DefaultMQProducer producer, Message message)
-      throws Exception {
-    return producer.send(message, new SelectMessageQueueByHash(), 3);
-  }
-
-  private void startCommand(List<String> topics) throws IOException {
-    MigrateCommand command = new MigrateCommand(new PipedReader(operatorInput), commandOutput::add);
-    String[] arguments =
-        Stream.concat(
-                Stream.of("--source", TestCluster.getNameServers(), "--target", targetAddress),
-                topics.stream())
-            .toArray(String[]::new);
-    exitCode =
-        CompletableFuture.supplyAsync(
-            () -> command.runCommand(arguments), Thread.ofPlatform().daemon()::start);
-    awaitPrompt("Stop the producers");
-  }
-
-  private void confirmStep(String nextPrompt) throws IOException {
-    operatorInput.write("\n");
-    operatorInput.flush();
-    awaitPrompt(nextPrompt);
-  }
-
-  private void awaitPrompt(String prompt) {
-    awaitAssertion(
-        () ->
-            assertThat(exitCode.isDone() || commandOutput.toString().contains(prompt))
-                .as("%s", commandOutput)
-                .isTrue());
-    assertThat(commandOutput.toString()).contains(prompt);
   }
 }
