@@ -200,7 +200,7 @@ public final class InspectionService implements BrokerComponent {
               public void onRead(ByteBuf header) {
                 activeRequestCount--;
                 try {
-                  request.sendResponse(getLocation(header, principal));
+                  request.sendResponse(getLocation(header, position, principal));
                 } catch (PomeloException refusal) {
                   request.sendError(refusal.getErrorCode(), refusal.getMessage());
                 } finally {
@@ -223,9 +223,9 @@ public final class InspectionService implements BrokerComponent {
   }
 
   /** The sender chooses the position, so {@code header} may be part of a body or of a secret. */
-  private MessageLocation getLocation(ByteBuf header, Principal principal) {
+  private MessageLocation getLocation(ByteBuf header, long position, Principal principal) {
     int queueId = MessageRecord.getQueueId(header, 0);
-    TopicMetadata topic = queues.findTopic(queueId);
+    TopicMetadata topic = queues.findTopic(queueId, position);
     if (topic == null || !MessageRecord.isPlausibleHeader(header, 0)) {
       throw new PomeloException(
           ErrorCode.MESSAGE_NOT_FOUND, "the id is wrong, or its topic was deleted");

@@ -8,6 +8,9 @@ import io.pomelo.broker.TestProducer;
 import io.pomelo.broker.consumer.TestMember;
 import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.RecordingConnection;
+import io.pomelo.protocol.inspection.LocateMessageRequest;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.HashRange;
 import io.pomelo.protocol.metadata.QueueIds;
@@ -80,6 +83,23 @@ class RowReuseTest {
     assertThat(fixture.readBodies("created")).containsExactly("new");
     assertThat(oldMember.commitProgress(0, 0)).containsExactly(0);
     assertThat(member.commitProgress(REUSED_QUEUE_ID, 1)).isEmpty();
+  }
+
+  @Test
+  void messageOfADeletedQueueIsNotLocatedInALaterQueueWithItsId() {
+    long recordId = producer.send(TestMessage.of(deleted, "a", "old"));
+    fixture.deleteTopic("deleted");
+    fixture.setNextQueueId(0);
+    fixture.createTopic("created", 1);
+
+    assertThat(
+            fixture
+                .executeRequest(
+                    new RecordingConnection(),
+                    FrameType.LOCATE_MESSAGE,
+                    new LocateMessageRequest(recordId))
+                .errorCode())
+        .isEqualTo(ErrorCode.MESSAGE_NOT_FOUND);
   }
 
   @Test
