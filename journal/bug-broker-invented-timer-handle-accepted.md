@@ -1,9 +1,13 @@
-# Cancelling an invented timer handle succeeds (open)
+# Cancelling an invented timer handle succeeded
 
 - **Found by** a model that read the request handlers; see [fuzzing](fuzzing.md#invented-timer-handles).
-- **Effect.** A handle with a past position that is no timer, and a due time in a pending bucket, is reported as cancelled. Its event takes
-  32 bytes of disk until the bucket's history is deleted. No other timer is affected. The native client refuses such a handle by its checksum.
-- **Cause.** The broker has no index of pending timers by position, so it does not verify a cancellation before the due time.
-- **Not attempted.** Reading the record costs a random read for each cancellation, and fails for a repeated one after compaction. A keyed
-  checksum in the handle is unknown to released clients and absent from stored handles.
-- **Test.** `TimerCancellationTest#handleWithAnInventedPositionIsNotFound`, an expected failure.
+- **Symptom.** A handle with a past position that is no timer, and a due time in a pending bucket, was reported as cancelled. So was a real
+  position with another timer's due time, and that timer was then delivered. The native client refuses such handles by their checksum.
+- **Cause.** The broker has no index of pending timers by position, so it did not verify a cancellation before the due time.
+- **Fix.** After the cancellation is applied, the leader reads the record's header before it answers. If that is no timer with the handle's
+  due time, it replays the bucket's events, because a header can be damaged. No command changes, and no cancellation is applied later.
+- **Elsewhere.** That replay matched a cancellation by position alone, and now also by its due second, as firing does.
+- **Test.** `TimerCancellationTest#handleWithAnInventedPositionIsNotFound` and `#handleWithTheDueTimeOfAnotherTimerIsNotFound`.
+- **Remaining.** A position whose record compaction has dropped is still reported as cancelled: after a purge, nothing distinguishes it from a
+  repeated cancellation. So is any handle while 4,096 reads wait. An invented handle's event takes 32 bytes, as a repeated one's does.
+- **Cost.** One random read for each cancellation whose record has left memory, at most four at a time. It was not measured.

@@ -59,8 +59,8 @@ Decoding is now a separate argument of each handler's registration, and only the
 | A keyed checksum from the broker | A value per timer in every stored response, and a replicated secret. It would not bound repeated cancellations either |
 | **Chosen:** a checksum in the client's handle, and dropping unmatched positions when a bucket loads | No I/O. A mistyped handle is refused, and the set of cancelled positions stays within twice the bucket's timers plus 1,000 |
 
-A client that writes its own frames still gets `NONE` for an invented past position in a second that has timers, and each such
-cancellation takes 32 bytes of disk until that second.
+A client that writes its own frames still got `NONE` for an invented past position in a second that has timers. The broker now
+[verifies the handle before it answers](bug-broker-invented-timer-handle-accepted.md).
 
 ## Failure scenarios
 

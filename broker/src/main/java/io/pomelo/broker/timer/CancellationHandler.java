@@ -29,6 +29,7 @@ final class CancellationHandler {
   private final QueueTable queues;
   private final ScheduleStore store;
   private final HeldTimers heldTimers;
+  private final HandleVerifier verifier;
   private int unansweredTimerCount;
 
   CancellationHandler(
@@ -37,6 +38,7 @@ final class CancellationHandler {
     this.queues = queues;
     this.store = store;
     this.heldTimers = heldTimers;
+    verifier = new HandleVerifier(context.recordReader(), store);
   }
 
   void registerHandlers(Dispatcher dispatcher) {
@@ -138,7 +140,16 @@ final class CancellationHandler {
         response.setOutcome(index, CancelOutcome.NOT_FOUND);
       } else {
         store.resolveOutcome(
-            timer.deliverAtMs(), timer.position(), outcome -> response.setOutcome(index, outcome));
+            timer.deliverAtMs(),
+            timer.position(),
+            outcome -> {
+              if (outcome == CancelOutcome.CANCELLED) {
+                verifier.verifyCancellation(
+                    timer, verified -> response.setOutcome(index, verified));
+              } else {
+                response.setOutcome(index, outcome);
+              }
+            });
       }
     }
   }

@@ -8,6 +8,7 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
+import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.inspection.TimerCount;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.metrics.Metric;
@@ -67,7 +68,21 @@ final class DeadTimerTest {
   void cancellationWithAnotherDueSecondKeepsTheTimerAndHidesNoLaterOne() throws IOException {
     List<Timer> handles = timers.sendDelayed(2, _ -> MONTH_MS);
     for (Timer handle : handles) {
-      cancelTimers(List.of(new Timer(handle.position(), handle.deliverAtMs() + 1000)));
+      RecordingConnection connection = new RecordingConnection();
+      Request request =
+          node.sendRequest(
+              connection,
+              FrameType.CANCEL_TIMERS,
+              new CancelTimersRequest(
+                  List.of(new Timer(handle.position(), handle.deliverAtMs() + 1000))));
+      node.advanceMs(20);
+      assertThat(
+              connection
+                  .takeResponse(request)
+                  .orElseThrow()
+                  .decodeBody(CancelTimersResponse::decode)
+                  .results())
+          .containsExactly(ErrorCode.TIMER_NOT_FOUND);
     }
     cancelTimers(handles.subList(1, 2));
     node.advanceMs(15_000);

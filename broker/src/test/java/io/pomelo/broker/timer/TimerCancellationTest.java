@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pomelo.broker.BrokerFixture;
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.frame.Request;
@@ -124,12 +123,24 @@ final class TimerCancellationTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "broker-invented-timer-handle-accepted", message = "TIMER_NOT_FOUND")
   void handleWithAnInventedPositionIsNotFound() {
     Timer timer = timers.sendDelayed("timeout", 1000);
 
     assertThat(cancelTimers(new Timer(timer.position() + 1, timer.deliverAtMs())))
         .containsExactly(TIMER_NOT_FOUND);
+  }
+
+  /** The longer delay puts both timers into one coarse bucket. */
+  @ParameterizedTest
+  @ValueSource(longs = {1000, 172_800_000})
+  void handleWithTheDueTimeOfAnotherTimerIsNotFound(long delayMs) {
+    Timer first = timers.sendDelayed("first", delayMs);
+    Timer second = timers.sendDelayed("second", delayMs + 1000);
+
+    assertThat(cancelTimers(new Timer(first.position(), second.deliverAtMs())))
+        .containsExactly(TIMER_NOT_FOUND);
+    timers.advanceTo(delayMs + 2000);
+    assertThat(timers.readBodies()).containsExactly("first", "second");
   }
 
   @Test

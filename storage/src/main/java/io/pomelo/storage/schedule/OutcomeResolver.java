@@ -30,7 +30,7 @@ final class OutcomeResolver {
     Bucket bucket = table.findBucket(query.dueMs());
     if (bucket == null) {
       query.callback().accept(CancelOutcome.NOT_FOUND);
-    } else if (query.dueMs() > table.getHighestFiredMs()) {
+    } else if (!query.needsScan() && query.dueMs() > table.getHighestFiredMs()) {
       query.callback().accept(CancelOutcome.CANCELLED);
     } else {
       // A split can divide a bucket's queries before their scan starts.

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongHashSet;
 
 /**
@@ -20,7 +21,11 @@ final class OutcomeScan {
   private final EventReader reader;
   private final long endOffset;
   private final LongHashSet queriedPositions = new LongHashSet();
-  private final LongHashSet scheduledPositions = new LongHashSet();
+
+  /** The due second of each scheduled timer; see {@link CancellationSet}. */
+  private final Long2LongHashMap secondsByPosition = new Long2LongHashMap(Long.MIN_VALUE);
+
+  private final long bucketStartMs;
 
   /** The first cancellation or firing after a timer's scheduling decides its outcome. */
   private final Map<Long, CancelOutcome> outcomes = new HashMap<>();
@@ -32,6 +37,7 @@ final class OutcomeScan {
   OutcomeScan(QueueStore queues, Bucket bucket, List<OutcomeQuery> queries) {
     this.queries = queries;
     queries.forEach(query -> queriedPositions.add(query.position()));
+    bucketStartMs = bucket.getStartMs();
     int queueId = bucket.getQueueId();
     reader = new EventReader(queues, queueId, queues.getStartOffset(queueId), this::replayEvents);
     endOffset = queues.getEndOffset(queueId);
@@ -67,12 +73,17 @@ final class OutcomeScan {
       if (kind == ScheduleEvents.FIRE) {
         recordFiredTimers(relativeDueMs, /* lastOffset= */ position);
       } else if (kind == ScheduleEvents.SCHEDULE && queriedPositions.contains(position)) {
-        scheduledPositions.add(position);
+        secondsByPosition.put(position, getSecondMs(relativeDueMs));
         unfiredTimers.add(new Timer(relativeDueMs, events.getFirstOffset() + i, position));
-      } else if (kind == ScheduleEvents.CANCEL && scheduledPositions.contains(position)) {
+      } else if (kind == ScheduleEvents.CANCEL
+          && secondsByPosition.get(position) == getSecondMs(relativeDueMs)) {
         outcomes.putIfAbsent(position, CancelOutcome.CANCELLED);
       }
     }
+  }
+
+  private long getSecondMs(int relativeDueMs) {
+    return BucketKind.FINE.alignTime(bucketStartMs + relativeDueMs);
   }
 
   private void recordFiredTimers(int lastRelativeDueMs, long lastOffset) {

@@ -247,7 +247,14 @@ public final class ScheduleStore {
    * a later {@link #advanceReads}.
    */
   public void resolveOutcome(long deliverAtMs, long position, Consumer<CancelOutcome> callback) {
-    outcomeResolver.submitQuery(new OutcomeQuery(position, toDueMs(deliverAtMs), callback));
+    outcomeResolver.submitQuery(
+        new OutcomeQuery(position, toDueMs(deliverAtMs), /* needsScan= */ false, callback));
+  }
+
+  /** Like {@link #resolveOutcome}, but always verifies the timer by reading its bucket's events. */
+  public void scanOutcome(long deliverAtMs, long position, Consumer<CancelOutcome> callback) {
+    outcomeResolver.submitQuery(
+        new OutcomeQuery(position, toDueMs(deliverAtMs), /* needsScan= */ true, callback));
   }
 
   /**
