@@ -20,8 +20,8 @@ has the rules. The rejected options were reasoned about, not built.
 | Deletions are not copied | A group that kept the subscription could not tell a later use from a leftover, so a deletion would either be undone or hide a later start |
 
 Times order the events, because the groups share no log. Every doubt resolves toward keeping messages: a subscription with members,
-one of unknown age, and one that was joined after a deletion all survive it, and a start that is not known is the earliest. Clock
-skew between groups shifts a copied start by that skew.
+one of unknown age, and one that was joined after a deletion all survive it, and a start that is not known is the earliest. A
+copied start is [corrected for skew](bug-broker-copied-start-skips-under-skew.md) only toward earlier messages.
 
 A copied start is a time, so it needs the offsets of that time. The visibility timeline alone is too coarse: a span has at least four
 log entries and can have minutes. `LogTimeSearch` reads the timestamps in the entry headers instead, which needed no new state.

@@ -44,8 +44,10 @@ class CodecPropertyTest {
           "NodeStatusRequest",
           "PacedProduceResponse",
           "SignedCommit",
+          "SubscriptionChanges",
           "SynchronizeGroupRequest",
           "TimedJoinRequest",
+          "TopicSubscribers",
           "WatchMetadataRequest");
 
   @ParameterizedTest

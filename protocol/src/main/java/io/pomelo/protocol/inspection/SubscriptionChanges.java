@@ -12,13 +12,15 @@ import java.util.List;
  * @param leaderId the answering node if it leads its group, or -1
  * @param sequence the group's replicated count of changes, as far as this response covers them
  * @param unconfirmedGroups the groups whose changes that leader cannot pass on
+ * @param timeMs the group's current time, or 0 if it is unknown, as from version 0.2
  */
 public record SubscriptionChanges(
     int leaderId,
     long metadataVersion,
     long sequence,
     List<SubscriptionHistory> histories,
-    List<UnconfirmedGroup> unconfirmedGroups)
+    List<UnconfirmedGroup> unconfirmedGroups,
+    long timeMs)
     implements Encodable {
   /** Further changes may follow a response with this many. */
   public static final int MAX_HISTORIES = 256;
@@ -41,7 +43,8 @@ public record SubscriptionChanges(
         source.readLong(),
         source.readLong(),
         Wire.readList(source, MAX_HISTORIES, SubscriptionHistory::decode),
-        Wire.readList(source, UnconfirmedGroup::decode));
+        Wire.readList(source, UnconfirmedGroup::decode),
+        source.isReadable() ? source.readLong() : 0);
   }
 
   @Override
@@ -49,5 +52,6 @@ public record SubscriptionChanges(
     target.writeInt(leaderId).writeLong(metadataVersion).writeLong(sequence);
     Wire.writeList(target, histories);
     Wire.writeList(target, unconfirmedGroups);
+    target.writeLong(timeMs);
   }
 }

@@ -76,6 +76,31 @@ class PartialSubscriptionScenarioTest {
     scenario.checkPromises();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void startAtLatestCoversAGroupWhoseClocksAreBehind(int stoppedGroupId) {
+    sendToEachQueue(List.of("old"));
+    getGroup(stoppedGroupId)
+        .getMachines()
+        .forEach(machine -> machine.getClock().stepWallTime(-30_000));
+    var _ = scenario.beginMajorityOutage();
+    // The group's clocks must pass the timestamps of the old messages again.
+    scenario.runForMs(35_000);
+    Runnable restart = stopNodes(stoppedGroupId, 2);
+    subscribeBriefly(ConsumerBuilder::startAtLatest);
+    List<Host> otherHosts =
+        Stream.concat(listHosts(1 - stoppedGroupId).stream(), listHosts(2).stream()).toList();
+    Runnable heal = new UndoList().blockBothDirections(listHosts(stoppedGroupId), otherHosts);
+    restart.run();
+
+    sendToEachQueue(listBodies(0, 50));
+    heal.run();
+    scenario.runForMs(5000);
+    startConsumer(new ScriptedClient(scenario), ConsumerBuilder::startAtLatest);
+
+    assertEachQueueDelivers(listBodies(0, 50));
+  }
+
   @Test
   void startAtLatestDeliversNothingThatWasSentJustBefore() {
     for (int round = 0; round < 20; round++) {

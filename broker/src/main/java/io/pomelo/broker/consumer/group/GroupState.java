@@ -402,13 +402,15 @@ public final class GroupState {
   }
 
   /**
-   * Creates a subscription that existed before the topic's queues here, unless a join already has.
+   * Creates a subscription that existed before the topic's queues here, unless a join already has,
+   * or it was deleted after {@code usedMs}. That is 0 if it is unknown.
    */
-  void inheritSubscription(String consumerGroup, int topicId) {
-    SubscriptionId id = new SubscriptionId(consumerGroup, topicId);
-    if (directory.findSubscription(id) == null) {
+  void inheritSubscription(SubscriptionId id, long usedMs) {
+    SubscriptionHistory history = registry.getEntry(id).history();
+    if (directory.findSubscription(id) == null && (usedMs == 0 || usedMs > history.deletedMs())) {
       createSubscription(id, StartPosition.EARLIEST);
-      registry.recordExistence(id);
+      registry.putHistory(
+          history.withUse(Math.max(usedMs, SubscriptionRegistry.UNKNOWN_USE_MS)), 0);
     }
   }
 

@@ -9,6 +9,7 @@ import io.pomelo.broker.queue.QueueSeals.Inheritance;
 import io.pomelo.broker.queue.QueueTable;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.NodeRequestSender;
@@ -16,6 +17,7 @@ import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.growth.CompleteHandoversRequest;
 import io.pomelo.protocol.growth.GetSubscribersRequest;
 import io.pomelo.protocol.growth.TopicSubscribers;
+import io.pomelo.protocol.inspection.SubscriptionId;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import java.util.Comparator;
 import java.util.List;
@@ -108,15 +110,32 @@ public final class SubscriptionHandover {
   private void handleGetSubscribers(Request request, GetSubscribersRequest query) {
     TopicLookup.checkInherited(
         queueTable, TopicLookup.getTopic(queueTable, query.topicId(), query.sealedVersion()));
-    request.sendResponse(new TopicSubscribers(query, state.listSubscribers(query.topicId())));
+    List<String> consumerGroups = state.listSubscribers(query.topicId());
+    SubscriptionRegistry registry = state.getRegistry();
+    request.sendResponse(
+        new TopicSubscribers(
+            query,
+            consumerGroups,
+            registry.isEnabled()
+                ? consumerGroups.stream()
+                    .map(name -> registry.getEntry(new SubscriptionId(name, query.topicId())))
+                    .map(entry -> entry.history().usedMs())
+                    .toList()
+                : List.of()));
   }
 
   private boolean applyInheritance(Command command) {
     TopicSubscribers subscribers = TopicSubscribers.decode(command.body());
     if (queueTable.getSeals().completeInheritance(subscribers.request())) {
-      subscribers
-          .consumerGroups()
-          .forEach(name -> state.inheritSubscription(name, subscribers.request().topicId()));
+      List<String> names = subscribers.consumerGroups();
+      boolean hasUseTimes =
+          state.getFormatVersion() >= FormatVersion.V3
+              && subscribers.useTimesMs().size() == names.size();
+      for (int index = 0; index < names.size(); index++) {
+        state.inheritSubscription(
+            new SubscriptionId(names.get(index), subscribers.request().topicId()),
+            hasUseTimes ? subscribers.useTimesMs().get(index) : 0);
+      }
     }
     return true;
   }

@@ -63,6 +63,23 @@ final class SubscriptionMerger {
   }
 
   /**
+   * Returns {@code remote}, whose group is {@code clockLeadMs} ahead, with a start in local time.
+   */
+  SubscriptionHistory convertStart(SubscriptionHistory remote, long clockLeadMs) {
+    long localCreatedMs = registry.getEntry(remote.id()).history().createdMs();
+    // The other group may have adopted this group's start, which must not move back at each copy.
+    if (clockLeadMs == 0
+        || !remote.hasCurrentStart()
+        || Math.abs(remote.createdMs() - localCreatedMs) <= MAX_START_SPREAD_MS) {
+      return remote;
+    }
+    long createdMs = remote.createdMs() - clockLeadMs;
+    return createdMs > remote.deletedMs()
+        ? remote.withStart(remote.start(), createdMs)
+        : remote.withStart(Start.EARLIEST, remote.deletedMs() + 1);
+  }
+
+  /**
    * Depends on replicated state alone. Throws a {@link PomeloException} if a limit prevents a
    * creation.
    */

@@ -28,7 +28,9 @@ import java.util.TreeSet;
  * Other broker groups copy it. It is replicated, and empty below format version V2.
  */
 final class SubscriptionRegistry {
-  /** The use time of a subscription that was inherited, or that predates format version V2. */
+  /**
+   * The use time of a subscription that predates format version V2, or was inherited without one.
+   */
   static final long UNKNOWN_USE_MS = 1;
 
   /**
@@ -126,7 +128,10 @@ final class SubscriptionRegistry {
   }
 
   SubscriptionChanges listChanges(
-      long afterSequence, long metadataVersion, List<UnconfirmedGroup> unconfirmedGroups) {
+      long afterSequence,
+      long metadataVersion,
+      List<UnconfirmedGroup> unconfirmedGroups,
+      long timeMs) {
     List<Entry> entries =
         entriesBySequence.tailMap(afterSequence, false).values().stream()
             .limit(SubscriptionChanges.MAX_HISTORIES)
@@ -138,7 +143,8 @@ final class SubscriptionRegistry {
             ? lastSequence
             : entries.getLast().sequence(),
         entries.stream().map(Entry::history).toList(),
-        unconfirmedGroups);
+        unconfirmedGroups,
+        timeMs);
   }
 
   /** Returns whether {@code history} is that of a deletion which would be forgotten at once. */

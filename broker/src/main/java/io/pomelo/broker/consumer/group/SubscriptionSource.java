@@ -34,9 +34,13 @@ final class SubscriptionSource {
   private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long REFUSAL_RETRY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** A start that has not reached a group returns 1.5 s after another one has answered. */
+  private static final long CLOCK_TOLERANCE_MS = 1000;
+
   private final BrokerContext context;
   private final QueueTable queueTable;
   private final SubscriptionMerger merger;
+  private final GroupClock groupClock;
   private final int groupId;
   private final SourceCoverage coverage;
 
@@ -80,11 +84,13 @@ final class SubscriptionSource {
       BrokerContext context,
       QueueTable queueTable,
       SubscriptionMerger merger,
+      GroupClock groupClock,
       int groupId,
       long confirmedMs) {
     this.context = context;
     this.queueTable = queueTable;
     this.merger = merger;
+    this.groupClock = groupClock;
     this.groupId = groupId;
     deadlineNanos = context.clock().getMonotonicNanos();
     coverage = new SourceCoverage(confirmedMs, deadlineNanos);
@@ -201,6 +207,7 @@ final class SubscriptionSource {
     int nodeId = nodes.get(Math.floorMod(nodeIndex, nodes.size())).nodeId();
     long requestNumber = ++requestCount;
     long afterSequence = sequence;
+    long requestMs = groupClock.getTimeMs();
     isAwaitingResponse = true;
     deadlineNanos = nowNanos + RESPONSE_TIMEOUT_NANOS;
     sender.sendRequest(
@@ -215,7 +222,7 @@ final class SubscriptionSource {
             // slow.
             boolean isAccepted = afterSequence == sequence && unmergedHistories.isEmpty();
             if (isAccepted) {
-              acceptChanges(changes);
+              acceptChanges(changes, computeClockLeadMs(changes, requestMs));
             }
             if (isAwaitingResponse && requestNumber == requestCount) {
               isAwaitingResponse = false;
@@ -252,9 +259,21 @@ final class SubscriptionSource {
     }
   }
 
-  private void acceptChanges(SubscriptionChanges changes) {
+  /**
+   * Returns the most by which the other group's time is ahead, or 0 unless it certainly exceeds the
+   * tolerance. A start in a group that is behind needs no correction, since it skips nothing.
+   */
+  private long computeClockLeadMs(SubscriptionChanges changes, long requestMs) {
+    return requestMs > 0 && changes.timeMs() - groupClock.getTimeMs() > CLOCK_TOLERANCE_MS
+        ? changes.timeMs() - requestMs
+        : 0;
+  }
+
+  private void acceptChanges(SubscriptionChanges changes, long clockLeadMs) {
     hasAnswered = true;
-    unmergedHistories.addAll(changes.histories());
+    changes
+        .histories()
+        .forEach(history -> unmergedHistories.add(merger.convertStart(history, clockLeadMs)));
     boolean hasFutureTopic =
         changes.metadataVersion() > queueTable.getMetadata().getVersion()
             && changes.histories().stream()

@@ -47,6 +47,7 @@ public final class SubscriptionSynchronizer {
   private final QueueTable queueTable;
   private final SubscriptionRegistry registry;
   private final SubscriptionMerger merger;
+  private final GroupClock groupClock;
   private final SubscriptionHorizon horizon;
   private final LatestStarts latestStarts;
   private final StartAligner startAligner;
@@ -76,6 +77,7 @@ public final class SubscriptionSynchronizer {
     queueTable = state.getQueueTable();
     registry = state.getRegistry();
     merger = new SubscriptionMerger(context, state);
+    groupClock = new GroupClock(context);
     horizon = new SubscriptionHorizon(context, state, () -> activeSources);
     startAligner = new StartAligner(context, state);
     latestStarts = new LatestStarts(context, state, merger, horizon);
@@ -87,7 +89,10 @@ public final class SubscriptionSynchronizer {
             (request, sequence) ->
                 request.sendResponse(
                     registry.listChanges(
-                        sequence, state.getMetadataVersion(), horizon.listUnconfirmedGroups())));
+                        sequence,
+                        state.getMetadataVersion(),
+                        horizon.listUnconfirmedGroups(),
+                        groupClock.getTimeMs())));
   }
 
   public SubscriptionHorizon getHorizon() {
@@ -131,8 +136,9 @@ public final class SubscriptionSynchronizer {
         && context.clock().getMonotonicNanos() - firstRoundDeadlineNanos < 0;
   }
 
-  /** Does nothing unless this replica leads. */
+  /** Sends nothing unless this replica leads. */
   public void poll(NodeRequestSender sender) {
+    groupClock.observeCommands();
     if (!context.log().isLeader() || !registry.isEnabled()) {
       return;
     }
@@ -284,7 +290,8 @@ public final class SubscriptionSynchronizer {
 
   private SubscriptionSource getOrAddSource(int groupId, long confirmedMs) {
     return sourcesByGroupId.computeIfAbsent(
-        groupId, _ -> new SubscriptionSource(context, queueTable, merger, groupId, confirmedMs));
+        groupId,
+        _ -> new SubscriptionSource(context, queueTable, merger, groupClock, groupId, confirmedMs));
   }
 
   /** See {@link StartAligner#mayMoveBack}. */
