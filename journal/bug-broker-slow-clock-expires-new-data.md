@@ -8,5 +8,8 @@
 - **Elsewhere.** See [the fast clock](bug-broker-fast-leader-clock-stamps-future.md) and [sessions](bug-broker-clock-step-expires-sessions.md).
 - **Test.** `EntryTimestampTest`. The three symptoms are gone on real processes.
 - **Remaining limit.** If only two nodes return from an outage of the whole group, no monotonic clock spans it. A slow clock after a
-  long outage then gives the same readings as a fast one after a short outage.
+  long outage then gives the same readings as a fast one after a short outage: with a last timestamp of 0, both read 1 h and 3 h. So no choice of
+  timestamp is right in both cases. `#slowClockStampsNoEntryWhenTwoNodesReturnFromALongOutage` is an expected failure, and
+  `#fastClockStampsNoEntryWhenTwoNodesReturnFromAShortOutage` keeps the opposite case. A fix would need a second, upper timestamp in each entry for
+  the start of ages, and was not built.
 - **Cost.** One empty entry every 5 s in an idle group with a skewed clock.
