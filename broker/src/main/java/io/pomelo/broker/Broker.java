@@ -161,7 +161,8 @@ public final class Broker implements StateMachine, RequestHandler {
             consumers,
             new InspectionService(context, queues, timers, transactions, consumers),
             growth,
-            new RetentionService(context, queues, consumers, diskUsage, liveRecords, quotas),
+            new RetentionService(
+                context, queues, timers, transactions, consumers, diskUsage, liveRecords, quotas),
             quotas,
             // Last, so that a snapshot sends its large, long-lived files after the others.
             compaction);

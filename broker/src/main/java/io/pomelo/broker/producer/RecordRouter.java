@@ -208,7 +208,8 @@ final class RecordRouter {
     }
     String quotaMessage =
         quotas.hasViolations() ? quotas.findRefusalMessage(topic.topicId()) : null;
-    if (quotaMessage != null) {
+    if (quotaMessage != null
+        && (wouldBePending(records, index) || quotas.refusesAllSends(topic.topicId()))) {
       return new Refusal(ErrorCode.BACKLOG_QUOTA_EXCEEDED, quotaMessage);
     }
     if (session.isKeyRejected(OrderKey.ofRecord(records, index))) {
@@ -231,6 +232,12 @@ final class RecordRouter {
       return TOO_MANY_OVERDUE_SECONDS;
     }
     return timers.isSecondFull(deliverAtMs) ? SECOND_FULL : null;
+  }
+
+  private boolean wouldBePending(ByteBuf records, int index) {
+    return MessageRecord.hasFlag(records, index, MessageRecord.FLAG_TRANSACTIONAL)
+        || MessageRecord.getDeliverAtMs(records, index) != MessageRecord.NOT_DELAYED
+        || transactions.getKeyBacklog(records, index) > 0;
   }
 
   private @Nullable Refusal checkKeyBacklog(TopicMetadata topic, int keyBacklog) {

@@ -44,9 +44,21 @@ public final class BacklogQuotas implements BrokerComponent {
     return !messagesByTopicId.isEmpty();
   }
 
-  /** Returns why sends to the topic are refused, or null if they are accepted. It is replicated. */
+  /** Returns why sends to the topic are refused, or null if all are accepted. It is replicated. */
   public @Nullable String findRefusalMessage(int topicId) {
     return messagesByTopicId.get(topicId);
+  }
+
+  /** Returns whether the topic refuses even the messages that would become visible at once. */
+  public boolean refusesAllSends(int topicId) {
+    QuotaViolation violation = violationsByTopicId.get(topicId);
+    return violation != null && !violation.concernsPendingMessages();
+  }
+
+  List<QuotaViolation> listPendingViolations() {
+    return violationsByTopicId.values().stream()
+        .filter(QuotaViolation::concernsPendingMessages)
+        .toList();
   }
 
   @Override

@@ -231,7 +231,7 @@ public final class DiskUsage {
         + compacted.getRetiredDiskBytes();
   }
 
-  private long getRetainedBytes() {
+  long getRetainedBytes() {
     return countBytesFrom(getRetainedStartPosition());
   }
 

@@ -16,6 +16,12 @@ record QuotaViolation(int topicId, String consumerGroup, long quotaBytes) implem
   /** Stands for the subscriptions of another broker group. It is no valid consumer group name. */
   static final String UNKNOWN_GROUP = "?";
 
+  /**
+   * Stands for the topic's timers and held messages, whose excess refuses only further ones. It is
+   * no valid consumer group name, and needs format version 3.
+   */
+  static final String PENDING_MESSAGES = "@";
+
   static QuotaViolation decode(ByteBuf source) {
     return new QuotaViolation(
         Wire.readVarInt(source), Wire.readString(source), Wire.readVarLong(source));
@@ -38,6 +44,10 @@ record QuotaViolation(int topicId, String consumerGroup, long quotaBytes) implem
         && Math.abs(quotaBytes - other.quotaBytes) <= quotaBytes / 8;
   }
 
+  boolean concernsPendingMessages() {
+    return consumerGroup.equals(PENDING_MESSAGES);
+  }
+
   String formatMessage() {
     return "the topic exceeds its backlog-quota of "
         + Units.formatSize(quotaBytes)
@@ -45,6 +55,8 @@ record QuotaViolation(int topicId, String consumerGroup, long quotaBytes) implem
         + switch (consumerGroup) {
           case UNKNOWN_GROUP ->
               "its messages cannot expire until the subscriptions of another broker group are copied; restore the group that 'pomelo cluster health' names, or raise the quota with 'pomelo topic alter --backlog-quota'";
+          case PENDING_MESSAGES ->
+              "its pending timers and open transactions take that much, so further ones are refused; cancel or decide them, or raise the quota with 'pomelo topic alter --backlog-quota'";
           case SubscriptionId.RESOLVING_GROUP ->
               "its dead letters are unresolved; redeliver or discard them with 'pomelo dead-letter', or raise the quota with 'pomelo topic alter --backlog-quota'";
           case "" ->

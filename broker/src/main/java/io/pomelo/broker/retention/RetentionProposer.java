@@ -38,6 +38,10 @@ final class RetentionProposer {
   private final BacklogQuotas quotas;
   private final TopicSizeScan.Meters meters;
   private final ReclaimPlanner reclaimPlanner;
+  private final PendingSizeMeter pendingSizes;
+
+  /** Whether {@link #pendingSizes} has changed since the last size scan began. */
+  private boolean havePendingSizesChanged;
 
   private @Nullable TopicSizeScan sizeScan;
   private @Nullable ExpiryScan expiryScan;
@@ -73,15 +77,17 @@ final class RetentionProposer {
       ConsumerService consumers,
       DiskUsage diskUsage,
       LiveRecords liveRecords,
-      BacklogQuotas quotas) {
+      BacklogQuotas quotas,
+      PendingSizeMeter pendingSizes) {
     this.context = context;
     this.queues = queues;
     this.consumers = consumers;
     this.diskUsage = diskUsage;
     this.quotas = quotas;
+    this.pendingSizes = pendingSizes;
     meters = new TopicSizeScan.Meters(queues);
     for (TopicMetadata topic : queues.getMetadata().listTopics()) {
-      if (quotas.findRefusalMessage(topic.topicId()) == null) {
+      if (!quotas.refusesAllSends(topic.topicId())) {
         meters.replays().inheritTopic(topic.topicId());
       }
     }
@@ -93,6 +99,11 @@ final class RetentionProposer {
 
   void poll() {
     reclaimPlanner.poll();
+    if (context.log().getFormatVersion() >= FormatVersion.V3) {
+      havePendingSizesChanged |=
+          pendingSizes.advanceMeasurement(
+              getQuotaCapacityBytes(), diskUsage.getRetainedBytes(), quotas.hasViolations());
+    }
     long nowNanos = context.clock().getMonotonicNanos();
     if (sizeScan == null && expiryScan == null && !isAwaitingRound) {
       startScanIfDue(nowNanos);
@@ -158,12 +169,14 @@ final class RetentionProposer {
         Math.abs(getQuotaCapacityBytes() - sizeScanCapacityBytes)
             > sizeScanCapacityBytes / SIZE_SCANS_PER_BUDGET;
     if (!hasCapacityChanged
+        && !havePendingSizesChanged
         && (appliedPosition - sizeScanPosition < minAppliedBytes
             || areTopicsWithinLimits(nowNanos))) {
       if (isExpiryScanDue(nowNanos)) {
         startExpiryScan(new Long2LongHashMap(0));
       }
     } else if (appliedPosition >= proposedPosition) {
+      havePendingSizesChanged = false;
       sizeScanPosition = appliedPosition;
       sizeScanPolicyVersion = policyVersion;
       sizeScanPublishedBytes = queues.getTotalPublishedBytes();
@@ -174,6 +187,8 @@ final class RetentionProposer {
               queues,
               consumers,
               meters,
+              pendingSizes.getBytesByTopicId(),
+              pendingSizes.hasResult() ? List.of() : quotas.listPendingViolations(),
               measureSpace(sizeScanCapacityBytes),
               measureSpace(context.options().diskBudgetBytes()));
     }

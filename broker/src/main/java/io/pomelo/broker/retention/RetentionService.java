@@ -6,6 +6,8 @@ import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.broker.core.Command;
 import io.pomelo.broker.core.CommandType;
 import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.broker.timer.TimerService;
+import io.pomelo.broker.transaction.TransactionService;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.node.HealthCause;
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class RetentionService implements BrokerComponent {
   private final BrokerContext context;
   private final QueueTable queues;
+  private final TimerService timers;
+  private final TransactionService transactions;
   private final ConsumerService consumers;
   private final DiskUsage diskUsage;
   private final LiveRecords liveRecords;
@@ -33,12 +37,16 @@ public final class RetentionService implements BrokerComponent {
   public RetentionService(
       BrokerContext context,
       QueueTable queues,
+      TimerService timers,
+      TransactionService transactions,
       ConsumerService consumers,
       DiskUsage diskUsage,
       LiveRecords liveRecords,
       BacklogQuotas quotas) {
     this.context = context;
     this.queues = queues;
+    this.timers = timers;
+    this.transactions = transactions;
     this.consumers = consumers;
     this.diskUsage = diskUsage;
     this.liveRecords = liveRecords;
@@ -58,7 +66,15 @@ public final class RetentionService implements BrokerComponent {
 
   @Override
   public void onLeadershipGained() {
-    proposer = new RetentionProposer(context, queues, consumers, diskUsage, liveRecords, quotas);
+    proposer =
+        new RetentionProposer(
+            context,
+            queues,
+            consumers,
+            diskUsage,
+            liveRecords,
+            quotas,
+            new PendingSizeMeter(context, queues, timers, transactions));
   }
 
   @Override

@@ -44,6 +44,9 @@ final class TopicSizeScan {
   private static final double AVAILABLE_SHARE_PER_TOPIC = 2.0 / 3;
   private static final double MIN_QUOTA_SHARE = 0.001;
 
+  /** Above the backlogs' share, so that stalled topics stop no other topic's timers. */
+  private static final double TOTAL_PENDING_SHARE = 0.80;
+
   /**
    * The default quota ignores a backlog this young while consumers read it. On a small disk, the
    * messages between two offset commits can exceed the quota, and should cause only backpressure.
@@ -84,6 +87,9 @@ final class TopicSizeScan {
   private final QueueTable queues;
   private final ConsumerService consumers;
   private final ReplayAllowances replays;
+  private final Long2LongHashMap pendingBytesByTopicId;
+  private final long totalPendingBytes;
+  private final List<QuotaViolation> inheritedViolations;
   private final Space diskSpace;
   private final Space budgetSpace;
   private final Deque<IndexWalk> walks = new ArrayDeque<>();
@@ -92,13 +98,24 @@ final class TopicSizeScan {
   private final Long2LongHashMap cutoffsByTopicId = new Long2LongHashMap(0);
   private long headroomBytes;
 
+  /** {@code inheritedViolations} stay in force, because no pending size is known yet. */
   TopicSizeScan(
       BrokerContext context,
       QueueTable queues,
       ConsumerService consumers,
       Meters meters,
+      Long2LongHashMap pendingBytesByTopicId,
+      List<QuotaViolation> inheritedViolations,
       Space diskSpace,
       Space budgetSpace) {
+    this.pendingBytesByTopicId = pendingBytesByTopicId;
+    this.inheritedViolations = inheritedViolations;
+    totalPendingBytes =
+        queues
+            .getMetadata()
+            .streamTopics()
+            .mapToLong(topic -> pendingBytesByTopicId.get(topic.topicId()))
+            .sum();
     this.diskSpace = diskSpace;
     this.budgetSpace = budgetSpace;
     this.context = context;
@@ -197,8 +214,37 @@ final class TopicSizeScan {
         unevaluatedTopics.stream()
             .mapToLong(measured -> estimateDiskBytes(measured.backlog()))
             .sum();
-    unevaluatedTopics.forEach(measured -> evaluateTopic(measured, totalBacklogBytes));
+    for (MeasuredTopic measured : unevaluatedTopics) {
+      int violationCount = violations.size();
+      evaluateTopic(measured, totalBacklogBytes);
+      if (violations.size() == violationCount) {
+        evaluatePendingMessages(measured.topic(), totalBacklogBytes);
+      }
+    }
     unevaluatedTopics.clear();
+  }
+
+  /** An explicit quota can only raise the limit, because a small one is meant for consumer lag. */
+  private void evaluatePendingMessages(TopicMetadata topic, long totalBacklogBytes) {
+    long pendingBytes = pendingBytesByTopicId.get(topic.topicId());
+    long capacityBytes = diskSpace.capacityBytes();
+    long otherBytes = totalBacklogBytes + totalPendingBytes - pendingBytes;
+    long defaultBytes =
+        computeShareBytes(capacityBytes, (long) (capacityBytes * TOTAL_PENDING_SHARE) - otherBytes);
+    long quotaBytes = Math.max(topic.config().backlogQuotaBytes(), Blocks.alignUp(defaultBytes));
+    if (pendingBytes > quotaBytes) {
+      violations.add(
+          new QuotaViolation(topic.topicId(), QuotaViolation.PENDING_MESSAGES, quotaBytes));
+    } else {
+      inheritedViolations.stream()
+          .filter(violation -> violation.topicId() == topic.topicId())
+          .forEach(violations::add);
+    }
+  }
+
+  private static long computeShareBytes(long capacityBytes, long availableBytes) {
+    return (long)
+        Math.max(capacityBytes * MIN_QUOTA_SHARE, availableBytes * AVAILABLE_SHARE_PER_TOPIC);
   }
 
   /** Returns a size of records like those in {@code measurement}, without their index entries. */
@@ -207,10 +253,8 @@ final class TopicSizeScan {
     long usedBytes = estimateDiskBytes(measurement);
     double recordShare =
         usedBytes == 0 ? 1 : (double) measurement.getTotalBytes() / (double) usedBytes;
-    long availableBytes = unusedDiskBytes + usedBytes;
-    double diskBytes =
-        Math.max(capacityBytes * MIN_QUOTA_SHARE, availableBytes * AVAILABLE_SHARE_PER_TOPIC);
-    return Blocks.alignUp((long) (diskBytes * recordShare));
+    long diskBytes = computeShareBytes(capacityBytes, unusedDiskBytes + usedBytes);
+    return Blocks.alignUp((long) ((double) diskBytes * recordShare));
   }
 
   /** Includes each message's index entry, and its copy in the journal, whose size is bounded. */
@@ -230,13 +274,14 @@ final class TopicSizeScan {
       searchCutoff(topicId, measured.retained(), config.retentionBytes());
     }
     // Dropping cannot be undone, so it follows the budget, which other programs' files do not
-    // change.
+    // change. Nor does it follow the pending sizes, which may be out of date.
     boolean isDropping = config.backlogPolicy() == BacklogPolicy.DROP;
+    Quotas diskQuotas = computeQuotas(measured, diskSpace, totalBacklogBytes + totalPendingBytes);
     Quotas quotas =
-        computeQuotas(measured, isDropping ? budgetSpace : diskSpace, totalBacklogBytes);
+        isDropping ? computeQuotas(measured, budgetSpace, totalBacklogBytes) : diskQuotas;
     long quotaBytes = quotas.backlogBytes();
     if (isDropping && config.backlogQuotaBytes() == 0) {
-      long diskQuotaBytes = computeQuotas(measured, diskSpace, totalBacklogBytes).backlogBytes();
+      long diskQuotaBytes = diskQuotas.backlogBytes();
       quotaBytes =
           Math.min(
               quotaBytes, Blocks.alignUp((long) (diskQuotaBytes * DROP_POLICY_REFUSAL_FACTOR)));

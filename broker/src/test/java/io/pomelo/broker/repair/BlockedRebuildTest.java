@@ -101,8 +101,9 @@ class BlockedRebuildTest {
     follower.start();
 
     fixture.brokers.awaitRecovery(follower);
-    assertThat(RepairFixture.hasInstalledSnapshot(follower)).isTrue();
     fixture.brokers.assertBodies(fixture.orders, fixture.sentBodies);
+    // The old state's directory is deleted in the background.
+    assertThat(RepairFixture.hasInstalledSnapshot(follower)).isTrue();
   }
 
   @Test

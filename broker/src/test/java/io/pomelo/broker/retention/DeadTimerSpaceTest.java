@@ -6,6 +6,7 @@ import io.pomelo.broker.TestMessage;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
+import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
@@ -19,7 +20,9 @@ import org.junit.jupiter.api.Test;
 /** Three replicas whose disk budget is full of timers. */
 class DeadTimerSpaceTest {
   private final BrokerGroup brokers = new BrokerGroup();
-  private final TopicMetadata reminders = brokers.createTopic("reminders", TopicConfig.DEFAULT);
+  private final TopicMetadata reminders =
+      brokers.createTopic(
+          "reminders", TopicConfig.DEFAULT.withBacklogQuota(Long.MAX_VALUE, BacklogPolicy.REFUSE));
   private final String body = "x".repeat(8 << 10);
 
   @Test

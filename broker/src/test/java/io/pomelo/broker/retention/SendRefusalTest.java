@@ -6,12 +6,20 @@ import io.pomelo.broker.Broker;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
 import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.TopicConfig;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.producer.ProduceResponse;
+import io.pomelo.protocol.timer.CancelTimersRequest;
+import io.pomelo.protocol.timer.CancelTimersRequest.Timer;
 import io.pomelo.raft.config.ReplicaOptions;
 import io.pomelo.raft.simulation.SimulatedGroup;
 import io.pomelo.storage.log.LogOptions;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -24,7 +32,6 @@ class SendRefusalTest {
   private final BrokerGroup brokers = new BrokerGroup();
 
   @Test
-  @ExpectedFailure(bug = "broker-pending-timers-fill-disk", message = "disk-budget allows")
   void pendingTimersOfOneTopicLeaveOtherTopicsWritable() {
     TestMessage timer =
         TestMessage.of(brokers.createTopic("reminders", TopicConfig.DEFAULT), "a", BODY)
@@ -34,6 +41,45 @@ class SendRefusalTest {
     }
 
     brokers.sendTraffic(0.01);
+  }
+
+  @Test
+  void halfMessagesOfOneTopicLeaveOtherTopicsWritable() {
+    TopicMetadata orders = brokers.createTopic("orders", TopicConfig.DEFAULT);
+    brokers.producer.prepare(TestMessage.of(orders, "a", "open"));
+    while (brokers.producer.sendBatch(TestMessage.of(orders, "a", BODY)).rejections().isEmpty()) {
+      brokers.group.runFor(100);
+    }
+
+    brokers.producer.send(TestMessage.of(orders, "b", "another key"));
+    brokers.sendTraffic(0.01);
+  }
+
+  @Test
+  void timersAreRefusedUnderANewLeaderUntilTheEarlierOnesAreCancelled() {
+    TopicMetadata reminders = brokers.createTopic("reminders", TopicConfig.DEFAULT);
+    TestMessage timer =
+        TestMessage.of(reminders, "a", BODY).withDeliverAtMs(brokers.getWallTimeMs() + 3_600_000);
+    List<Timer> handles = new ArrayList<>();
+    for (ProduceResponse response = brokers.producer.sendBatch(timer);
+        response.rejections().isEmpty();
+        response = brokers.producer.sendBatch(timer)) {
+      handles.add(new Timer(response.firstRecordPosition(), timer.deliverAtMs()));
+      brokers.group.runFor(100);
+    }
+    brokers.group.awaitLeader().kill();
+    brokers.group.runFor(6000);
+
+    TestProducer producer = new TestProducer(brokers, "");
+    assertThat(producer.sendBatch(timer).rejections())
+        .singleElement()
+        .matches(rejection -> rejection.message().contains("pending timers"));
+    producer.send(TestMessage.of(reminders, "a", "not delayed"));
+
+    brokers.executeRequest(
+        new RecordingConnection(), FrameType.CANCEL_TIMERS, new CancelTimersRequest(handles));
+    brokers.group.runFor(3000);
+    producer.send(timer);
   }
 
   @Test

@@ -43,6 +43,18 @@ public final class TimerTargetScan {
             visitor.visitTimer(ScheduleEvents.getTargetQueueId(events.getAttribute(index)), dueMs));
   }
 
+  /** Like {@link #advanceScan}, but reports each timer's record. */
+  public ScanStatus advanceRecordScan(TimerSink visitor) throws IOException {
+    return visitEvents(
+        (events, index, _) ->
+            visitor.publishMessage(
+                ScheduleEvents.getTargetQueueId(events.getAttribute(index)),
+                events.getPosition(index),
+                events.getSize(index),
+                events.getTagHash(index),
+                events.getKeyHash(index)));
+  }
+
   ScanStatus visitEvents(BucketScan.Visitor visitor) throws IOException {
     for (int cost = 0; cost < ReferenceScan.STEP_REFERENCES; cost += SEEK_COST) {
       if (scan == null) {

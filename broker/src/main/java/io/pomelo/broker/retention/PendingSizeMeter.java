@@ -1,0 +1,169 @@
+package io.pomelo.broker.retention;
+
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.broker.timer.TimerService;
+import io.pomelo.broker.transaction.HeldMessageScan;
+import io.pomelo.broker.transaction.TransactionService;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.storage.compaction.ScanStatus;
+import io.pomelo.storage.queue.EntryBatch;
+import io.pomelo.storage.schedule.TimerTargetScan;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Measures each topic's <i>pending</i> messages during one term of leadership: its live timers, its
+ * half messages and the messages behind those. A pass reads all timers, so it runs only when their
+ * size may have changed by a noticeable part of the capacity.
+ */
+final class PendingSizeMeter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PendingSizeMeter.class);
+
+  /** All messages together must take 47% of the capacity before any exceed an automatic quota. */
+  private static final double MIN_RETAINED_SHARE = 0.40;
+
+  private static final int PASSES_PER_CAPACITY = 64;
+
+  // The pause after a pass, as a multiple of its duration. The log's growth shows no cancellation
+  // or deletion, so those are found by the periodic passes, which are frequent during a refusal.
+  private static final int SHORT_PAUSE_FACTOR = 4;
+  private static final int LONG_PAUSE_FACTOR = 100;
+  private static final long MIN_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final BrokerContext context;
+  private final QueueTable queues;
+  private final TimerService timers;
+  private final TransactionService transactions;
+
+  private Long2LongHashMap bytesByTopicId = new Long2LongHashMap(0);
+  private boolean hasResult;
+  private long totalBytes;
+
+  // The running or the last pass.
+  private Long2LongHashMap partialBytesByTopicId = new Long2LongHashMap(0);
+  private @Nullable TimerTargetScan timerScan;
+  private long nextHeldRow;
+  private long startUnpublishedBytes;
+  private long startNanos;
+  private long endNanos;
+
+  PendingSizeMeter(
+      BrokerContext context,
+      QueueTable queues,
+      TimerService timers,
+      TransactionService transactions) {
+    this.context = context;
+    this.queues = queues;
+    this.timers = timers;
+    this.transactions = transactions;
+    startNanos = context.clock().getMonotonicNanos() - MIN_PERIOD_NANOS;
+    endNanos = startNanos;
+  }
+
+  boolean hasResult() {
+    return hasResult;
+  }
+
+  /** Returns the disk space of the records and their schedule events. It is never changed. */
+  Long2LongHashMap getBytesByTopicId() {
+    return bytesByTopicId;
+  }
+
+  /** Does a bounded amount of work, and returns whether the sizes have changed. */
+  boolean advanceMeasurement(long capacityBytes, long retainedBytes, boolean areSendsRefused) {
+    if (timerScan == null
+        && !areSendsRefused
+        && retainedBytes < (long) (capacityBytes * MIN_RETAINED_SHARE)) {
+      if (hasResult) {
+        bytesByTopicId = new Long2LongHashMap(0);
+        hasResult = false;
+      }
+      return false;
+    }
+    if (timerScan == null && isPassDue(capacityBytes / PASSES_PER_CAPACITY, areSendsRefused)) {
+      timerScan = timers.scanTargets();
+      partialBytesByTopicId = new Long2LongHashMap(0);
+      nextHeldRow = 0;
+      startUnpublishedBytes = getUnpublishedBytes();
+      startNanos = context.clock().getMonotonicNanos();
+    }
+    if (timerScan == null) {
+      return false;
+    }
+    try {
+      ScanStatus status = advancePass(timerScan);
+      if (status == ScanStatus.YIELDED) {
+        context.requestPoll();
+      }
+      if (status != ScanStatus.COMPLETE) {
+        return false;
+      }
+    } catch (IOException e) {
+      LOGGER.debug("Measuring the pending timers is postponed", e);
+      endPass();
+      return false;
+    }
+    endPass();
+    boolean hasChanged = !hasResult || !partialBytesByTopicId.equals(bytesByTopicId);
+    hasResult = true;
+    bytesByTopicId = partialBytesByTopicId;
+    totalBytes = bytesByTopicId.values().stream().mapToLong(Long::longValue).sum();
+    return hasChanged;
+  }
+
+  private boolean isPassDue(long thresholdBytes, boolean areSendsRefused) {
+    long pauseNanos = context.clock().getMonotonicNanos() - endNanos;
+    long durationNanos = endNanos - startNanos;
+    if (pauseNanos < SHORT_PAUSE_FACTOR * durationNanos) {
+      return false;
+    }
+    if (Math.abs(getUnpublishedBytes() - startUnpublishedBytes) >= thresholdBytes) {
+      return true;
+    }
+    return pauseNanos >= MIN_PERIOD_NANOS
+        && (!hasResult
+            || (areSendsRefused && totalBytes > 0)
+            || (totalBytes >= thresholdBytes && pauseNanos >= LONG_PAUSE_FACTOR * durationNanos));
+  }
+
+  /** Returns a counter that grows by at least as much as the pending records do. */
+  private long getUnpublishedBytes() {
+    return context.dispatcher().getCommandPosition() - queues.getTotalPublishedBytes();
+  }
+
+  /** A delayed half message becomes a timer, so this order misses none. */
+  private ScanStatus advancePass(TimerTargetScan scan) throws IOException {
+    if (nextHeldRow >= 0) {
+      HeldMessageScan held = transactions.scanHeldMessages(nextHeldRow);
+      while (held.nextMessage()) {
+        addMessage(held.getQueueId(), held.getPosition(), held.getSize());
+      }
+      if (!held.isComplete()) {
+        nextHeldRow = held.getRow() + 1L;
+        return ScanStatus.YIELDED;
+      }
+      nextHeldRow = -1;
+    }
+    return scan.advanceRecordScan(
+        (queueId, position, size, _, _) -> addMessage(queueId, position, size));
+  }
+
+  private void addMessage(int queueId, long position, int size) {
+    TopicMetadata topic = queues.findTopic(queueId, position);
+    if (topic != null) {
+      partialBytesByTopicId.put(
+          topic.topicId(),
+          partialBytesByTopicId.get(topic.topicId()) + size + EntryBatch.ENTRY_BYTES);
+    }
+  }
+
+  private void endPass() {
+    timerScan = null;
+    endNanos = context.clock().getMonotonicNanos();
+  }
+}
