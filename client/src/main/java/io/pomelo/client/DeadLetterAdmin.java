@@ -28,7 +28,8 @@ public interface DeadLetterAdmin {
     REPUBLISH,
     DISCARD,
     /**
-     * Like {@link #REPUBLISH}, but trusts the dead letter's content and the topic that it names.
+     * Like {@link #REPUBLISH}, but trusts the dead letter's content. On a secured cluster, the
+     * consumer group must still subscribe to the topic that it names.
      */
     REPUBLISH_UNVERIFIED
   }

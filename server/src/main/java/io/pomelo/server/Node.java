@@ -199,6 +199,7 @@ public final class Node implements AutoCloseable {
     clientListener.close();
     rocketMqListener.close();
     httpListener.close();
+    peerNetwork.close();
     replicaThread.close();
     if (security != null) {
       security.close();

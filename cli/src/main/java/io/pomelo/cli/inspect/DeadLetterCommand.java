@@ -220,7 +220,7 @@ public final class DeadLetterCommand {
       @Option(
               names = "--unverified",
               description =
-                  "With --republish on a secured cluster: trust the topic and content of a dead letter whose original has expired. The group's consumers can forge both.")
+                  "With --republish on a secured cluster: trust the content of a dead letter whose original has expired. The group's consumers can forge it.")
           boolean isUnverified,
       @Mixin ForceOption force,
       @Mixin ClientOptions clientOptions,

@@ -117,14 +117,18 @@ final class DeadLetterMover {
               subscriptions ->
                   readsRetryTopic(subscriptions) ? redeliverCopies(ids) : redeliverOriginals(ids));
     }
-    if (resolution == Resolution.REPUBLISH && cluster.getRuntime().isSecured()) {
+    if (cluster.getRuntime().isSecured()) {
       return listSubscriptions()
           .thenCompose(
               subscriptions ->
                   resolveBatches(
                       ids,
                       /* copiesBodies= */ true,
-                      letters -> republishOriginals(letters, subscriptions)));
+                      letters ->
+                          resolution == Resolution.REPUBLISH
+                              ? republishOriginals(letters, subscriptions)
+                              : sendCopies(
+                                  letters, letter -> createUnverifiedCopy(letter, subscriptions))));
     }
     return resolveBatches(
         ids,
@@ -276,12 +280,27 @@ final class DeadLetterMover {
                             original, original.topic(), original.properties())));
   }
 
+  /** The content cannot be verified without the original, but the topic can. */
+  private static Message createUnverifiedCopy(
+      DeadLetter letter, List<SubscriptionTotals> subscriptions) {
+    Message copy = DeadLetters.createRepublishedCopy(letter);
+    if (!isSubscribed(copy.getTopic(), subscriptions)) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT,
+          "dead letter %s names topic '%s', to which its consumer group does not subscribe"
+              .formatted(letter.copy().messageId(), copy.getTopic()));
+    }
+    return copy;
+  }
+
+  private static boolean isSubscribed(String topic, List<SubscriptionTotals> subscriptions) {
+    return subscriptions.stream().anyMatch(subscription -> subscription.topic().equals(topic));
+  }
+
   private static MessageDetails verifyOriginal(
       DeadLetter letter, MessageDetails original, List<SubscriptionTotals> subscriptions) {
     DeadLetters.checkVisible(original);
-    if (!original.topic().equals(letter.topic())
-        || subscriptions.stream()
-            .noneMatch(subscription -> subscription.topic().equals(original.topic()))) {
+    if (!original.topic().equals(letter.topic()) || !isSubscribed(letter.topic(), subscriptions)) {
       throw new PomeloException(
           ErrorCode.INVALID_ARGUMENT,
           "dead letter %s names topic '%s', but its consumer group does not receive message %s from there"

@@ -2,6 +2,9 @@ package io.pomelo.server.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.pomelo.protocol.metadata.NodeMetadata;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.server.config.HostPort;
@@ -19,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Carries Raft messages between nodes, on the replica thread. Each node connects on demand to those
  * it sends to, so a pair has one connection in each direction and never negotiates which to keep.
  */
-public final class PeerNetwork {
+public final class PeerNetwork implements AutoCloseable {
   /** After a partition, a new connection works long before TCP's backoff would retransmit. */
   static final Duration UNACKNOWLEDGED_TIMEOUT = Duration.ofSeconds(3);
 
@@ -29,6 +32,10 @@ public final class PeerNetwork {
   private final @Nullable NodeSecurity security;
   private final Int2ObjectHashMap<PeerSender> senders = new Int2ObjectHashMap<>();
   private final @Nullable PeerCompressor compressor;
+
+  /** Serves a secured connection until it has proved to be a node's. Anyone can cause that work. */
+  private final @Nullable EventLoopGroup handshakeThread;
+
   private @Nullable ClientListener relayListener;
   private long topologyVersion;
 
@@ -43,6 +50,13 @@ public final class PeerNetwork {
     this.replicaThread = replicaThread;
     this.handler = handler;
     this.security = security;
+    SocketTransport transport = SocketTransport.selectAvailable(options.useIoUring());
+    // An io_uring channel has reads in flight, so it stays on the loop that submitted them.
+    handshakeThread =
+        security == null || transport == SocketTransport.IO_URING
+            ? null
+            : new MultiThreadIoEventLoopGroup(
+                1, new DefaultThreadFactory("peer-handshake"), transport.createIoHandlerFactory());
   }
 
   /** Lets {@code listener} serve the clients that peers relay. Call it before binding. */
@@ -53,7 +67,18 @@ public final class PeerNetwork {
   /** Blocks until the port is bound. Called on another thread while the replica thread runs. */
   public void bindAddress(HostPort address) throws IOException {
     Sockets.bindListener(
-        replicaThread.getEventLoop(), address, Setting.PEER_PORT, this::initializeChannel);
+        handshakeThread == null ? replicaThread.getEventLoop() : handshakeThread,
+        address,
+        Setting.PEER_PORT,
+        this::initializeChannel);
+  }
+
+  /** Call it before closing the replica thread, which closes the connections of nodes. */
+  @Override
+  public void close() {
+    if (handshakeThread != null) {
+      Sockets.closeEventLoops(handshakeThread);
+    }
   }
 
   private void initializeChannel(Channel channel) {
@@ -61,6 +86,16 @@ public final class PeerNetwork {
     if (security != null) {
       security.securePeerChannel(channel);
     }
+    if (handshakeThread == null) {
+      addReceiver(channel);
+    } else {
+      channel
+          .pipeline()
+          .addLast(new EventLoopHandoff(replicaThread.getEventLoop(), this::addReceiver));
+    }
+  }
+
+  private void addReceiver(Channel channel) {
     channel
         .pipeline()
         .addLast(PeerFrameType.FRAME_DECODER_NAME, new PeerFrameDecoder())

@@ -135,6 +135,22 @@ class InspectionAuthorizationTest {
     assertThat(readBodies(topic)).containsExactly("body", "body", "forged");
   }
 
+  @Test
+  void unverifiedDeadLetterReachesOnlyATopicOfItsGroup() {
+    subscribeGroup();
+    cluster.admin.createTopic(TopicNames.getDeadLetterTopic(group), 1, TopicSettings.NONE);
+    String otherTopic = cluster.createTopic();
+    List<String> letter = forgeDeadLetter(otherTopic, "");
+    DeadLetterAdmin operator = cluster.admin.getDeadLetters();
+
+    assertFailsWith(
+        INVALID_ARGUMENT,
+        () -> operator.resolveDeadLetters(group, letter, Resolution.REPUBLISH_UNVERIFIED));
+
+    assertThat(readBodies(otherTopic)).isEmpty();
+    assertThat(operator.listDeadLetters(group, MessageQuery.ALL, 10)).hasSize(1);
+  }
+
   private void subscribeGroup() {
     owner.newConsumer(group).topics(topic).start(_ -> {}).close();
   }

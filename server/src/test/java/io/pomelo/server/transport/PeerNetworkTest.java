@@ -2,10 +2,14 @@ package io.pomelo.server.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslProvider;
+import io.pomelo.client.runtime.ConnectionSecurity;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
 import io.pomelo.protocol.node.BootstrapPlan;
@@ -13,16 +17,28 @@ import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.server.config.HostPort;
 import io.pomelo.server.config.IoOptions;
 import io.pomelo.server.config.NodeConfig;
+import io.pomelo.server.config.Settings;
+import io.pomelo.server.layout.ClusterDirectory;
+import io.pomelo.server.layout.ClusterSecurity;
 import io.pomelo.server.layout.FreePorts;
+import io.pomelo.server.layout.LoopbackLayout;
+import io.pomelo.server.security.NodeSecurity;
 import java.io.IOException;
+import java.net.SocketException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -55,6 +71,7 @@ class PeerNetworkTest {
 
   @AfterEach
   void stopPeers() {
+    peers.forEach(peer -> peer.network.close());
     peers.forEach(peer -> peer.thread.close());
     assertThat(failures).isEmpty();
   }
@@ -160,6 +177,61 @@ class PeerNetworkTest {
             });
   }
 
+  @Test
+  void securedPortNeedsTheReplicaThreadOnlyForNodes(@TempDir Path directory) throws IOException {
+    assumeFalse(SocketTransport.selectAvailable(options.useIoUring()) == SocketTransport.IO_URING);
+    LoopbackLayout.writeSettings(directory, 1, new Settings());
+    ClusterSecurity files = new ClusterSecurity(new ClusterDirectory(directory));
+    files.secureNodes(false);
+    JdkSslContext withoutCertificate =
+        (JdkSslContext)
+            ConnectionSecurity.configureClient(files.findAdminCredentials().getAuthorities())
+                .sslProvider(SslProvider.JDK)
+                .build();
+    try (NodeSecurity security =
+        NodeSecurity.loadIfConfigured(new ClusterDirectory(directory).readConfigs().getFirst())) {
+      Peer sender = new Peer(0, clusterPlan, security);
+      Peer receiver = new Peer(1, clusterPlan, security);
+      CompletableFuture<Void> isBlocked = new CompletableFuture<>();
+      CompletableFuture<Void> release = new CompletableFuture<>();
+      receiver.thread.execute(
+          () -> {
+            isBlocked.complete(null);
+            release.join();
+          });
+      isBlocked.join();
+      try (SSLSocket socket =
+          (SSLSocket)
+              withoutCertificate
+                  .context()
+                  .getSocketFactory()
+                  .createSocket(getAddress(1).host(), getAddress(1).port())) {
+        socket.setSoTimeout(30_000);
+        try {
+          socket.startHandshake();
+        } catch (SSLException | SocketException e) {
+          // The refusal of the missing certificate can overtake the client's last write.
+        }
+      } finally {
+        release.complete(null);
+      }
+
+      sender.sendMessage(PeerFrameType.BROKER_MESSAGE, 1);
+      sender.sendMessage(PeerFrameType.CONTROLLER_MESSAGE, 4 << 20);
+      sender.sendMessage(PeerFrameType.BROKER_MESSAGE, 3);
+
+      await()
+          .atMost(Duration.ofSeconds(60))
+          .untilAsserted(
+              () ->
+                  assertThat(receiver.messages)
+                      .containsExactly(
+                          new Received(PeerFrameType.BROKER_MESSAGE, 0, 1),
+                          new Received(PeerFrameType.CONTROLLER_MESSAGE, 0, 4 << 20),
+                          new Received(PeerFrameType.BROKER_MESSAGE, 0, 3)));
+    }
+  }
+
   private HostPort getAddress(int nodeId) {
     return new HostPort(NodeConfig.DEFAULT_HOST, basePort + nodeId);
   }
@@ -173,8 +245,12 @@ class PeerNetworkTest {
     volatile BootstrapPlan plan;
 
     Peer(int nodeId, BootstrapPlan plan) throws IOException {
+      this(nodeId, plan, null);
+    }
+
+    Peer(int nodeId, BootstrapPlan plan, NodeSecurity security) throws IOException {
       this.plan = plan;
-      network = new PeerNetwork(nodeId, options, thread, this, null);
+      network = new PeerNetwork(nodeId, options, thread, this, security);
       peers.add(this);
       thread.start();
       network.bindAddress(getAddress(nodeId));
