@@ -16,7 +16,7 @@ import java.util.List;
  *     even if its handler call may still be running
  * @param startMs 0, or the time of the subscription's start at the latest. Messages that became
  *     visible since then count as unacknowledged, and the request fails with METADATA_STALE while
- *     that start may still move back in one of the queues. It needs {@code ignoresSkippedCalls}
+ *     that start may still move back in one of the queues. It implies {@code ignoresSkippedCalls}
  */
 public record DescribeHandoverRequest(
     long requiredMetadataVersion,
@@ -28,6 +28,10 @@ public record DescribeHandoverRequest(
     implements Encodable {
   public static final int MAX_QUEUE_COUNT = 1024;
   public static final int MAX_TIMER_KEYS = 16_384;
+
+  public DescribeHandoverRequest {
+    ignoresSkippedCalls |= startMs != 0;
+  }
 
   public DescribeHandoverRequest(
       long requiredMetadataVersion, String consumerGroup, List<Integer> queueIds) {
