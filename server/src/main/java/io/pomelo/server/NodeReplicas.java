@@ -133,6 +133,7 @@ public final class NodeReplicas {
     synchronizer.poll();
     getBroker().getConsumers().getHandover().requestSubscribers(requestSender);
     getBroker().getConsumers().getSynchronizer().poll(requestSender);
+    getBroker().getConsumers().getHoldMonitor().poll(requestSender);
     getBroker().getBudgets().sendReport(nodeId, requestSender);
     findController().ifPresent(controller -> controller.requestReservations(requestSender));
     balancer.poll();

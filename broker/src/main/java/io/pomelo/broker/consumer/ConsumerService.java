@@ -10,6 +10,7 @@ import io.pomelo.broker.consumer.group.GroupCoordinator;
 import io.pomelo.broker.consumer.group.GroupState;
 import io.pomelo.broker.consumer.group.MemberFilterTable;
 import io.pomelo.broker.consumer.group.QueueReservations;
+import io.pomelo.broker.consumer.group.SealedHoldMonitor;
 import io.pomelo.broker.consumer.group.SelfAssignmentService;
 import io.pomelo.broker.consumer.group.SkippedCalls;
 import io.pomelo.broker.consumer.group.SubscriptionHandover;
@@ -44,6 +45,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
   private final BrokerComponent reservations;
   private final GroupCoordinator coordinator;
   private final SubscriptionHandover handover;
+  private final SealedHoldMonitor holdMonitor;
   private final SubscriptionSynchronizer synchronizer;
   private final SelfAssignmentService selfAssignments;
   private final MemberFilterTable memberFilters;
@@ -60,6 +62,7 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
 
     reservations = QueueReservations.createComponent(context, checkpoint, groups);
 
+    holdMonitor = new SealedHoldMonitor(context, queueTable);
     handover = new SubscriptionHandover(context, queueTable, groups);
     readScheduler = new ReadScheduler(context, queueTable);
     selfAssignments = new SelfAssignmentService(context, queueTable, groups, synchronizer);
@@ -77,6 +80,10 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
 
   public SubscriptionSynchronizer getSynchronizer() {
     return synchronizer;
+  }
+
+  public SealedHoldMonitor getHoldMonitor() {
+    return holdMonitor;
   }
 
   public SubscriptionHandover getHandover() {

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * One pass of the leader over all queues, which finds how far each may expire. A message expires by
  * its topic's age or size limit, or at any age if the disk needs space and the topic has a
  * subscription. Unless the topic's policy is to drop, expiry stops at the first unacknowledged
- * message.
+ * message. So it does in a successor whose keys may wait for a predecessor's transaction.
  *
  * <p>The pass spans many polls. A topic's result stays valid until it is altered or a subscription
  * is created or moved back: progress otherwise only advances, and new messages become visible above
@@ -35,11 +35,30 @@ final class ExpiryScan {
 
   private static final int MAX_READS_IN_FLIGHT = 8;
 
+  /** The time that consumers get for a released key's messages before a size limit drops them. */
+  static final long RELEASE_GRACE_MS = 30_000;
+
+  /**
+   * Visible positions by topic id; the missing value is 0.
+   *
+   * @param all below these, messages exceed a size limit of their topic
+   * @param acknowledged below these, acknowledged messages make space during an outage
+   */
+  record SizeCutoffs(Long2LongHashMap all, Long2LongHashMap acknowledged) {
+    SizeCutoffs() {
+      this(new Long2LongHashMap(0), new Long2LongHashMap(0));
+    }
+
+    boolean isEmpty() {
+      return all.isEmpty() && acknowledged.isEmpty();
+    }
+  }
+
   private final QueueTable queues;
   private final ConsumerService consumers;
   private final long nowMs;
   private final ReclaimCutoffs reclaimCutoffs;
-  private final Long2LongHashMap sizeCutoffsByTopicId;
+  private final SizeCutoffs sizeCutoffs;
   private final long[] positions;
   private final long[] acknowledgedPositions;
   private final Long2LongHashMap ageCutoffsByRetention = new Long2LongHashMap(-1);
@@ -63,14 +82,14 @@ final class ExpiryScan {
       ConsumerService consumers,
       long nowMs,
       ReclaimCutoffs reclaimCutoffs,
-      Long2LongHashMap sizeCutoffsByTopicId,
+      SizeCutoffs sizeCutoffs,
       long[] acknowledgedPositions) {
     this.acknowledgedPositions = acknowledgedPositions;
     this.queues = queues;
     this.consumers = consumers;
     this.nowMs = nowMs;
     this.reclaimCutoffs = reclaimCutoffs;
-    this.sizeCutoffsByTopicId = sizeCutoffsByTopicId;
+    this.sizeCutoffs = sizeCutoffs;
     positions = new long[queues.getRowLimit()];
   }
 
@@ -121,8 +140,7 @@ final class ExpiryScan {
   }
 
   private void scanQueue(int queueId, TopicMetadata topic) {
-    long topicCutoff = getTopicCutoff(topic);
-    long cutoff = Math.max(topicCutoff, reclaimCutoffs.getCutoff(queueId));
+    long cutoff = Math.max(getTopicCutoff(topic), reclaimCutoffs.getCutoff(queueId));
     if (!queues.hasRetainedMessages(queueId) || cutoff <= queues.getExpiredPosition(queueId)) {
       // An empty queue advances too, or its next message would retain the log from long ago.
       positions[QueueIds.getRow(queueId)] = cutoff;
@@ -137,7 +155,7 @@ final class ExpiryScan {
     QueueIndexStore indexStore = queues.getIndexStore();
     long offset = consumers.getLowestUnacknowledgedOffset(queueId);
     if (offset < 0 || dropsBacklog(topic)) {
-      raisePosition(queueId, Math.min(topicCutoff, cutoff));
+      raisePosition(queueId, getBacklogCutoff(queueId, topic));
     }
     if (offset < 0) {
       return;
@@ -200,7 +218,19 @@ final class ExpiryScan {
 
   private long getTopicCutoff(TopicMetadata topic) {
     return Math.max(
-        getAgeCutoff(topic.config().retentionMs()), sizeCutoffsByTopicId.get(topic.topicId()));
+        getAgeCutoff(topic.config().retentionMs()),
+        Math.max(
+            sizeCutoffs.all().get(topic.topicId()),
+            sizeCutoffs.acknowledged().get(topic.topicId())));
+  }
+
+  /** Returns the cutoff for messages that no subscription, or not every one, has acknowledged. */
+  private long getBacklogCutoff(int queueId, TopicMetadata topic) {
+    long retentionMs = topic.config().retentionMs();
+    long releaseAgeMs = consumers.getHoldMonitor().getReleaseAgeMs(topic, queueId);
+    return Math.max(
+        releaseAgeMs > retentionMs ? getAgeCutoff(retentionMs) : 0,
+        releaseAgeMs > RELEASE_GRACE_MS ? sizeCutoffs.all().get(topic.topicId()) : 0);
   }
 
   private long getAgeCutoff(long retentionMs) {

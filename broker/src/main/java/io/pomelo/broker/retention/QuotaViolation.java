@@ -22,6 +22,9 @@ record QuotaViolation(int topicId, String consumerGroup, long quotaBytes) implem
    */
   static final String PENDING_MESSAGES = "@";
 
+  /** Stands for the transactions of sealed queues. It is no valid consumer group name. */
+  static final String SEALED_TRANSACTIONS = "!";
+
   static QuotaViolation decode(ByteBuf source) {
     return new QuotaViolation(
         Wire.readVarInt(source), Wire.readString(source), Wire.readVarLong(source));
@@ -55,6 +58,8 @@ record QuotaViolation(int topicId, String consumerGroup, long quotaBytes) implem
         + switch (consumerGroup) {
           case UNKNOWN_GROUP ->
               "its messages cannot expire until the subscriptions of another broker group are copied; restore the group that 'pomelo cluster health' names, or raise the quota with 'pomelo topic alter --backlog-quota'";
+          case SEALED_TRANSACTIONS ->
+              "it drops nothing while messages may wait for a transaction of a sealed queue; decide it with 'pomelo transaction', or restore the group that 'pomelo cluster health' names";
           case PENDING_MESSAGES ->
               "its pending timers and open transactions take that much, so further ones are refused; cancel or decide them, or raise the quota with 'pomelo topic alter --backlog-quota'";
           case SubscriptionId.RESOLVING_GROUP ->

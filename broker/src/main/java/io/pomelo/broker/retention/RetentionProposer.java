@@ -9,7 +9,6 @@ import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -173,7 +172,7 @@ final class RetentionProposer {
         && (appliedPosition - sizeScanPosition < minAppliedBytes
             || areTopicsWithinLimits(nowNanos))) {
       if (isExpiryScanDue(nowNanos)) {
-        startExpiryScan(new Long2LongHashMap(0));
+        startExpiryScan(new ExpiryScan.SizeCutoffs());
       }
     } else if (appliedPosition >= proposedPosition) {
       havePendingSizesChanged = false;
@@ -223,8 +222,8 @@ final class RetentionProposer {
       violations.forEach(this::logIfNew);
       proposedPosition = quotas.proposeViolations(violations);
     }
-    if (!scan.getCutoffsByTopicId().isEmpty() || isExpiryScanDue(nowNanos)) {
-      startExpiryScan(scan.getCutoffsByTopicId());
+    if (!scan.getCutoffs().isEmpty() || isExpiryScanDue(nowNanos)) {
+      startExpiryScan(scan.getCutoffs());
     }
   }
 
@@ -235,7 +234,7 @@ final class RetentionProposer {
     }
   }
 
-  private void startExpiryScan(Long2LongHashMap cutoffsByTopicId) {
+  private void startExpiryScan(ExpiryScan.SizeCutoffs sizeCutoffs) {
     long nowMs = context.log().getMajorityWallTimeMs();
     if (nowMs != Long.MIN_VALUE) {
       ReclaimCutoffs reclaimCutoffs = reclaimPlanner.takeCutoffs();
@@ -247,7 +246,7 @@ final class RetentionProposer {
       }
       expiryScan =
           new ExpiryScan(
-              queues, consumers, nowMs, reclaimCutoffs, cutoffsByTopicId, acknowledgedPositions);
+              queues, consumers, nowMs, reclaimCutoffs, sizeCutoffs, acknowledgedPositions);
     }
   }
 }

@@ -59,6 +59,9 @@ final class TopicSizeScan {
    */
   private static final double DROP_POLICY_REFUSAL_FACTOR = 1.25;
 
+  /** A third of the space that a disk in its steady state has for an outage. */
+  private static final double MIN_OUTAGE_SPACE_SHARE = 0.04;
+
   /** A capacity, and the part of it that remains for reserved messages. */
   record Space(long capacityBytes, long outageBytes) {}
 
@@ -95,7 +98,7 @@ final class TopicSizeScan {
   private final Deque<IndexWalk> walks = new ArrayDeque<>();
   private final List<MeasuredTopic> unevaluatedTopics = new ArrayList<>();
   private final List<QuotaViolation> violations = new ArrayList<>();
-  private final Long2LongHashMap cutoffsByTopicId = new Long2LongHashMap(0);
+  private final ExpiryScan.SizeCutoffs cutoffs = new ExpiryScan.SizeCutoffs();
   private long headroomBytes;
 
   /** {@code inheritedViolations} stay in force, because no pending size is known yet. */
@@ -183,12 +186,8 @@ final class TopicSizeScan {
     return violations;
   }
 
-  /**
-   * Returns the visible position below which each topic's messages exceed a size limit; the missing
-   * value is 0.
-   */
-  Long2LongHashMap getCutoffsByTopicId() {
-    return cutoffsByTopicId;
+  ExpiryScan.SizeCutoffs getCutoffs() {
+    return cutoffs;
   }
 
   /**
@@ -271,7 +270,7 @@ final class TopicSizeScan {
     if (measured.retained() != null) {
       headroomBytes =
           Math.min(headroomBytes, config.retentionBytes() - measured.retained().getTotalBytes());
-      searchCutoff(topicId, measured.retained(), config.retentionBytes());
+      searchCutoff(cutoffs.all(), topicId, measured.retained(), config.retentionBytes());
     }
     // Dropping cannot be undone, so it follows the budget, which other programs' files do not
     // change. Nor does it follow the pending sizes, which may be out of date.
@@ -293,7 +292,9 @@ final class TopicSizeScan {
             quotaBytes,
             isDropping ? quotas.backlogBytes() : Long.MAX_VALUE);
     TopicMeasurement reserved = measured.reserved();
-    if (isRefused || reserved == null) {
+    if (isRefused
+        || (isDropping && evaluateHeldBacklog(measured, totalBacklogBytes))
+        || reserved == null) {
       return;
     }
     long reserveQuotaBytes = quotas.reservedBytes();
@@ -301,20 +302,61 @@ final class TopicSizeScan {
       return;
     }
     if (isDropping) {
-      searchCutoff(topicId, reserved, reserveQuotaBytes);
-    } else {
+      searchCutoff(cutoffs.acknowledged(), topicId, reserved, reserveQuotaBytes);
+    }
+    // A backlog at its drop quota replaces its own messages, and takes no further space.
+    if (!isDropping
+        || (diskSpace.outageBytes() < diskSpace.capacityBytes() * MIN_OUTAGE_SPACE_SHARE
+            && computeOverlapBytes(reserved, measured.backlog()) > reserveQuotaBytes)) {
       violations.add(new QuotaViolation(topicId, QuotaViolation.UNKNOWN_GROUP, reserveQuotaBytes));
     }
+  }
+
+  /** Both measurements extend to the end of each queue, so the shorter part is in both. */
+  private static long computeOverlapBytes(TopicMeasurement first, TopicMeasurement second) {
+    Long2LongHashMap bytesByQueueId = new Long2LongHashMap(0);
+    first.getParts().stream()
+        .filter(part -> part.byteCount() > 0)
+        .forEach(part -> bytesByQueueId.put(part.queueId(), part.byteCount()));
+    return second.getParts().stream()
+        .mapToLong(part -> Math.min(part.byteCount(), bytesByQueueId.get(part.queueId())))
+        .sum();
+  }
+
+  /**
+   * A successor drops nothing while its keys may wait for a predecessor's transaction. Returns
+   * whether the topic is refused instead, which keeps it from filling the disk.
+   */
+  private boolean evaluateHeldBacklog(MeasuredTopic measured, long totalBacklogBytes) {
+    int topicId = measured.topic().topicId();
+    if (consumers.getHoldMonitor().getReleaseAgeMs(topicId) > ExpiryScan.RELEASE_GRACE_MS) {
+      return false;
+    }
+    long defaultBytes = computeBacklogQuotaBytes(measured, diskSpace, totalBacklogBytes);
+    long quotaBytes =
+        Blocks.alignUp(
+            (long)
+                (Math.max(measured.topic().config().backlogQuotaBytes(), defaultBytes)
+                    * DROP_POLICY_REFUSAL_FACTOR));
+    if (measured.backlog().getTotalBytes() <= quotaBytes) {
+      return false;
+    }
+    violations.add(new QuotaViolation(topicId, QuotaViolation.SEALED_TRANSACTIONS, quotaBytes));
+    return true;
+  }
+
+  private long computeBacklogQuotaBytes(
+      MeasuredTopic measured, Space space, long totalBacklogBytes) {
+    return computeDefaultQuotaBytes(
+        measured.backlog(),
+        space.capacityBytes(),
+        (long) (space.capacityBytes() * TOTAL_BACKLOG_SHARE) - totalBacklogBytes);
   }
 
   private Quotas computeQuotas(MeasuredTopic measured, Space space, long totalBacklogBytes) {
     long capacityBytes = space.capacityBytes();
     long explicitBytes = measured.topic().config().backlogQuotaBytes();
-    long defaultBytes =
-        computeDefaultQuotaBytes(
-            measured.backlog(),
-            capacityBytes,
-            (long) (capacityBytes * TOTAL_BACKLOG_SHARE) - totalBacklogBytes);
+    long defaultBytes = computeBacklogQuotaBytes(measured, space, totalBacklogBytes);
     TopicMeasurement reserved = measured.reserved();
     long reservedBytes =
         reserved == null
@@ -366,7 +408,7 @@ final class TopicSizeScan {
     if (config.backlogQuotaBytes() == 0 && slowest.hasMembers() && isYoung(largest)) {
       return false;
     }
-    searchCutoff(topicId, backlog, dropQuotaBytes);
+    searchCutoff(cutoffs.all(), topicId, backlog, dropQuotaBytes);
     if (exceedsAllowance && quotaBytes < dropQuotaBytes) {
       violations.add(new QuotaViolation(topicId, slowest.consumerGroup(), quotaBytes));
       return true;
@@ -379,7 +421,11 @@ final class TopicSizeScan {
     return part.firstVisiblePosition() >= queues.getTimeline().findPositionByTime(oldTimeMs);
   }
 
-  private void searchCutoff(int topicId, TopicMeasurement measurement, long limitBytes) {
+  private void searchCutoff(
+      Long2LongHashMap cutoffsByTopicId,
+      int topicId,
+      TopicMeasurement measurement,
+      long limitBytes) {
     if (measurement.getTotalBytes() > limitBytes) {
       walks.add(
           new CutoffSearch(

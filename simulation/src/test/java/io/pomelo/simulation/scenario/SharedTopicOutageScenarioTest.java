@@ -3,6 +3,7 @@ package io.pomelo.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.pomelo.broker.Broker;
 import io.pomelo.broker.core.BrokerOptions;
@@ -56,6 +57,31 @@ class SharedTopicOutageScenarioTest {
     assertThatCode(this::sendOneDiskBudget).doesNotThrowAnyException();
   }
 
+  @Test
+  void outageDropsNoBacklogThatIsWithinItsQuota() {
+    scenario.awaitResult(
+        scenario
+            .awaitResult(
+                topic.sender.client.newConsumer("audit").topics("heavy").startAsync(_ -> {}))
+            .closeAsync());
+    topic.sendBodies(topic.listKeys().getFirst(), List.of("unconsumed"));
+    ScriptedTopic historyTopic = new ScriptedTopic(scenario, "history", 2);
+    historyTopic.startConsumer();
+    sendOneDiskBudget(historyTopic);
+    var _ =
+        stopOtherGroup(
+            TopicSettings.NONE
+                .withBacklogPolicy(BacklogPolicy.DROP)
+                .withRetention(Duration.ofDays(1)));
+
+    Throwable refusal = catchThrowable(() -> sendOneDiskBudget(topic));
+
+    assertThat(getLeader().getQueues().getIndexStore().getStartOffset(topic.getFirstQueueId()))
+        .isZero();
+    assertThat(refusal).hasMessageContaining("subscriptions of another broker group");
+    historyTopic.sendBodies(historyTopic.listKeys().getFirst(), List.of("accepted"));
+  }
+
   /**
    * Returns the action that restarts the group. The retention is 1 s unless {@code settings} has
    * one.
@@ -77,9 +103,13 @@ class SharedTopicOutageScenarioTest {
   }
 
   private void sendOneDiskBudget() {
-    String key = topic.listKeys().getFirst();
+    sendOneDiskBudget(topic);
+  }
+
+  private void sendOneDiskBudget(ScriptedTopic target) {
+    String key = target.listKeys().getFirst();
     for (int count = 0; count < DISK_BUDGET_BYTES / BODY_BYTES; count++) {
-      topic.sendBodies(key, List.of("x".repeat(BODY_BYTES)));
+      target.sendBodies(key, List.of("x".repeat(BODY_BYTES)));
       scenario.runForMs(40);
     }
   }

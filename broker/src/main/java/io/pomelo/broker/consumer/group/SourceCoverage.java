@@ -2,6 +2,7 @@ package io.pomelo.broker.consumer.group;
 
 import java.util.Collection;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /** How completely a leader knows the subscriptions of one other broker group. */
@@ -15,11 +16,11 @@ final class SourceCoverage {
   private long confirmedEpoch;
   private boolean isConfirmed;
   private boolean isSilent;
-  private long confirmedNanos;
+  private OptionalLong firstAttemptNanos;
 
   SourceCoverage(long confirmedMs, long nowNanos) {
     this.confirmedMs = confirmedMs;
-    confirmedNanos = nowNanos;
+    firstAttemptNanos = OptionalLong.of(nowNanos);
   }
 
   /** Returns a time by which every subscription that the group had created is known here. */
@@ -42,9 +43,12 @@ final class SourceCoverage {
     return isSilent;
   }
 
-  /** Returns when the last confirmed round ended, or when this leader began to ask. */
-  long getConfirmedNanos() {
-    return confirmedNanos;
+  /**
+   * Returns for how long this leader has asked in vain. The time since the last confirmed round is
+   * no measure, because a group outside the ring is asked only in full rounds.
+   */
+  long getWaitNanos(long nowNanos) {
+    return nowNanos - firstAttemptNanos.orElse(nowNanos);
   }
 
   Collection<Refusal> getRefusals() {
@@ -67,11 +71,17 @@ final class SourceCoverage {
     copyNumber++;
   }
 
-  void confirmRound(long epoch, long roundStartMs, long nowNanos) {
+  void beginRound(long nowNanos) {
+    if (firstAttemptNanos.isEmpty()) {
+      firstAttemptNanos = OptionalLong.of(nowNanos);
+    }
+  }
+
+  void confirmRound(long epoch, long roundStartMs) {
     confirmedEpoch = epoch;
     isConfirmed = true;
     isSilent = false;
-    confirmedNanos = nowNanos;
+    firstAttemptNanos = OptionalLong.empty();
     refusalsByTopicId.values().removeIf(refusal -> refusal.copyNumber() < copyNumber);
     if (refusalsByTopicId.isEmpty()) {
       confirmedMs = Math.max(confirmedMs, roundStartMs);

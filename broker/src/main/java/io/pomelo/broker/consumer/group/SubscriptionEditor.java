@@ -17,6 +17,7 @@ import io.pomelo.protocol.inspection.ChangeProgressRequest.QueueOffset;
 import io.pomelo.protocol.inspection.ResetQueueRequest;
 import io.pomelo.protocol.inspection.SubscriptionHistory;
 import io.pomelo.protocol.inspection.SubscriptionId;
+import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.raft.machine.Proposer;
 import java.util.LinkedHashMap;
@@ -85,6 +86,14 @@ final class SubscriptionEditor {
           ErrorCode.SUBSCRIPTION_CONFLICT,
           "consumer group '%s' has an SQL filter, which may skip the message"
               .formatted(change.subscription().consumerGroup()));
+    }
+    // The acknowledged messages behind the original would count as backlog, and displace it.
+    TopicMetadata topic = state.getQueueTable().findTopicById(change.subscription().topicId());
+    if (topic != null && topic.config().backlogPolicy() == BacklogPolicy.DROP) {
+      throw new PomeloException(
+          ErrorCode.SUBSCRIPTION_CONFLICT,
+          "topic '%s' has the backlog-policy drop, which may delete the message before its delivery"
+              .formatted(topic.name()));
     }
     new RedeliveryCheck(
             state.getQueueTable(),

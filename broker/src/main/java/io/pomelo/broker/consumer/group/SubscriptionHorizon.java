@@ -87,8 +87,7 @@ public final class SubscriptionHorizon {
         return context.clock().getWallTimeMs() - leadershipStartMs;
       }
       if (!coverage.isConfirmed() && topic.listGroupIds().contains(source.getGroupId())) {
-        maxMs =
-            Math.max(maxMs, TimeUnit.NANOSECONDS.toMillis(nowNanos - coverage.getConfirmedNanos()));
+        maxMs = Math.max(maxMs, TimeUnit.NANOSECONDS.toMillis(coverage.getWaitNanos(nowNanos)));
       }
     }
     return maxMs;
@@ -121,7 +120,7 @@ public final class SubscriptionHorizon {
   public void collectHealthIssues(List<HealthIssue> issues) {
     for (SubscriptionSource source : sources.get()) {
       SourceCoverage coverage = source.getCoverage();
-      long ageNanos = context.clock().getMonotonicNanos() - coverage.getConfirmedNanos();
+      long ageNanos = coverage.getWaitNanos(context.clock().getMonotonicNanos());
       if (ageNanos >= REPORT_DELAY_NANOS) {
         issues.add(
             new HealthIssue(

@@ -171,6 +171,7 @@ final class SubscriptionSource {
       restartCopy();
     }
     isRoundActive = true;
+    coverage.beginRound(nowNanos);
     startedEpoch = requestedEpoch;
     hasAnswered = false;
     hasReachedLeader = false;
@@ -187,7 +188,7 @@ final class SubscriptionSource {
     if (receivedGroups == null) {
       coverage.failRound(hasAnswered);
     } else {
-      coverage.confirmRound(startedEpoch, roundStartMs, nowNanos);
+      coverage.confirmRound(startedEpoch, roundStartMs);
     }
     deadlineNanos = nowNanos + ROUND_INTERVAL_NANOS;
     if (!hasAnswered) {

@@ -1,0 +1,183 @@
+package io.pomelo.broker.consumer.group;
+
+import io.netty.buffer.ByteBuf;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.queue.QueueTable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.frame.ErrorResponse;
+import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.frame.NodeRequestSender;
+import io.pomelo.protocol.growth.DescribeHandoverRequest;
+import io.pomelo.protocol.growth.DescribeHandoverResponse;
+import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.NodeMetadata;
+import io.pomelo.protocol.metadata.QueueMetadata;
+import io.pomelo.protocol.metadata.QueueRange;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
+/**
+ * Learns whether the predecessors of this group's queues still hold keys for open transactions.
+ * Such a key's later messages are visible in a successor, but no consumer may handle them yet.
+ *
+ * <p>A sealed queue gets no new transaction, so one answer without keys is final. Followers ask
+ * too, so that a new leader knows when the keys were released.
+ */
+public final class SealedHoldMonitor {
+  private static final long RESPONSE_TIMEOUT_MS = 500;
+  private static final long REQUEST_INTERVAL_MS = 100;
+
+  private record Batch(int topicId, int groupId, List<Integer> queueIds) {}
+
+  private static final class TopicHolds {
+    /** The predecessors that were sealed up to this metadata version have batches. */
+    long sealedVersion;
+
+    int pendingBatchCount;
+    boolean hasHeldKeys;
+    OptionalLong releaseMs = OptionalLong.empty();
+  }
+
+  private final BrokerContext context;
+  private final QueueTable queueTable;
+  private final Map<Integer, TopicHolds> holdsByTopicId = new HashMap<>();
+  private final Map<Integer, Integer> nodeIndexesByGroupId = new HashMap<>();
+  private final Deque<Batch> pendingBatches = new ArrayDeque<>();
+  private long metadataVersion;
+  private long nextRequestMs;
+
+  public SealedHoldMonitor(BrokerContext context, QueueTable queueTable) {
+    this.context = context;
+    this.queueTable = queueTable;
+    nextRequestMs = context.clock().getMonotonicMs();
+  }
+
+  /**
+   * Returns for how long no predecessor of the topic's local queues has held a key: 0 if one may
+   * still do so, and {@link Long#MAX_VALUE} if this node has seen none.
+   */
+  public long getReleaseAgeMs(int topicId) {
+    updateTopics();
+    TopicHolds holds = holdsByTopicId.get(topicId);
+    if (holds != null && holds.pendingBatchCount > 0) {
+      return 0;
+    }
+    return holds == null || holds.releaseMs.isEmpty()
+        ? Long.MAX_VALUE
+        : context.clock().getMonotonicMs() - holds.releaseMs.getAsLong();
+  }
+
+  /** Like {@link #getReleaseAgeMs(int)}, but a queue without predecessors waits for nothing. */
+  public long getReleaseAgeMs(TopicMetadata topic, int queueId) {
+    long releaseAgeMs = getReleaseAgeMs(topic.topicId());
+    if (releaseAgeMs == Long.MAX_VALUE) {
+      return releaseAgeMs;
+    }
+    QueueMetadata queue = topic.findQueue(context.groupId(), queueId);
+    return queue == null || topic.hasPredecessors(queue) ? releaseAgeMs : Long.MAX_VALUE;
+  }
+
+  public void poll(NodeRequestSender sender) {
+    updateTopics();
+    if (pendingBatches.isEmpty() || context.clock().getMonotonicMs() < nextRequestMs) {
+      return;
+    }
+    Batch batch = pendingBatches.remove();
+    TopicMetadata topic = queueTable.findTopicById(batch.topicId());
+    if (topic == null || !topic.listGroupIds().contains(batch.groupId())) {
+      completeBatch(batch);
+    } else {
+      pendingBatches.add(batch);
+      sendRequest(sender, topic, batch);
+    }
+  }
+
+  private void updateTopics() {
+    ClusterMetadata metadata = queueTable.getMetadata();
+    if (metadata.getVersion() != metadataVersion) {
+      metadata.listTopicsChangedAfter(metadataVersion).forEach(this::addBatches);
+      metadataVersion = metadata.getVersion();
+      holdsByTopicId.keySet().removeIf(topicId -> queueTable.findTopicById(topicId) == null);
+    }
+  }
+
+  private void addBatches(TopicMetadata topic) {
+    if (topic.sealedRanges().isEmpty()) {
+      return;
+    }
+    long openedVersion =
+        topic.listRanges(context.groupId()).stream()
+            .mapToLong(QueueRange::openedVersion)
+            .max()
+            .orElse(0);
+    TopicHolds holds = holdsByTopicId.computeIfAbsent(topic.topicId(), _ -> new TopicHolds());
+    for (QueueRange range : topic.sealedRanges()) {
+      if (range.sealedVersion() > holds.sealedVersion && range.sealedVersion() <= openedVersion) {
+        IntStream.range(range.firstQueueId(), range.getEndQueueId())
+            .boxed()
+            .gather(Gatherers.windowFixed(DescribeHandoverRequest.MAX_QUEUE_COUNT))
+            .forEachOrdered(
+                queueIds -> {
+                  pendingBatches.add(new Batch(topic.topicId(), range.groupId(), queueIds));
+                  holds.pendingBatchCount++;
+                });
+      }
+    }
+    holds.sealedVersion = Math.max(holds.sealedVersion, openedVersion);
+  }
+
+  /** Asks one replica after another, until the leader answers. */
+  private void sendRequest(NodeRequestSender sender, TopicMetadata topic, Batch batch) {
+    List<NodeMetadata> nodes = queueTable.getMetadata().listGroupNodes(batch.groupId());
+    int nodeIndex = nodeIndexesByGroupId.getOrDefault(batch.groupId(), 0) % nodes.size();
+    nodeIndexesByGroupId.put(batch.groupId(), nodeIndex + 1);
+    delayNextRequest(RESPONSE_TIMEOUT_MS);
+    sender.sendRequest(
+        nodes.get(nodeIndex).nodeId(),
+        FrameType.DESCRIBE_HANDOVER,
+        new DescribeHandoverRequest(topic.layoutVersion(), "", batch.queueIds()),
+        new NodeRequestSender.Callback() {
+          @Override
+          public void onResponse(ByteBuf body) {
+            nodeIndexesByGroupId.put(batch.groupId(), nodeIndex);
+            applyResponse(batch, DescribeHandoverResponse.decode(body));
+          }
+
+          @Override
+          public void onFailure(ErrorCode errorCode, ErrorResponse error) {
+            delayNextRequest(REQUEST_INTERVAL_MS);
+          }
+        });
+  }
+
+  private void applyResponse(Batch batch, DescribeHandoverResponse response) {
+    boolean hasHeldKeys =
+        response.queues().stream().anyMatch(queue -> !queue.listPendingKeys().isEmpty());
+    delayNextRequest(hasHeldKeys ? REQUEST_INTERVAL_MS : 0);
+    TopicHolds holds = holdsByTopicId.get(batch.topicId());
+    if (hasHeldKeys && holds != null) {
+      holds.hasHeldKeys = true;
+    } else if (pendingBatches.removeLastOccurrence(batch)) {
+      completeBatch(batch);
+    }
+  }
+
+  private void completeBatch(Batch batch) {
+    TopicHolds holds = holdsByTopicId.get(batch.topicId());
+    if (holds != null && --holds.pendingBatchCount == 0 && holds.hasHeldKeys) {
+      holds.hasHeldKeys = false;
+      holds.releaseMs = OptionalLong.of(context.clock().getMonotonicMs());
+    }
+  }
+
+  private void delayNextRequest(long delayMs) {
+    nextRequestMs = context.clock().getMonotonicMs() + delayMs;
+  }
+}
