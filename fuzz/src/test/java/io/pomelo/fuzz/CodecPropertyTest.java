@@ -29,6 +29,7 @@ class CodecPropertyTest {
           "ChangeProgressRequest",
           "ClockReading",
           "CommitOffsetsRequest",
+          "CountTimersRequest",
           "DescribeHandoverRequest",
           "DescribeHandoverResponse",
           "DescribeQueuesResponse",
