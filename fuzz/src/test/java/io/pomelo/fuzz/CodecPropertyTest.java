@@ -25,6 +25,7 @@ class CodecPropertyTest {
   /** These end with fields that an earlier release omits. */
   private static final Set<String> EXTENDED_TYPES =
       Set.of(
+          "AlterTopicRequest",
           "AppendResponse",
           "ChangeProgressRequest",
           "ClockReading",
