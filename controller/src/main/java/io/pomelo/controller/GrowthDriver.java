@@ -80,6 +80,9 @@ final class GrowthDriver {
   private LayoutSummary layoutSummary = new LayoutSummary(0, Map.of(), Map.of(), new HashMap<>());
   private boolean isStepInFlight;
 
+  /** The targets of the last submitted move. */
+  private Set<Integer> moveTargetIds = Set.of();
+
   /** When the unpublished move first made the controller refuse a change. */
   private OptionalLong changeRefusalNanos = OptionalLong.empty();
 
@@ -172,6 +175,10 @@ final class GrowthDriver {
   /** A move that a limit has refused is tried again after a delay, or a change to the metadata. */
   void onStepApplied(GrowthStep step, @Nullable String refusal) {
     isStepInFlight = false;
+    // A step that another change has outdated moves nothing.
+    if (step.action() == Action.MOVE_QUEUES && catalog.getUnpublishedMove() != null) {
+      LOGGER.info("Moving queues of group {} to groups {}", step.ids().getFirst(), moveTargetIds);
+    }
     if (refusal != null) {
       LOGGER.warn("Cannot move the queues of group {}: {}", step.ids().getFirst(), refusal);
       getLayoutSummary().refusalsByGroup().put(step.ids().getFirst(), refusal);
@@ -257,12 +264,10 @@ final class GrowthDriver {
     GrowthStep step =
         new GrowthStep(catalog.getMetadata().getVersion(), Action.MOVE_QUEUES, List.of(groupId));
     isStepInFlight = true;
+    moveTargetIds = targetGroupIds;
     gate.submitMove(
         groupId,
-        () -> {
-          LOGGER.info("Moving queues of group {} to groups {}", groupId, targetGroupIds);
-          proposer.proposeCommand(GrowthStep.COMMAND_TYPE, step);
-        },
+        () -> proposer.proposeCommand(GrowthStep.COMMAND_TYPE, step),
         failure ->
             onStepApplied(
                 step,

@@ -49,6 +49,10 @@ class MemoryScenarioTest {
     scenario.awaitResult(admin.deleteTopicAsync("events"));
     scenario.runUntil(
         "the queues move", () -> !scenario.listLogLines("Moving queues of group 1").isEmpty());
+    // The nodes of a removed group lose their leader, so they must not be part of the check.
+    scenario.runUntil(
+        "the group is removed", () -> !scenario.cluster.listRemovedGroupIds().isEmpty());
+    scenario.cluster.shutDownGroup(1);
     scenario.checkPromises();
   }
 
