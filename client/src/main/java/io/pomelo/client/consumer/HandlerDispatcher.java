@@ -109,6 +109,7 @@ final class HandlerDispatcher {
     long recordBytes = 0;
     List<KeyFifo> newFifos = new ArrayList<>();
     PollDemand demand = context.options().pollDemand();
+    StartedKeys startedKeys = sources.getStartedKeys();
     DeliveryEntries entries = new DeliveryEntries(buffer);
     try {
       prefetcher.loadQueues(queues, buffer);
@@ -119,9 +120,13 @@ final class HandlerDispatcher {
         if (demand != null && queue != null) {
           queue.limitCommits(demand);
         }
-        if (queue != null
-            && queue.acceptEntry(entries, buffer)
-            && !queue.deferMessage(entries, buffer)) {
+        if (queue == null || !queue.acceptEntry(entries, buffer)) {
+          continue;
+        }
+        if (startedKeys != null) {
+          startedKeys.recordMessage(queue, buffer, entries.getRecordIndex());
+        }
+        if (!queue.deferMessage(entries, buffer)) {
           bufferMessage(queue, entries, buffer, newFifos);
         }
       }

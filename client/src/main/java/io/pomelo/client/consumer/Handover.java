@@ -179,9 +179,7 @@ final class Handover {
                     Stream.concat(pending.unacknowledged().stream(), pending.held().stream()))
             .filter(key -> key != KeyHash.NO_KEY)
             .collect(Collectors.toSet());
-    if (!keys.isEmpty()) {
-      queue.replayKeys(keys);
-    }
+    queue.replayKeys(keys);
   }
 
   /** If only a key's timers are free, the refetch defers its other messages again. */

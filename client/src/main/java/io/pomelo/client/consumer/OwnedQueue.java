@@ -130,7 +130,13 @@ final class OwnedQueue {
    * hashes.
    */
   void replayKeys(Set<Integer> keys) {
-    replayedKeys = keys;
+    if (keys.isEmpty()) {
+      return;
+    }
+    if (replayedKeys == null) {
+      replayedKeys = new HashSet<>();
+    }
+    replayedKeys.addAll(keys);
     nextOffset = 0;
   }
 

@@ -220,12 +220,23 @@ final class QueueReader implements MessageSource {
                   new QueueProgress(offset, List.of()),
                   false));
       // The next description resumes a queue that has become readable.
-      sourceSet.beginHandover(queue, dispatcher, opened -> {});
+      sourceSet.beginHandover(queue, dispatcher, this::replayStartedKeys);
+      if (queue.getHandover() == null) {
+        // Its predecessors may have been removed since they were read.
+        replayStartedKeys(queue);
+      }
     }
     if (queue.isReadable()
         && queue.getNextOffset() < description.endOffset()
         && endOffsetsByQueueId.put(description.queueId(), description.endOffset()) == null) {
       unreadQueues.add(queue);
+    }
+  }
+
+  private void replayStartedKeys(OwnedQueue queue) {
+    StartedKeys startedKeys = sourceSet.getStartedKeys();
+    if (startedKeys != null) {
+      startedKeys.replayKeys(queue);
     }
   }
 

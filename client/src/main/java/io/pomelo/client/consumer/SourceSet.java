@@ -4,6 +4,7 @@ import io.pomelo.client.cluster.MetadataCache;
 import io.pomelo.protocol.KeyHash;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.TopicNames;
+import io.pomelo.protocol.consumer.StartPosition;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.QueueRange;
@@ -42,6 +43,7 @@ final class SourceSet {
 
   private final HandoverScheduler handovers;
   private final long startVersion;
+  private final @Nullable StartedKeys startedKeys;
   private long followedVersion;
   private long requiredVersion;
   private boolean refreshing;
@@ -53,6 +55,13 @@ final class SourceSet {
     metadataCache = context.cluster().getMetadataCache();
     startVersion =
         topics.stream().mapToLong(topic -> topic.metadata().layoutVersion()).max().orElseThrow();
+    ConsumerOptions options = context.options();
+    startedKeys =
+        options.isReader()
+                && options.startPosition() == StartPosition.LATEST
+                && options.ordering() != Ordering.NONE
+            ? new StartedKeys(startVersion)
+            : null;
   }
 
   /** Creates the first sources. */
@@ -70,6 +79,11 @@ final class SourceSet {
   /** Returns the metadata version up to which queues existed when the consumer started. */
   long getStartVersion() {
     return startVersion;
+  }
+
+  /** Returns null unless the consumer is a reader that starts at the latest. */
+  @Nullable StartedKeys getStartedKeys() {
+    return startedKeys;
   }
 
   /** Returns whether the sources reflect every metadata version that a broker has reported. */

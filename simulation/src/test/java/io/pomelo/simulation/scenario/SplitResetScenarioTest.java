@@ -309,6 +309,25 @@ class SplitResetScenarioTest {
     assertKeyIsCompleteAfterCommit(transaction);
   }
 
+  @Test
+  void readerAtLatestKeepsAKeyThatWasHandledDuringAnOutageOfItsSuccessor() {
+    Transaction transaction = sendBehindSealedTransaction(true);
+    var _ = scenario.beginMajorityOutage();
+    List<Runnable> restarts =
+        scenario.cluster.getBrokerGroups().get(1 - split.sourceGroupId).getMachines().stream()
+            .map(Scenario::stopNode)
+            .toList();
+    split.startHandler(split.topic.sender.client.newReader().topics(NAME).startAtLatest());
+    scenario.awaitResult(transaction.commitAsync());
+    assertThat(split.collectBodies()).containsExactly("created");
+
+    restarts.forEach(Runnable::run);
+    scenario.awaitRecovery();
+    split.sendBodies("shipped");
+
+    assertThat(split.collectBodies()).containsExactly("created", "paid", "shipped");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {10, 17_000})
   void resetToOffsetLeavesNoGapBetweenGenerations(int sealedCount) {
