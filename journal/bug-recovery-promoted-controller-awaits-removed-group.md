@@ -1,9 +1,10 @@
-# A promoted controller waits for a group that was removed
+# A promoted controller waited for a group that was removed
 
 - **Found by:** An independent model that tested recovery.
 - **Symptom:** The survivor had been down during `remove-group`, and the removed nodes were erased. After the promotion, 53 of 100 sends failed, and
   `topic create` and `remove-group` timed out.
-- **Cause:** No remaining node knows of the removal, so the controller awaits that group's metadata.
-- **Fix:** None; the bug is open, and no fix was tried. The controller cannot tell such a group from one that is down, whose messages a timeout would drop.
-  It needs a command with which an operator gives up a group, and a move that does not wait for its source.
-- **Test:** `GrowthTest#promotedControllerCanRemoveAGroupThatNoLongerExists`, an expected failure.
+- **Cause:** No remaining node knew of the removal, so the controller awaited that group's metadata, and no command could end the wait.
+- **Fix:** `cluster abandon-groups` begins the restore generation and takes all steps of the removal in one command. The error of a refused change names it.
+  A broker group ends a pending copy of subscriptions from an abandoned group.
+- **Test:** `GrowthTest#promotedControllerCanRemoveAGroupThatNoLongerExists` and `TopologyRecoveryTest#promotedClusterContinuesWithoutAGroupWhoseRemovalTheSurvivorHasMissed`.
+- **Rejected:** A timeout, or `remove-group` itself. The controller cannot tell a removed group from one that is down, and those would drop the messages of the latter.

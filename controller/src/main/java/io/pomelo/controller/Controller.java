@@ -14,6 +14,7 @@ import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.frame.RequestHandler;
 import io.pomelo.protocol.growth.GroupReport;
 import io.pomelo.protocol.growth.SynchronizeGroupRequest;
+import io.pomelo.protocol.metadata.AbandonGroupsRequest;
 import io.pomelo.protocol.metadata.AddGroupRequest;
 import io.pomelo.protocol.metadata.AlterTopicRequest;
 import io.pomelo.protocol.metadata.ChangeCredentialRequest;
@@ -132,7 +133,11 @@ public final class Controller implements StateMachine, RequestHandler {
             Objects.requireNonNull(driver).onChangeRefused();
           }
           catalog.checkNoUnpublishedMove();
-          checkRecovered();
+          if (change instanceof AbandonGroupsRequest abandon) {
+            Objects.requireNonNull(driver).getRecovery().finishWithoutGroups(abandon.groupIds());
+          } else {
+            checkRecovered();
+          }
           if (change instanceof AlterTopicRequest alter
               && !alter.attributes().isEmpty()
               && !supportsAttributes()) {
@@ -212,7 +217,8 @@ public final class Controller implements StateMachine, RequestHandler {
       throw new PomeloException(
           ErrorCode.METADATA_STALE,
           "the controller was restored, and waits for the metadata of groups "
-              + driver.getRecovery().listAwaitedGroupIds());
+              + driver.getRecovery().listAwaitedGroupIds()
+              + "; start them, or if they no longer exist, run 'pomelo cluster abandon-groups'");
     }
   }
 
@@ -333,6 +339,7 @@ public final class Controller implements StateMachine, RequestHandler {
       case UPDATE_NODE -> UpdateNodeRequest.decode(body);
       case CHANGE_CREDENTIAL -> ChangeCredentialRequest.decode(body);
       case ADD_GROUP -> AddGroupRequest.decode(body);
+      case ABANDON_GROUPS -> AbandonGroupsRequest.decode(body);
       case REBALANCE -> RebalanceRequest.decode(body);
       case SET_GROUP_STATUS -> SetGroupStatusRequest.decode(body);
       default ->

@@ -8,12 +8,14 @@ import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.Wire;
+import io.pomelo.protocol.metadata.AbandonGroupsRequest;
 import io.pomelo.protocol.metadata.AddGroupRequest;
 import io.pomelo.protocol.metadata.AlterTopicRequest;
 import io.pomelo.protocol.metadata.ChangeCredentialRequest;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
 import io.pomelo.protocol.metadata.DeleteTopicRequest;
+import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.metadata.LayoutChange;
 import io.pomelo.protocol.metadata.MetadataChangeRequest;
 import io.pomelo.protocol.metadata.MetadataUpdate;
@@ -22,6 +24,7 @@ import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
 import io.pomelo.protocol.metadata.RebalanceRequest;
 import io.pomelo.protocol.metadata.SetGroupStatusRequest;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.metadata.UnconfirmedSeal;
 import io.pomelo.protocol.metadata.UpdateNodeRequest;
 import java.util.LinkedHashMap;
@@ -179,6 +182,10 @@ final class MetadataCatalog implements Encodable {
               CredentialEditor.applyChange(metadata, credential);
           case AddGroupRequest add -> topologyEditor.addGroup(metadata, add);
           case RebalanceRequest _ -> topologyEditor.divideHashes(metadata, metadata.getGroups());
+          case AbandonGroupsRequest abandon -> {
+            checkAbandonment(abandon.groupIds());
+            yield abandonGroups(abandon.groupIds(), placer, topologyEditor);
+          }
           case SetGroupStatusRequest set ->
               topologyEditor.setGroupStatus(metadata, set.groupId(), set.status());
         };
@@ -273,6 +280,42 @@ final class MetadataCatalog implements Encodable {
     topologyEditor.adoptTopology(metadata.getTopology(), newer.getTopology());
     unpublishedMove = null;
     metadata = newer;
+  }
+
+  /** Throws what an abandonment of {@code groupIds} would throw, and changes nothing. */
+  void checkAbandonment(List<Integer> groupIds) {
+    var _ = abandonGroups(groupIds, placer.createCopy(), new TopologyEditor());
+  }
+
+  /** Takes all steps of a removal at once, since the groups will confirm none of them. */
+  private ClusterMetadata abandonGroups(
+      List<Integer> groupIds, QueuePlacer queuePlacer, TopologyEditor editor) {
+    ClusterMetadata next = metadata;
+    UnconfirmedSeal seal = next.getUnconfirmedSeal();
+    if (seal != null && groupIds.contains(seal.groupId())) {
+      next = next.changeUnconfirmedSeal(null);
+    }
+    for (int groupId : groupIds) {
+      next = editor.setGroupStatus(next, groupId, GroupStatus.DRAINING);
+    }
+    for (int groupId : groupIds) {
+      next =
+          next.changeLayouts(queuePlacer.moveQueues(groupId, editor.getRebalanceVersion(), next));
+    }
+    next = next.removeSealedRanges(range -> groupIds.contains(range.groupId()));
+    for (int groupId : groupIds) {
+      next = editor.removeGroup(next, groupId);
+    }
+    Topology remaining = next.getTopology();
+    List<Integer> controllerNodeIds =
+        remaining.controllerNodeIds().stream()
+            .filter(id -> remaining.findNode(id) != null)
+            .toList();
+    if (controllerNodeIds.isEmpty()) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT, "groups " + groupIds + " have all members of the controller");
+    }
+    return next.changeTopology(remaining.nodes(), remaining.groups(), controllerNodeIds);
   }
 
   private List<LayoutChange> planChanges(Function<QueuePlacer, List<LayoutChange>> change) {

@@ -103,6 +103,39 @@ final class MetadataRecovery {
     }
   }
 
+  /**
+   * Proposes the new generation without the reports of {@code groupIds}, which must be exactly the
+   * awaited groups. The caller proposes their removal next. Throws if that would be refused.
+   */
+  void finishWithoutGroups(List<Integer> groupIds) {
+    if (log.getFormatVersion() < FormatVersion.V3) {
+      throw new PomeloException(
+          ErrorCode.METADATA_STALE,
+          "abandoning groups needs format version 3 in the controller; finish the upgrade first");
+    }
+    if (!groupIds.isEmpty() && groupIds.stream().allMatch(catalog::isGroupRemoved)) {
+      // The request is a repetition, which apply answers.
+      return;
+    }
+    if (!isPending() || groupIds.stream().anyMatch(versionsByGroupId::containsKey)) {
+      throw new PomeloException(
+          ErrorCode.INVALID_ARGUMENT,
+          "groups %s cannot be abandoned: the controller does not wait for the first report of each after a restore or a promotion"
+              .formatted(groupIds));
+    }
+    // Before the first poll, the planned addresses are unknown.
+    if (plannedTopology.nodes().isEmpty()
+        || isProposalPending()
+        || !Set.copyOf(groupIds).equals(Set.copyOf(listAwaitedGroupIds()))) {
+      throw new PomeloException(
+          ErrorCode.METADATA_STALE,
+          "the controller waits for the metadata of groups %s, but the request names %s"
+              .formatted(listAwaitedGroupIds(), groupIds));
+    }
+    catalog.checkAbandonment(groupIds);
+    proposeNewVersion(plannedTopology);
+  }
+
   private Set<Integer> listPossibleGroupIds() {
     Topology published = catalog.getMetadata().getTopology();
     Set<Integer> groupIds = new TreeSet<>();

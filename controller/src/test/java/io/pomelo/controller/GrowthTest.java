@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.protocol.Encodable;
-import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.protocol.FormatVersion;
 import io.pomelo.protocol.ManualClock;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.frame.FrameType;
@@ -16,6 +16,7 @@ import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.growth.GroupReport;
 import io.pomelo.protocol.growth.SynchronizeGroupRequest;
 import io.pomelo.protocol.memory.MemoryUse;
+import io.pomelo.protocol.metadata.AbandonGroupsRequest;
 import io.pomelo.protocol.metadata.AddGroupRequest;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.CreateTopicRequest;
@@ -117,17 +118,29 @@ class GrowthTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "recovery-promoted-controller-awaits-removed-group",
-      message = "waits for the metadata of groups \\[1]")
   void promotedControllerCanRemoveAGroupThatNoLongerExists() {
-    log.setRestoreGeneration(1);
     startCluster(2);
+    log.setFormatVersion(FormatVersion.V3);
+    createTopic("orders", 8);
+    log.setRestoreGeneration(1);
+    controller.recoverMetadata((_, _, _, _) -> {}, initialMetadata.getTopology());
+    assertThatThrownBy(() -> abandonGroup(1)).hasMessageContaining("groups [0, 1]");
     synchronizeGroup(0, 1);
+    assertThatThrownBy(() -> abandonGroup(0)).hasMessageContaining("cannot be abandoned");
 
+    abandonGroup(1);
+
+    ClusterMetadata metadata = controller.getMetadata();
+    assertThat(RestoreGeneration.getGeneration(metadata.getVersion())).isEqualTo(1);
+    assertThat(metadata.getGroups()).hasSize(1);
+    assertThat(metadata.getTopic("orders").listGroupIds()).containsExactly(0);
+    assertThat(metadata.getTopic("orders").getQueueCount()).isEqualTo(8);
+    createTopic("stock", 1);
+  }
+
+  private void abandonGroup(int groupId) {
     changeMetadata(
-        FrameType.SET_GROUP_STATUS,
-        new SetGroupStatusRequest(newOperationId(), 1, GroupStatus.DRAINING));
+        FrameType.ABANDON_GROUPS, new AbandonGroupsRequest(newOperationId(), List.of(groupId)));
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.pomelo.protocol.growth.GetSubscribersRequest;
 import io.pomelo.protocol.metadata.QueueIds;
 import io.pomelo.protocol.metadata.QueueRange;
 import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.storage.index.QueueIndexStore;
 import java.util.BitSet;
 import java.util.Collection;
@@ -109,6 +110,13 @@ public final class QueueSeals implements Encodable {
   void releaseRow(int row) {
     sealedRows.clear(row);
     removeQueue(indexStore.getQueueId(row));
+  }
+
+  /** An ordinary removal waits for the inheritances, but an abandonment cannot. */
+  void cancelOrphanedInheritances(Topology topology) {
+    inheritancesByTopicId
+        .values()
+        .removeIf(inheritance -> topology.findGroup(inheritance.sourceGroupId()) == null);
   }
 
   void removeTopic(int topicId) {

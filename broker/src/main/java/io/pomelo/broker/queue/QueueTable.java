@@ -450,6 +450,7 @@ public final class QueueTable implements BrokerComponent {
     // The same update may give a removed queue's row to another topic.
     changedTopics.forEach(this::deleteRemovedRanges);
     changedTopics.forEach(topic -> installTopic(topic, openedPosition));
+    seals.cancelOrphanedInheritances(next.getTopology());
     releaseUnusedRows();
     trimTimeline();
   }

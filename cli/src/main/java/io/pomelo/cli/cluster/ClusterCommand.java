@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
       ClusterTransferLeadershipCommand.class,
       ClusterReplaceNodeCommand.class,
       ClusterPromoteSurvivorCommand.class,
+      ClusterAbandonGroupsCommand.class,
       ClusterBackupCommand.class,
       ClusterVerifyBackupCommand.class,
       ClusterRestoreCommand.class,

@@ -13,6 +13,7 @@ public sealed interface MetadataChangeRequest extends Encodable
         ChangeCredentialRequest,
         AddGroupRequest,
         RebalanceRequest,
+        AbandonGroupsRequest,
         SetGroupStatusRequest {
   /**
    * Returns a random id that every retry of one operation repeats. The controller answers a retry

@@ -4,6 +4,7 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.AddGroupRequest;
+import io.pomelo.protocol.metadata.MetadataChangeRequest;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.protocol.node.NodeDescriptor;
 import io.pomelo.server.support.Retries;
@@ -46,6 +47,7 @@ final class GroupRegistration {
           for (List<NodeDescriptor> nodes : groups) {
             sendRequest(
                 leader,
+                FrameType.ADD_GROUP,
                 new AddGroupRequest(
                     new UUID(operationPrefix.getMostSignificantBits(), nodes.getFirst().groupId()),
                     nodes.stream().map(NodeDescriptor::toMetadata).toList(),
@@ -56,7 +58,7 @@ final class GroupRegistration {
     return Objects.requireNonNull(plan.get());
   }
 
-  private static NodeClient findControllerLeader(NodeConnector connector, BootstrapPlan plan)
+  static NodeClient findControllerLeader(NodeConnector connector, BootstrapPlan plan)
       throws IOException {
     ClusterView view =
         new ClusterView(connector, plan, Map.of()).fetchGroup(ClusterView.CONTROLLER);
@@ -74,9 +76,10 @@ final class GroupRegistration {
   }
 
   /** Throws a refusal unchecked, so that it is not retried. */
-  private static void sendRequest(NodeClient leader, AddGroupRequest request) throws IOException {
+  static void sendRequest(NodeClient leader, FrameType type, MetadataChangeRequest request)
+      throws IOException {
     try {
-      leader.sendRequest(FrameType.ADD_GROUP, request, NodeClient.STATUS_TIMEOUT);
+      leader.sendRequest(type, request, NodeClient.STATUS_TIMEOUT);
     } catch (IOException e) {
       if (e.getCause() instanceof PomeloException refusal
           && (refusal.getErrorCode() == ErrorCode.INVALID_ARGUMENT

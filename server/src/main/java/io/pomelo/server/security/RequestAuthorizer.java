@@ -125,6 +125,7 @@ public final class RequestAuthorizer {
           ADD_GROUP,
           REBALANCE,
           SET_GROUP_STATUS,
+          ABANDON_GROUPS,
           LIST_CREDENTIALS ->
           () -> principal.checkPermission(ADMIN);
       case DESCRIBE_LOG,

@@ -2,15 +2,24 @@ package io.pomelo.server.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pomelo.client.Consumer;
+import io.pomelo.client.Message;
+import io.pomelo.client.PomeloClient;
+import io.pomelo.client.Producer;
 import io.pomelo.protocol.RestoreGeneration;
 import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.node.BootstrapPlan;
 import io.pomelo.server.config.HostPort;
+import io.pomelo.server.support.ConcurrentTasks;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class TopologyRecoveryTest {
   private final InProcessCluster cluster = new InProcessCluster();
@@ -35,6 +44,49 @@ class TopologyRecoveryTest {
         .promoteSurvivors(InProcessCluster.TIMEOUT);
 
     assertThat(awaitRestoredMetadata(2).getGroups()).hasSize(2);
+  }
+
+  @Test
+  @Timeout(300)
+  void promotedClusterContinuesWithoutAGroupWhoseRemovalTheSurvivorHasMissed() throws Exception {
+    cluster.startCluster(2);
+    cluster.createTopic("orders");
+    InProcessCluster.awaitAssertion(() -> cluster.getNode(2).fetchMetadata().getTopic("orders"));
+    int survivorId = cluster.fetchView(0).plan().controllerNodeIds().getFirst();
+    cluster.awaitHealth();
+    cluster.stopNode(survivorId);
+    try (PomeloClient client = cluster.openClient()) {
+      client.newAdminClient().getGrowth().setGroupStatus(1, GroupStatus.DRAINING);
+    }
+    InProcessCluster.awaitAssertion(
+        () -> assertThat(cluster.getNode(2).fetchMetadata().getGroups()).hasSize(1));
+    ConcurrentTasks.runForEach(List.of(3, 4, 5), cluster::stopNode);
+    cluster.eraseNodes(1, 2);
+    cluster.startNode(survivorId);
+    InProcessCluster.awaitAssertion(
+        () ->
+            SurvivorPromotion.preparePromotion(
+                    cluster.fetchView(survivorId), List.of(0, ClusterView.CONTROLLER), List.of())
+                .promoteSurvivors(InProcessCluster.TIMEOUT));
+
+    GroupAbandonment.prepareAbandonment(cluster.fetchView(survivorId), List.of(1)).abandonGroups();
+
+    assertThat(cluster.awaitHealth().plan().topology().groups()).hasSize(1);
+    cluster.createTopic("payments");
+    Set<String> receivedKeys = ConcurrentHashMap.newKeySet();
+    try (PomeloClient client = cluster.openClient();
+        Consumer _ =
+            client
+                .newConsumer("stock")
+                .topics("orders")
+                .ordered()
+                .start(message -> receivedKeys.add(message.getKey()))) {
+      Producer producer = client.newProducer();
+      for (int i = 0; i < 100; i++) {
+        producer.send(Message.builder("orders").key("key-" + i).body("body").build());
+      }
+      InProcessCluster.awaitAssertion(() -> assertThat(receivedKeys).hasSize(100));
+    }
   }
 
   @Test
