@@ -41,6 +41,7 @@ class CodecPropertyTest {
           "HistoryUpdate",
           "LockQueuesRequest",
           "LockQueuesResponse",
+          "LogDescription",
           "NodeHealth",
           "NodeStatus",
           "NodeStatusRequest",

@@ -28,6 +28,7 @@ import io.pomelo.raft.state.ReplicaContext;
 import io.pomelo.raft.state.RoleState;
 import io.pomelo.raft.state.RoleTransitions;
 import io.pomelo.storage.log.CommitLog;
+import io.pomelo.storage.log.LogPoint;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -130,6 +131,7 @@ final class RaftNode implements RoleTransitions {
 
   private void handleCurrentTermMessage(MessageHeader sender, PeerMessage message) {
     if (message instanceof AppendRequest request) {
+      dropImportedEntry(request);
       if (divergenceDetector.checkRequest(sender.nodeId(), request)) {
         followLeader(sender.nodeId()).handleAppend(request);
       }
@@ -148,6 +150,16 @@ final class RaftNode implements RoleTransitions {
       startElection(persistentState.getTerm() + 1);
     } else if (message == Notification.STEPPED_DOWN && role.getLeaderId() == sender.nodeId()) {
       becomeFollower(GroupView.NO_NODE);
+    }
+  }
+
+  /** A leader that was restored from the same backup sends the entry again. */
+  private void dropImportedEntry(AppendRequest request) {
+    LogPoint replicated = persistentState.getLastReplicatedPoint(log);
+    if (replicated.index() < log.getLast().index()
+        && !request.previous().equals(log.getLast())
+        && positions.getCommitPosition() <= replicated.endPosition()) {
+      log.truncateAfter(replicated);
     }
   }
 

@@ -371,6 +371,7 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
 
   public LogDescription describeLog() {
     LogPoint last = log.getLast();
+    LogPoint replicated = persistentState.getLastReplicatedPoint(log);
     return new LogDescription(
         log.getStart(),
         log.findPoint(last.index() - 1),
@@ -379,9 +380,10 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
         !persistentState.isRebuilding()
             && log.getLostPoint() == null
             && !health.isBlockedByDamage(),
-        node.getWitnessedCommits().isMissingFrom(last)
+        node.getWitnessedCommits().isMissingFrom(replicated)
             ? node.getWitnessedCommits().describeMissingCommit()
-            : "");
+            : "",
+        !replicated.equals(last));
   }
 
   public ApplyPause getApplyPause() {

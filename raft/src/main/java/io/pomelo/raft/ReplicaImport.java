@@ -7,6 +7,7 @@ import io.pomelo.protocol.Clock;
 import io.pomelo.raft.apply.StateDirectories;
 import io.pomelo.raft.config.Membership;
 import io.pomelo.raft.state.EntryPayload;
+import io.pomelo.raft.state.PersistentState;
 import io.pomelo.raft.state.StoredLog;
 import io.pomelo.storage.CallerExecutors;
 import io.pomelo.storage.file.FileSystem;
@@ -24,6 +25,7 @@ import java.nio.file.Path;
 public final class ReplicaImport implements AutoCloseable {
   private final CallerExecutors executors = new CallerExecutors();
   private final Path directory;
+  private final FileSystem fileSystem;
   private final Path stateDirectory;
   private final CommitLog log;
   private long lastTimestampMs;
@@ -33,6 +35,7 @@ public final class ReplicaImport implements AutoCloseable {
       Path directory, FileSystem fileSystem, LogOptions options, Clock clock, LogPoint start)
       throws IOException {
     this.directory = directory;
+    this.fileSystem = fileSystem;
     Replica.createEmptyVoter(directory, fileSystem);
     stateDirectory = new StateDirectories(fileSystem, directory).recoverCurrent(_ -> {});
     log =
@@ -73,6 +76,7 @@ public final class ReplicaImport implements AutoCloseable {
     LogEntry.seal(
         entry, log.getLast(), EntryPayload.ENTRY_TYPE, log.getLast().term() + 1, lastTimestampMs);
     appendEntries(entry);
+    PersistentState.recordImport(directory, fileSystem, executors.getExecutors(), log.getLast());
   }
 
   private void syncLog() throws IOException {

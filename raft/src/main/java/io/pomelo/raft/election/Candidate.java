@@ -1,6 +1,7 @@
 package io.pomelo.raft.election;
 
 import io.pomelo.protocol.RestoreGeneration;
+import io.pomelo.raft.config.Membership;
 import io.pomelo.raft.config.RaftTimeouts;
 import io.pomelo.raft.config.Voter;
 import io.pomelo.raft.message.MessageHeader;
@@ -115,8 +116,29 @@ public final class Candidate implements RoleState {
     } else if (isPreVote) {
       roles.startElection(persistentState.getTerm() + 1);
     } else {
-      roles.becomeLeader(isUnanimous() ? Set.copyOf(grants.values()) : Set.of());
+      Set<Long> verifiedRestoreIds = isUnanimous() ? Set.copyOf(grants.values()) : Set.of();
+      adoptReplacedDirectories();
+      roles.becomeLeader(verifiedRestoreIds);
     }
+  }
+
+  /** If most nodes have voted from other directories, the listed ones could commit nothing. */
+  private void adoptReplacedDirectories() {
+    Membership membership = group.getMembership();
+    if (membership.computeMajorityValue(voter -> grants.containsKey(voter) ? 1 : 0) == 0) {
+      group.setMembership(
+          new Membership(
+              membership.voters().stream().map(this::findGrant).toList(), membership.learnerIds()));
+    }
+  }
+
+  private Voter findGrant(Voter voter) {
+    return grants.containsKey(voter)
+        ? voter
+        : grants.keySet().stream()
+            .filter(grant -> grant.nodeId() == voter.nodeId())
+            .findFirst()
+            .orElseThrow();
   }
 
   /** A restored voter may have forgotten entries, so its vote is not part of a majority. */

@@ -89,11 +89,11 @@ public final class VoteHandler {
   /**
    * An operator has discarded this replica's log in favor of another, which may name an earlier
    * directory of this node. The vote counts only in a unanimous election. An erased disk does not
-   * count as restored.
+   * count as restored. The replica may have copied entries from a leader that had no majority.
    */
   private boolean isDiscarded() {
     return persistentState.isRestored()
-        && persistentState.getVotingPoint(log).equals(LogPoint.ORIGIN);
+        && (persistentState.getVotingPoint(log).equals(LogPoint.ORIGIN) || !group.isVoter());
   }
 
   public void poll() {

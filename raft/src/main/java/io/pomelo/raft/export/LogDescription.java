@@ -12,6 +12,8 @@ import io.pomelo.storage.log.LogPoint;
  * @param commitPosition the end of the entries that are both committed and on this replica's disk
  * @param isIntact false while the replica lacks a checkpoint or entries, or waits for a repair
  * @param missingCommit describes a witnessed commit that the log lacks; empty if there is none
+ * @param isImported whether a restore has appended the last entry, which then follows {@code
+ *     recent}
  */
 public record LogDescription(
     LogPoint start,
@@ -19,7 +21,8 @@ public record LogDescription(
     LogPoint last,
     long commitPosition,
     boolean isIntact,
-    String missingCommit)
+    String missingCommit,
+    boolean isImported)
     implements Encodable {
   public static LogDescription decode(ByteBuf source) {
     return new LogDescription(
@@ -28,7 +31,13 @@ public record LogDescription(
         LogPoint.decode(source),
         source.readLong(),
         source.readBoolean(),
-        Wire.readString(source));
+        Wire.readString(source),
+        source.isReadable() && source.readBoolean());
+  }
+
+  /** Returns the end of the entries that a leader has written. */
+  public LogPoint getLastReplicatedPoint() {
+    return isImported ? recent : last;
   }
 
   @Override
@@ -37,5 +46,6 @@ public record LogDescription(
     recent.encode(target);
     last.encode(target);
     Wire.writeString(target.writeLong(commitPosition).writeBoolean(isIntact), missingCommit);
+    target.writeBoolean(isImported);
   }
 }

@@ -11,6 +11,7 @@ import io.pomelo.raft.config.ReplicaEnvironment;
 import io.pomelo.raft.message.HistoryUpdate.StoredPrefix;
 import io.pomelo.raft.message.HistoryUpdate.TermBoundary;
 import io.pomelo.raft.message.MessageHeader;
+import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.file.FileHandle;
 import io.pomelo.storage.file.FileIdentity;
 import io.pomelo.storage.file.FileSystem;
@@ -51,6 +52,9 @@ public final class PersistentState {
   /** While the log has no checkpoint, the last point that a leader may have counted. */
   private @Nullable LogPoint pointBeforeRebuild;
 
+  /** The membership entry that a restore from a backup has appended, and no leader has written. */
+  private @Nullable LogPoint importedPoint;
+
   private int unsyncedVoteCount;
 
   private PersistentState(VoteStore store, RandomGenerator random, FileIdentity fileIdentity) {
@@ -66,6 +70,7 @@ public final class PersistentState {
       storedPrefixes = Wire.readList(attachment, StoredPrefix::decode);
       pointBeforeRebuild = attachment.readBoolean() ? LogPoint.decode(attachment) : null;
       termBoundaries = TermBoundary.decodeOptionalList(attachment);
+      importedPoint = attachment.isReadable() ? LogPoint.decode(attachment) : null;
       if (wasRestored || !savedIdentity.equals(fileIdentity)) {
         restoreId = drawRestoreId();
       }
@@ -104,17 +109,27 @@ public final class PersistentState {
 
   /** Writes the vote of a restored replica unless a vote is intact, and returns whether it did. */
   public static boolean replaceLostVote(Path directory, FileSystem fileSystem) throws IOException {
-    return VoteStore.replaceLostState(
-        directory,
-        fileSystem,
-        encodeState(
-            0,
-            GroupView.NO_NODE,
-            /* isRestored= */ true,
-            new FileIdentity(0, 0),
-            List.of(),
-            /* pointBeforeRebuild= */ null,
-            List.of()));
+    return VoteStore.replaceLostState(directory, fileSystem, encodeRestoredState(null));
+  }
+
+  /** Writes the vote of a replica whose log a restore has ended with {@code importedPoint}. */
+  public static void recordImport(
+      Path directory, FileSystem fileSystem, StorageExecutors executors, LogPoint importedPoint)
+      throws IOException {
+    VoteStore.open(directory, fileSystem, executors)
+        .saveBlocking(encodeRestoredState(importedPoint));
+  }
+
+  private static VoteState encodeRestoredState(@Nullable LogPoint importedPoint) {
+    return encodeState(
+        0,
+        GroupView.NO_NODE,
+        /* isRestored= */ true,
+        new FileIdentity(0, 0),
+        List.of(),
+        /* pointBeforeRebuild= */ null,
+        List.of(),
+        importedPoint);
   }
 
   /**
@@ -182,6 +197,7 @@ public final class PersistentState {
   public void setRestored(boolean isRestored) {
     if (isRestored != isRestored()) {
       restoreId = isRestored ? drawRestoreId() : MessageHeader.NOT_RESTORED;
+      importedPoint = null;
       saveState(() -> {});
     }
   }
@@ -221,7 +237,8 @@ public final class PersistentState {
             fileIdentity,
             storedPrefixes,
             pointBeforeRebuild,
-            termBoundaries),
+            termBoundaries,
+            importedPoint),
         onDurable);
   }
 
@@ -232,7 +249,8 @@ public final class PersistentState {
       FileIdentity fileIdentity,
       List<StoredPrefix> storedPrefixes,
       @Nullable LogPoint pointBeforeRebuild,
-      List<TermBoundary> termBoundaries) {
+      List<TermBoundary> termBoundaries,
+      @Nullable LogPoint importedPoint) {
     ByteBuf attachment = Unpooled.buffer().writeBoolean(isRestored);
     attachment.writeLong(fileIdentity.inode()).writeLong(fileIdentity.creationTimeNanos());
     Wire.writeList(attachment, storedPrefixes);
@@ -241,6 +259,9 @@ public final class PersistentState {
       pointBeforeRebuild.encode(attachment);
     }
     Wire.writeList(attachment, termBoundaries);
+    if (isRestored && importedPoint != null) {
+      importedPoint.encode(attachment);
+    }
     return new VoteState(term, votedFor, ByteBufUtil.getBytes(attachment));
   }
 
@@ -249,9 +270,18 @@ public final class PersistentState {
    * entry that the node has acknowledged, including entries that it has since lost to corruption.
    */
   public LogPoint getVotingPoint(CommitLog log) {
-    LogPoint last = Objects.requireNonNullElse(pointBeforeRebuild, log.getLast());
+    LogPoint last = Objects.requireNonNullElse(pointBeforeRebuild, getLastReplicatedPoint(log));
     LogPoint lost = log.getLostPoint();
     return lost != null && lost.isNewerThan(last) ? lost : last;
+  }
+
+  /**
+   * Returns the end of the log without a last entry that a restore has appended. A surviving
+   * replica may have other entries of that entry's term, or more of the previous one.
+   */
+  public LogPoint getLastReplicatedPoint(CommitLog log) {
+    LogPoint last = log.getLast();
+    return last.equals(importedPoint) ? log.findPoint(last.index() - 1) : last;
   }
 
   /**

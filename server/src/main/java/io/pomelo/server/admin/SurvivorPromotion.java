@@ -186,7 +186,7 @@ public final class SurvivorPromotion {
         Collections.max(
             logs.entrySet(),
             Comparator.comparing(
-                entry -> entry.getValue().last(),
+                entry -> entry.getValue().getLastReplicatedPoint(),
                 Comparator.comparingLong(LogPoint::term).thenComparingLong(LogPoint::index)));
     try (RemoteReplica replica = new RemoteReplica(view, groupId, newest.getKey())) {
       return new Survivor(

@@ -31,6 +31,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -140,63 +141,91 @@ public final class ClusterRestore {
     for (NodeConfig config : selected) {
       checkEmpty(config.dataDirectory());
     }
-    Predicate<NodeMetadata> isInSelectedGroup =
-        node -> selected.stream().anyMatch(config -> config.groupId() == node.groupId());
     List<NodeMetadata> otherNodes =
-        backupPlan.topology().nodes().stream().filter(isInSelectedGroup.negate()).toList();
-    ClusterView view = fetchRunningCluster(cluster, backupPlan, selected, otherNodes);
-    BootstrapPlan plan =
-        view == null
-            ? backupPlan
-            : reconcileWithRunningNodes(view, backupPlan, selected, otherNodes);
-    boolean isControllerIntact =
-        view != null && hasControllerMajority(view, isInSelectedGroup.negate());
-    for (NodeConfig config : configs) {
-      if (plan.topology().findNode(config.nodeId()) == null) {
-        cluster.markRemoved(config.nodeId());
-      } else {
-        cluster.unmarkRemoved(config.nodeId());
+        backupPlan.topology().nodes().stream()
+            .filter(
+                node -> selected.stream().noneMatch(config -> config.groupId() == node.groupId()))
+            .toList();
+    ClusterView view = fetchRunningCluster(cluster, backupPlan, selected);
+    boolean isControllerIntact = view != null && hasSurvivingController(view, selected);
+    BootstrapPlan plan = backupPlan;
+    if (view != null
+        && (isControllerIntact
+            || otherNodes.stream().anyMatch(node -> view.reports().containsKey(node.nodeId())))) {
+      checkRunningNodes(cluster, view, otherNodes);
+      if (isControllerIntact) {
+        checkStillInCluster(view, selected);
       }
+      plan = reconcileWithRunningNodes(view, backupPlan, selected, otherNodes);
     }
+    updateRemovalMarkers(
+        cluster, plan.topology(), selected, isControllerIntact || selected.size() == nodes.size());
     for (NodeConfig config : selected) {
       restoreNode(config, plan, isControllerIntact);
     }
     return selected;
   }
 
-  /** Returns the view of the cluster that {@code otherNodes} run, if it is that of the backup. */
-  private static @Nullable ClusterView fetchRunningCluster(
+  /**
+   * @param isTopologyFinal false if nodes that do not run may know of later additions and removals
+   */
+  private static void updateRemovalMarkers(
       ClusterDirectory cluster,
-      BootstrapPlan plan,
+      Topology topology,
       List<NodeConfig> selected,
-      List<NodeMetadata> otherNodes) {
-    ClusterView view;
-    try {
-      view =
-          ClusterView.fetchView(
-              new ClusterSecurity(cluster).createConnector(selected),
-              otherNodes.stream().map(node -> HostPort.parse(node.clientAddress())).toList());
-    } catch (IOException _) {
-      // No other group runs.
-      return null;
+      boolean isTopologyFinal)
+      throws IOException {
+    for (NodeConfig config : cluster.readConfigs()) {
+      if (topology.findNode(config.nodeId()) == null) {
+        if (isTopologyFinal || config.groupId() < topology.groups().getLast().groupId()) {
+          cluster.markRemoved(config.nodeId());
+        }
+      } else if (isTopologyFinal
+          || selected.stream().anyMatch(other -> other.groupId() == config.groupId())) {
+        cluster.unmarkRemoved(config.nodeId());
+      }
     }
-    if (!view.plan().hasSameOrigin(plan)) {
-      return null;
-    }
-    checkRunningNodes(cluster, view, otherNodes);
-    return view;
   }
 
-  /** Returns whether the members that match {@code isKept} can lead without the other ones. */
-  private static boolean hasControllerMajority(ClusterView view, Predicate<NodeMetadata> isKept) {
-    List<NodeMetadata> members = view.listMembers(ClusterView.CONTROLLER);
-    long voterCount =
-        members.stream()
-            .filter(isKept)
-            .map(member -> view.getRole(ClusterView.CONTROLLER, member))
-            .filter(role -> role != NodeRole.DOWN && role != NodeRole.LEARNER)
-            .count();
-    return 2 * voterCount > members.size();
+  /** Returns the view of the cluster that the unselected nodes run, if it is that of the backup. */
+  private static @Nullable ClusterView fetchRunningCluster(
+      ClusterDirectory cluster, BootstrapPlan plan, List<NodeConfig> selected) throws IOException {
+    List<HostPort> addresses =
+        cluster.readConfigs().stream()
+            .filter(config -> !isSelected(config.nodeId(), selected))
+            .map(NodeConfig::clientAddress)
+            .toList();
+    try {
+      ClusterView view =
+          ClusterView.fetchView(new ClusterSecurity(cluster).createConnector(selected), addresses);
+      return view.plan().hasSameOrigin(plan) ? view : null;
+    } catch (IOException _) {
+      // No other node runs.
+      return null;
+    }
+  }
+
+  private static boolean isSelected(int nodeId, List<NodeConfig> selected) {
+    return selected.stream().anyMatch(config -> config.nodeId() == nodeId);
+  }
+
+  /** One member suffices, because empty replicas elect it unanimously. */
+  private static boolean hasSurvivingController(ClusterView view, List<NodeConfig> selected) {
+    return view.listMembers(ClusterView.CONTROLLER).stream()
+        .filter(member -> !isSelected(member.nodeId(), selected))
+        .map(member -> view.getRole(ClusterView.CONTROLLER, member))
+        .anyMatch(role -> role != NodeRole.DOWN && role != NodeRole.LEARNER);
+  }
+
+  /** The restored nodes would otherwise form a second cluster with the same id. */
+  private static void checkStillInCluster(ClusterView view, List<NodeConfig> selected) {
+    for (NodeConfig config : selected) {
+      if (view.plan().topology().findNode(config.nodeId()) == null) {
+        throw new ConfigurationException(
+            "the running cluster has removed node %d; select other nodes, or stop nodes %s"
+                .formatted(config.nodeId(), new TreeSet<>(view.reports().keySet())));
+      }
+    }
   }
 
   /** Returns {@code plan}, or one that moves the selected groups within the running cluster. */
@@ -216,13 +245,13 @@ public final class ClusterRestore {
             // The file of a node that serves in its group is outdated.
             .filter(
                 node ->
-                    selected.stream().anyMatch(config -> config.nodeId() == node.nodeId())
+                    isSelected(node.nodeId(), selected)
                         || view.findReplica(node.groupId(), node)
                             .filter(replica -> replica.leaderId() >= 0)
                             .isEmpty())
             .toList();
     if (movedNodes.isEmpty() && running.version() >= plan.topology().version()) {
-      return plan;
+      return view.plan();
     }
     // Groups that are restored one after another get equal versions, and need equal addresses.
     List<NodeMetadata> backupNodes = manifest.decodePlan().topology().nodes();
@@ -302,7 +331,7 @@ public final class ClusterRestore {
         || plan.controllerNodeIds().contains(config.nodeId())) {
       Path directory = path.resolve(ReplicaFactory.CONTROLLER_NAME);
       if (isControllerIntact) {
-        // A restored log ends with an entry of its own, in a term that the others may have used.
+        // With the backup's log, the restored members could not elect the survivor.
         Replica.createEmptyVoter(directory, fileSystem);
       } else {
         restoreReplica(

@@ -3,10 +3,14 @@ package io.pomelo.server.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.pomelo.client.Message;
+import io.pomelo.client.PomeloClient;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.metadata.GroupStatus;
 import io.pomelo.protocol.node.HealthCause;
 import io.pomelo.protocol.node.HealthIssue;
+import io.pomelo.server.admin.SurvivorPromotion.Survivor;
 import io.pomelo.server.backup.ClusterBackup;
 import io.pomelo.server.backup.ClusterRestore;
 import io.pomelo.server.config.HostPort;
@@ -19,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -90,6 +95,90 @@ class PartialRestoreTest {
         () -> assertThat(ClusterHealth.evaluateView(cluster.fetchView(0)).causes()).isEmpty());
   }
 
+  @Test
+  void restoredMemberRejoinsAControllerThatWasStoppedDuringTheRestore() throws IOException {
+    cluster.startCluster(2);
+    takeBackup();
+    int leaderId = cluster.awaitHealth().getLeader(ClusterView.CONTROLLER).nodeId();
+    cluster.stopNode(leaderId);
+    cluster.startNode(leaderId);
+    cluster.awaitHealth();
+    ConcurrentTasks.runForEach(List.of(0, 1, 2, 3, 4, 5), cluster::stopNode);
+
+    restoreGroup(1);
+    ConcurrentTasks.runForEach(List.of(0, 1, 2), cluster::startNode);
+
+    cluster.awaitHealth();
+  }
+
+  @Test
+  void promotionPrefersTheSurvivorToAnOlderBackup() throws IOException {
+    cluster.startCluster(1);
+    takeBackup();
+    cluster.createTopic("payments");
+    InProcessCluster.awaitAssertion(() -> cluster.getNode(2).fetchMetadata().getTopic("payments"));
+    ConcurrentTasks.runForEach(List.of(0, 1, 2), cluster::stopNode);
+    restoreNodes(List.of(0, 1));
+    cluster.startNode(2);
+
+    SurvivorPromotion promotion =
+        SurvivorPromotion.preparePromotion(
+            cluster.fetchView(2), List.of(0, ClusterView.CONTROLLER), List.of());
+
+    assertThat(promotion.getSurvivors()).extracting(Survivor::nodeId).containsExactly(2, 2);
+    promotion.promoteSurvivors(InProcessCluster.TIMEOUT);
+    InProcessCluster.awaitAssertion(() -> cluster.getNode(0).fetchMetadata().getTopic("payments"));
+    cluster.awaitHealth();
+  }
+
+  @Test
+  void oneSurvivingMemberLeadsTheController() throws IOException {
+    cluster.startCluster(2);
+    takeBackup();
+    cluster.createTopic("payments");
+    InProcessCluster.awaitAssertion(() -> cluster.getNode(3).fetchMetadata().getTopic("payments"));
+
+    restoreGroup(0);
+
+    cluster.awaitHealth();
+    cluster.createTopic("refunds");
+    InProcessCluster.awaitAssertion(() -> cluster.getNode(0).fetchMetadata().getTopic("payments"));
+  }
+
+  @Test
+  void restoredGroupFindsTheControllerThatHasMovedToAnAddedGroup() throws IOException {
+    cluster.startCluster(1);
+    cluster.createTopic("orders");
+    takeBackup();
+    cluster.addGroup();
+    try (PomeloClient client = cluster.openClient()) {
+      // The unexpired message keeps the group in the cluster.
+      client.newProducer().send(Message.builder("orders").key("a").body("kept").build());
+      client.newAdminClient().getGrowth().setGroupStatus(0, GroupStatus.DRAINING_BY_RETENTION);
+    }
+    InProcessCluster.awaitAssertion(
+        () ->
+            assertThat(cluster.getNode(3).fetchMetadata().getControllerNodeIds())
+                .containsExactly(3, 4, 5));
+
+    ClusterDirectory target = restoreGroup(0);
+
+    assertThat(cluster.fetchView(0).plan().topology().controllerNodeIds()).containsExactly(3, 4, 5);
+    assertThat(target.isRemoved(3)).isFalse();
+    cluster.createTopic("payments");
+    InProcessCluster.awaitAssertion(() -> cluster.getNode(3).fetchMetadata().getTopic("payments"));
+  }
+
+  @Test
+  void restoreOfOneGroupDoesNotMarkAStoppedAddedGroupAsRemoved() throws IOException {
+    cluster.startCluster(2);
+    takeBackup();
+    cluster.addGroup();
+    ConcurrentTasks.runForEach(IntStream.range(0, 9).boxed().toList(), cluster::stopNode);
+
+    assertThat(restoreGroup(1).isRemoved(6)).isFalse();
+  }
+
   private void awaitExclusion(int nodeId) {
     InProcessNode node = cluster.getNode(nodeId);
     InProcessCluster.awaitAssertion(
@@ -106,7 +195,12 @@ class PartialRestoreTest {
     new ClusterBackup(cluster.awaitHealth(), directory.resolve("backups"), 64 << 20).takeBackup(1);
   }
 
-  private void restoreGroup(int groupId) throws IOException {
+  private ClusterDirectory restoreGroup(int groupId) throws IOException {
+    int firstNodeId = groupId * NodeConfig.NODES_PER_GROUP;
+    return restoreNodes(List.of(firstNodeId, firstNodeId + 1, firstNodeId + 2));
+  }
+
+  private ClusterDirectory restoreNodes(List<Integer> nodeIds) throws IOException {
     ClusterDirectory target = new ClusterDirectory(directory.resolve("restore-" + ++restoreCount));
     List<Settings> settings = new ArrayList<>();
     for (int nodeId = 0; nodeId < cluster.listAddresses().size(); nodeId++) {
@@ -114,15 +208,16 @@ class PartialRestoreTest {
       node.setAll(cluster.getNode(nodeId).settings);
       settings.add(
           node.set(Setting.DATA_DIRECTORY, target.getNodeDirectory(nodeId).resolve("data")));
-      if (nodeId / NodeConfig.NODES_PER_GROUP == groupId) {
+      if (nodeIds.contains(nodeId)) {
         cluster.stopNode(nodeId);
       }
     }
     target.writeSettings(settings);
     for (NodeConfig config :
         ClusterRestore.verifyBackup(directory.resolve("backups"), null)
-            .restoreNodes(target, node -> node.groupId() == groupId)) {
+            .restoreNodes(target, node -> nodeIds.contains(node.nodeId()))) {
       cluster.getNode(config.nodeId()).startOnLocalDisk(config);
     }
+    return target;
   }
 }
