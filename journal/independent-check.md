@@ -36,7 +36,7 @@ remote.py check run-1 faults.txt         # after copying the bulk-* files to run
 | The failure of one node fails no send that has the default timeout. | `failed_with_majority` |
 | A failed send fails the later sends of its key that were called before its result. | `acknowledged_behind_failure` |
 | With `transaction-order=commit`, a transaction has the position of its commit. | `commit_order`, `acknowledgement_order` |
-| A retried or committed message is stored once, with the same id and offset on every replica. | `offset_not_unique`, `message_id_changed` |
+| A retried or committed message is stored once, with the same id and offset on every replica. | `stored_twice`, `offset_not_unique`, `message_id_changed` |
 | Damage is never served. | `content_changed` |
 | A key is in call order within a sender, and acknowledged-before-sent order across senders. A transaction has the position of its half message. | `call_order`, `acknowledgement_order` |
 | Redelivery and handler failures never skip a message. | `skipped` |
@@ -57,23 +57,22 @@ The rules apply to messages from all three clients, at consumers of all three. F
 | Promise | Rule |
 |---|---|
 | Codes 13, 14, 17 and 7401 mean refused. Any other error is unknown. | `delivered_refused`, for senders without client retries. `failed_with_majority` does not apply |
-| A retry can store a second copy. | `offset_not_unique` exempts only senders that retry. A copy must not follow a later message of its key: `call_order` |
-| Timers arrive within 5 s, or up to 31 s later after a host went silent. | `late_for_rocketmq`, counted from 31 s after the end of a pause, power loss, partition or growth step, and in `run.py` of any node fault |
+| An application's resend can store a second copy. | `stored_twice` allows one copy for each resend, and none for a client's own retry. A copy must not follow a later message of its key: `call_order` |
+| Timers arrive within 5 s. | `late_for_rocketmq` has the native bound |
 
 For the stock gRPC client, they follow [its page](../docs/grpc.md#promises). Every response code but 50400 and 50001 means refused.
-`late_for_grpc` has the native bound, without any allowance. A FIFO consumer may handle a stale copy at any time, so `skipped` requires only that
-it never gets ahead of the handled messages; a gap inside a replay is not detected there. In a run with growth, timers are ordered only within
+`late_for_grpc` has the native bound, without any allowance. A FIFO consumer has the load and the order rules of the native ones. In a run with growth, timers are ordered only within
 their queue.
 
-Lateness counts from the latest of the due time, the confirmed send or commit, and the end of an outage. It is not measured for a
-timer whose commit came only from a check. In `remote.py`, an outage ends when a second node of the group answers on its HTTP port, which is
+Lateness counts from the latest of the due time, the confirmed send or commit, and the end of an outage. For a timer whose commit
+came only from a check, that is the answer to its last check. In `remote.py`, an outage ends when a second node of the group answers on its HTTP port, which is
 sampled every 250 ms; sends may fail until a leader is seen. After a paused member resumes, its first call for each key may overlap with
 the new owner's.
 
 All recording clients run on one machine. It measures each node's clock ten times a second over UDP, and `early` tolerates only the median
 of a group's three highest measured offsets.
 
-After each run, `mutations.py` changes the recorded history in 43 ways, at least once for each of the 30 rules, and fails unless that rule reports it.
+After each run, `mutations.py` changes the recorded history in 47 ways, at least once for each of the 31 rules, and fails unless that rule reports it.
 
 **Not checked:** a disk that returns errors; torn 4 KiB blocks; two wrong clocks; backups and restores of a cluster; timer bursts, cold bodies and
 delays above 10 minutes; that a failing key or open transaction delays no other key; the time of the first transaction check; producer crashes;
@@ -126,6 +125,11 @@ All runs shared a busy 32-core machine. The last two had the violations of findi
 
 A first attempt at seed 1 ended after 24 s through a mistake in the script: a paused consumer got SIGHUP when its process group was
 orphaned. Clients now have their own process groups.
+
+Until 0.3.0, the check excused Remoting timers for 31 s after a fault, exempted every copy of a retrying sender, did not measure timers that a check had committed,
+and had eased the gRPC FIFO consumer (finding 8). Without those exceptions, **it fails**. Seed 21 ran for 120 s on one group at cb7b9ef6, on a saturated machine, with 293,816
+acknowledged sends. Nothing was lost, early or stored twice, and native timers were at most 959 ms late. It reported 1,324 `late_for_rocketmq` and 653 `late_for_grpc`. The five
+inspected of its 183 `skipped` were the gRPC FIFO consumer's. Those of its 4,696 `failed_with_majority` were refusals by the backlog quota, as in finding 8.
 
 ## Results on separate machines
 

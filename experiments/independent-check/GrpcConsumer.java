@@ -1,7 +1,6 @@
 import java.util.Map;
 import org.apache.rocketmq.client.apis.consumer.ConsumeResult;
 import org.apache.rocketmq.client.apis.consumer.FilterExpression;
-import org.apache.rocketmq.client.apis.consumer.FilterExpressionType;
 import org.apache.rocketmq.client.java.message.MessageViewImpl;
 
 /** A stock gRPC push consumer that records every listener call. Arguments: endpoints, history file, group. */
@@ -10,10 +9,8 @@ final class GrpcConsumer {
     History history = new History(arguments[1]);
     String group = arguments[2];
     FilterExpression all = FilterExpression.SUB_ALL;
-    // Each message of a key takes a FIFO consumer two round trips, which is too slow for the hottest keys.
-    FilterExpression sample = new FilterExpression("sampled = 'yes'", FilterExpressionType.SQL92);
     Map<String, FilterExpression> subscriptions = switch (group) {
-      case "grpc_ordered" -> Map.of("orders", sample, "payments", all, "timers", all, "invoices", all);
+      case "grpc_ordered" -> Map.of("orders", all, "payments", all, "timers", all, "invoices", all);
       case "grpc_filtered" -> Map.of("orders", new FilterExpression("red"));
       case "grpc_timing" -> Map.of("timers", all);
       default -> throw new IllegalArgumentException("unknown consumer group: " + group);

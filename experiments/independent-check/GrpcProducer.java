@@ -103,6 +103,7 @@ final class GrpcProducer {
         history.recordEvent("result", number, "acknowledged", retryingProducer.send(message).getMessageId());
         return;
       } catch (ClientException | RuntimeException e) {
+        history.recordEvent("resend", number);
         LockSupport.parkNanos(50_000_000);
       }
     }
@@ -183,7 +184,6 @@ final class GrpcProducer {
     String tag = random.nextInt(3) == 0 ? "red" : "blue";
     MessageBuilder builder =
         PROVIDER.newMessageBuilder().setTopic(topic).setTag(tag).setBody(body).addProperty("number", Long.toString(number));
-    builder.addProperty("sampled", History.getSampleFlag(number));
     if (dueMs > 0) {
       builder.setDeliveryTimestamp(dueMs);
     }

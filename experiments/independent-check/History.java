@@ -23,11 +23,6 @@ final class History {
     });
   }
 
-  /** The value of the property "sampled". 16 is SAMPLE_MODULUS in checker.py. */
-  static String getSampleFlag(long number) {
-    return number % 16 == 0 ? "yes" : "no";
-  }
-
   static long getTimeUs() {
     return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   }

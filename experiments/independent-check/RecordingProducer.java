@@ -84,7 +84,10 @@ final class RecordingProducer {
   private static TransactionProducer createProducer(String servers, long timeoutMs) {
     return NativeClients.createClient(servers).newTransactionProducer(
         "checkout",
-        check -> resolveState(check.transactionId(), ROLLED_BACK),
+        check -> {
+          history.recordEvent("check", check.transactionId());
+          return resolveState(check.transactionId(), ROLLED_BACK);
+        },
         ProducerOptions.DEFAULT.withSendTimeout(Duration.ofMillis(timeoutMs)));
   }
 
@@ -244,8 +247,7 @@ final class RecordingProducer {
     random.nextBytes(body);
     String tag = random.nextInt(3) == 0 ? "red" : "blue";
     Message.Builder builder =
-        Message.builder(topic).key(key).tag(tag).property("number", Long.toString(number)).body(body)
-            .property("sampled", History.getSampleFlag(number));
+        Message.builder(topic).key(key).tag(tag).property("number", Long.toString(number)).body(body);
     if (dueMs > 0) {
       builder.deliverAt(Instant.ofEpochMilli(dueMs));
     }

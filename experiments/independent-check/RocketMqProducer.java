@@ -101,6 +101,7 @@ final class RocketMqProducer {
         recordResult(message, RETRYING_PRODUCER.send(message));
         return;
       } catch (MQClientException | MQBrokerException | RemotingException | InterruptedException e) {
+        history.recordEvent("resend", message.getProperty("number"));
         LockSupport.parkNanos(50_000_000);
       }
     }
@@ -187,7 +188,6 @@ final class RocketMqProducer {
     Message message = new Message(topic, random.nextInt(3) == 0 ? "red" : "blue", body);
     message.putUserProperty(KEY_PROPERTY, key);
     message.putUserProperty("number", Long.toString(number));
-    message.putUserProperty("sampled", History.getSampleFlag(number));
     if (dueMs > 0) {
       message.setDeliverTimeMs(dueMs);
     }

@@ -7,10 +7,7 @@ from math import inf
 from pathlib import Path
 
 DEAD_LETTER_MODULUS = 1009
-SAMPLE_MODULUS = 16
 MAX_LATENESS_US = 5_000_000
-# A route query, then the timeout of a pull that went to a silent host.
-ROCKETMQ_SILENCE_US = 31_000_000
 # The most by which the record of a result is assumed to follow its report to the application.
 REPORT_DELAY_US = 500_000
 COMMIT_ORDER_TOPIC = "invoices"
@@ -23,7 +20,7 @@ SUBSCRIPTIONS = {
     "rocketmq_ordered": lambda send: True,
     "rocketmq_filtered": lambda send: send.topic == "orders" and send.tag == "red",
     "rocketmq_timing": lambda send: send.topic == "timers",
-    "grpc_ordered": lambda send: send.topic != "orders" or send.number % SAMPLE_MODULUS == 0,
+    "grpc_ordered": lambda send: True,
     "grpc_filtered": lambda send: send.topic == "orders" and send.tag == "red",
     "grpc_timing": lambda send: send.topic == "timers",
     "filtered": lambda send: send.topic == "orders" and send.tag == "red",
@@ -60,10 +57,6 @@ class Send:
     def get_protocol(self):
         return "native" if self.is_native() else "gRPC" if "grpc" in self.sender else "RocketMQ"
 
-    def may_be_stored_twice(self):
-        """A RocketMQ client's retry and an application's resend are not deduplicated."""
-        return self.sender.startswith("repeating")
-
 
 def read_events(path):
     with open(path) as file:
@@ -91,6 +84,7 @@ class History:
     def __init__(self, directory):
         self.sends, self.transaction_ids, self.ledger = {}, {}, {}
         self.decisions, self.cancellations = defaultdict(list), defaultdict(set)
+        self.resend_counts, self.last_check_times = Counter(), {}
         for path in directory.glob("producer*"):
             for time, (kind, *fields) in read_events(path):
                 self.add_producer_event(time, kind, fields)
@@ -123,6 +117,10 @@ class History:
             self.ledger[fields[0]] = (time, fields[1])
         elif kind == "decision":
             self.decisions[fields[0]].append((time, fields[1], fields[2]))
+        elif kind == "resend":
+            self.resend_counts[int(fields[0])] += 1
+        elif kind == "check":
+            self.last_check_times[fields[0]] = time
         elif kind == "cancel":
             self.cancellations[int(fields[0])].add(fields[1])
         else:
@@ -158,6 +156,11 @@ class History:
             return send.get_acknowledgement_time()
         decisions = self.decisions.get(self.transaction_ids.get(send.transaction_number), ())
         return min((time for time, state, outcome in decisions if (state, outcome) == ("COMMITTED", "OK")), default=inf)
+
+    def get_release_time(self, send):
+        """Returns the confirmation time or, without one, when the producer answered the transaction's last check."""
+        time = self.get_confirmation_time(send)
+        return time if time < inf else self.last_check_times.get(self.transaction_ids.get(send.transaction_number), inf)
 
     def get_earliest_commit_position(self, send):
         """Returns the time of the decision, or of an earlier seal at which the transaction may have been open."""
@@ -256,7 +259,7 @@ def check_completeness(history):
 
 
 def check_content(history):
-    locations, numbers = {}, {}
+    locations, numbers = defaultdict(set), {}
     clock_offsets = history.list_majority_clock_offsets()
     for group, deliveries in history.deliveries.items():
         is_rocketmq, is_grpc = group.startswith("rocketmq"), group.startswith("grpc")
@@ -282,10 +285,14 @@ def check_content(history):
             if group in ORDERED_GROUPS and not is_grpc:
                 # The two libraries number queues differently, and a gRPC client sees none.
                 location = (is_rocketmq, delivery.topic, delivery.queue, delivery.offset)
-                first_location = locations.setdefault((is_rocketmq, send.number), location)
-                if (numbers.setdefault(location, send.number) != send.number
-                        or (first_location != location and not send.may_be_stored_twice())):
-                    yield "offset_not_unique", (delivery, first_location)
+                copies = locations[is_rocketmq, send.number]
+                if numbers.setdefault(location, send.number) != send.number:
+                    yield "offset_not_unique", delivery
+                elif location not in copies:
+                    # An application's resend is a new message, but a client's own retry is not.
+                    if len(copies) > history.resend_counts[send.number]:
+                        yield "stored_twice", (delivery, send)
+                    copies.add(location)
 
 
 def check_first_delivery_order(history, sends):
@@ -332,8 +339,6 @@ def check_order(history):
                 previous_time = previous_calls.get(delivery.member, 0)
                 if previous_time != delivery.time:  # The messages of a batch have the same time.
                     may_overlap = any(previous_time < time < delivery.time for time in resume_times[delivery.member])
-                # A gRPC client has no lease. It handles what it had buffered before a node's failure at any later time.
-                may_overlap |= group == "grpc_ordered"
                 if rank > (handled_count if may_overlap else next_rank):
                     yield "skipped", (delivery, f"rank {rank}, expected at most {next_rank}")
                 next_rank = max(rank + (delivery.status != "failed"), next_rank if may_overlap else 0)
@@ -347,12 +352,10 @@ def check_order(history):
 def measure_lateness(history, consumer_group):
     """Yields each timer's lateness, from the latest of its due time, its confirmation and an outage's end."""
     outages = history.get_intervals("outage")
-    if consumer_group == "rocketmq_timing":
-        outages += [(None, start, end + ROCKETMQ_SILENCE_US) for _, start, end in history.get_intervals("silence")]
     outages.sort(key=lambda outage: outage[1])
     for delivery in {delivery.number: delivery for delivery in reversed(history.deliveries[consumer_group])}.values():
         if send := history.sends.get(delivery.number):
-            start_time = max(send.due_time, history.get_confirmation_time(send))
+            start_time = max(send.due_time, history.get_release_time(send))
             for group, start, end in outages:
                 if group in (None, history.get_broker_group(send)) and start < start_time + MAX_LATENESS_US:
                     start_time = max(start_time, end)

@@ -30,6 +30,10 @@ def generate_mutations(history):
     timers = [item for item in timers if item.queue == timers[-1].queue]
     late_timer = timers[0]._replace(time=timing[-1].time + 60_000_000)
     single_attempt = next(item for item in ordered if sends[item.number].sender.startswith("single"))
+    retried = next(item for item in ordered
+                   if sends[item.number].sender.startswith("repeating") and not history.resend_counts[item.number])
+    checked_timer = next(item for item in timing
+                         if history.get_release_time(sends[item.number]) < history.get_confirmation_time(sends[item.number]))
 
     check = checker.check_outcomes
     yield "unclassified_outcome", check, "sends", {send.number: replace(send, outcome="incomplete")}
@@ -78,7 +82,8 @@ def generate_mutations(history):
         ("early", checker.check_content, "timing", [timing[0]._replace(time=sends[timing[0].number].due_time - clock_offset - 1)]),
         ("delivered_before_decision", checker.check_content, "ordered",
          [transactional._replace(time=history.ledger[transaction_id][0] - 1)]),
-        ("offset_not_unique", checker.check_content, "ordered", [first, first._replace(offset=second.offset)]),
+        ("offset_not_unique", checker.check_content, "ordered", [first, second._replace(offset=first.offset)]),
+        ("stored_twice", checker.check_content, "ordered", [first, first._replace(offset=second.offset)]),
         ("call_order", checker.check_order, "ordered", [second, first]),
         ("acknowledgement_order", checker.check_order, "ordered", [other_sender, hot[0]]),
         ("commit_order", checker.check_order, "ordered", [committed, before]),
@@ -88,7 +93,10 @@ def generate_mutations(history):
         ("skipped", checker.check_order, "batched",
          [item._replace(time=first.time) for item in (first, second, third, first, third)]),
         ("call_order", checker.check_order, "rocketmq_ordered", [first, second, first._replace(offset=third.offset)]),
-        ("offset_not_unique", checker.check_content, "ordered", [single_attempt, single_attempt._replace(offset=-1)]),
+        ("stored_twice", checker.check_content, "ordered", [single_attempt, single_attempt._replace(offset=-1)]),
+        ("stored_twice", checker.check_content, "ordered", [retried, retried._replace(offset=-1)]),
+        ("late", checker.check_lateness, "timing", [checked_timer._replace(time=late_timer.time)]),
+        ("skipped", checker.check_order, "grpc_ordered", [first, second, third, first, third]),
         ("late", checker.check_lateness, "timing", [late_timer]),
         ("late_for_rocketmq", checker.check_lateness, "rocketmq_timing", [late_timer]),
         ("late_for_grpc", checker.check_lateness, "grpc_timing", [late_timer]),

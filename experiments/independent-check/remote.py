@@ -24,10 +24,8 @@ HTTP_PORT_OFFSET = 3
 # The fault list has another clock than the clients. This covers the difference and the rounding of its times.
 FAULT_TIME_MARGIN_US = 200_000
 STOPPING_FAULTS = ("kill", "pause", "power_loss", "partition")
-# A stock RocketMQ consumer is documented to notice these late.
-SILENT_FAULTS = ("pause", "power_loss", "partition", "client_partition", "growth")
-FAULTS = {*STOPPING_FAULTS, *SILENT_FAULTS, "slow_disk", "overload", "wrong_clock", "restart", "wipe", "packet_loss",
-          "full_disk", "damage"}
+FAULTS = {*STOPPING_FAULTS, "pause", "power_loss", "partition", "client_partition", "growth", "slow_disk", "overload",
+          "wrong_clock", "restart", "wipe", "packet_loss", "full_disk", "damage"}
 
 
 def get_time_us():
@@ -130,8 +128,6 @@ def derive_intervals(line, roles):
     description = ",".join(f"{node}{'(leader)' * (previous_roles[node] == 'leader')}" for node in nodes)
     yield "fault", fault, requested, removed
     yield "effect", f"{fault}:{description}", requested, removed
-    if fault in SILENT_FAULTS:
-        yield "silence", "any", requested, removed
     if fault == "growth":
         yield "growth", "any", requested, removed + FAULT_TIME_MARGIN_US
     for group, count in Counter(node // 3 for node in nodes).items():

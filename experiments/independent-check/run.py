@@ -148,10 +148,8 @@ class Experiment(Recorder):
         while time.monotonic() < deadline:
             pending = pending or self.random.sample(faults, len(faults))
             with self.interrupt_consumer():
-                start_us = time.time_ns() // 1000
                 self.inject_node_fault(pending.pop())
                 self.wait_until_healthy()
-                self.record_event("silence", "any", start_us)
             time.sleep(self.random.uniform(0.5, 4))
             self.check_consumers_running()
 
