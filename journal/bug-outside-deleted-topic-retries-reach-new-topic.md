@@ -5,5 +5,7 @@
 - **Cause:** A retry recorded only its topic's name.
 - **Fix:** It also records the id, and is skipped if the topic now has a higher one. Outdated metadata thus skips nothing.
 - **Test:** `FailureCopyTest#retryOfADeletedTopicDoesNotReachALaterTopic`.
-- **Elsewhere:** These have no id, and are still delivered: retries of earlier releases, redelivered dead letters, and the copy that a Remoting consumer sends itself after a failed send-back. Retries of a topic that is not created again are unchanged.
+- **Elsewhere:** These have no id, and are still delivered: retries of earlier releases, and redelivered dead letters, which an operator asks for. Retries of a topic that is not created again are unchanged.
 - **Cost:** One more property in each retry. Native consumers need the new client.
+- **A Remoting consumer's own copy:** After a failed send-back, the copy gets the id from the controller's latest metadata
+  (`FailureCopyTest#consumersOwnCopyRecordsTheIdOfItsTopic`). It has none if the controller takes over 0.5 s, and the new one if the topic was already replaced.

@@ -5,10 +5,14 @@
 - **Cause:** The client starts each queue at its end, which was corrected only for successors.
 - **Fix:** A push consumer's first pull at that end is moved to the time of its subscription.
 - **Test:** `OffsetSequenceTest#broadcastConsumerStartsAtItsHeartbeat`.
-- **Elsewhere:** This also covers sends just after `start()`. Open: a client sends no heartbeat to a broker group that has none of its topics yet.
+- **Elsewhere:** This also covers sends just after `start()`. Lite-pull consumers now get the same correction, unless they seek.
 - **Wrong guess:** The same correction for a new consumer's successor queues was removed when `SubscriptionChangeTest` got older messages, so these
   still start at their ends. The test failed without it too. The likely cause, inferred from a passing run's trace: the query for the end of a queue
   that had just been removed failed, so the consumer did not seem new. That query now returns 0.
 - **Cost:** One search for each started queue.
-- **Test of the open case:** `OffsetSequenceTest#broadcastConsumerOfANewTopicStartsAtItsStartTime` is expected to fail.
-- **Failed attempt:** Asking the client for its start time with request 307 passed that test in only one of two runs, for an unknown reason.
+- **Without a heartbeat:** A client sends none to a broker group that has none of its topics yet. If a queue's messages are all from the last 60 s,
+  the node asks the client when its consumer was created (`ConsumerReport`, request 307). The time of the client's last pull corrects a fast clock.
+  `NewTopicBroadcastTest#consumerThatPrecedesItsTopicReceivesAllMessages` and `OffsetSequenceTest#broadcastConsumerOfANewTopicStartsAtItsStartTime` test this.
+  The latter got no message in one run with this fix, while nodes stalled for over 2.5 s, and in one of two with an earlier attempt; 172 further runs passed.
+  Unconfirmed: a stalled node answers with only the corrected offset, which the test now follows as a client does.
+- **Limit:** A client that finds the topic over 60 s after its first message, which default intervals do not allow, starts at its heartbeat.

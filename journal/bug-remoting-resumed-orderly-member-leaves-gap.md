@@ -8,6 +8,5 @@
 - **Test:** `OffsetSequenceTest#orderlyMemberThatRegainsALockRewindsTheGroupToItsOffset` failed without the fix: `expected: "2" but was: "5"`.
   `SelfAssignmentTest#resumptionDoesNotUndoAReset` failed with `expected: 3L but was: 1L`.
 - **Elsewhere:** Unconfirmed: a member that crashes between that lock and its next commit still leaves the gap.
-  `PushConsumerScenarioTest#orderlyConsumerDeadLettersAfterItsLastAttempt` failed in one of two runs with this fix, beside a second build: the failing
-  message had three more attempts after the next one. The cause is unknown, and the fix is not ruled out.
+  A failure of `PushConsumerScenarioTest` with this fix was [another bug](bug-remoting-repeated-copy-restarts-attempts.md).
 - **Cost:** After a change of master, the group's offset can briefly fall to the member's last report.

@@ -11,4 +11,5 @@
   The refusal wrongly named buffer space, and now does so only if the budget is exceeded. `SendScheduler` and its limit were already in 0.2.0.
 - **Stalls measured:** stack samples of six nodes on three cores showed stalls of up to 1.35 s, nearly all while a node initialized Jackson for its
   first route. Whether that was the stall in the failed build is unknown.
-- **`FieldParityTest.retryAndDeadLetter`, unconfirmed:** its log is lost, and it was not reproduced.
+- **`FieldParityTest.retryAndDeadLetter`, one cause fixed:** see [remoting-repeated-copy-restarts-attempts](bug-remoting-repeated-copy-restarts-attempts.md).
+  It still fails if a node stalls for 2.5 s during the first send-back, because the consumer's own copy then has another delay level.

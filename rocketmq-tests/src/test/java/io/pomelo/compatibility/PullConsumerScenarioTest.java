@@ -2,6 +2,8 @@ package io.pomelo.compatibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pomelo.client.PomeloClient;
+import io.pomelo.client.ResetTarget;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.rocketmq.client.consumer.DefaultLitePullConsumer;
@@ -14,6 +16,7 @@ import org.apache.rocketmq.client.consumer.store.RemoteBrokerOffsetStore;
 import org.apache.rocketmq.client.producer.DefaultMQProducer;
 import org.apache.rocketmq.common.message.MessageExt;
 import org.apache.rocketmq.common.message.MessageQueue;
+import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.Test;
 
 @SuppressWarnings("deprecation")
@@ -83,6 +86,40 @@ class PullConsumerScenarioTest extends Scenario {
         () ->
             assertThat(storedOffsets.readOffset(queue, ReadOffsetType.READ_FROM_STORE))
                 .isEqualTo(4));
+  }
+
+  @Test
+  void litePullConsumerCommitsAFinishedReplay() throws Exception {
+    PomeloClient client = openNativeClient();
+    MessageQueue queue =
+        createTopic(1)
+            .send(createBodies(6).stream().map(this::createMessage).toList())
+            .getMessageQueue();
+    DefaultLitePullConsumer consumer = new DefaultLitePullConsumer(group);
+    configureClient(consumer);
+    consumer.setAutoCommitIntervalMillis(1000);
+    consumer.setPersistConsumerOffsetInterval(1000);
+    consumer.subscribe(topic, "*");
+    consumer.start();
+    addResource(consumer::shutdown);
+    DefaultMQPullConsumer observer = startPullConsumer(createName("observers"));
+    OffsetStore storedOffsets =
+        new RemoteBrokerOffsetStore(
+            observer.getDefaultMQPullConsumerImpl().getRebalanceImpl().getmQClientFactory(), group);
+    List<MessageExt> received = new ArrayList<>();
+    ThrowingRunnable checkCommit =
+        () -> {
+          received.addAll(consumer.poll(100));
+          assertThat(getBodies(received)).containsAll(createBodies(6));
+          assertThat(storedOffsets.readOffset(queue, ReadOffsetType.READ_FROM_STORE)).isEqualTo(6);
+        };
+    awaitAssertion(checkCommit);
+    received.clear();
+
+    var groups = client.newAdminClient().getConsumerGroups();
+    groups.applyReset(groups.planReset(group, topic, ResetTarget.toEarliest()));
+
+    awaitAssertion(checkCommit);
   }
 
   private static List<String> pollAndCommit(

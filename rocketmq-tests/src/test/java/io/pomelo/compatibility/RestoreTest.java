@@ -42,6 +42,8 @@ class RestoreTest extends Scenario {
     }
     DefaultMQPushConsumer member = createPushConsumer(createName("members"));
     DefaultMQPushConsumer broadcast = createBroadcastConsumer();
+    DefaultMQPushConsumer lateBroadcast = createBroadcastConsumer();
+    List<MessageExt> lateBroadcastMessages = startConsumer(lateBroadcast);
     List<MessageExt> memberMessages = startConsumer(member);
     List<MessageExt> broadcastMessages = startConsumer(broadcast);
     awaitAssertion(
@@ -49,6 +51,7 @@ class RestoreTest extends Scenario {
           sendBodies("saved", 1);
           assertThat(memberMessages).isNotEmpty();
           assertThat(broadcastMessages).isNotEmpty();
+          assertThat(lateBroadcastMessages).isNotEmpty();
           try (PomeloClient client = openClient()) {
             assertThat(client.newAdminClient().getConsumerGroups().listSubscriptions())
                 .isNotEmpty();
@@ -62,6 +65,8 @@ class RestoreTest extends Scenario {
     List<String> lost = sendBodies("lost", 10);
     awaitBodies(memberMessages, lost);
     awaitBodies(broadcastMessages, lost);
+    awaitBodies(lateBroadcastMessages, lost);
+    lateBroadcast.suspend();
     member.suspend();
     broadcast.suspend();
 
@@ -70,17 +75,21 @@ class RestoreTest extends Scenario {
       UtilAll.deleteFile(cluster.getDataDirectory(nodeId).toFile());
       copyDirectory(directory.resolve("copy-" + nodeId), cluster.getDataDirectory(nodeId));
     }
+    // A restore is dated in whole seconds, and must clearly follow the last consumption.
+    Thread.sleep(2000);
     // A node's reset request also resumes the member, which can then receive messages at any time.
     memberMessages.clear();
     cluster.startNodes();
 
-    // The broadcast consumer returns before the queue has reached its offset, and the member after.
+    // The broadcast consumer returns before the queue has reached its offset, and the others after.
     List<String> early = sendBodies("early", 5);
     broadcast.resume();
     awaitBodies(broadcastMessages, early);
     List<String> late = sendBodies("late", 10);
     member.resume();
+    lateBroadcast.resume();
     awaitBodies(memberMessages, late);
+    awaitBodies(lateBroadcastMessages, Stream.concat(early.stream(), late.stream()).toList());
     assertThat(getBodies(memberMessages).stream().filter(body -> !body.startsWith("saved")))
         .isEqualTo(Stream.concat(early.stream(), late.stream()).toList());
   }

@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.client.PomeloClient;
+import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -111,6 +113,19 @@ public abstract class Scenario {
     consumer.setMessageModel(
         Enum.valueOf(consumer.getMessageModel().getDeclaringClass(), "BROADCASTING"));
     return consumer;
+  }
+
+  /** Makes the consumer's next request to each node open a new connection. */
+  protected static void abandonConnections(DefaultMQPushConsumer consumer) throws Exception {
+    Object connections =
+        consumer
+            .getDefaultMQPushConsumerImpl()
+            .getmQClientFactory()
+            .getMQClientAPIImpl()
+            .getRemotingClient();
+    Field channelTables = connections.getClass().getDeclaredField("channelTables");
+    channelTables.setAccessible(true);
+    ((Map<?, ?>) channelTables.get(connections)).clear();
   }
 
   /** Starts a concurrent consumer, and returns the growing list of what it has received. */

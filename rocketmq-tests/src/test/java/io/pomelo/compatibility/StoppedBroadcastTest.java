@@ -10,11 +10,9 @@ import io.pomelo.client.TopicSettings;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.config.Setting;
 import io.pomelo.server.config.Settings;
-import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -111,10 +109,7 @@ class StoppedBroadcastTest extends Scenario {
           internals.getRebalanceImpl().doRebalance(false);
           assertThat(internals.getRebalanceImpl().getProcessQueueTable()).hasSize(6);
         });
-    Object connections = internals.getmQClientFactory().getMQClientAPIImpl().getRemotingClient();
-    Field channelTables = connections.getClass().getDeclaredField("channelTables");
-    channelTables.setAccessible(true);
-    ((Map<?, ?>) channelTables.get(connections)).clear();
+    abandonConnections(consumer);
     consumer.resume();
 
     awaitBodies(reader.received(), missed);

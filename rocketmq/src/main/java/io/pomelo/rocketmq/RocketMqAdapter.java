@@ -101,7 +101,7 @@ public final class RocketMqAdapter {
     dispatcher.setRequestCheck(this::checkNamespace);
     sessions.registerHandlers(dispatcher);
     consumers.registerHandlers(dispatcher);
-    new RouteService(gateway, brokers).registerHandlers(dispatcher);
+    new RouteService(gateway, brokers, sessions::recordRoute).registerHandlers(dispatcher);
     sends =
         new SendService(
             gateway, brokers, sessions, reader, producerOptions, pauses, options.bufferBytes());

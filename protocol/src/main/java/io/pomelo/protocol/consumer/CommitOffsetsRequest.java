@@ -16,12 +16,15 @@ import java.util.List;
  * ignored until one confirms the new watermark. From format version 3, each client has to.
  *
  * @param sources the source of the commit with the same index; empty from release 0.2.0 and earlier
+ * @param unverifiedIndexes the commits whose offset may belong to an earlier queue of the same
+ *     name. A queue without a start refuses them; ignored below format version 3
  */
 public record CommitOffsetsRequest(
     String consumerGroup,
     long requiredMetadataVersion,
     List<OffsetCommit> commits,
-    List<CommitSource> sources)
+    List<CommitSource> sources,
+    List<Integer> unverifiedIndexes)
     implements Encodable {
   public static final int MAX_COMMITS = 2048;
 
@@ -74,7 +77,7 @@ public record CommitOffsetsRequest(
 
   public CommitOffsetsRequest(
       String consumerGroup, long requiredMetadataVersion, List<OffsetCommit> commits) {
-    this(consumerGroup, requiredMetadataVersion, commits, List.of());
+    this(consumerGroup, requiredMetadataVersion, commits, List.of(), List.of());
   }
 
   public static CommitOffsetsRequest decode(ByteBuf source) {
@@ -82,7 +85,8 @@ public record CommitOffsetsRequest(
         Wire.readString(source),
         source.readLong(),
         Wire.readList(source, MAX_COMMITS, OffsetCommit::decode),
-        source.isReadable() ? Wire.readList(source, MAX_COMMITS, CommitSource::decode) : List.of());
+        source.isReadable() ? Wire.readList(source, MAX_COMMITS, CommitSource::decode) : List.of(),
+        source.isReadable() ? Wire.readList(source, MAX_COMMITS, Wire::readVarInt) : List.of());
   }
 
   @Override
@@ -90,5 +94,6 @@ public record CommitOffsetsRequest(
     Wire.writeString(target, consumerGroup);
     Wire.writeList(target.writeLong(requiredMetadataVersion), commits);
     Wire.writeList(target, sources);
+    Wire.writeList(target, unverifiedIndexes, Wire::writeVarInt);
   }
 }

@@ -18,6 +18,8 @@ import java.util.List;
  * @param successors further queues to lock, which have predecessors; ignored below format version 3
  * @param subscriptionVersion that of a response which preceded the checks of the {@code successors}
  * @param isFinal whether the holder has shut down, so that its release ignores {@code sequence}
+ * @param precedingPosition a {@link LockQueuesResponse#position} that was committed before the
+ *     holder sent this release, or 0. No renewal up to it has overtaken the release
  */
 public record LockQueuesRequest(
     String consumerGroup,
@@ -28,7 +30,8 @@ public record LockQueuesRequest(
     List<Integer> queueIds,
     List<Successor> successors,
     long subscriptionVersion,
-    boolean isFinal)
+    boolean isFinal,
+    long precedingPosition)
     implements Encodable {
   public static final int MAX_QUEUES = 2048;
 
@@ -81,7 +84,8 @@ public record LockQueuesRequest(
         queueIds,
         List.of(),
         0,
-        false);
+        false,
+        0);
   }
 
   public LockQueuesRequest {
@@ -98,7 +102,8 @@ public record LockQueuesRequest(
         Wire.readList(source, MAX_QUEUES, Wire::readVarInt),
         source.isReadable() ? Wire.readList(source, MAX_QUEUES, Successor::decode) : List.of(),
         source.isReadable() ? source.readLong() : 0,
-        source.isReadable() && source.readBoolean());
+        source.isReadable() && source.readBoolean(),
+        source.isReadable() ? source.readLong() : 0);
   }
 
   @Override
@@ -111,6 +116,6 @@ public record LockQueuesRequest(
         .writeBoolean(release);
     Wire.writeList(target, queueIds, Wire::writeVarInt);
     Wire.writeList(target, successors);
-    target.writeLong(subscriptionVersion).writeBoolean(isFinal);
+    target.writeLong(subscriptionVersion).writeBoolean(isFinal).writeLong(precedingPosition);
   }
 }

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pomelo.client.AdminClient;
+import io.pomelo.client.MessageQuery;
 import io.pomelo.client.PomeloClient;
 import io.pomelo.client.ReceivedMessage;
 import io.pomelo.client.consumer.MessageOrigin;
+import io.pomelo.client.consumer.OriginTopic;
 import io.pomelo.compatibility.Scenario;
 import io.pomelo.compatibility.TestCluster;
 import java.nio.ByteBuffer;
@@ -23,8 +25,10 @@ import org.apache.rocketmq.common.message.MessageExt;
 import org.apache.rocketmq.common.message.MessageQueue;
 import org.apache.rocketmq.remoting.protocol.RemotingCommand;
 import org.apache.rocketmq.remoting.protocol.RequestCode;
+import org.apache.rocketmq.remoting.protocol.ResponseCode;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** What the copies in retry and dead-letter topics record about their originals. */
 @SuppressWarnings("deprecation")
@@ -164,6 +168,54 @@ class FailureCopyTest extends Scenario {
                               consumer.pull(queue, "*", 0, 32).getMsgFoundList(), List.of())))
                   .doesNotContain("abandoned"));
     }
+  }
+
+  @Test
+  @Timeout(300)
+  void repeatedCopyOfAnOrderlyConsumerIsDeadLettered() throws Exception {
+    resendCopy("failing", "");
+
+    assertThat(readTopic("%DLQ%" + group, 1).getFirst().getReconsumeTimes()).isEqualTo(1);
+  }
+
+  @Test
+  @Timeout(300)
+  void repeatedCopyOfAConcurrentConsumerKeepsItsCount() throws Exception {
+    resendCopy("failing", "\2CONSUME_START_TIME\0011");
+
+    MessageExt retry = readTopic("%RETRY%" + group, 1).getFirst();
+    assertThat(retry.getReconsumeTimes()).isEqualTo(1);
+    assertThat(retry.getProperties()).doesNotContainKey("CONSUME_START_TIME");
+  }
+
+  @Test
+  @Timeout(300)
+  void consumersOwnCopyRecordsTheIdOfItsTopic() {
+    // A node omits the id while the controller is slow.
+    awaitAssertion(
+        () -> {
+          resendCopy("old", "\2CONSUME_START_TIME\0011");
+          assertThat(
+                  admin
+                      .getMessages()
+                      .findTimers(MessageQuery.ALL.withTopic("%RETRY%" + group))
+                      .readPage(1000))
+              .anyMatch(retry -> retry.properties().containsKey(OriginTopic.PROPERTY));
+        });
+  }
+
+  /** Sends what a client repeats after the first attempt to send its own copy has failed. */
+  private void resendCopy(String body, String extraProperties) throws Exception {
+    RawClient connection = addResource(new RawClient(0));
+    String properties = "DELAY\0013\2RETRY_TOPIC\1" + topic + extraProperties;
+    Map<String, ?> fields =
+        Map.of("a", "CLIENT_INNER_PRODUCER", "b", "%RETRY%" + group, "j", 0, "i", properties);
+    RemotingCommand response;
+    // A busy node refuses a send, and has then not stored it.
+    do {
+      response = connection.invokeRequest(RequestCode.SEND_MESSAGE_V2, fields, body);
+    } while (response.getCode() == ResponseCode.SERVICE_NOT_AVAILABLE);
+    assertThat(response.getCode()).as("%s", response.getRemark()).isZero();
   }
 
   /** Returns what an orderly consumer sends after its last attempt. */

@@ -22,14 +22,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.rocketmq.client.exception.MQBrokerException;
 import org.apache.rocketmq.client.producer.DefaultMQProducer;
+import org.apache.rocketmq.client.producer.selector.SelectMessageQueueByHash;
 import org.apache.rocketmq.common.message.MessageDecoder;
 import org.apache.rocketmq.common.message.MessageQueue;
 import org.apache.rocketmq.common.sysflag.MessageSysFlag;
+import org.apache.rocketmq.common.sysflag.PullSysFlag;
 import org.apache.rocketmq.remoting.protocol.RemotingCommand;
 import org.apache.rocketmq.remoting.protocol.RemotingSerializable;
 import org.apache.rocketmq.remoting.protocol.RequestCode;
 import org.apache.rocketmq.remoting.protocol.ResponseCode;
 import org.apache.rocketmq.remoting.protocol.body.ConsumerRunningInfo;
+import org.apache.rocketmq.remoting.protocol.heartbeat.SubscriptionData;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -164,6 +167,25 @@ class OffsetSequenceTest extends Scenario {
         .containsEntry("offset", "0");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      ints = {MessageSysFlag.TRANSACTION_COMMIT_TYPE, MessageSysFlag.TRANSACTION_ROLLBACK_TYPE})
+  void searchByTimeIncludesWhatALaterDecisionReleases(int decision) throws Exception {
+    String keyProperty = SHARDING_KEY + "\1" + createKeyOfFirstQueue();
+    String transactionId = sendHalfMessage(keyProperty);
+    sendMessage("paid", keyProperty);
+    Thread.sleep(1500);
+    long startMs = System.currentTimeMillis();
+    endTransaction(transactionId, decision);
+    readTopic(topic, decision == MessageSysFlag.TRANSACTION_COMMIT_TYPE ? 2 : 1);
+
+    assertThat(
+            invokeOnQueue(
+                    tool, RequestCode.SEARCH_OFFSET_BY_TIMESTAMP, Map.of("timestamp", startMs))
+                .getExtFields())
+        .containsEntry("offset", "0");
+  }
+
   @Test
   void refusedGroupDeletionKeepsAllOffsets() throws Exception {
     sendMessages(3);
@@ -202,10 +224,7 @@ class OffsetSequenceTest extends Scenario {
   void openTransactionStopsASuccessorOnlyAtItsKey() throws Exception {
     AdminClient admin = openNativeClient().newAdminClient();
     String keyProperty = SHARDING_KEY + "\1" + createKeyOfFirstQueue();
-    String transactionId =
-        sendMessage("created", keyProperty + "\2TRAN_MSG\1true\2PGROUP\1" + group)
-            .getExtFields()
-            .get("transactionId");
+    String transactionId = sendHalfMessage(keyProperty);
     admin.getGrowth().raiseQueueCount(topic, 2 * TestCluster.GROUP_COUNT);
     queueNumber = 1;
     sendHeartbeat(PUSH, CLUSTERING);
@@ -214,17 +233,7 @@ class OffsetSequenceTest extends Scenario {
     sendMessage("paid", keyProperty);
     assertThat(pullBodies(0)).containsExactly("unrelated");
 
-    assertSuccess(
-        tool.invokeRequest(
-            RequestCode.END_TRANSACTION,
-            Map.of(
-                "producerGroup",
-                group,
-                "transactionId",
-                transactionId,
-                "commitOrRollback",
-                MessageSysFlag.TRANSACTION_COMMIT_TYPE),
-            ""));
+    endTransaction(transactionId, MessageSysFlag.TRANSACTION_COMMIT_TYPE);
     assertThat(pullBodies(1)).isEmpty();
     queueNumber = 0;
     assertThat(queryOffset(consumer)).isEqualTo("0");
@@ -282,11 +291,10 @@ class OffsetSequenceTest extends Scenario {
     sendHeartbeat(LITE_PULL, CLUSTERING);
     assertSuccess(invokeOnQueue(consumer, RequestCode.GET_MIN_OFFSET, Map.of()));
     queryEndOffset();
-    assertThat(pullBodies(1)).hasSize(4);
-
+    assertThat(pullLiteBodies(1)).hasSize(4);
     commitOffset(2);
 
-    assertThat(pullBodies(2)).as("messages after the seek").hasSize(3);
+    assertThat(pullLiteBodies(2)).as("messages after the seek").hasSize(3);
     assertThat(queryOffset(tool)).isEqualTo("2");
   }
 
@@ -318,15 +326,14 @@ class OffsetSequenceTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "outside-remoting-broadcast-skips-new-topic",
-      message = "messages since the start")
   void broadcastConsumerOfANewTopicStartsAtItsStartTime() throws Exception {
     sendMessages(1);
     // A start includes the messages of its own millisecond.
     Thread.sleep(5);
     ConsumerRunningInfo info = new ConsumerRunningInfo();
     info.getProperties().put("consumeFromWhere", "CONSUME_FROM_LAST_OFFSET");
+    info.getProperties().put("messageModel", BROADCASTING);
+    info.getSubscriptionSet().add(new SubscriptionData(topic, "*"));
     info.getProperties()
         .put(ConsumerRunningInfo.PROP_CONSUMER_START_TIMESTAMP, "" + System.currentTimeMillis());
     consumer.setResponseBody(RequestCode.GET_CONSUMER_RUNNING_INFO, info.encode());
@@ -334,34 +341,48 @@ class OffsetSequenceTest extends Scenario {
     Thread.sleep(5);
     queryEndOffset();
 
-    assertThat(pullBodies(4)).as("messages since the start").hasSize(3);
+    RemotingCommand response = pullQueue(4);
+    // A stalled node answers without messages, but with the offset at which the client continues.
+    long nextOffset = Long.parseLong(response.getExtFields().get("nextBeginOffset"));
+    List<String> bodies =
+        response.getCode() == ResponseCode.SUCCESS
+            ? decodeBodies(response)
+            : pullBodies(nextOffset);
+    assertThat(bodies).as("messages since the start, after %s", response).hasSize(3);
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "remoting-lite-pull-commit-ignored-after-replay",
-      message = "offset after the replay")
   void litePullConsumerCommitsAReplayThatEndsAtItsOldOffset() throws Exception {
     sendMessages(5);
     sendHeartbeat(LITE_PULL, CLUSTERING);
     commitOffset(5);
     resetToEarliest();
     assertMovedToStart(5);
-    assertThat(pullBodies(0)).hasSize(5);
-    assertThat(pullBodies(5)).isEmpty();
-
+    // The client prefetches all that it gets, and then reports each offset that it has polled.
+    int polledCount = pullLiteBodies(0).size();
+    assertThat(pullLiteBodies(polledCount)).isEmpty();
     commitOffset(5);
-
+    assertThat(queryOffset(tool)).as("offset after an outdated report").isEqualTo("0");
+    commitOffset(polledCount);
+    assertThat(pullLiteBodies(polledCount)).hasSize(5 - polledCount);
+    commitOffset(5);
     assertThat(queryOffset(tool)).as("offset after the replay").isEqualTo("5");
   }
 
   @Test
-  @ExpectedFailure(bug = "remoting-broadcast-reset-refuses-sends", message = "subscribed topics")
   void resetOfAStoppedBroadcastGroupLeavesNoSubscription() throws Exception {
     sendMessages(3);
     sendHeartbeat(PUSH, BROADCASTING);
+    AdminClient admin = openNativeClient().newAdminClient();
+    // A heartbeat waits only briefly for the controller.
+    awaitAssertion(
+        () ->
+            assertThat(admin.describeCluster().getAttributes().getValues("%RETRY%" + group))
+                .isNotEmpty());
     assertSuccess(invokeOnQueue(consumer, RequestCode.UNREGISTER_CLIENT, Map.of()));
-    awaitAssertion(this::resetToEarliest);
+
+    assertThat(requestReset().getRemark()).as("refusal").contains("none is connected");
+
     sendHeartbeat(PUSH, BROADCASTING);
     assertThat(pullBodies(0)).hasSize(3);
 
@@ -369,7 +390,6 @@ class OffsetSequenceTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure(bug = "remoting-recreated-topic-skipped", message = "offset in the new topic")
   void offsetOfADeletedTopicIsNotUsedAfterAReconnection() throws Exception {
     sendMessages(3);
     assertThat(pullBodies(0)).hasSize(3);
@@ -377,15 +397,31 @@ class OffsetSequenceTest extends Scenario {
     reconnectConsumer();
     sendHeartbeat(LITE_PULL, CLUSTERING);
 
-    pullQueue(3);
+    pullLiteBodies(3);
     commitOffset(5);
 
+    assertMovedToStart(5);
     assertThat(queryOffset(tool)).as("offset in the new topic").isEqualTo("0");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pullConsumerOfANewGroupCommitsAnOffsetThatItHasChosen(boolean isLitePull) throws Exception {
+    sendMessages(5);
+    sendHeartbeat(LITE_PULL, CLUSTERING);
+    if (isLitePull) {
+      assertSuccess(invokeOnQueue(consumer, RequestCode.GET_MIN_OFFSET, Map.of()));
+    }
+    assertThat(isLitePull ? pullLiteBodies(3) : pullBodies(3)).hasSize(2);
+
+    commitOffset(5);
+
+    assertThat(queryOffset(tool)).isEqualTo("5");
+  }
+
   @Test
-  @ExpectedFailure(bug = "remoting-restarted-consumer-cannot-unlock", message = "successor's lock")
   void restartedConsumerReleasesItsLockInARebalance() throws Exception {
+    consumer.setResponseBody(RequestCode.GET_CONSUMER_STATUS_FROM_CLIENT, new byte[0]);
     lockInEarlierProcess();
     sendHeartbeat(PUSH, CLUSTERING);
     assertThat(tryLock("member")).isTrue();
@@ -394,6 +430,241 @@ class OffsetSequenceTest extends Scenario {
         consumer.invokeRequest(RequestCode.UNLOCK_BATCH_MQ, Map.of(), createLockBody("member")));
 
     assertThat(tryLock("successor")).as("successor's lock").isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "remoting-recreated-topic-skipped", message = "messages of the new topic")
+  void restartedBroadcastConsumerDoesNotUseTheOffsetOfADeletedTopic() throws Exception {
+    sendMessages(3);
+    sendHeartbeat(PUSH, BROADCASTING);
+    assertThat(pullBodies(0)).hasSize(3);
+    recreateTopic();
+    reconnectConsumer();
+
+    sendHeartbeat(PUSH, BROADCASTING);
+
+    RemotingCommand response = pullQueue(3);
+    assertThat(
+            response.getCode() == ResponseCode.PULL_OFFSET_MOVED
+                ? pullBodies(0)
+                : decodeBodies(response))
+        .as("messages of the new topic")
+        .contains("body-0");
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "remoting-lite-pull-commit-ignored-after-replay",
+      message = "offset after the replay")
+  void litePullConsumerCommitsAReplayOfOneMessage() throws Exception {
+    sendMessages(1);
+    sendHeartbeat(LITE_PULL, CLUSTERING);
+    commitOffset(1);
+    resetToEarliest();
+    assertMovedToStart(1);
+    assertThat(pullLiteBodies(0)).hasSize(1);
+
+    commitOffset(1);
+
+    assertThat(queryOffset(tool)).as("offset after the replay").isEqualTo("1");
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "remoting-open-transaction-blocks-other-keys",
+      message = "messages of other keys")
+  void openTransactionDoesNotStopOtherKeysBehindItsKey() throws Exception {
+    String keyProperty = SHARDING_KEY + "\1" + createKeyOfFirstQueue();
+    sendHalfMessage(keyProperty);
+    openNativeClient()
+        .newAdminClient()
+        .getGrowth()
+        .raiseQueueCount(topic, 2 * TestCluster.GROUP_COUNT);
+    queueNumber = 1;
+    sendHeartbeat(PUSH, CLUSTERING);
+    awaitAssertion(() -> assertThat(tryLock("member")).isTrue());
+
+    sendMessage("paid", keyProperty);
+    sendMessage("unrelated", "");
+
+    assertThat(pullBodies(0)).as("messages of other keys").containsExactly("unrelated");
+  }
+
+  @Test
+  void broadcastLitePullBeforeItsHeartbeatStartsASuccessorAtItsBeginning() throws Exception {
+    sendMessages(1);
+    splitQueue();
+    sendMessage("missed", "");
+    readTopic(topic, 2);
+    queueNumber = 0;
+    pullLiteBodies(1);
+    queueNumber = 1;
+
+    queryEndOffset();
+
+    assertThat(pullLiteBodies(1)).as("messages since the split").containsExactly("missed");
+  }
+
+  @Test
+  void routeWithNewQueuesMakesItsConsumerRebalance() throws Exception {
+    sendHeartbeat(PUSH, BROADCASTING);
+    // The creation of the retry topic and the first route request a rebalance too.
+    readTopic("%RETRY%" + group, 0);
+    assertSuccess(invokeOnQueue(consumer, RequestCode.GET_ROUTEINFO_BY_TOPIC, Map.of()));
+    Thread.sleep(2000);
+    queryEndOffset();
+    int earlierCount = consumer.getServerRequestCount();
+
+    splitQueue();
+
+    awaitAssertion(
+        () -> {
+          assertSuccess(invokeOnQueue(consumer, RequestCode.GET_ROUTEINFO_BY_TOPIC, Map.of()));
+          assertThat(consumer.getServerRequestCount()).isGreaterThan(earlierCount);
+        });
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "remoting-growth-reorders-selectors-and-broadcasts",
+      message = "messages of the successor")
+  void broadcastConsumerGetsAKeysMessagesInOrderAcrossASplit() throws Exception {
+    String keyProperty = SHARDING_KEY + "\1" + createKeyOfFirstQueue();
+    sendHeartbeat(PUSH, BROADCASTING);
+    sendMessage("created", keyProperty);
+    splitQueue();
+    sendMessage("paid", keyProperty);
+    readTopic(topic, 2);
+
+    assertThat(pullBodies(0)).as("messages of the successor").isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "remoting-growth-reorders-selectors-and-broadcasts",
+      message = "queues of one selector argument")
+  void selectorKeepsItsQueueWhileProducersHaveDifferentRoutes() throws Exception {
+    List<MessageQueue> oldRoute = producer.fetchPublishMessageQueues(topic);
+    splitQueue();
+    awaitAssertion(() -> assertThat(producer.fetchPublishMessageQueues(topic)).hasSize(6));
+    List<MessageQueue> newRoute = producer.fetchPublishMessageQueues(topic);
+    var message = createMessage("order");
+
+    for (List<MessageQueue> route : List.of(oldRoute, newRoute)) {
+      producer.send(message, new SelectMessageQueueByHash().select(route, message, 1));
+    }
+
+    assertThat(
+            readTopic(topic, 2).stream()
+                .map(stored -> stored.getBrokerName() + stored.getQueueId())
+                .distinct())
+        .as("queues of one selector argument")
+        .hasSize(1);
+  }
+
+  @Test
+  void pullThatASeekHasAbandonedDoesNotTakeTheReset() throws Exception {
+    sendMessages(5);
+    sendHeartbeat(LITE_PULL, CLUSTERING);
+    commitOffset(5);
+    startLongPoll(5);
+    assertSuccess(invokeOnQueue(consumer, RequestCode.GET_MIN_OFFSET, Map.of()));
+    assertThat(pullLiteBodies(2)).hasSize(3);
+
+    resetToEarliest();
+
+    assertThat(consumer.readResponse().getCode())
+        .as("abandoned pull")
+        .isNotEqualTo(ResponseCode.PULL_OFFSET_MOVED);
+    assertMovedToStart(5);
+  }
+
+  @Test
+  void memberLearnsOfAResetOnlyOnceItsPredecessorsAreReset() throws Exception {
+    sendMessages(3);
+    splitQueue();
+    queueNumber = 0;
+    sendHeartbeat(PUSH, CLUSTERING);
+    assertThat(queryOffset(consumer)).isEqualTo("0");
+    commitOffset(3);
+    queueNumber = 1;
+    sendMessage("later", "");
+    awaitAssertion(() -> assertThat(tryLock("member")).isTrue());
+    awaitAssertion(() -> assertThat(pullBodies(0)).hasSize(1));
+    startLongPoll(1);
+
+    tool.writeRequest(
+        RawClient.createRequest(
+            RequestCode.INVOKE_BROKER_TO_RESET_OFFSET,
+            Map.of("group", group, "topic", topic, "timestamp", 1),
+            ""));
+
+    // A long poll can also end at its timeout.
+    while (consumer.readResponse().getCode() != ResponseCode.PULL_OFFSET_MOVED) {
+      startLongPoll(1);
+    }
+    assertThat(tryLock("member")).as("lock of the successor").isFalse();
+  }
+
+  @Test
+  void rangeQueryOfAPullConsumerDoesNotUndoAReset() throws Exception {
+    sendMessages(5);
+    commitOffset(3);
+    reconnectConsumer();
+    resetToEarliest();
+    sendHeartbeat(LITE_PULL, CLUSTERING);
+
+    assertSuccess(invokeOnQueue(consumer, RequestCode.GET_MIN_OFFSET, Map.of()));
+    pullQueue(3);
+    commitOffset(5);
+
+    assertThat(queryOffset(tool)).as("offset after the outdated commit").isEqualTo("0");
+    assertMovedToStart(5);
+  }
+
+  private void startLongPoll(long offset) throws Exception {
+    consumer.writeRequest(
+        createQueueRequest(
+            RequestCode.PULL_MESSAGE,
+            Map.of(
+                "queueOffset",
+                offset,
+                "maxMsgNums",
+                32,
+                "sysFlag",
+                2,
+                "suspendTimeoutMillis",
+                25_000)));
+  }
+
+  /** Selects the first successor, once the node knows it. */
+  private void splitQueue() {
+    openNativeClient()
+        .newAdminClient()
+        .getGrowth()
+        .raiseQueueCount(topic, 2 * TestCluster.GROUP_COUNT);
+    queueNumber = 1;
+    awaitAssertion(() -> assertSuccess(invokeOnQueue(tool, RequestCode.GET_MAX_OFFSET, Map.of())));
+  }
+
+  private String sendHalfMessage(String keyProperty) throws Exception {
+    return sendMessage("created", keyProperty + "\2TRAN_MSG\1true\2PGROUP\1" + group)
+        .getExtFields()
+        .get("transactionId");
+  }
+
+  private void endTransaction(String transactionId, int decision) throws Exception {
+    assertSuccess(
+        tool.invokeRequest(
+            RequestCode.END_TRANSACTION,
+            Map.of(
+                "producerGroup",
+                group,
+                "transactionId",
+                transactionId,
+                "commitOrRollback",
+                decision),
+            ""));
   }
 
   private void recreateTopic() throws Exception {
@@ -505,11 +776,12 @@ class OffsetSequenceTest extends Scenario {
   }
 
   private void resetToEarliest() throws Exception {
-    assertSuccess(
-        invokeOnQueue(
-            tool,
-            RequestCode.INVOKE_BROKER_TO_RESET_OFFSET,
-            Map.of("group", group, "timestamp", 1)));
+    assertSuccess(requestReset());
+  }
+
+  private RemotingCommand requestReset() throws Exception {
+    return invokeOnQueue(
+        tool, RequestCode.INVOKE_BROKER_TO_RESET_OFFSET, Map.of("group", group, "timestamp", 1));
   }
 
   private RemotingCommand deleteGroup() throws Exception {
@@ -541,7 +813,27 @@ class OffsetSequenceTest extends Scenario {
   }
 
   private List<String> pullBodies(long offset) throws Exception {
-    byte[] body = pullQueue(offset).getBody();
+    return decodeBodies(pullQueue(offset));
+  }
+
+  private List<String> pullLiteBodies(long offset) throws Exception {
+    return decodeBodies(
+        invokeOnQueue(
+            consumer,
+            RequestCode.PULL_MESSAGE,
+            Map.of(
+                "queueOffset",
+                offset,
+                "maxMsgNums",
+                32,
+                "subscription",
+                "*",
+                "sysFlag",
+                PullSysFlag.buildSysFlag(false, false, true, false, true))));
+  }
+
+  private static List<String> decodeBodies(RemotingCommand response) {
+    byte[] body = response.getBody();
     return body == null ? List.of() : getBodies(MessageDecoder.decodes(ByteBuffer.wrap(body)));
   }
 
@@ -553,9 +845,13 @@ class OffsetSequenceTest extends Scenario {
 
   private RemotingCommand invokeOnQueue(RawClient client, int code, Map<String, ?> extraFields)
       throws Exception {
+    return client.invokeRequest(createQueueRequest(code, extraFields));
+  }
+
+  private RemotingCommand createQueueRequest(int code, Map<String, ?> extraFields) {
     Map<String, Object> fields = new HashMap<>(extraFields);
     fields.putAll(Map.of("consumerGroup", group, "topic", topic, "queueId", queueNumber));
-    return client.invokeRequest(code, fields, "");
+    return RawClient.createRequest(code, fields, "");
   }
 
   private static RemotingCommand assertSuccess(RemotingCommand response) {

@@ -34,6 +34,7 @@ final class RawClient implements AutoCloseable {
     socket.setSoTimeout(READ_TIMEOUT_MS);
     socket.setTcpNoDelay(true);
     input = new DataInputStream(socket.getInputStream());
+    setResponseBody(RequestCode.GET_CONSUMER_RUNNING_INFO, new byte[0]);
   }
 
   static RemotingCommand createRequest(int code, Map<String, ?> fields, String body) {

@@ -66,17 +66,9 @@ public final class TopicAdminService {
         RequestCode.DELETE_KV_CONFIG, TopicAdminService::acceptOrderConfiguration);
   }
 
-  /** Asks the controller only if {@code changes} differ from the cached attributes. */
   static CompletableFuture<RemotingResponse> storeAttributes(
       Gateway gateway, String topic, Map<String, String> changes) {
-    Map<String, String> values =
-        gateway.getCluster().getMetadataCache().getMetadata().getAttributes().getValues(topic);
-    return changes.entrySet().stream()
-            .allMatch(change -> values.getOrDefault(change.getKey(), "").equals(change.getValue()))
-        ? CompletableFuture.completedFuture(RemotingResponse.EMPTY)
-        : new ClusterAdminClient(gateway.getCluster())
-            .changeTopicAttributesAsync(topic, changes)
-            .thenApply(_ -> RemotingResponse.EMPTY);
+    return gateway.storeAttributes(topic, changes).thenApply(_ -> RemotingResponse.EMPTY);
   }
 
   /** Succeeds if the topic does not exist. */

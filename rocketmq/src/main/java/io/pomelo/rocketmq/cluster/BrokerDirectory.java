@@ -16,11 +16,14 @@ import io.pomelo.rocketmq.message.HostAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -31,6 +34,10 @@ public final class BrokerDirectory {
   static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
   private static final long MAX_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long MAX_STORE_HOST_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** Exceeds the clients' default interval of route queries. */
+  private static final long SILENT_LISTING_NANOS = TimeUnit.SECONDS.toNanos(35);
+
   static final Call<NodeStatus> PROBE =
       new Call<>(FrameType.GET_NODE_STATUS, new NodeStatusRequest(false), NodeStatus::decode);
   private static final Call<ClientHosts> HOST_QUERY =
@@ -40,6 +47,7 @@ public final class BrokerDirectory {
   private record Snapshot(
       List<NodeStatus> statuses,
       List<String> addresses,
+      List<String> silentAddresses,
       Map<String, ClientHosts> hostsByAddress,
       HostAddress storeHost,
       long createdNanos) {}
@@ -49,8 +57,23 @@ public final class BrokerDirectory {
   private final Map<Integer, Snapshot> snapshotsByGroup = new HashMap<>();
   private final Map<Integer, CompletableFuture<Snapshot>> probesByGroup = new HashMap<>();
 
+  private final Map<Integer, String> addressesByNodeId = new HashMap<>();
+  private final Map<Integer, Long> silentSinceNanosByNodeId = new HashMap<>();
+
   public BrokerDirectory(Gateway gateway) {
     this.gateway = gateway;
+    // A node's address must be known before the node stops answering.
+    gateway.getRuntime().schedule(Duration.ZERO, this::probeAllGroups);
+  }
+
+  private void probeAllGroups() {
+    var _ =
+        gateway
+            .loadMetadata()
+            .thenCompose(
+                metadata ->
+                    LeaderRequests.mapEach(
+                        List.copyOf(metadata.getGroups()), group -> loadSnapshot(group.groupId())));
   }
 
   public static String formatBrokerName(int groupId) {
@@ -63,14 +86,33 @@ public final class BrokerDirectory {
    * its keys to other queues.
    */
   public CompletableFuture<List<String>> loadAddresses(int groupId, InetSocketAddress client) {
+    return loadSnapshot(groupId).thenApply(snapshot -> orderAddresses(snapshot, client));
+  }
+
+  /**
+   * Like {@link #loadAddresses}, followed by the nodes that have recently stopped answering, at ids
+   * that no pull response suggests. A consumer's pulls wait on such a node for 30 s, unless a
+   * heartbeat to it times out and closes the connection.
+   */
+  CompletableFuture<List<String>> loadRouteAddresses(int groupId, InetSocketAddress client) {
     return loadSnapshot(groupId)
         .thenApply(
-            snapshot ->
-                masterSelector.orderAddresses(
-                    ClientHosts.computeHostId(client),
-                    snapshot.addresses(),
-                    snapshot.hostsByAddress(),
-                    gateway.getMonotonicNanos()));
+            snapshot -> {
+              List<String> route = new ArrayList<>(orderAddresses(snapshot, client));
+              route.addAll(
+                  snapshot.addresses().size(),
+                  Collections.nCopies(snapshot.silentAddresses().size(), route.getFirst()));
+              route.addAll(snapshot.silentAddresses());
+              return route;
+            });
+  }
+
+  private List<String> orderAddresses(Snapshot snapshot, InetSocketAddress client) {
+    return masterSelector.orderAddresses(
+        ClientHosts.computeHostId(client),
+        snapshot.addresses(),
+        snapshot.hostsByAddress(),
+        gateway.getMonotonicNanos());
   }
 
   /** Returns the group's nodes that this node can reach, by broker id. */
@@ -144,7 +186,29 @@ public final class BrokerDirectory {
               .thenAccept(hosts -> hostsByNodeId.put(node.nodeId(), hosts)));
     }
     return ClientFuture.afterAll(gateway.getRuntime(), calls)
-        .thenCompose(_ -> storeSnapshot(groupId, nodes.getFirst(), statuses, hostsByNodeId));
+        .thenCompose(_ -> storeSnapshot(groupId, nodes, statuses, hostsByNodeId));
+  }
+
+  /** Returns the addresses of those {@code nodes} that have recently stopped answering. */
+  private List<String> updateSilentNodes(List<NodeMetadata> nodes, List<NodeStatus> statuses) {
+    Set<Integer> answeredIds = new HashSet<>();
+    for (NodeStatus status : statuses) {
+      answeredIds.add(status.node().nodeId());
+      addressesByNodeId.put(status.node().nodeId(), status.rocketMqAddress());
+    }
+    silentSinceNanosByNodeId.keySet().removeAll(answeredIds);
+    long nowNanos = gateway.getMonotonicNanos();
+    List<String> addresses = new ArrayList<>();
+    for (NodeMetadata node : nodes) {
+      String address = addressesByNodeId.getOrDefault(node.nodeId(), "");
+      if (!answeredIds.contains(node.nodeId()) && !address.isEmpty()) {
+        long sinceNanos = silentSinceNanosByNodeId.computeIfAbsent(node.nodeId(), _ -> nowNanos);
+        if (nowNanos - sinceNanos < SILENT_LISTING_NANOS) {
+          addresses.add(address);
+        }
+      }
+    }
+    return addresses;
   }
 
   /** Returns -1 unless the node claims to lead. */
@@ -165,9 +229,10 @@ public final class BrokerDirectory {
 
   private CompletableFuture<Snapshot> storeSnapshot(
       int groupId,
-      NodeMetadata firstNode,
+      List<NodeMetadata> nodes,
       List<NodeStatus> statuses,
       Map<Integer, ClientHosts> hostsByNodeId) {
+    List<String> silentAddresses = updateSilentNodes(nodes, statuses);
     statuses.removeIf(status -> status.broker() == null || status.rocketMqAddress().isEmpty());
     statuses.sort(
         Comparator.comparingLong(BrokerDirectory::getLeaderTerm)
@@ -176,7 +241,7 @@ public final class BrokerDirectory {
 
     List<String> addresses =
         statuses.isEmpty()
-            ? List.of(guessAddress(groupId, firstNode))
+            ? List.of(guessAddress(groupId, nodes.getFirst()))
             : statuses.stream().map(NodeStatus::rocketMqAddress).toList();
     Map<String, ClientHosts> hostsByAddress = new HashMap<>();
     for (NodeStatus status : statuses) {
@@ -194,6 +259,7 @@ public final class BrokerDirectory {
                   new Snapshot(
                       statuses,
                       addresses,
+                      silentAddresses,
                       hostsByAddress,
                       HostAddress.of(resolved),
                       gateway.getMonotonicNanos());

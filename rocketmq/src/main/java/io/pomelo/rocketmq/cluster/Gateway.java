@@ -1,5 +1,6 @@
 package io.pomelo.rocketmq.cluster;
 
+import io.pomelo.client.admin.ClusterAdminClient;
 import io.pomelo.client.cluster.Call;
 import io.pomelo.client.cluster.Callback;
 import io.pomelo.client.cluster.ClusterClient;
@@ -210,6 +211,15 @@ public final class Gateway {
                                 .count(),
                         1,
                         Integer.MAX_VALUE)));
+  }
+
+  /** Asks the controller only if {@code changes} differ from the cached attributes. */
+  public CompletableFuture<Void> storeAttributes(String topic, Map<String, String> changes) {
+    Map<String, String> values = metadataCache.getMetadata().getAttributes().getValues(topic);
+    return changes.entrySet().stream()
+            .allMatch(change -> values.getOrDefault(change.getKey(), "").equals(change.getValue()))
+        ? CompletableFuture.allOf()
+        : new ClusterAdminClient(cluster).changeTopicAttributesAsync(topic, changes);
   }
 
   /** Repeats an idempotent call until this group's leader answers or the request timeout ends. */

@@ -3,6 +3,8 @@ package io.pomelo.rocketmq.cluster;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.QueueRange;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.rocketmq.remoting.RemotingConnection;
 import io.pomelo.rocketmq.remoting.RemotingHeader;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.remoting.RemotingResponse;
@@ -16,7 +18,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -42,7 +46,14 @@ public final class RouteService {
   private final Gateway gateway;
   private final BrokerDirectory brokers;
 
-  public RouteService(Gateway gateway, BrokerDirectory brokers) {
+  private final BiConsumer<RemotingConnection, TopicMetadata> routeListener;
+
+  /** {@code routeListener} receives each topic whose route is about to be sent on a connection. */
+  public RouteService(
+      Gateway gateway,
+      BrokerDirectory brokers,
+      BiConsumer<RemotingConnection, TopicMetadata> routeListener) {
+    this.routeListener = routeListener;
     this.gateway = gateway;
     this.brokers = brokers;
   }
@@ -61,7 +72,7 @@ public final class RouteService {
   private CompletableFuture<RemotingResponse> queryRoute(RemotingRequest request) {
     String topic = request.getTopic();
     String namespace = CLUSTER_ROUTE_NAMES.contains(topic) ? "" : request.getNamespace();
-    return loadRoute(topic, request.getConnection().getRemoteAddress())
+    return loadRoute(topic, request.getConnection())
         .thenCompose(
             route ->
                 gateway
@@ -70,7 +81,9 @@ public final class RouteService {
                     .thenApply(_ -> route));
   }
 
-  private CompletableFuture<RemotingResponse> loadRoute(String topic, InetSocketAddress client) {
+  private CompletableFuture<RemotingResponse> loadRoute(
+      String topic, RemotingConnection connection) {
+    InetSocketAddress client = connection.getRemoteAddress();
     if (CLUSTER_ROUTE_NAMES.contains(topic)) {
       return gateway
           .loadMetadata()
@@ -93,7 +106,12 @@ public final class RouteService {
             queueCounts.merge(range.groupId(), endNumber, Math::max);
             writableCounts.merge(range.groupId(), range.isSealed() ? 0 : endNumber, Math::max);
           }
-          return createRoute(queueCounts, writableCounts, client);
+          return createRoute(queueCounts, writableCounts, client)
+              .thenApply(
+                  route -> {
+                    routeListener.accept(connection, metadata.getTopic(topic));
+                    return route;
+                  });
         });
   }
 
@@ -120,7 +138,7 @@ public final class RouteService {
                   writableCount,
                   writableCount > 0 ? READ_WRITE_PERMISSION : READ_PERMISSION));
         });
-    return loadBrokers(queueCountsByGroup.keySet(), client)
+    return loadBrokers(queueCountsByGroup.keySet(), id -> brokers.loadRouteAddresses(id, client))
         .thenApply(
             brokerList ->
                 RemotingResponse.ofJson(
@@ -136,7 +154,11 @@ public final class RouteService {
   private CompletableFuture<RemotingResponse> describeCluster(InetSocketAddress client) {
     return gateway
         .loadMetadata()
-        .thenCompose(metadata -> loadBrokers(assignQueueCount(metadata, 0).keySet(), client))
+        .thenCompose(
+            metadata ->
+                loadBrokers(
+                    assignQueueCount(metadata, 0).keySet(),
+                    id -> brokers.loadAddresses(id, client)))
         .thenApply(
             brokerList -> {
               Map<String, BrokerData> brokersByName =
@@ -166,17 +188,18 @@ public final class RouteService {
                 Integer.toString(gateway.getNodeId()))));
   }
 
-  private CompletableFuture<List<BrokerData>> loadBrokers(
-      Collection<Integer> groupIds, InetSocketAddress client) {
+  private static CompletableFuture<List<BrokerData>> loadBrokers(
+      Collection<Integer> groupIds, IntFunction<CompletableFuture<List<String>>> addressLoader) {
     List<CompletableFuture<BrokerData>> futures =
-        groupIds.stream().map(groupId -> loadBroker(groupId, client)).toList();
+        groupIds.stream().map(groupId -> loadBroker(groupId, addressLoader)).toList();
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> futures.stream().map(CompletableFuture::resultNow).toList());
   }
 
-  private CompletableFuture<BrokerData> loadBroker(int groupId, InetSocketAddress client) {
-    return brokers
-        .loadAddresses(groupId, client)
+  private static CompletableFuture<BrokerData> loadBroker(
+      int groupId, IntFunction<CompletableFuture<List<String>>> addressLoader) {
+    return addressLoader
+        .apply(groupId)
         .thenApply(
             addresses ->
                 new BrokerData(

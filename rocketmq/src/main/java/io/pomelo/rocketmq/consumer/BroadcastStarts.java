@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.pomelo.client.cluster.Call;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.KeyHash;
+import io.pomelo.protocol.RestoreGeneration;
+import io.pomelo.protocol.consumer.GetOffsetsResponse;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.cluster.LocalQueue;
@@ -40,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  * group, that group passes the proof on.
  *
  * <p>A push consumer keeps the offset of its query across connections. If its first pull on a
- * connection follows no query, the consumer is asked whether the offset is its own.
+ * connection follows no query, the consumer is asked whether the offset is its own, and whether it
+ * predates the queue or a restore.
  */
 final class BroadcastStarts {
   /**
@@ -63,6 +66,9 @@ final class BroadcastStarts {
 
   /** The consumers of one connection whose queries can precede their heartbeat. */
   private static final int MAX_UNDECLARED_CONSUMERS = 64;
+
+  /** A search by time includes the timers and commits of the second before, and clocks differ. */
+  private static final long SEARCH_MARGIN_MS = 1500;
 
   /** The queue numbers of a burst of queries, in one topic and layout. */
   private static final class Burst {
@@ -97,6 +103,7 @@ final class BroadcastStarts {
     final Map<String, FirstPulls> pullsByGroup = new HashMap<>();
     final Set<GroupQueue> startedQueues = new HashSet<>();
     final Map<String, CompletableFuture<Set<MessageQueue>>> offsetTablesByGroup = new HashMap<>();
+    final Map<String, CompletableFuture<ConsumerReport>> reportsByGroup = new HashMap<>();
     Burst burst = new Burst();
 
     /** Returns the queue's newest query that got {@code offset}, or else its newest. */
@@ -204,26 +211,56 @@ final class BroadcastStarts {
    * Returns null if {@code pull}, which has been {@linkplain #recordPull recorded}, needs no
    * correction, or else a future that succeeds once it has any.
    */
-  @Nullable CompletableFuture<Void> correctFirstPull(RemotingRequest request, Pull pull) {
+  @Nullable CompletableFuture<Void> correctFirstPull(
+      RemotingRequest request, Pull pull, OffsetTracker tracker) {
     if (!isBroadcast(pull.getSession(), request)) {
       return null;
     }
     LocalQueue queue = pull.getQueue();
+    // Only a clustering consumer queries its group's offset, and a seek is the application's
+    // choice.
+    if (pull.isLitePull()
+        && pull.getSession().findConsumer(pull.getGroup()) == null
+        && (tracker.getPosition(pull).hasQueried
+            || tracker.hasQueriedRange(pull.getSession(), queue))) {
+      return null;
+    }
     LocalTopic topic = gateway.getTopic(request.getTopic());
     History history = findHistory(pull.getSession(), topic);
     GroupQueue key = new GroupQueue(pull.getGroup(), queue);
     if (history == null || history.startedQueues.contains(key)) {
       return null;
     }
-    // After an error, the client repeats the pull.
-    var _ = pull.thenRun(() -> history.startedQueues.add(key));
+    CompletableFuture<Void> correction = startCorrection(request, pull, tracker, history);
+    // After an error or a failed correction, the client repeats the pull.
+    var _ =
+        pull.thenRun(
+            () -> {
+              if (correction == null || !correction.isCompletedExceptionally()) {
+                history.startedQueues.add(key);
+              }
+            });
+    return correction;
+  }
+
+  private @Nullable CompletableFuture<Void> startCorrection(
+      RemotingRequest request, Pull pull, OffsetTracker tracker, History history) {
+    LocalQueue queue = pull.getQueue();
+    LocalTopic topic = gateway.getTopic(request.getTopic());
     EndQuery query = history.findQuery(queue.getNumber(), pull.getOffset());
     boolean isPush = pull.isFromPushConsumer() || !PullFilters.hasExpression(request);
     if (pull.getOffset() == 0 || (query == null ? !isPush : query.offset() != pull.getOffset())) {
       return null;
     }
+    // Only a clustering consumer reports an offset, and its leader checks that.
+    CompletableFuture<Void> move =
+        query == null && request.getLong("commitOffset", 0) <= 0
+            ? moveOutOfReplacedHistory(history, pull, tracker)
+            : CompletableFuture.allOf();
     if (!queue.isSuccessor()) {
-      return query == null ? null : rewindToSubscriptionTime(pull);
+      return query != null && isStartAtEnd(pull, tracker)
+          ? rewindToSubscriptionTime(history, pull)
+          : move;
     }
     CompletableFuture<Boolean> keepsOffset =
         query == null
@@ -236,30 +273,122 @@ final class BroadcastStarts {
                             : CompletableFuture.completedFuture(isNew));
     return keepsOffset
         .exceptionally(_ -> false)
-        .thenAccept(
-            isKept -> {
+        .thenAcceptBoth(
+            move,
+            (isKept, _) -> {
               if (!isKept) {
                 pull.rewindTo(0);
               }
             });
   }
 
-  /** A push consumer finds a queue only at a rebalance, which can be 20 s after its creation. */
-  private CompletableFuture<Void> rewindToSubscriptionTime(Pull pull) {
+  /** Returns false if the application may have chosen the offset of the pull's query itself. */
+  private static boolean isStartAtEnd(Pull pull, OffsetTracker tracker) {
     ConsumerData consumer = pull.getSession().findConsumer(pull.getGroup());
-    long subscribedAtMs =
-        pull.getSession().getSubscriptionTimeMs(pull.getGroup(), pull.getQueue().topic().name());
-    if (consumer == null
-        || !consumer.isPushConsumer()
-        || !FirstOffsets.startsAtEnd(consumer)
-        || subscribedAtMs == Long.MAX_VALUE) {
-      return CompletableFuture.allOf();
-    }
+    return consumer == null
+        || (consumer.isPushConsumer()
+            ? FirstOffsets.startsAtEnd(consumer)
+            : pull.isLitePull()
+                && consumer.subscriptionTable().containsKey(pull.getQueue().topic().name())
+                && !tracker.hasQueriedRange(pull.getSession(), pull.getQueue()));
+  }
+
+  /** A consumer finds a queue only at a rebalance, which can be 20 s after its creation. */
+  private CompletableFuture<Void> rewindToSubscriptionTime(History history, Pull pull) {
     // After a failure, only the oldest message is certain to skip nothing.
-    return reader
-        .searchReplayOffset(pull.getQueue(), subscribedAtMs)
+    return loadSubscriptionTimeMs(history, pull)
+        .thenCompose(
+            timeMs ->
+                timeMs == Long.MAX_VALUE
+                    ? CompletableFuture.completedFuture(pull.getOffset())
+                    : reader.searchReplayOffset(pull.getQueue(), timeMs))
         .exceptionally(_ -> 0L)
         .thenAccept(pull::rewindTo);
+  }
+
+  /**
+   * A client sends no heartbeat to a broker group before it has the route of a topic there. If the
+   * queue's messages are too recent for that, the client is asked when its consumer started.
+   */
+  private CompletableFuture<Long> loadSubscriptionTimeMs(History history, Pull pull) {
+    long heartbeatMs =
+        pull.getSession().getSubscriptionTimeMs(pull.getGroup(), pull.getQueue().topic().name());
+    long minTimeMs = Math.min(heartbeatMs, gateway.getWallTimeMs()) - SUBSCRIPTION_TIME_MARGIN_MS;
+    return reader
+        .searchReplayOffset(pull.getQueue(), minTimeMs)
+        .thenCompose(
+            offset ->
+                offset > 0
+                    ? CompletableFuture.completedFuture(heartbeatMs)
+                    : loadReport(history, pull)
+                        .thenApply(
+                            report ->
+                                report.isTimeout()
+                                    ? minTimeMs
+                                    : Math.min(heartbeatMs, report.startAtEndMs())));
+  }
+
+  /**
+   * A consumer that has finished no message since the queue began, or since a restore, has its
+   * offset from other messages. If it has not, the move repeats only those that it has filtered out
+   * or buffered.
+   */
+  private CompletableFuture<Void> moveOutOfReplacedHistory(
+      History history, Pull pull, OffsetTracker tracker) {
+    LocalQueue queue = pull.getQueue();
+    long requestedOffset = pull.getOffset();
+    return loadReport(history, pull)
+        .thenCompose(
+            report -> {
+              Long consumedAtMs = report.consumeTimesMs().get(queue.toMessageQueue());
+              return consumedAtMs == null
+                  ? CompletableFuture.completedFuture(requestedOffset)
+                  : findReplacementOffset(queue, consumedAtMs);
+            })
+        .thenAccept(
+            offset -> {
+              if (offset < requestedOffset) {
+                tracker.moveClient(pull.getSession(), pull.getGroup(), queue, offset);
+              }
+            });
+  }
+
+  /**
+   * Returns the first offset of a history that began after {@code timeMs}, or {@link
+   * Long#MAX_VALUE}.
+   */
+  private CompletableFuture<Long> findReplacementOffset(LocalQueue queue, long timeMs) {
+    return reader
+        .searchReplayOffset(queue, timeMs + SEARCH_MARGIN_MS)
+        .thenCompose(
+            offset ->
+                offset == 0
+                    ? CompletableFuture.completedFuture(0L)
+                    : gateway
+                        .readOffsets(queue, "")
+                        .thenCompose(state -> findRestoreOffset(queue, state, timeMs)));
+  }
+
+  private CompletableFuture<Long> findRestoreOffset(
+      LocalQueue queue, GetOffsetsResponse state, long timeMs) {
+    long restoredAtMs =
+        state.restoreGeneration() == 0
+            ? 0
+            : RestoreGeneration.getStartTimeMs(state.restoreGeneration());
+    return restoredAtMs > timeMs
+        ? reader.searchReplayOffset(queue, restoredAtMs)
+        : CompletableFuture.completedFuture(Long.MAX_VALUE);
+  }
+
+  /** The first pulls of a topic's queues share one request. */
+  private CompletableFuture<ConsumerReport> loadReport(History history, Pull pull) {
+    return history.reportsByGroup.compute(
+        pull.getGroup(),
+        (group, report) ->
+            report == null || report.isDone()
+                ? ConsumerReport.fetchReport(
+                    gateway, pull.getSession(), group, pull.getQueue().topic().name())
+                : report);
   }
 
   /** Returns false if the consumer has offsets in the topic, but none in the pull's queue. */
@@ -375,10 +504,12 @@ final class BroadcastStarts {
     return end;
   }
 
-  /** A 4.x push consumer pulls from a broker that is new to it before its first heartbeat there. */
+  /** A push or lite-pull consumer can pull from a node before its first heartbeat there. */
   private static boolean isBroadcast(ClientSession session, RemotingRequest request) {
     ConsumerData consumer = session.findConsumer(request.getGroup());
-    return consumer == null ? !PullFilters.hasExpression(request) : !consumer.isClustering();
+    return consumer == null
+        ? !PullFilters.hasExpression(request) || Pull.isLitePull(request)
+        : !consumer.isClustering();
   }
 
   /**

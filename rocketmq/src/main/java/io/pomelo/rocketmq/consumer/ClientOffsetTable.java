@@ -16,7 +16,7 @@ final class ClientOffsetTable {
   private static final int GET_CONSUMER_STATUS_FROM_CLIENT = 221;
 
   /** The table's keys are objects, so no JSON parser accepts it. */
-  private static final Pattern QUEUE =
+  static final Pattern QUEUE =
       Pattern.compile("\"brokerName\":\"([\\w-]+)\",\"queueId\":(\\d{1,9})");
 
   private ClientOffsetTable() {}

@@ -27,6 +27,19 @@ final class ClientPositions {
     boolean hasQueried;
     boolean hasUnconfirmedSeek;
     boolean isPushConsumer;
+    boolean isLitePullConsumer;
+
+    /** Whether the client has queried the group's offset in this very queue, or has read from 0. */
+    boolean hasStartedHere;
+
+    /** The queue's end in the last response to a lite pull. */
+    long endOffset = -1;
+
+    /** When a lite-pull consumer's replay continues without a report of its progress. */
+    OptionalLong pauseDeadlineNanos = OptionalLong.empty();
+
+    /** When the last pull arrived; for requests without a group, the last range query. */
+    OptionalLong requestedNanos = OptionalLong.empty();
 
     /** When the client was last granted the queue's lock. */
     OptionalLong lockedNanos = OptionalLong.empty();

@@ -12,6 +12,7 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.growth.HandoverState;
 import io.pomelo.rocketmq.cluster.BrokerDirectory;
 import io.pomelo.rocketmq.cluster.Gateway;
+import io.pomelo.rocketmq.cluster.HostMonitor;
 import io.pomelo.rocketmq.cluster.LocalQueue;
 import io.pomelo.rocketmq.cluster.LocalTopic;
 import io.pomelo.rocketmq.cluster.MessageQueue;
@@ -54,7 +55,13 @@ final class LockService {
   private static final int MAX_REMEMBERED_HANDOVERS = 1 << 18;
 
   private record LockChange(
-      String group, long holderId, int sequence, boolean release, boolean isFinal) {}
+      ClientSession session,
+      String group,
+      long holderId,
+      int sequence,
+      boolean release,
+      boolean isFinal,
+      long precedingPosition) {}
 
   private record CheckedQueue(LocalQueue queue, Handover handover) {}
 
@@ -90,7 +97,14 @@ final class LockService {
         !request.getHeader().isOneWay() && !session.getClientId().isEmpty();
     session.identifyClient(body.path("clientId").asString(""), request.getHeader().version());
     LockChange change =
-        new LockChange(group, session.getHolderId(), request.getHeader().opaque(), release, false);
+        new LockChange(
+            session,
+            group,
+            session.getHolderId(),
+            request.getHeader().opaque(),
+            release,
+            false,
+            session.getPrecedingLockPosition());
     // A removed queue counts as locked, or its consumer would keep asking for it.
     List<MessageQueue> lockedQueues = new ArrayList<>();
     CompletableFuture<List<LocalQueue>> resolution =
@@ -189,15 +203,22 @@ final class LockService {
   }
 
   /**
-   * A restarted process counts its requests from 0, so its release seems older than the renewals of
-   * its previous run. Only a holder that has left the group is certain to have no later renewal.
+   * Without {@link #confirmPosition} on its connection, a restarted process's release seems older
+   * than the renewals of its previous run. A holder that has left the group has no later renewal.
    */
   private void releaseAfterShutdown(LockChange change, List<LocalQueue> queues) {
     if (sessions.listConsumers(change.group()).stream()
         .noneMatch(member -> member.getHolderId() == change.holderId())) {
       var _ =
           releaseLocks(
-              new LockChange(change.group(), change.holderId(), change.sequence(), true, true),
+              new LockChange(
+                  change.session(),
+                  change.group(),
+                  change.holderId(),
+                  change.sequence(),
+                  true,
+                  true,
+                  0),
               queues);
     }
   }
@@ -393,8 +414,31 @@ final class LockService {
             queueIds,
             successors,
             subscriptionVersion,
-            change.isFinal());
-    return gateway.callLeader(
-        new Call<>(FrameType.LOCK_QUEUES, request, LockQueuesResponse::decode));
+            change.isFinal(),
+            change.precedingPosition());
+    return gateway
+        .callLeader(new Call<>(FrameType.LOCK_QUEUES, request, LockQueuesResponse::decode))
+        .thenApply(
+            response -> {
+              if (!change.release() && !response.queueIds().isEmpty() && response.position() > 0) {
+                confirmPosition(change.session(), response.position());
+              }
+              return response;
+            });
+  }
+
+  /**
+   * A restarted process counts its requests from 0, so their sequences do not order a release and a
+   * renewal. Whatever follows the answer to a probe was sent after {@code position} was committed.
+   */
+  private static void confirmPosition(ClientSession session, long position) {
+    var _ =
+        HostMonitor.probeConnection(session.getConnection())
+            .thenAccept(
+                isAnswered -> {
+                  if (isAnswered) {
+                    session.raisePrecedingLockPosition(position);
+                  }
+                });
   }
 }

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Collects the offsets that clients report with every pull, and commits each group's in batches. A
@@ -59,7 +60,7 @@ final class OffsetCommitter {
     }
   }
 
-  private record Report(Origin origin, OffsetCommit commit) {}
+  private record Report(Origin origin, OffsetCommit commit, boolean isUnverified) {}
 
   private static final class PendingCommits {
     final Map<CommitKey, Report> commits = new LinkedHashMap<>();
@@ -88,10 +89,19 @@ final class OffsetCommitter {
     flushTask = new PeriodicTask(gateway.getRuntime(), FLUSH_INTERVAL, this::flushIdleGroups);
   }
 
-  void addCommit(Origin origin, long holderId, long offset, boolean allowsRewind) {
+  void addCommit(Origin origin, long holderId, long offset) {
     addReport(
         origin,
-        new OffsetCommit(origin.queue().getQueueId(), holderId, offset, allowsRewind, false));
+        new OffsetCommit(origin.queue().getQueueId(), holderId, offset, false, false),
+        false);
+  }
+
+  /** Adds a pull consumer's commit. See {@link CommitOffsetsRequest#unverifiedIndexes}. */
+  void addPullCommit(Origin origin, long holderId, long offset, boolean isUnverified) {
+    addReport(
+        origin,
+        new OffsetCommit(origin.queue().getQueueId(), holderId, offset, true, false),
+        isUnverified);
   }
 
   /** Tells the broker that a client starts at {@code offset}, so that its later commits count. */
@@ -99,7 +109,8 @@ final class OffsetCommitter {
     addReport(
         origin,
         new OffsetCommit(
-            origin.queue().getQueueId(), origin.session().getHolderId(), offset, false, true));
+            origin.queue().getQueueId(), origin.session().getHolderId(), offset, false, true),
+        false);
   }
 
   /** See {@link OffsetCommit#isResumption}. */
@@ -107,10 +118,11 @@ final class OffsetCommitter {
     addReport(
         origin,
         new OffsetCommit(
-            origin.queue().getQueueId(), origin.session().getHolderId(), offset, true, true));
+            origin.queue().getQueueId(), origin.session().getHolderId(), offset, true, true),
+        false);
   }
 
-  private void addReport(Origin origin, OffsetCommit commit) {
+  private void addReport(Origin origin, OffsetCommit commit, boolean isUnverified) {
     PendingCommits pending = getPending(origin.group());
     pending.queueIds.add(commit.queueId());
     pending.hasStart |= commit.confirmsReset();
@@ -134,7 +146,8 @@ final class OffsetCommitter {
                     Math.max(earlier.commit().offset(), commit.offset()),
                     true,
                     earlier.commit().isResumption())
-                : commit));
+                : commit,
+            isUnverified));
   }
 
   /** Flushes the group if it has a collected start, which must precede other nodes' commits. */
@@ -201,7 +214,11 @@ final class OffsetCommitter {
             group,
             metadataVersion,
             reports.stream().map(Report::commit).toList(),
-            reports.stream().map(report -> report.origin().source()).toList());
+            reports.stream().map(report -> report.origin().source()).toList(),
+            IntStream.range(0, reports.size())
+                .filter(index -> reports.get(index).isUnverified())
+                .boxed()
+                .toList());
     return gateway
         .callLeader(new Call<>(FrameType.COMMIT_OFFSETS, request, CommitOffsetsResponse::decode))
         .thenAccept(

@@ -34,6 +34,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 
@@ -41,6 +42,12 @@ import java.util.function.IntConsumer;
 final class OffsetService {
   /** A broadcast consumer that has not pulled here in this time is blocked, or uses a follower. */
   private static final Duration BROADCAST_ANNOUNCEMENT_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A tool resets one broker group after another, and reaches the predecessors' in this time. */
+  private static final Duration OTHER_GROUPS_RESET_TIME = Duration.ofSeconds(5);
+
+  /** An older message has waited behind a transaction, or its producer's clock is slow. */
+  private static final long MAX_SEND_DURATION_MS = 1000;
 
   private static final int MAX_SEARCH_BYTES = 256 << 10;
 
@@ -110,25 +117,56 @@ final class OffsetService {
   CompletableFuture<?> resetOffsets(
       String group, TopicMetadata topic, Map<LocalQueue, Long> offsets, boolean hasSubscription) {
     List<ClientSession> members = sessions.listConsumers(group);
+    if (!hasSubscription && members.isEmpty() && sessions.isBroadcastGroup(group)) {
+      // No consumer would read or advance a subscription, which would hold back retention.
+      throw new RemotingException(
+          ResponseCode.ILLEGAL_OPERATION,
+          "the broadcast consumers of group '%s' keep their offsets themselves, and none is connected; start them first"
+              .formatted(group));
+    }
     boolean storesOffsets = hasSubscription || members.isEmpty();
     for (ClientSession member : members) {
       offsets.forEach((queue, offset) -> tracker.moveClient(member, group, queue, offset));
+      storesOffsets |= member.getConsumer(group).isClustering();
+    }
+    if (!storesOffsets) {
+      announceReset(group, offsets.keySet());
+      return CompletableFuture.allOf();
+    }
+    CompletableFuture<?> reset =
+        committer.runBetweenCommits(group, () -> storeReset(group, topic, offsets));
+    // A member that follows the reset locks its queues again, which must find the predecessors
+    // reset.
+    var _ =
+        tracker
+            .withholdResets(group, reset.thenCompose(_ -> awaitOtherGroups(offsets.keySet())))
+            .thenRun(() -> announceReset(group, offsets.keySet()));
+    return reset;
+  }
+
+  private CompletableFuture<Void> awaitOtherGroups(Set<LocalQueue> queues) {
+    if (queues.stream()
+        .flatMap(queue -> queue.topic().listPredecessors(queue.metadata()).stream())
+        .allMatch(predecessor -> predecessor.groupId() == gateway.getGroupId())) {
+      return CompletableFuture.allOf();
+    }
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    gateway.getRuntime().schedule(OTHER_GROUPS_RESET_TIME, () -> end.complete(null));
+    return end;
+  }
+
+  private void announceReset(String group, Set<LocalQueue> queues) {
+    for (ClientSession member : sessions.listConsumers(group)) {
       ConsumerData consumer = member.getConsumer(group);
-      storesOffsets |= consumer.isClustering();
       if (!consumer.isClustering() && consumer.isPushConsumer()) {
         gateway
             .getRuntime()
             .schedule(
                 BROADCAST_ANNOUNCEMENT_TIMEOUT,
-                () -> offsets.keySet().forEach(queue -> tracker.sendReset(member, group, queue)));
+                () -> queues.forEach(queue -> tracker.sendReset(member, group, queue)));
       }
     }
-    CompletableFuture<?> reset =
-        storesOffsets
-            ? committer.runBetweenCommits(group, () -> storeReset(group, topic, offsets))
-            : CompletableFuture.allOf();
-    offsets.keySet().forEach(queue -> resetListener.accept(queue.getQueueId()));
-    return reset;
+    queues.forEach(queue -> resetListener.accept(queue.getQueueId()));
   }
 
   private CompletableFuture<Void> storeReset(
@@ -324,8 +362,8 @@ final class OffsetService {
   }
 
   /**
-   * Consumers start at the result, so it also precedes the transactions and timers that entered the
-   * queue since {@code timeMs} with an earlier store time.
+   * Consumers start at the result, so it also precedes the messages that entered the queue since
+   * {@code timeMs} with an earlier store time.
    */
   private CompletableFuture<Long> searchFirstOffset(LocalQueue queue, long timeMs) {
     return reader
@@ -341,12 +379,16 @@ final class OffsetService {
                                 : reader
                                     .fetchRange(
                                         queue, visibleOffset, storedOffset, MAX_SEARCH_BYTES)
-                                    .thenApply(OffsetService::skipPlainMessages)));
+                                    .thenApply(range -> skipPlainMessages(range, timeMs))));
   }
 
-  private static long skipPlainMessages(MessageReader.FetchedRange range) {
+  private static long skipPlainMessages(MessageReader.FetchedRange range, long timeMs) {
     return range.messages().stream()
-        .filter(located -> located.isTimer() || located.message().isTransactional())
+        .filter(
+            located ->
+                located.isTimer()
+                    || located.message().isTransactional()
+                    || located.location().storedAtMs() < timeMs - MAX_SEND_DURATION_MS)
         .mapToLong(located -> located.location().offset())
         .findFirst()
         .orElse(range.endOffset());

@@ -14,6 +14,7 @@ import io.pomelo.rocketmq.consumer.OffsetCommitter.Origin;
 import io.pomelo.rocketmq.remoting.RemotingResponse;
 import io.pomelo.rocketmq.session.ClientSession;
 import io.pomelo.rocketmq.session.ConsumerData;
+import io.pomelo.rocketmq.session.SubscriptionData;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,6 +22,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,11 @@ final class OffsetTracker {
   /** A client reports all its queues in one burst, and pauses for 10 s at each reset request. */
   private static final Duration RESET_BATCH_DELAY = Duration.ofMillis(200);
 
+  /**
+   * A lite-pull consumer commits every 5 s, and reports that every 5 s from 10 s after its start.
+   */
+  private static final long MAX_REPLAY_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(20);
+
   /** Has the position of requests that name no consumer group. */
   private static final String NO_GROUP = "";
 
@@ -52,6 +59,7 @@ final class OffsetTracker {
   private final ClientPositions positions;
   private final OffsetCommitter committer;
   private final IntConsumer resetListener;
+  private final Map<String, Integer> runningResetCountsByGroup = new HashMap<>();
   private final Map<ResetRecipient, Map<MessageQueue, Long>> unsentResets = new HashMap<>();
 
   /** {@code resetListener} receives the id of each queue in which a client has to be moved. */
@@ -80,12 +88,23 @@ final class OffsetTracker {
     position.openedVersion = origin.queue().metadata().openedVersion();
     position.reportedOffset = -1;
     position.hasQueried = true;
+    position.hasStartedHere = true;
+    position.handedOverVersion = -1;
     position.isResuming = false;
   }
 
   /** Notes a query for the queue's lowest offset, with which a client validates each seek. */
   void recordRangeQuery(ClientSession session, LocalQueue queue) {
-    positions.getPosition(session, NO_GROUP, queue).hasQueried = true;
+    Position position = positions.getPosition(session, NO_GROUP, queue);
+    position.openedVersion = queue.metadata().openedVersion();
+    position.requestedNanos = OptionalLong.of(gateway.getMonotonicNanos());
+    position.hasQueried = true;
+  }
+
+  /** Returns whether the connection may have sent a seek in {@code queue}. */
+  boolean hasQueriedRange(ClientSession session, LocalQueue queue) {
+    Position position = positions.getPosition(session, NO_GROUP, queue);
+    return position.hasQueried && position.belongsTo(queue);
   }
 
   /**
@@ -97,17 +116,25 @@ final class OffsetTracker {
     Origin origin = new Origin(pull.getSession(), pull.getGroup(), pull.getQueue(), sequence);
     Position position = getPosition(origin);
     if (position.isUnused() && !pull.isFromPushConsumer()) {
-      position.hasUnconfirmedSeek =
-          positions.getPosition(origin.session(), NO_GROUP, origin.queue()).hasQueried;
+      position.hasUnconfirmedSeek = hasQueriedRange(origin.session(), origin.queue());
     }
     if (!position.hasUnconfirmedSeek) {
       return null;
     }
+    long offset = pull.getOffset();
     return gateway
         .readOffsets(origin.queue(), origin.group())
         .thenCompose(
             state -> {
-              if (findState(origin) != null || !(state.isReset() || state.requiresConfirmation())) {
+              // Only a lite-pull consumer's range query is certain to be a seek, and
+              // even that may name an offset of the history that a restore has replaced.
+              boolean maySkip =
+                  offset > state.offsets().watermark()
+                      && (!pull.isLitePull()
+                          || (state.isReset() && state.restoreGeneration() != 0));
+              if (maySkip
+                  || findState(origin) != null
+                  || !(state.isReset() || state.requiresConfirmation())) {
                 return CompletableFuture.allOf();
               }
               committer.addStart(origin, state.offsets().watermark());
@@ -133,7 +160,7 @@ final class OffsetTracker {
     if (position.isResuming) {
       committer.addResumption(origin, offset);
     } else {
-      committer.addCommit(origin, holderId, offset, false);
+      committer.addCommit(origin, holderId, offset);
     }
   }
 
@@ -144,6 +171,7 @@ final class OffsetTracker {
     if (!position.belongsTo(pull.getQueue())) {
       clearState(origin);
       position.openedVersion = pull.getQueue().metadata().openedVersion();
+      position.hasStartedHere = false;
       // Any other offset was obtained through another node.
       if (pull.getOffset() > 0
           && (pull.getOffset() == position.requestedOffset
@@ -169,7 +197,11 @@ final class OffsetTracker {
       markStarted(origin);
     }
     position.isPushConsumer = pull.isFromPushConsumer();
+    position.isLitePullConsumer = pull.isLitePull();
+    position.hasStartedHere |= pull.getOffset() == 0;
+    pauseReplay(origin, pull, position);
     position.requestedOffset = pull.getOffset();
+    position.requestedNanos = OptionalLong.of(pull.getArrivalNanos());
     if (position.reportedOffset < 0 && position.hasQueried) {
       position.reportedOffset = pull.getOffset();
     }
@@ -177,6 +209,25 @@ final class OffsetTracker {
       addPushCommit(origin, position, origin.session().getHolderId(), commitOffset);
     }
     committer.flushStarts(pull.getGroup());
+  }
+
+  /**
+   * If a replay ends among the stale offsets, the client's report of its end equals an outdated
+   * one. The replay therefore pauses below them, until the client has reported that progress.
+   */
+  private void pauseReplay(Origin origin, Pull pull, Position position) {
+    if (pull.isLitePull()
+        && findState(origin) instanceof Replaying replaying
+        && position.endOffset <= replaying.lastStaleOffset()) {
+      long stopOffset = replaying.firstStaleOffset() - 1;
+      long nowNanos = gateway.getMonotonicNanos();
+      if (pull.getOffset() < stopOffset) {
+        position.pauseDeadlineNanos = OptionalLong.of(nowNanos + MAX_REPLAY_PAUSE_NANOS);
+      }
+      if (nowNanos - position.pauseDeadlineNanos.orElse(nowNanos) < 0) {
+        pull.setStopOffset(stopOffset);
+      }
+    }
   }
 
   /** Notes the offset at which the response to {@code pull} lets the client continue. */
@@ -220,9 +271,22 @@ final class OffsetTracker {
       if (isPush) {
         addPushCommit(origin, position, committerId, offset);
       } else {
-        committer.addCommit(origin, committerId, offset, true);
+        committer.addPullCommit(origin, committerId, offset, isUnverified(origin, position));
       }
     }
+  }
+
+  /**
+   * Returns whether a lite-pull consumer has brought its offset from another connection. Any other
+   * pull consumer may choose each offset itself, and its subscriptions have no version.
+   */
+  private boolean isUnverified(Origin origin, Position position) {
+    ConsumerData consumer = origin.session().findConsumer(origin.group());
+    SubscriptionData subscription =
+        consumer == null ? null : consumer.subscriptionTable().get(origin.queue().topic().name());
+    return (position.isLitePullConsumer || (subscription != null && subscription.subVersion() > 0))
+        && !position.hasStartedHere
+        && !hasQueriedRange(origin.session(), origin.queue());
   }
 
   /** Makes the client's next pull of {@code queue} continue at {@code offset}. */
@@ -231,10 +295,42 @@ final class OffsetTracker {
         session, group, queue.getQueueId(), new Reset(offset, false, gateway.getMonotonicNanos()));
   }
 
+  /** Withholds the group's resets from its clients until {@code end} has completed. */
+  CompletableFuture<?> withholdResets(String group, CompletableFuture<?> end) {
+    runningResetCountsByGroup.merge(group, 1, Integer::sum);
+    return end.handle(
+        (_, _) ->
+            runningResetCountsByGroup.compute(
+                group, (_, count) -> count == null || count == 1 ? null : count - 1));
+  }
+
+  /**
+   * Returns whether a reset awaits a pull, but the client may have abandoned this one in a seek,
+   * and would discard its response.
+   */
+  boolean mayDiscardReset(Pull pull) {
+    return findUnannouncedReset(pull.getSession(), pull.getGroup(), pull.getQueue()) != null
+        && Stream.of(pull.getGroup(), NO_GROUP)
+            .map(group -> positions.getPosition(pull.getSession(), group, pull.getQueue()))
+            .anyMatch(
+                position ->
+                    position.requestedNanos.orElse(pull.getArrivalNanos()) - pull.getArrivalNanos()
+                        > 0);
+  }
+
+  private @Nullable Reset findUnannouncedReset(
+      ClientSession session, String group, LocalQueue queue) {
+    return clientOffsets.findState(session, group, queue.getQueueId()) instanceof Reset reset
+            && !reset.isAnnounced()
+            && !runningResetCountsByGroup.containsKey(group)
+        ? reset
+        : null;
+  }
+
   /** Returns, once, the offset to which the queue was reset since the client's last pull. */
   OptionalLong takeResetOffset(ClientSession session, String group, LocalQueue queue) {
-    if (clientOffsets.findState(session, group, queue.getQueueId()) instanceof Reset reset
-        && !reset.isAnnounced()) {
+    Reset reset = findUnannouncedReset(session, group, queue);
+    if (reset != null) {
       clientOffsets.setState(session, group, queue.getQueueId(), reset.toAnnounced());
       return OptionalLong.of(reset.offset());
     }
@@ -290,7 +386,7 @@ final class OffsetTracker {
         && consumer.isPushConsumer()
         && consumer.isClustering()
         && findState(origin) == null) {
-      committer.addCommit(origin, origin.session().getHolderId(), 0, false);
+      committer.addCommit(origin, origin.session().getHolderId(), 0);
       var _ = committer.flushCommits(origin.group());
     }
   }
@@ -313,6 +409,7 @@ final class OffsetTracker {
     if (!consumer.isPushConsumer()) {
       // Other nodes do not know the stale offsets, so they must refuse the client's commits.
       committer.addStart(origin.withoutClientId(), reset.offset());
+      position.pauseDeadlineNanos = OptionalLong.empty();
       clientOffsets.setState(
           origin.session(),
           origin.group(),
@@ -333,7 +430,7 @@ final class OffsetTracker {
     if (state instanceof Replaying replaying) {
       if (replaying.isStale(offset)) {
         // Offset 0 changes no progress, but its refusal reveals a further reset.
-        committer.addCommit(origin.withoutClientId(), origin.session().getHolderId(), 0, false);
+        committer.addCommit(origin.withoutClientId(), origin.session().getHolderId(), 0);
         return false;
       }
       clearState(origin);

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Pull extends CompletableFuture<RemotingResponse> {
   private static final int LONG_POLL_FLAG = 2;
+  private static final int LITE_PULL_FLAG = 16;
 
   /** Clients give up on a pull after 30 s. */
   private static final long MAX_WAIT_MS = 25_000;
@@ -41,11 +42,13 @@ final class Pull extends CompletableFuture<RemotingResponse> {
   private final PullFilters.Source filterSource;
   private final long subscriptionVersion;
   private final boolean isFromPushConsumer;
+  private final boolean isLitePull;
   private final int maxCount;
   private final int maxBytes;
   private final long arrivalNanos;
   private final long deadlineNanos;
   private long offset;
+  private long stopOffset = Long.MAX_VALUE;
   private long newestStoredAtMs;
   private long newestRecordId;
   private boolean hasAdvanced;
@@ -70,6 +73,7 @@ final class Pull extends CompletableFuture<RemotingResponse> {
     ConsumerData consumer = session.findConsumer(request.getGroup());
     group = consumer == null ? request.getGroup() : consumer.groupName();
     isFromPushConsumer = isFromPushConsumer(request, session);
+    isLitePull = isLitePull(request);
     subscriptionVersion = request.getLong("subVersion", 0);
     offset = Math.max(0, request.getLong("queueOffset"));
     maxCount = Math.clamp(request.getLong("maxMsgNums"), 1, MAX_EXAMINED_COUNT);
@@ -132,12 +136,22 @@ final class Pull extends CompletableFuture<RemotingResponse> {
     pendingKeys = keys;
   }
 
+  /** Stops the pull before the message at {@code stopOffset}, as if that were reserved. */
+  void setStopOffset(long stopOffset) {
+    this.stopOffset = stopOffset;
+  }
+
   long getSubscriptionVersion() {
     return subscriptionVersion;
   }
 
   boolean isFromPushConsumer() {
     return isFromPushConsumer;
+  }
+
+  /** Returns whether the client continues at the offset of each response, and buffers messages. */
+  boolean isLitePull() {
+    return isLitePull;
   }
 
   long getOffset() {
@@ -219,7 +233,9 @@ final class Pull extends CompletableFuture<RemotingResponse> {
       EncodedMessage message = candidates.get(i);
       int size = message.getBytes().length;
       isAtReservedMessage =
-          pendingKeys.test((int) message.getKeyHash()) || filter.reserved().matches(message);
+          message.getOffset() == stopOffset
+              || pendingKeys.test((int) message.getKeyHash())
+              || filter.reserved().matches(message);
       if (isAtReservedMessage
           || i == MAX_EXAMINED_COUNT
           || messages.size() == maxCount
@@ -255,6 +271,10 @@ final class Pull extends CompletableFuture<RemotingResponse> {
   static boolean isFromPushConsumer(RemotingRequest request, ClientSession session) {
     ConsumerData consumer = session.findConsumer(request.getGroup());
     return consumer == null ? !PullFilters.hasExpression(request) : consumer.isPushConsumer();
+  }
+
+  static boolean isLitePull(RemotingRequest request) {
+    return (request.getInt("sysFlag", 0) & LITE_PULL_FLAG) != 0;
   }
 
   static Duration readWait(RemotingRequest request) {

@@ -153,7 +153,8 @@ final class PullService {
         .getTracker()
         .recordPull(pull, hasCommit ? commitOffset : -1, request.getHeader().opaque());
     pullCount++;
-    CompletableFuture<Void> correction = broadcastStarts.correctFirstPull(request, pull);
+    CompletableFuture<Void> correction =
+        broadcastStarts.correctFirstPull(request, pull, offsets.getTracker());
     CompletableFuture<Void> keys =
         HandoverGate.loadPendingKeys(gateway, pull, offsets.getTracker().getPosition(pull));
     if (seek == null && correction == null && keys == null) {
@@ -247,6 +248,10 @@ final class PullService {
     if (!connection.isWritable()) {
       pull.markDelayedByClient();
       connection.runWhenWritable(() -> servePull(pull));
+      return true;
+    }
+    if (offsets.getTracker().mayDiscardReset(pull)) {
+      redirectToMaster(pull);
       return true;
     }
     OptionalLong resetOffset =
@@ -365,6 +370,9 @@ final class PullService {
   }
 
   private void sendMessages(Pull pull, List<byte[]> messages, long minOffset, long maxOffset) {
+    if (pull.isLitePull()) {
+      offsets.getTracker().getPosition(pull).endOffset = maxOffset;
+    }
     long lagMs = backlog.recordResponse(pull, maxOffset);
     int brokerId =
         pull.isFromPushConsumer() && BroadcastStarts.allowsRedirect(pull)

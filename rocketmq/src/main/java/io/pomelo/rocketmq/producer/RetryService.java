@@ -11,6 +11,7 @@ import io.pomelo.protocol.record.MessageRecord;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.cluster.LocatedMessage;
 import io.pomelo.rocketmq.cluster.MessageReader;
+import io.pomelo.rocketmq.cluster.RetryTopicWait;
 import io.pomelo.rocketmq.message.DueTimes;
 import io.pomelo.rocketmq.message.MessageProperties;
 import io.pomelo.rocketmq.message.RocketMqMessage;
@@ -20,6 +21,10 @@ import io.pomelo.rocketmq.remoting.RemotingRequest;
 import io.pomelo.rocketmq.remoting.RemotingResponse;
 import io.pomelo.rocketmq.remoting.ResponseCode;
 import io.pomelo.rocketmq.session.ConsumerData;
+import io.pomelo.rocketmq.session.SessionRegistry;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +39,12 @@ final class RetryService {
 
   /** Lets the broker choose the delay. A negative level asks for the dead-letter topic. */
   private static final int AUTOMATIC_DELAY_LEVEL = 0;
+
+  private static final String CONSUME_START_TIME = "CONSUME_START_TIME";
+
+  /** A consumer adds these to its own copy only, so a copy from a send-back lacks them. */
+  private static final Set<String> CLIENT_PROPERTIES =
+      Set.of(CONSUME_START_TIME, "RECONSUME_TIME", "MAX_RECONSUME_TIMES");
 
   private record Copy(RocketMqMessage message, @Nullable OriginTopic originTopic) {}
 
@@ -100,25 +111,53 @@ final class RetryService {
    * Stores a copy that the consumer has made itself. An orderly consumer does so only after its
    * last attempt, so its message is dead-lettered and never redelivered out of order.
    */
-  CompletableFuture<SendResult> storeResentMessage(SendRequest send, SendDeadline deadline) {
+  CompletableFuture<SendResult> storeResentMessage(
+      SendRequest send, boolean isPullConsumer, SendDeadline deadline) {
     if (send.messages().size() > 1) {
       throw new RemotingException(
           ResponseCode.MESSAGE_ILLEGAL, "retry topic '" + send.topic() + "' accepts no batch");
     }
     RocketMqMessage message = send.messages().getFirst();
-    // This node has not read the original, so its metadata may have the id of an earlier topic.
-    Copy copy =
-        new Copy(
-            message.createRetryCopy(
-                message.getProperty(MessageProperties.RETRY_TOPIC),
-                message.getEnvelope().reconsumeCount()),
-            null);
-    return storeCopy(
-        TopicNames.getGroupOfRetryTopic(send.topic()),
-        copy,
-        AUTOMATIC_DELAY_LEVEL,
-        send.maxReconsumeCount(),
-        deadline);
+    Map<String, String> properties = message.getProperties();
+    String topic = message.getProperty(MessageProperties.RETRY_TOPIC);
+    String delayLevel = message.getProperty(MessageProperties.DELAY_LEVEL);
+    // A client's first attempt removes the count and its limit from the message. Its repetition
+    // still has the count in its delay level, and the mark that only a concurrent consumer adds.
+    boolean isRepetition =
+        send.producerGroup().equals(SessionRegistry.INNER_PRODUCER_GROUP)
+            && message.getEnvelope().reconsumeCount() == 0
+            && delayLevel.matches("\\d{1,9}");
+    boolean isOrderly = !isPullConsumer && !properties.containsKey(CONSUME_START_TIME);
+    int failureCount =
+        isRepetition
+            ? Math.max(1, Integer.parseInt(delayLevel) - DELAY_LEVEL_OFFSET)
+            : message.getEnvelope().reconsumeCount();
+    int maxReconsumeCount =
+        isRepetition ? (isOrderly ? 0 : Integer.MAX_VALUE) : send.maxReconsumeCount();
+    RocketMqMessage copy = message.createRetryCopy(topic, failureCount);
+    copy.getProperties().keySet().removeAll(CLIENT_PROPERTIES);
+    return (failureCount > maxReconsumeCount
+            ? CompletableFuture.completedFuture(Optional.<OriginTopic>empty())
+            : loadOriginTopic(topic))
+        .thenCompose(
+            origin ->
+                storeCopy(
+                    TopicNames.getGroupOfRetryTopic(send.topic()),
+                    new Copy(copy, origin.orElse(null)),
+                    AUTOMATIC_DELAY_LEVEL,
+                    maxReconsumeCount,
+                    deadline));
+  }
+
+  /** This node has not read the original, so its cache may have the id of an earlier topic. */
+  private CompletableFuture<Optional<OriginTopic>> loadOriginTopic(String name) {
+    return RetryTopicWait.limitWait(
+        gateway,
+        gateway
+            .loadLatestMetadata()
+            .thenApply(
+                metadata -> Optional.ofNullable(metadata.findTopic(name)).map(OriginTopic::of)),
+        Optional::empty);
   }
 
   /** After {@code deadline}, the consumer calls its listener again or sends another copy. */

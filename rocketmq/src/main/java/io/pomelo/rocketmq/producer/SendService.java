@@ -101,8 +101,13 @@ public final class SendService {
       RemotingRequest request, SendRequest send, SendDeadline deadline) {
     request.getConnection().chargeSend(send.messages().size(), send.bodyBytes());
     if (TopicNames.isRetryTopic(send.topic())) {
+      String group = TopicNames.getGroupOfRetryTopic(send.topic());
+      boolean isPullConsumer =
+          sessions.listConsumers(group).stream()
+              .filter(member -> member.getConnection() == request.getConnection())
+              .anyMatch(member -> !member.getConsumer(group).isPushConsumer());
       return retries
-          .storeResentMessage(send, deadline)
+          .storeResentMessage(send, isPullConsumer, deadline)
           .thenCompose(stored -> createResponse(send, List.of(stored), 0));
     }
 

@@ -29,9 +29,11 @@ public final class ClientSession {
   private final Set<String> producerGroups = new HashSet<>();
   private final long connectionId = ThreadLocalRandom.current().nextLong();
   private final Map<String, Map<String, Long>> subscriptionTimesByGroup = new HashMap<>();
+  private final Map<String, Long> layoutVersionsByTopic = new HashMap<>();
   private String clientId = "";
   private long holderId = CommitOffsetsRequest.NO_HOLDER;
   private String namespace = "";
+  private long precedingLockPosition;
   private int version;
   private Principal principal;
 
@@ -62,6 +64,20 @@ public final class ClientSession {
     subscriptionTimesByGroup.compute(group, (_, _) -> times.isEmpty() ? null : times);
   }
 
+  /** Returns false if the connection's previous route of {@code topic} had the same queues. */
+  boolean updateLayoutVersion(String topic, long layoutVersion) {
+    return !Objects.equals(layoutVersionsByTopic.put(topic, layoutVersion), layoutVersion);
+  }
+
+  void removeUnusedLayoutVersions() {
+    layoutVersionsByTopic
+        .keySet()
+        .removeIf(
+            topic ->
+                getConsumers().stream()
+                    .noneMatch(consumer -> consumer.subscriptionTable().containsKey(topic)));
+  }
+
   /** Returns the signer of the latest request that used this session. */
   public Principal getPrincipal() {
     return principal;
@@ -86,6 +102,15 @@ public final class ClientSession {
   /** Returns the client's id as a holder of queue locks, which is equal on all its connections. */
   public long getHolderId() {
     return holderId;
+  }
+
+  /** Returns the log position of the last lock that precedes the connection's further requests. */
+  public long getPrecedingLockPosition() {
+    return precedingLockPosition;
+  }
+
+  public void raisePrecedingLockPosition(long position) {
+    precedingLockPosition = Math.max(precedingLockPosition, position);
   }
 
   public int getVersion() {

@@ -6,6 +6,7 @@ import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.consumer.ExchangeFiltersRequest.MemberFilter;
+import io.pomelo.protocol.metadata.TopicAttributes;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.protocol.security.Privilege;
@@ -47,8 +48,17 @@ public final class SessionRegistry {
    */
   private static final Duration NOTIFICATION_DELAY = Duration.ofMillis(50);
 
+  /** Lets a client store a route before it rebalances. */
+  private static final Duration ROUTE_UPDATE_DELAY = Duration.ofMillis(500);
+
   /** Every client declares this producer group, which only sends retries. */
-  private static final String INNER_PRODUCER_GROUP = "CLIENT_INNER_PRODUCER";
+  public static final String INNER_PRODUCER_GROUP = "CLIENT_INNER_PRODUCER";
+
+  /** An attribute of a group's retry topic. */
+  private static final String BROADCAST_ATTRIBUTE = "broadcast";
+
+  /** Groups with generated names must leave space in the table for the operator's attributes. */
+  private static final int MAX_TOPICS_WITH_ATTRIBUTES = 2048;
 
   private static final int MAX_GROUPS_PER_CONNECTION = 1024;
 
@@ -186,17 +196,36 @@ public final class SessionRegistry {
               NOTIFICATION_DELAY,
               () -> {
                 groupsToNotify.remove(group);
-                listConsumers(group)
-                    .forEach(
-                        member ->
-                            member
-                                .getConnection()
-                                .sendOneWay(
-                                    NOTIFY_CONSUMER_IDS_CHANGED,
-                                    Map.of("consumerGroup", group),
-                                    List.of()));
+                listConsumers(group).forEach(member -> sendNotification(member, group));
               });
     }
+  }
+
+  /**
+   * A client takes the new queues of a route only at its next rebalance, which is requested here.
+   */
+  public void recordRoute(RemotingConnection connection, TopicMetadata topic) {
+    ClientSession session = sessions.get(connection);
+    if (session == null) {
+      return;
+    }
+    for (ConsumerData consumer : session.getConsumers()) {
+      if (consumer.subscriptionTable().containsKey(topic.name())) {
+        // A notification rebalances all consumers of the client, so one suffices.
+        if (session.updateLayoutVersion(topic.name(), topic.layoutVersion())) {
+          gateway
+              .getRuntime()
+              .schedule(ROUTE_UPDATE_DELAY, () -> sendNotification(session, consumer.groupName()));
+        }
+        return;
+      }
+    }
+  }
+
+  private static void sendNotification(ClientSession member, String group) {
+    member
+        .getConnection()
+        .sendOneWay(NOTIFY_CONSUMER_IDS_CHANGED, Map.of("consumerGroup", group), List.of());
   }
 
   private ClientSession addSession(RemotingConnection connection, Principal principal) {
@@ -258,6 +287,7 @@ public final class SessionRegistry {
     boolean hasNewGroup = !session.getConsumersByGroup().keySet().containsAll(consumers.keySet());
     retainGroups(session, producerGroups, consumers.keySet());
     consumers.values().forEach(consumer -> addConsumer(session, consumer));
+    session.removeUnusedLayoutVersions();
     PomeloException refusal = refusalsByGroup.values().stream().findAny().orElse(null);
     for (String group : producerGroups) {
       try {
@@ -272,7 +302,10 @@ public final class SessionRegistry {
     CompletableFuture<RemotingResponse> creation =
         LeaderRequests.runForEach(
                 List.copyOf(consumers.keySet()),
-                group -> createRetryTopic(group).thenCompose(_ -> claimGroup(session, group)))
+                group ->
+                    createRetryTopic(group)
+                        .thenCompose(_ -> claimGroup(session, group))
+                        .thenCompose(_ -> storeMessageModel(group)))
             .thenApply(_ -> response);
     return hasNewGroup
         ? RetryTopicWait.limitWait(gateway, creation, () -> response)
@@ -290,6 +323,33 @@ public final class SessionRegistry {
     return gateway.getCluster().getMetadataCache().getMetadata().findTopic(topic) != null
         ? CompletableFuture.allOf()
         : gateway.createMissingTopic(topic, 1).thenRun(() -> requestRebalance(group));
+  }
+
+  /** Returns whether the last members of {@code group} were all broadcast consumers. */
+  public boolean isBroadcastGroup(String group) {
+    return gateway
+        .getCluster()
+        .getMetadataCache()
+        .getMetadata()
+        .getAttributes()
+        .getValues(TopicNames.getRetryTopic(group))
+        .containsKey(BROADCAST_ATTRIBUTE);
+  }
+
+  private CompletableFuture<Void> storeMessageModel(String group) {
+    Set<ClientSession> members = consumersByGroup.get(group);
+    if (members == null) {
+      return CompletableFuture.allOf();
+    }
+    boolean isBroadcast =
+        members.stream().noneMatch(member -> member.getConsumer(group).isClustering());
+    TopicAttributes attributes =
+        gateway.getCluster().getMetadataCache().getMetadata().getAttributes();
+    if (isBroadcast && attributes.valuesByTopic().size() >= MAX_TOPICS_WITH_ATTRIBUTES) {
+      return CompletableFuture.allOf();
+    }
+    return gateway.storeAttributes(
+        TopicNames.getRetryTopic(group), Map.of(BROADCAST_ATTRIBUTE, isBroadcast ? "true" : ""));
   }
 
   /**

@@ -76,7 +76,8 @@ class SessionLimitsTest {
   @Test
   void heartbeatAndRouteQueryWaitBrieflyForAMissingRetryTopic() {
     Gateway gateway = new Gateway(cluster, 0, 0, HostAddress.UNKNOWN, () -> true);
-    new RouteService(gateway, new BrokerDirectory(gateway)).registerHandlers(dispatcher);
+    new RouteService(gateway, new BrokerDirectory(gateway), (_, _) -> {})
+        .registerHandlers(dispatcher);
     EmbeddedChannel heartbeat = sendHeartbeat("stock", 0);
     EmbeddedChannel query =
         sendRequest(RequestCode.GET_ROUTEINFO_BY_TOPIC, Map.of("topic", "%RETRY%stock"), "");

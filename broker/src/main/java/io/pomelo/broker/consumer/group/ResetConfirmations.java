@@ -3,7 +3,6 @@ package io.pomelo.broker.consumer.group;
 import io.netty.buffer.ByteBuf;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Wire;
-import io.pomelo.protocol.consumer.CommitOffsetsRequest;
 import io.pomelo.protocol.consumer.CommitSource;
 import java.util.List;
 import java.util.stream.Stream;
@@ -48,15 +47,14 @@ record ResetConfirmations(long firstConfirmedMs, List<CommitSource> starts) impl
    */
   @Nullable ResetConfirmations admitCommit(CommitSource source, boolean isRewind) {
     CommitSource start = starts.stream().filter(source::hasSameClient).findFirst().orElse(null);
-    // A start without a client id may be this client's seek on an earlier connection.
-    if (start == null
-        && isRewind
-        && !starts.isEmpty()
-        && starts.getFirst().clientId() == CommitOffsetsRequest.NO_HOLDER) {
-      return withStart(source);
+    // Once the reset has had its effect, a lower offset may be the application's own, and a refusal
+    // would skip messages. If it is outdated instead, it only repeats some.
+    boolean isOwnOffset = isRewind && !starts.isEmpty();
+    if (start == null) {
+      return isOwnOffset ? withStart(source) : null;
     }
-    if (start == null || source.sequence() - start.sequence() < 0) {
-      return null;
+    if (source.sequence() - start.sequence() < 0) {
+      return isOwnOffset && source.connectionId() != start.connectionId() ? this : null;
     }
     // A client can start before its first heartbeat has identified it.
     CommitSource updated =

@@ -34,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.agrona.collections.IntArrayList;
@@ -247,6 +248,7 @@ public final class SelfAssignmentService {
   private Encodable commitOffsets(Command command) {
     CommitOffsetsRequest request = CommitOffsetsRequest.decode(command.body());
     List<OffsetCommit> resetCommits = new ArrayList<>();
+    Set<Integer> unverifiedIndexes = Set.copyOf(request.unverifiedIndexes());
     for (int i = 0; i < request.commits().size(); i++) {
       OffsetCommit commit = request.commits().get(i);
       CommitSource source =
@@ -263,7 +265,13 @@ public final class SelfAssignmentService {
       boolean isAdmitted =
           (!assignment.isReset(queueId) || followsReset(commit, watermark))
               && (source == null
-                  || admitSource(assignment, commit, source, watermark, command.timestampMs()));
+                  || admitSource(
+                      assignment,
+                      commit,
+                      source,
+                      unverifiedIndexes.contains(i),
+                      watermark,
+                      command.timestampMs()));
       if (isAdmitted) {
         assignment.markStarted(queueId);
         storeOffset(subscription, commit, watermark);
@@ -279,17 +287,18 @@ public final class SelfAssignmentService {
       SelfAssignment assignment,
       OffsetCommit commit,
       CommitSource source,
+      boolean isUnverified,
       long watermark,
       long timeMs) {
     int queueId = commit.queueId();
     boolean maySeek = commit.allowsRewind() && !commit.isResumption();
     if (!assignment.requiresConfirmation(queueId)) {
-      // A push consumer that has not started here has its offset from an earlier queue.
+      // A consumer that has neither started nor sought here has its offset from an earlier queue.
       return !assignment.isUnstarted(queueId)
           || watermark > 0
           || commit.offset() == 0
           || commit.isStart()
-          || maySeek;
+          || (maySeek && !isUnverified);
     }
     Map<Integer, ResetConfirmations> confirmationsByQueueId =
         assignment.getConfirmationsByQueueId();
@@ -351,7 +360,7 @@ public final class SelfAssignmentService {
       }
     }
     if (!hasFormatVersion3()) {
-      return new LockQueuesResponse(changedQueueIds, LockQueuesResponse.NO_VERSION);
+      return new LockQueuesResponse(changedQueueIds, LockQueuesResponse.NO_VERSION, 0);
     }
     for (Successor successor : request.successors()) {
       if (!request.release()
@@ -360,7 +369,8 @@ public final class SelfAssignmentService {
         changedQueueIds.add(successor.queueId());
       }
     }
-    return new LockQueuesResponse(changedQueueIds, directory.getSubscriptionVersion());
+    return new LockQueuesResponse(
+        changedQueueIds, directory.getSubscriptionVersion(), command.position());
   }
 
   /** Returns whether the predecessors' progress allows the lock, and stores a completion. */
@@ -420,10 +430,12 @@ public final class SelfAssignmentService {
       return false;
     }
     QueueLock lock = findLock(subscription, queueId);
-    if (lock == null
-        || lock.holderId() != request.holderId()
-        || (request.sequence() - lock.sequence() < 0
-            && !(request.isFinal() && hasFormatVersion3()))) {
+    if (lock == null || lock.holderId() != request.holderId()) {
+      return false;
+    }
+    boolean followsRenewals =
+        request.isFinal() || lock.renewedPosition() <= request.precedingPosition();
+    if (request.sequence() - lock.sequence() < 0 && !(followsRenewals && hasFormatVersion3())) {
       return false;
     }
     subscription.getSelfAssignment().removeLock(queueId);

@@ -234,11 +234,11 @@ class SelfAssignmentTest {
   @Test
   void pullConsumerNeedsNoStartFiveMinutesAfterAReset() {
     confirmReset(HOLDER, 3);
-    assertThat(commitFromPullConsumer(1)).isFalse();
+    assertThat(commitFromPullConsumer(4)).isFalse();
 
     fixture.advanceMs(301_000);
 
-    assertThat(commitFromPullConsumer(1)).isTrue();
+    assertThat(commitFromPullConsumer(4)).isTrue();
   }
 
   @Test
@@ -258,6 +258,43 @@ class SelfAssignmentTest {
     commitFrom(new CommitSource(OTHER, 2, 1), new OffsetCommit(0, OTHER, 1, true, true));
 
     assertThat(getWatermark(0)).isEqualTo(3);
+  }
+
+  @Test
+  void releaseWithALowerSequenceCountsOnlyIfItFollowsTheLastRenewal() {
+    changeLocks(HOLDER, 1000, false, 0);
+    long firstPosition = changeLockAfter(0, false).position();
+    long secondPosition = changeLockAfter(0, false).position();
+
+    assertThat(changeLockAfter(firstPosition, true).queueIds()).isEmpty();
+    assertThat(changeLockAfter(secondPosition, true).queueIds()).containsExactly(0);
+  }
+
+  @Test
+  void pullConsumerCommitsALowerOffsetOfItsOwnAfterAConfirmedReset() {
+    confirmReset(HOLDER, 3);
+
+    assertThat(commitFromPullConsumer(1)).isTrue();
+    assertThat(commitFromPullConsumer(2)).isTrue();
+
+    assertThat(getWatermark(0)).isEqualTo(2);
+  }
+
+  private LockQueuesResponse changeLockAfter(long precedingPosition, boolean release) {
+    return executeRequest(
+            FrameType.LOCK_QUEUES,
+            new LockQueuesRequest(
+                GROUP,
+                0,
+                HOLDER,
+                ++sequence,
+                release,
+                List.of(0),
+                List.of(),
+                0,
+                false,
+                precedingPosition))
+        .decodeBody(LockQueuesResponse::decode);
   }
 
   private void confirmReset(long clientId, long offset) {
@@ -283,7 +320,8 @@ class SelfAssignmentTest {
                 List.of(),
                 List.of(new Successor(0, handover)),
                 version,
-                false))
+                false,
+                0))
         .decodeBody(LockQueuesResponse::decode);
   }
 
@@ -305,7 +343,7 @@ class SelfAssignmentTest {
   private boolean commitFrom(CommitSource source, OffsetCommit commit) {
     return executeRequest(
             FrameType.COMMIT_OFFSETS,
-            new CommitOffsetsRequest(GROUP, 0, List.of(commit), List.of(source)))
+            new CommitOffsetsRequest(GROUP, 0, List.of(commit), List.of(source), List.of()))
         .decodeBody(CommitOffsetsResponse::decode)
         .resetCommits()
         .isEmpty();

@@ -1,0 +1,91 @@
+package io.pomelo.rocketmq.consumer;
+
+import io.pomelo.rocketmq.cluster.Gateway;
+import io.pomelo.rocketmq.cluster.MessageQueue;
+import io.pomelo.rocketmq.remoting.ResponseCode;
+import io.pomelo.rocketmq.session.ClientSession;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * What a consumer reports about one of its topics. A time is {@link Long#MAX_VALUE} if the consumer
+ * does not report it.
+ *
+ * @param isTimeout whether the client has not answered
+ * @param startAtEndMs when the consumer was created, if it subscribes to the topic at the latest
+ * @param consumeTimesMs when the consumer last finished a message of each queue, or else began to
+ *     read the queue; by this node's clock, and too late by up to the duration of the request
+ */
+record ConsumerReport(
+    boolean isTimeout, long startAtEndMs, Map<MessageQueue, Long> consumeTimesMs) {
+  private static final int GET_CONSUMER_RUNNING_INFO = 307;
+
+  // The response has objects as keys, so no JSON parser accepts it.
+  private static final Pattern START_TIME = compileTimePattern("PROP_CONSUMER_START_TIMESTAMP");
+  private static final Pattern PULL_TIME = compileTimePattern("lastPullTimestamp");
+  private static final Pattern CONSUME_TIME = compileTimePattern("lastConsumeTimestamp");
+  private static final Pattern QUEUE_ENTRY =
+      Pattern.compile(
+          ClientOffsetTable.QUEUE.pattern() + ",\"topic\":\"([^\"{}]*+)\"\\}\"?:\\{([^{}]*+)\\}");
+
+  /** Call it while a pull of the consumer is unanswered, whose time reveals the client's clock. */
+  static CompletableFuture<ConsumerReport> fetchReport(
+      Gateway gateway, ClientSession session, String group, String topic) {
+    return session
+        .getConnection()
+        .sendRequest(
+            GET_CONSUMER_RUNNING_INFO,
+            Map.of(
+                "consumerGroup", group, "clientId", session.getClientId(), "jstackEnable", "false"))
+        .thenApply(
+            response ->
+                response.code() == ResponseCode.SERVICE_NOT_AVAILABLE
+                    ? new ConsumerReport(true, Long.MAX_VALUE, Map.of())
+                    : parseReport(
+                        response.bodyParts().stream()
+                            .map(part -> new String(part, StandardCharsets.UTF_8))
+                            .collect(Collectors.joining()),
+                        topic,
+                        gateway.getWallTimeMs()));
+  }
+
+  static ConsumerReport parseReport(String body, String topic, long nowMs) {
+    if (!body.contains("\"messageModel\":\"BROADCASTING\"")) {
+      return new ConsumerReport(false, Long.MAX_VALUE, Map.of());
+    }
+    long clockOffsetMs = nowMs - findLatestTimeMs(PULL_TIME, body).orElse(nowMs);
+    Map<MessageQueue, Long> consumeTimesMs = new HashMap<>();
+    for (Matcher entry = QUEUE_ENTRY.matcher(body); entry.find(); ) {
+      OptionalLong timeMs = findLatestTimeMs(CONSUME_TIME, entry.group(4));
+      if (entry.group(3).equals(topic) && timeMs.isPresent()) {
+        consumeTimesMs.put(
+            new MessageQueue(topic, entry.group(1), Integer.parseInt(entry.group(2))),
+            timeMs.getAsLong() + clockOffsetMs);
+      }
+    }
+    OptionalLong startMs = findLatestTimeMs(START_TIME, body);
+    boolean startsAtEnd =
+        startMs.isPresent()
+            && body.contains("\"consumeFromWhere\":\"CONSUME_FROM_LAST_OFFSET\"")
+            && body.contains("\"topic\":\"" + topic + "\"");
+    // clockOffsetMs includes the request's duration, and a start that is too late skips messages.
+    return new ConsumerReport(
+        false,
+        startsAtEnd ? startMs.getAsLong() + Math.min(0, clockOffsetMs) : Long.MAX_VALUE,
+        consumeTimesMs);
+  }
+
+  private static Pattern compileTimePattern(String field) {
+    return Pattern.compile("\"" + field + "\":\"?(\\d{13})\\b");
+  }
+
+  private static OptionalLong findLatestTimeMs(Pattern pattern, String text) {
+    return pattern.matcher(text).results().mapToLong(match -> Long.parseLong(match.group(1))).max();
+  }
+}
