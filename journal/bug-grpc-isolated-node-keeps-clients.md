@@ -4,6 +4,7 @@
 - **Symptom:** During a partition, half of the simple consumers got no timer, and FIFO sends failed.
 - **Cause:** The node answered heartbeats and polls, and a client leaves only a connection that fails.
 - **Fix:** `IsolationMonitor` closes the connections after 8 s without a reachable leader of any broker group, and refuses new ones for 2 s.
-- **Test:** `IsolatedNodeTest#nodeThatReachesNoLeaderDisconnectsItsClients`.
-- **Elsewhere:** Timers of the first 10 s are still late for that node's simple consumers. A node that reaches only some groups' leaders keeps its clients.
-- **Cost:** While no group has a majority, clients are disconnected every 10 s. A node with gRPC clients sends three status requests a second.
+  It closes those of simple consumers after 3 s, if its own replica knows no leader.
+- **Test:** `IsolatedNodeTest`.
+- **Elsewhere:** A node that reaches only some groups' leaders keeps its clients.
+- **Cost:** While no group has a majority, clients are disconnected every 10 s, and simple consumers twice as often. A node with gRPC clients sends three status requests a second.

@@ -25,7 +25,7 @@ Read from the Node.js client 1.0.8 and the Java client's main branch, since the 
 | Languages hash a message group differently | The server routes by key | `GrpcFailoverTest`, with three protocols |
 | Routes are cached for 30 s, and not refreshed after an error | Each endpoint has all addresses | `GrpcFailoverTest.rollingRestartFailsNoSendAndDuplicatesNoMessage` |
 | Transactions and timers allow no message group | `__SHARDINGKEY` as a user property | `OrderFlowTest` |
-| A FIFO consumer finishes its batch after its handles have expired | One message of a key is outstanding | `ReceiptScenarioTest.fifoGroupGetsAKeysNextMessageOnlyAfterTheAcknowledgement`, `GrpcFailoverTest.unacknowledgedMessageStillBlocksItsKeyAfterItsNodeDies` |
+| A FIFO consumer finishes its batch after its handles have expired | One message of a key is outstanding, and a push consumer is not put into FIFO mode | `ReceiptScenarioTest.fifoGroupGetsAKeysNextMessageOnlyAfterTheAcknowledgement`, `GrpcFailoverTest.unacknowledgedMessageStillBlocksItsKeyAfterItsNodeDies` |
 | A FIFO consumer dead-letters after `max_attempts`. Node.js ignores a policy with a list of delays, and on RocketMQ's proxy never repeated a failed message | No limit by default, and an exponential policy for Node.js | `OrderFlowTest.nodeClientRunsTheOrderFlow` |
 | A lost response leaves a push consumer's messages invisible | A repeated `attempt_id` releases them | `GrpcRequestLimitsTest.repeatedAttemptIdGetsTheMessagesOfItsLostResponse` |
 | A wrong digest dead-letters a message, and CRC32 formats differ | MD5 | `OrderFlowTest`, with both clients |

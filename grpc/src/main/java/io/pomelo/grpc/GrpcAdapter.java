@@ -14,6 +14,7 @@ import io.pomelo.grpc.session.UpgradeStatus;
 import io.pomelo.grpc.transport.CallDispatcher;
 import io.pomelo.grpc.transport.GrpcConnections;
 import io.pomelo.grpc.transport.GrpcServer;
+import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.security.ConnectionLogin;
 import io.pomelo.rocketmq.RocketMqAdapter;
 import io.pomelo.rocketmq.cluster.Gateway;
@@ -87,6 +88,11 @@ public final class GrpcAdapter implements AutoCloseable {
 
   public List<Long> listProducerHashes() {
     return transactions.listProducerHashes();
+  }
+
+  /** Returns the items of the response to CALL_GRPC_ADAPTER. */
+  public CompletableFuture<List<? extends Encodable>> handlePeerRequest(byte[] request) {
+    return consumers.handlePeerRequest(request);
   }
 
   @Override

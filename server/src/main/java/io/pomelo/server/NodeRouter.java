@@ -1,6 +1,7 @@
 package io.pomelo.server;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
@@ -201,6 +202,9 @@ public final class NodeRouter implements RequestHandler, PeerHandler {
               request,
               adapters.listGrpcProducers(),
               (target, hashes) -> Wire.writeList(target, hashes, ByteBuf::writeLong));
+      case CALL_GRPC_ADAPTER ->
+          respondLater(
+              request, adapters.callGrpcAdapter(ByteBufUtil.getBytes(body)), Wire::writeList);
       case GET_CLIENT_HOSTS -> {
         mayBeInRoutes = true;
         request.sendResponse(clientHosts);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import apache.rocketmq.v2.Code;
 import apache.rocketmq.v2.HeartbeatRequest;
 import apache.rocketmq.v2.Message;
+import apache.rocketmq.v2.NotifyClientTerminationRequest;
 import io.pomelo.client.AdminClient;
 import io.pomelo.client.ResetTarget;
 import io.pomelo.grpctests.StockClients;
@@ -92,9 +93,44 @@ class DeliveryAttemptTest extends RawConsumerScenario {
   }
 
   @Test
-  @ExpectedFailure(bug = "grpc-crash-loop-never-dead-letters", message = "attempt after the crash")
   void fifoAttemptsOutliveAChangeOfNode() throws Exception {
     assertCrashCountsAsAttempt(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void crashOfAPushConsumerDeadLettersNoMessageThatItMayOnlyHaveCached(boolean isFifo) {
+    createGroup(clients.group, isFifo, 0);
+    RawConsumer crashing = startConsumer(0);
+    crashing.request.setAutoRenew(true);
+    sendMessage("a", "started");
+    crashing.receiveMessage();
+    sendMessage("b", "cached");
+    crashing.receiveMessage();
+
+    crashing.client.close();
+
+    RawConsumer successor = startConsumer(0);
+    assertThat(successor.receiveBody()).isEqualTo("cached");
+    assertThat(successor.pollMessages()).isEmpty();
+  }
+
+  @Test
+  void terminationOfAPushConsumerIsNoAttempt() {
+    createGroup(clients.group, true, 16);
+    RawConsumer closing = startConsumer(0);
+    closing.request.setAutoRenew(true);
+    sendMessage("a", "cached");
+    closing.receiveMessage();
+
+    var _ =
+        closing
+            .client
+            .createBlockingStub()
+            .notifyClientTermination(NotifyClientTerminationRequest.getDefaultInstance());
+
+    assertThat(startConsumer(0).receiveMessage().getSystemProperties().getDeliveryAttempt())
+        .isOne();
   }
 
   private void assertCrashCountsAsAttempt(int nextNodeId) throws Exception {
@@ -288,7 +324,6 @@ class DeliveryAttemptTest extends RawConsumerScenario {
   }
 
   @Test
-  @ExpectedFailure(bug = "grpc-idle-client-pins-queues", message = "bodies on the other node")
   void invisibleMessageDoesNotKeepItsQueueFromAnotherNode() {
     sendMessage("a", "held");
     startConsumer(0).receiveMessage();
@@ -302,9 +337,6 @@ class DeliveryAttemptTest extends RawConsumerScenario {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "grpc-hung-fifo-listener-blocks-other-keys",
-      message = "other keys were handled")
   void hungFifoListenerBlocksOnlyItsKey() throws Exception {
     createGroup(clients.group, true, 16);
     sendMessage("held", "held");

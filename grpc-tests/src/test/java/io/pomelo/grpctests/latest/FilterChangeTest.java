@@ -20,6 +20,19 @@ class FilterChangeTest extends RawConsumerScenario {
     assertThat(consumer.receiveBody()).isEqualTo("refunded");
   }
 
+  /** A redelivered dead letter also relies on this. */
+  @Test
+  void retryOfAnAcceptedMessageOutlivesItsFilter() {
+    RawConsumer consumer = startConsumer(0);
+    consumer.setTags("paid");
+    sendMessage("a", "paid");
+    consumer.failMessage(consumer.receiveMessage());
+
+    consumer.setTags("refunded");
+
+    assertThat(consumer.receiveBody()).isEqualTo("paid");
+  }
+
   @Test
   void refusedFilterDoesNotExcludeTheRunningOneFromItsNode() {
     startRunningConsumer();

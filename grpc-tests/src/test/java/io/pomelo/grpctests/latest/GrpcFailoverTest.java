@@ -3,6 +3,7 @@ package io.pomelo.grpctests.latest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import apache.rocketmq.v2.Code;
+import apache.rocketmq.v2.Message;
 import apache.rocketmq.v2.TelemetryCommand;
 import io.pomelo.bench.driver.BrokerDriver;
 import io.pomelo.bench.driver.PomeloDriver;
@@ -10,12 +11,12 @@ import io.pomelo.bench.generator.BenchRun;
 import io.pomelo.bench.generator.RunOptions;
 import io.pomelo.bench.report.BenchReport;
 import io.pomelo.bench.workload.WorkloadFiles;
-import io.pomelo.grpctests.GrpcScenario;
 import io.pomelo.grpctests.GrpcTarget;
 import io.pomelo.grpctests.StockClients;
 import io.pomelo.peers.rocketmq.GrpcDriver;
 import io.pomelo.peers.rocketmq.RocketMqDriver;
 import io.pomelo.peers.rocketmq.RocketMqOptions;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.server.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,9 +29,11 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.rocketmq.client.apis.consumer.SimpleConsumer;
 import org.apache.rocketmq.client.apis.message.MessageView;
 import org.apache.rocketmq.client.apis.producer.Producer;
+import org.apache.rocketmq.client.java.message.MessageViewImpl;
 import org.apache.rocketmq.shaded.io.grpc.stub.StreamObserver;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
@@ -38,7 +41,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 
 @Isolated
-class GrpcFailoverTest extends GrpcScenario {
+class GrpcFailoverTest extends RawConsumerScenario {
   private static final int MESSAGES_PER_PHASE = 600;
 
   /** Outlasts a consumer's lease and a send's timeout. */
@@ -133,6 +136,25 @@ class GrpcFailoverTest extends GrpcScenario {
   }
 
   @Test
+  void fifoAttemptsOutliveARestartOfTheirNode() throws Exception {
+    LocalCluster cluster = target.getCluster();
+    createGroup(clients.group, true, 16);
+    // Another node's adapter must run, and an earlier test may have restarted any node.
+    clients.configuration.setEndpoints(target.getEndpoint(1));
+    clients.startProducer();
+    sendMessage("a", "paid");
+    RawConsumer consumer = startConsumer(0);
+    consumer.failMessage(consumer.receiveMessage());
+    consumer.receiveMessage();
+
+    cluster.killNode(0);
+    cluster.startNodes();
+
+    assertThat(startConsumer(0).receiveMessage().getSystemProperties().getDeliveryAttempt())
+        .isEqualTo(2);
+  }
+
+  @Test
   void rollingRestartFailsNoSendAndDuplicatesNoMessage() throws Exception {
     LocalCluster cluster = target.getCluster();
     createGroup(clients.group, true, 16);
@@ -176,6 +198,45 @@ class GrpcFailoverTest extends GrpcScenario {
     assertThat(received).doesNotHaveDuplicates();
   }
 
+  @Test
+  @ExpectedFailure(bug = "grpc-simple-consumer-waits-for-silent-node", message = "timer within 5 s")
+  void simpleConsumerOfAPausedNodeGetsATimerInTime() throws Exception {
+    clients.configuration.setEndpoints(target.getEndpoint(0) + ";" + target.getEndpoint(1));
+    SimpleConsumer consumer = clients.startSimpleConsumer();
+    sendMessage("a", "first");
+    MessageViewImpl first =
+        (MessageViewImpl)
+            StockClients.receiveMessages(consumer, 1, StockClients.TIMEOUT).getFirst();
+    // The client has selected a node at random, and only that node knows the handle.
+    Message.Builder probe = Message.newBuilder();
+    probe.getTopicBuilder().setName(clients.topic);
+    probe.getSystemPropertiesBuilder().setReceiptHandle(first.getReceiptHandle());
+    int nodeId = startConsumer(0).acknowledgeMessage(probe.build()) == Code.OK ? 0 : 1;
+    long pid = target.getCluster().findPid(nodeId).orElseThrow();
+    AtomicBoolean hasTimer = new AtomicBoolean();
+
+    sendSignal("-STOP", pid);
+    try {
+      sendMessage(buildMessage(clients.topic).body("timer").delay(Duration.ofMillis(1)));
+      long endNanos = System.nanoTime() + Duration.ofSeconds(5).toNanos();
+      while (!hasTimer.get() && System.nanoTime() - endNanos < 0) {
+        var _ =
+            consumer
+                .receiveAsync(32, StockClients.TIMEOUT)
+                .thenAccept(
+                    views ->
+                        hasTimer.compareAndSet(
+                            false,
+                            views.stream().map(StockClients::getBody).anyMatch("timer"::equals)));
+        Thread.sleep(500);
+      }
+      assertThat(hasTimer).as("timer within 5 s").isTrue();
+    } finally {
+      sendSignal("-CONT", pid);
+      target.getCluster().awaitReady();
+    }
+  }
+
   /** Each response triggers a request, so that the pause interrupts a metadata lookup. */
   @Test
   void metadataTimeoutEndsNoTelemetryStream() throws Exception {
@@ -216,6 +277,10 @@ class GrpcFailoverTest extends GrpcScenario {
     } finally {
       target.getCluster().awaitReady();
     }
+  }
+
+  private static void sendSignal(String signal, long pid) throws IOException, InterruptedException {
+    assertThat(new ProcessBuilder("kill", signal, Long.toString(pid)).start().waitFor()).isZero();
   }
 
   private static void pauseProcess(long pid) throws IOException, InterruptedException {

@@ -3,6 +3,7 @@ package io.pomelo.grpctests.latest;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import apache.rocketmq.v2.HeartbeatRequest;
+import io.pomelo.client.PomeloClient;
 import io.pomelo.grpctests.GrpcTarget;
 import io.pomelo.grpctests.StockClients;
 import io.pomelo.server.cluster.LocalCluster;
@@ -29,5 +30,32 @@ class IsolatedNodeTest {
       StockClients.awaitAssertion(
           () -> assertThatCode(heartbeat).hasMessageContaining("UNAVAILABLE"));
     }
+  }
+
+  @Test
+  void simpleConsumerIsDisconnectedBeforeOtherClients(@TempDir Path directory) throws Exception {
+    try (LocalCluster cluster = GrpcTarget.buildCluster(directory).groupCount(1).start();
+        PomeloClient nativeClient = PomeloClient.builder().servers(cluster.getServers()).build()) {
+      nativeClient.newAdminClient().createTopic("timers", 1);
+      String address = cluster.getConfigs().getFirst().rocketMqAddress().toString();
+      RawConsumer consumer = new RawConsumer(address, "shipping", "timers");
+      try (RawClient consumerClient = consumer.client;
+          RawClient otherClient = new RawClient(address)) {
+        sendHeartbeat(otherClient);
+        consumer.pollMessages();
+
+        cluster.killNodes(List.of(1, 2));
+
+        StockClients.awaitAssertion(
+            () ->
+                assertThatCode(() -> sendHeartbeat(consumerClient))
+                    .hasMessageContaining("UNAVAILABLE"));
+        assertThatCode(() -> sendHeartbeat(otherClient)).doesNotThrowAnyException();
+      }
+    }
+  }
+
+  private static void sendHeartbeat(RawClient client) {
+    var _ = client.createBlockingStub().heartbeat(HeartbeatRequest.getDefaultInstance());
   }
 }

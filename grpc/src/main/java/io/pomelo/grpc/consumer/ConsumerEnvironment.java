@@ -9,5 +9,6 @@ record ConsumerEnvironment(
     ConsumerFactory factory,
     MemberBudget budget,
     BodyLoader loader,
+    PeerNodes peers,
     AttemptCounts attempts,
     FailureCopier copier) {}

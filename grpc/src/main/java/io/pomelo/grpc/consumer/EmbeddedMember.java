@@ -33,7 +33,7 @@ final class EmbeddedMember implements PollDemand {
   /** A client's acknowledgement is confirmed at once, and is durable with the next commit. */
   private static final Duration COMMIT_INTERVAL = Duration.ofMillis(100);
 
-  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(3);
+  static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(3);
 
   /** Outlasts any invisibility. The member ends its other calls itself, after CLOSE_TIMEOUT. */
   private static final Duration DRAIN_TIMEOUT = Duration.ofDays(1);

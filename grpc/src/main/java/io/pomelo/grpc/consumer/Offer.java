@@ -6,7 +6,6 @@ import io.pomelo.client.consumer.DeferredCall;
 import io.pomelo.client.consumer.RocketMqCopies;
 import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.grpc.message.ProtobufMessages;
-import io.pomelo.grpc.message.ProtobufTimes;
 import io.pomelo.rocketmq.message.RocketMqMessage;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * neither acknowledges the message nor, if it is ordered, starts the key's next one. The content is
  * in memory only while the offer waits for a poll, and a budget covers it.
  */
-final class Offer {
+final class Offer implements OfferedMessage {
   private final ConsumerEnvironment environment;
   private final EmbeddedMember member;
   private final DeferredCall handlerCall;
@@ -34,6 +33,7 @@ final class Offer {
 
   private Message.@Nullable Builder protobuf;
   private int attempt;
+  private long queuedNanos;
   private boolean wasTaken;
   private boolean isLoading;
   private boolean holdsLoaderBytes;
@@ -81,11 +81,13 @@ final class Offer {
     }
   }
 
-  SubscriptionName getName() {
+  @Override
+  public SubscriptionName getName() {
     return name;
   }
 
-  String getNativeId() {
+  @Override
+  public String getNativeId() {
     return nativeId;
   }
 
@@ -93,7 +95,8 @@ final class Offer {
     return handlerCall;
   }
 
-  int getQueueIndex() {
+  @Override
+  public int getQueueIndex() {
     return queueIndex;
   }
 
@@ -101,11 +104,13 @@ final class Offer {
     return recordSize;
   }
 
-  int getAttempt() {
+  @Override
+  public int getAttempt() {
     return attempt;
   }
 
-  void raiseAttempt(int minAttempt) {
+  @Override
+  public void raiseAttempt(int minAttempt) {
     attempt = Math.max(attempt, minAttempt);
   }
 
@@ -116,14 +121,23 @@ final class Offer {
     return !hasEnded() && !member.isStopping() && handlerCall.mayStart();
   }
 
-  /** An operator or a stopping member can end the call too. */
-  boolean hasEnded() {
+  @Override
+  public boolean hasEnded() {
     return outcome.isDone();
   }
 
-  /** Returns whether an acknowledgement would have no effect. */
-  boolean isObsolete() {
+  @Override
+  public boolean isObsolete() {
     return hasEnded() || handlerCall.isGrantLost();
+  }
+
+  long getQueuedNanos() {
+    return queuedNanos;
+  }
+
+  /** Call this whenever the offer starts to wait for a poll. */
+  void markQueued() {
+    queuedNanos = environment.gateway().getMonotonicNanos();
   }
 
   /** Call this whenever the offer stops waiting for a poll. */
@@ -194,22 +208,22 @@ final class Offer {
   }
 
   /** Requires {@link #hasBody}. */
-  Message toProtobuf(String receiptHandle, long invisibleMs) {
-    Message.Builder message = Objects.requireNonNull(protobuf);
-    message
-        .getSystemPropertiesBuilder()
-        .setReceiptHandle(receiptHandle)
-        .setDeliveryAttempt(attempt)
-        .setInvisibleDuration(ProtobufTimes.toDuration(invisibleMs));
-    return message.build();
+  @Override
+  public Message takeProtobuf(String receiptHandle, long invisibleMs) {
+    Message message =
+        ProtobufMessages.addReceipt(
+            Objects.requireNonNull(protobuf), receiptHandle, attempt, invisibleMs);
+    markTaken();
+    handlerCall.releaseMessage();
+    return message;
   }
 
   void acknowledgeMessage() {
     outcome.complete(true);
   }
 
-  /** Ends the call without an effect, so that the queue's owner offers the message again. */
-  void withdrawMessage() {
+  @Override
+  public void withdrawMessage() {
     outcome.complete(false);
   }
 

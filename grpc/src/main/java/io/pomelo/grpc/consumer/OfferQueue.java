@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,22 +35,36 @@ final class OfferQueue {
   }
 
   void addOffer(Offer offer) {
+    offer.markQueued();
     offers.add(offer);
+  }
+
+  /** Returns whether an offer has waited since before {@code timeNanos}. */
+  boolean hasOfferFromBefore(long timeNanos) {
+    return !offers.isEmpty() && offers.getFirst().getQueuedNanos() - timeNanos < 0;
   }
 
   void unloadBodies() {
     offers.forEach(Offer::unloadBody);
   }
 
-  /**
-   * Takes up to {@code maxCount} offers that have a body, and starts to load those that it passes.
-   */
   List<Message> takeMessages(Poll poll, int maxCount, long nowNanos) {
     List<Message> messages = new ArrayList<>();
+    takeOffers(maxCount, poll.call().getConnection()::hasResponseCapacity)
+        .forEach(offer -> addMessage(offer, poll, nowNanos, messages));
+    return messages;
+  }
+
+  /**
+   * Takes up to {@code maxCount} offers that have a body, and starts to load those that it passes.
+   * {@code hasCapacity} gets the size of a response.
+   */
+  List<Offer> takeOffers(int maxCount, IntPredicate hasCapacity) {
+    List<Offer> taken = new ArrayList<>();
     int byteCount = 0;
     int loadingBytes = 0;
     Iterator<Offer> iterator = offers.iterator();
-    while (iterator.hasNext() && messages.size() < maxCount && byteCount < FULL_RESPONSE_BYTES) {
+    while (iterator.hasNext() && taken.size() < maxCount && byteCount < FULL_RESPONSE_BYTES) {
       Offer offer = iterator.next();
       if (!offer.isDeliverable()) {
         iterator.remove();
@@ -59,15 +74,13 @@ final class OfferQueue {
           loadingBytes += offer.getRecordSize();
           offer.loadBody(needsBodies, loadListener);
         }
-      } else if (poll.call()
-          .getConnection()
-          .hasResponseCapacity(byteCount + offer.getRecordSize())) {
+      } else if (hasCapacity.test(byteCount + offer.getRecordSize())) {
         iterator.remove();
         byteCount += offer.getRecordSize();
-        addMessage(offer, poll, nowNanos, messages);
+        taken.add(offer);
       }
     }
-    return messages;
+    return taken;
   }
 
   void withdrawOffers(Predicate<Offer> condition) {
@@ -81,11 +94,10 @@ final class OfferQueue {
         });
   }
 
-  private void addMessage(Offer offer, Poll poll, long nowNanos, List<Message> messages) {
+  /** Makes the message invisible, and adds it to the {@code messages} of a response. */
+  void addMessage(OfferedMessage offer, Poll poll, long nowNanos, List<Message> messages) {
     Receipt receipt = receipts.addReceipt(offer, poll, nowNanos);
-    Message message = offer.toProtobuf(receipt.getHandle(), poll.invisibleMs());
-    offer.markTaken();
-    offer.getHandlerCall().releaseMessage();
+    Message message = offer.takeProtobuf(receipt.getHandle(), poll.invisibleMs());
     if (message.getSerializedSize() <= MAX_NODE_JS_MESSAGE_BYTES || !poll.call().isFromNodeJs()) {
       messages.add(message);
       return;

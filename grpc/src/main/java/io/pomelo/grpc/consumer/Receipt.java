@@ -3,7 +3,9 @@ package io.pomelo.grpc.consumer;
 import io.pomelo.grpc.transport.GrpcClient;
 import io.pomelo.grpc.transport.GrpcConnection;
 import io.pomelo.grpc.transport.PingProbe;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A message that a client has received, and that is invisible to the rest of its group. */
@@ -13,7 +15,8 @@ final class Receipt {
 
   private final ReceiptTable table;
   private final String handle;
-  private final Offer offer;
+  private final long sequence;
+  private final OfferedMessage offer;
   private final String attemptId;
 
   private final GrpcClient client;
@@ -30,9 +33,16 @@ final class Receipt {
 
   private long expiryNanos;
 
-  Receipt(ReceiptTable table, String handle, Offer offer, Poll poll, long nowNanos) {
+  Receipt(
+      ReceiptTable table,
+      String handle,
+      long sequence,
+      OfferedMessage offer,
+      Poll poll,
+      long nowNanos) {
     this.table = table;
     this.handle = handle;
+    this.sequence = sequence;
     this.offer = offer;
     attemptId = poll.attemptId();
     client = poll.client();
@@ -47,6 +57,10 @@ final class Receipt {
     return handle;
   }
 
+  long getSequence() {
+    return sequence;
+  }
+
   String getAttemptId() {
     return attemptId;
   }
@@ -59,12 +73,17 @@ final class Receipt {
     return sentNanos;
   }
 
-  Offer getOffer() {
+  OfferedMessage getOffer() {
     return offer;
   }
 
-  void acknowledgeMessage() {
-    table.acknowledgeReceipt(this);
+  boolean isAutoRenewed() {
+    return renewingConnection != null;
+  }
+
+  /** Returns whether the acknowledgement will be committed, or false once {@code isAbandoned}. */
+  CompletableFuture<Boolean> acknowledgeMessage(BooleanSupplier isAbandoned) {
+    return table.acknowledgeReceipt(this, isAbandoned);
   }
 
   /** From a push consumer, this reports a failure, and the group's settings give the delay. */

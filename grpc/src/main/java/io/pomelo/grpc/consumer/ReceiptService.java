@@ -13,7 +13,6 @@ import apache.rocketmq.v2.MessagingServiceGrpc;
 import apache.rocketmq.v2.ReceiveMessageRequest;
 import apache.rocketmq.v2.ReceiveMessageResponse;
 import apache.rocketmq.v2.Resource;
-import io.pomelo.client.consumer.DeferredCall;
 import io.pomelo.grpc.message.ProtobufTimes;
 import io.pomelo.grpc.transport.CallDispatcher;
 import io.pomelo.grpc.transport.CallException;
@@ -25,7 +24,6 @@ import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.security.Privilege;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.settings.TopicNamespaces;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -38,8 +36,6 @@ public final class ReceiptService {
 
   /** A poll ends this long before its call's deadline, so that its messages arrive in time. */
   private static final long DEADLINE_MARGIN_MS = 1500;
-
-  private static final Duration LEASE_CHECK_INTERVAL = Duration.ofMillis(50);
 
   private final Gateway gateway;
   private final TopicConsumers consumers;
@@ -86,6 +82,9 @@ public final class ReceiptService {
             computePollEndNanos(call, getPollingMs(request)),
             computePollEndNanos(call, MAX_POLL_MS));
 
+    if (!poll.isAutoRenewed()) {
+      call.getConnection().markSimpleConsumer();
+    }
     String namespace = call.getNamespace(request.getGroup());
     TopicNamespaces namespaces = gateway.getNamespaces();
     return namespaces
@@ -158,37 +157,24 @@ public final class ReceiptService {
       GrpcCall<?> call, SubscriptionName name, AckMessageEntry entry) {
     Limits.checkLimit("entry size", entry.getSerializedSize(), Limits.MAX_KEY_BYTES, "bytes");
     Receipt receipt = consumers.findReceipt(name, entry.getReceiptHandle());
-    CompletableFuture<Boolean> validity = new CompletableFuture<>();
-    if (receipt == null) {
-      validity.complete(false);
-    } else {
-      receipt.acknowledgeMessage();
-      confirmGrant(call, receipt.getOffer().getHandlerCall(), validity);
-    }
-    return validity.thenApply(
-        isValid ->
-            AckMessageResultEntry.newBuilder()
-                .setMessageId(entry.getMessageId())
-                .setReceiptHandle(entry.getReceiptHandle())
-                .setStatus(
-                    isValid
-                        ? Statuses.OK
-                        : Statuses.convertFailure(newInvalidHandle(entry.getReceiptHandle())))
-                .build());
-  }
-
-  /** Without its lease, a member learns only from the leader whether it still has the grant. */
-  private void confirmGrant(
-      GrpcCall<?> call, DeferredCall handlerCall, CompletableFuture<Boolean> validity) {
-    if (handlerCall.isGrantLost() || call.hasEnded()) {
-      validity.complete(false);
-    } else if (handlerCall.hasLease()) {
-      validity.complete(true);
-    } else {
-      gateway
-          .getRuntime()
-          .schedule(LEASE_CHECK_INTERVAL, () -> confirmGrant(call, handlerCall, validity));
-    }
+    CompletableFuture<Boolean> validity =
+        receipt == null
+            ? CompletableFuture.completedFuture(false)
+            : receipt.acknowledgeMessage(call::hasEnded);
+    return validity
+        .thenApply(
+            isValid ->
+                isValid
+                    ? Statuses.OK
+                    : Statuses.convertFailure(newInvalidHandle(entry.getReceiptHandle())))
+        .exceptionally(Statuses::convertFailure)
+        .thenApply(
+            status ->
+                AckMessageResultEntry.newBuilder()
+                    .setMessageId(entry.getMessageId())
+                    .setReceiptHandle(entry.getReceiptHandle())
+                    .setStatus(status)
+                    .build());
   }
 
   /** The Java client adopts the response's handle before it checks the status. */

@@ -1,6 +1,8 @@
 package io.pomelo.grpc.consumer;
 
+import io.pomelo.client.consumer.DeferredCall;
 import io.pomelo.client.runtime.ClientRuntime;
+import io.pomelo.grpc.consumer.PeerRequest.Outcome;
 import io.pomelo.grpc.transport.GrpcClient;
 import io.pomelo.rocketmq.settings.GroupSettings;
 import java.time.Duration;
@@ -12,12 +14,14 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The invisible messages of one subscription on this node, and what becomes of each. */
 final class ReceiptTable {
   private static final Duration COPY_FAILURE_DELAY = Duration.ofSeconds(1);
+  private static final Duration LEASE_CHECK_INTERVAL = Duration.ofMillis(50);
 
   private final ClientRuntime runtime;
   private final FailureCopier copier;
@@ -51,12 +55,15 @@ final class ReceiptTable {
   /**
    * Makes the message invisible. The handle ends with its queue: clients expose that nowhere else.
    */
-  Receipt addReceipt(Offer offer, Poll poll, long nowNanos) {
-    attempts.restoreAttempt(offer);
+  Receipt addReceipt(OfferedMessage offer, Poll poll, long nowNanos) {
+    if (offer instanceof Offer local) {
+      attempts.restoreAttempt(local);
+    }
     Receipt receipt =
         new Receipt(
             this,
-            handlePrefix + receiptCount++ + " " + offer.getQueueIndex(),
+            handlePrefix + receiptCount + " " + offer.getQueueIndex(),
+            receiptCount++,
             offer,
             poll,
             nowNanos);
@@ -77,7 +84,7 @@ final class ReceiptTable {
   @Nullable Receipt findReceipt(String handle) {
     Receipt receipt = receiptsByHandle.get(handle);
     if (receipt != null && receipt.getOffer().isObsolete()) {
-      discardOffer(removeReceipt(receipt));
+      discardMessage(removeReceipt(receipt));
       return null;
     }
     return receipt;
@@ -107,20 +114,53 @@ final class ReceiptTable {
   }
 
   void expireReceipts(long nowNanos) {
+    List<Receipt> expired = new ArrayList<>();
     for (Receipt receipt : List.copyOf(receiptsByHandle.values())) {
       if (receipt.isResponseLost(nowNanos)) {
         removeReceipt(receipt).withdrawMessage();
-      } else if (receipt.getOffer().hasEnded() || receipt.checkExpiry(nowNanos)) {
-        retryReceipt(receipt, 0);
+      } else if (receipt.getOffer().hasEnded()) {
+        discardMessage(removeReceipt(receipt));
+      } else if (receipt.checkExpiry(nowNanos)) {
+        expired.add(receipt);
+      }
+    }
+    retryReceipts(expired);
+  }
+
+  /** Counts the receipts of clients that have gone as failed attempts. */
+  void expireAllReceipts() {
+    retryReceipts(List.copyOf(receiptsByHandle.values()));
+  }
+
+  /**
+   * A push consumer starts its messages in order, and may only have cached all but its oldest.
+   * Those get their last attempt again, or a message that ends the consumer would take the whole
+   * cache with it to the dead-letter topic. One that has announced its termination has reported
+   * each message that it started.
+   */
+  private void retryReceipts(List<Receipt> expired) {
+    Map<GrpcClient, Receipt> oldestByClient = new HashMap<>();
+    for (Receipt receipt : expired) {
+      oldestByClient.merge(
+          receipt.getClient(),
+          receipt,
+          (first, second) -> first.getSequence() < second.getSequence() ? first : second);
+    }
+    for (Receipt receipt : expired) {
+      OfferedMessage message = removeReceipt(receipt);
+      boolean isUncounted =
+          receipt.getClient().isTerminated()
+              || (message.getAttempt() >= settings.get().maxAttempts()
+                  && !receipt.equals(oldestByClient.get(receipt.getClient())));
+      if (receipt.isAutoRenewed() && isUncounted) {
+        message.withdrawMessage();
+      } else {
+        retryMessage(message, 0);
       }
     }
   }
 
-  /**
-   * Counts the receipts of clients that have gone as failed attempts, and ends all retry delays.
-   */
-  void expireAllReceipts() {
-    List.copyOf(receiptsByHandle.values()).forEach(receipt -> retryReceipt(receipt, 0));
+  void endRetryDelays() {
     dueNanosByOffer.keySet().forEach(Offer::withdrawMessage);
     dueNanosByOffer.clear();
   }
@@ -133,7 +173,7 @@ final class ReceiptTable {
         .removeIf(
             entry -> {
               if (entry.getKey().isObsolete()) {
-                discardOffer(entry.getKey());
+                discardMessage(entry.getKey());
                 return true;
               }
               return nowNanos - entry.getValue() >= 0 && dueOffers.add(entry.getKey());
@@ -141,15 +181,40 @@ final class ReceiptTable {
     return dueOffers;
   }
 
-  void acknowledgeReceipt(Receipt receipt) {
-    acknowledgeOffer(removeReceipt(receipt));
+  CompletableFuture<Boolean> acknowledgeReceipt(Receipt receipt, BooleanSupplier isAbandoned) {
+    return switch (removeReceipt(receipt)) {
+      case Offer offer -> confirmAcknowledgement(offer, isAbandoned);
+      case BorrowedMessage borrowed -> borrowed.endLoan(Outcome.ACKNOWLEDGED, 0);
+    };
+  }
+
+  /** Acknowledges the message, and returns whether that will be committed. */
+  CompletableFuture<Boolean> confirmAcknowledgement(Offer offer, BooleanSupplier isAbandoned) {
+    acknowledgeOffer(offer);
+    CompletableFuture<Boolean> validity = new CompletableFuture<>();
+    confirmGrant(offer.getHandlerCall(), isAbandoned, validity);
+    return validity;
+  }
+
+  /** Without its lease, a member learns only from the leader whether it still has the grant. */
+  private void confirmGrant(
+      DeferredCall handlerCall, BooleanSupplier isAbandoned, CompletableFuture<Boolean> validity) {
+    if (handlerCall.isGrantLost() || isAbandoned.getAsBoolean()) {
+      validity.complete(false);
+    } else if (handlerCall.hasLease()) {
+      validity.complete(true);
+    } else {
+      runtime.schedule(
+          LEASE_CHECK_INTERVAL, () -> confirmGrant(handlerCall, isAbandoned, validity));
+    }
   }
 
   /** Counts a failed attempt, with the group's retry delay. */
   void failReceipt(Receipt receipt) {
     List<Long> delaysMs = settings.get().retryDelaysMs();
-    retryReceipt(
-        receipt, delaysMs.get(Math.min(receipt.getOffer().getAttempt(), delaysMs.size()) - 1));
+    retryMessage(
+        removeReceipt(receipt),
+        delaysMs.get(Math.min(receipt.getOffer().getAttempt(), delaysMs.size()) - 1));
   }
 
   /** Acknowledges the message once {@code copy} is stored, and otherwise has it offered again. */
@@ -165,14 +230,20 @@ final class ReceiptTable {
             });
   }
 
-  /**
-   * Counts a failed attempt. A FIFO group retries in place, so that the message keeps blocking its
-   * key.
-   */
-  private void retryReceipt(Receipt receipt, long delayMs) {
-    Offer offer = removeReceipt(receipt);
+  /** Counts a failed attempt. */
+  void retryMessage(OfferedMessage message, long delayMs) {
+    switch (message) {
+      case Offer offer -> retryOffer(offer, delayMs);
+      case BorrowedMessage borrowed -> {
+        var _ = borrowed.endLoan(Outcome.FAILED, delayMs);
+      }
+    }
+  }
+
+  /** A FIFO group retries in place, so that the message keeps blocking its key. */
+  private void retryOffer(Offer offer, long delayMs) {
     if (offer.isObsolete()) {
-      discardOffer(offer);
+      discardMessage(offer);
     } else if (offer.getAttempt() >= settings.get().maxAttempts()) {
       acknowledgeAfter(copier.storeDeadLetter(offer), offer);
     } else if (!settings.get().isFifo()) {
@@ -195,12 +266,14 @@ final class ReceiptTable {
   }
 
   /** The cause may be an operator's reset or dead letter, after which the attempts start again. */
-  private void discardOffer(Offer offer) {
-    attempts.removeAttempt(offer);
-    offer.withdrawMessage();
+  void discardMessage(OfferedMessage message) {
+    if (message instanceof Offer offer) {
+      attempts.removeAttempt(offer);
+    }
+    message.withdrawMessage();
   }
 
-  private Offer removeReceipt(Receipt receipt) {
+  private OfferedMessage removeReceipt(Receipt receipt) {
     receiptsByHandle.remove(receipt.getHandle());
     removeFromIndex(receiptsByAttemptId, receipt.getAttemptId(), receipt);
     removeFromIndex(receiptsByClient, receipt.getClient(), receipt);

@@ -51,6 +51,10 @@ final class SubscriptionFilter {
     return expression.includes(other) && other.includes(expression);
   }
 
+  FilterExpression getExpression() {
+    return expression;
+  }
+
   String getText() {
     return expression.text();
   }

@@ -1,4 +1,18 @@
 package io.pomelo.grpc.consumer;
 
-/** A consumer group and one of its topics. */
-record SubscriptionName(String group, String topic) {}
+import io.netty.buffer.ByteBuf;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.Wire;
+
+/** One consumer group on one topic. */
+record SubscriptionName(String group, String topic) implements Encodable {
+  static SubscriptionName decode(ByteBuf source) {
+    return new SubscriptionName(Wire.readString(source), Wire.readString(source));
+  }
+
+  @Override
+  public void encode(ByteBuf target) {
+    Wire.writeString(target, group);
+    Wire.writeString(target, topic);
+  }
+}

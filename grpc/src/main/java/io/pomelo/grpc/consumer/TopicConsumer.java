@@ -2,6 +2,8 @@ package io.pomelo.grpc.consumer;
 
 import apache.rocketmq.v2.Code;
 import io.pomelo.client.runtime.ClientFuture;
+import io.pomelo.grpc.consumer.PeerRequest.BorrowOffers;
+import io.pomelo.grpc.consumer.PeerRequest.Loan;
 import io.pomelo.grpc.transport.CallException;
 import io.pomelo.grpc.transport.GrpcClient;
 import io.pomelo.grpc.transport.GrpcConnection;
@@ -18,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +53,9 @@ final class TopicConsumer {
   /** A client that has not answered a ping for this long keeps no queue on this node. */
   private static final long ABSENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** Other nodes can take the offers once one has waited this long, or no client has polled. */
+  private static final long LENDING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   /** A client's last poll, which was waiting at {@code timeNanos}. */
   private record LastPoll(
       GrpcClient client, GrpcConnection connection, boolean expectsPingAnswers, long timeNanos) {
@@ -67,6 +73,8 @@ final class TopicConsumer {
   private final BiConsumer<TopicConsumer, Offer> offerRouter;
   private final ReceiptTable receipts;
   private final OfferQueue offers;
+  private final OfferLender lender;
+  private final OfferBorrower borrower;
   private final Set<Poll> polls = new LinkedHashSet<>();
 
   /** Polls with another filter, which wait until the leaders accept or refuse {@link #filter}. */
@@ -82,6 +90,10 @@ final class TopicConsumer {
   private GroupSettings settings;
   private @Nullable EmbeddedMember member;
   private long lastPollNanos;
+
+  /** The time of the last poll, or of the last request of another node for its poll. */
+  private long lastDemandNanos;
+
   private long firstOfferNanos;
   private boolean hasMemberOffered;
   private boolean isDispatchScheduled;
@@ -105,16 +117,49 @@ final class TopicConsumer {
     offers =
         new OfferQueue(
             receipts,
-            () -> gateway.getMonotonicNanos() - lastPollNanos < RECENT_POLL_NANOS,
+            () -> gateway.getMonotonicNanos() - lastDemandNanos < RECENT_POLL_NANOS,
             this::scheduleDispatch);
+    lender = new OfferLender(environment, receipts);
+    borrower =
+        new OfferBorrower(
+            environment, name, this::createBorrowRequest, this::dispatchBorrowedMessages);
   }
 
   ReceiptTable getReceipts() {
     return receipts;
   }
 
+  OfferLender getLender() {
+    return lender;
+  }
+
+  /** Includes the clients of other nodes that hold one of this node's messages. */
   boolean hasClients() {
-    return !lastPollsByClient.isEmpty();
+    return !lastPollsByClient.isEmpty() || lender.hasLoans();
+  }
+
+  boolean hasOffersToLend(long nowNanos) {
+    return offers.getOfferCount() > 0
+        && hasAttemptCounts()
+        && (nowNanos - lastPollNanos > LENDING_DELAY_NANOS
+            || offers.hasOfferFromBefore(nowNanos - LENDING_DELAY_NANOS));
+  }
+
+  List<Loan> lendOffers(BorrowOffers request) {
+    long nowNanos = gateway.getMonotonicNanos();
+    if (!hasOffersToLend(nowNanos) || !filter.isEquivalentTo(request.filter())) {
+      return List.of();
+    }
+    lastDemandNanos = nowNanos;
+    members.forEach(EmbeddedMember::onPollAdded);
+    return offers.takeOffers(request.maxCount(), _ -> true).stream()
+        .map(lender::lendOffer)
+        .toList();
+  }
+
+  void addLender(int nodeId) {
+    borrower.addLender(nodeId);
+    borrower.borrowOffers();
   }
 
   void addPoll(Poll poll) {
@@ -128,6 +173,7 @@ final class TopicConsumer {
     members.forEach(EmbeddedMember::onPollAdded);
     startMissingMember();
     scheduleDispatch();
+    borrower.borrowOffers();
   }
 
   void addOffer(Offer offer) {
@@ -147,10 +193,13 @@ final class TopicConsumer {
     if (members.stream().anyMatch(running -> running.isFifo() != settings.isFifo())) {
       stopMembers();
     }
+    lender.expireLoans(nowNanos);
+    borrower.renewLoans(nowNanos);
     receipts.expireReceipts(nowNanos);
     receipts.takeDueOffers(nowNanos).forEach(offers::addOffer);
     offers.withdrawOffers(offer -> !offer.isDeliverable());
     dispatchOffers();
+    borrower.borrowOffers();
     if (environment.loader().hasWaitingLoads()) {
       offers.unloadBodies();
     }
@@ -174,7 +223,11 @@ final class TopicConsumer {
     stopMembers();
     offers.withdrawOffers(_ -> true);
     return ClientFuture.afterAll(
-        gateway.getRuntime(), members.stream().map(EmbeddedMember::getTermination).toList());
+        gateway.getRuntime(),
+        Stream.concat(
+                members.stream().map(EmbeddedMember::getTermination),
+                Stream.of(borrower.awaitReturns(EmbeddedMember.CLOSE_TIMEOUT)))
+            .toList());
   }
 
   void endPolls() {
@@ -193,6 +246,7 @@ final class TopicConsumer {
 
   private LastPoll recordPoll(Poll poll, long nowNanos) {
     lastPollNanos = nowNanos;
+    lastDemandNanos = nowNanos;
     LastPoll last =
         new LastPoll(
             poll.client(), poll.call().getConnection(), poll.expectsPingAnswers(), nowNanos);
@@ -220,8 +274,11 @@ final class TopicConsumer {
                   ? isIdle && receipts.isEmpty()
                   : isIdle || receipts.isEmpty();
             });
-    if (!hasClients()) {
+    if (lastPollsByClient.isEmpty()) {
       receipts.expireAllReceipts();
+    }
+    if (!hasClients()) {
+      receipts.endRetryDelays();
       members.forEach(EmbeddedMember::drainConsumer);
       member = null;
       offers.withdrawOffers(_ -> true);
@@ -335,28 +392,67 @@ final class TopicConsumer {
 
   private void dispatchOffers() {
     isDispatchScheduled = false;
-    while (offers.getOfferCount() > 0) {
+    while (hasAttemptCounts() && offers.getOfferCount() > 0) {
       long nowNanos = gateway.getMonotonicNanos();
-      Poll poll =
-          polls.stream().filter(waiting -> mayReceive(waiting, nowNanos)).findFirst().orElse(null);
+      Poll poll = findReadyPoll(nowNanos);
       if (poll == null) {
         return;
       }
-      // After a pause, this can run before the timer that cancels the call.
-      boolean isAbandoned = nowNanos - poll.getDeadlineNanos() >= 0;
-      // A FIFO push consumer handles a response serially. One that is behind gets single messages,
-      // so that its few cached ones use all its threads, and a slow key delays no other.
-      int maxCount =
-          isFifoPush(poll) && receipts.countReceipts(poll.client()) > poll.batchSize()
-              ? 1
-              : poll.batchSize();
       List<apache.rocketmq.v2.Message> messages =
-          isAbandoned ? List.of() : offers.takeMessages(poll, maxCount, nowNanos);
-      if (!isAbandoned && messages.isEmpty()) {
+          offers.takeMessages(poll, getMaxMessageCount(poll), nowNanos);
+      if (messages.isEmpty()) {
         return;
       }
       poll.sendMessages(messages);
     }
+  }
+
+  private @Nullable BorrowOffers createBorrowRequest() {
+    Poll poll = offers.getOfferCount() > 0 ? null : findReadyPoll(gateway.getMonotonicNanos());
+    return poll == null || isStopped
+        ? null
+        : new BorrowOffers(name, filter.getExpression(), getMaxMessageCount(poll));
+  }
+
+  /** The poll for which they were borrowed may have ended. */
+  private void dispatchBorrowedMessages(BorrowOffers request, List<BorrowedMessage> borrowed) {
+    long nowNanos = gateway.getMonotonicNanos();
+    Poll poll =
+        isStopped || !filter.isEquivalentTo(request.filter()) ? null : findReadyPoll(nowNanos);
+    int maxCount = poll == null ? 0 : getMaxMessageCount(poll);
+    List<apache.rocketmq.v2.Message> messages = new ArrayList<>();
+    for (BorrowedMessage message : borrowed) {
+      if (poll != null
+          && messages.size() < maxCount
+          && !message.hasEnded()
+          && poll.call().getConnection().hasResponseCapacity(message.getBodySize())) {
+        offers.addMessage(message, poll, nowNanos, messages);
+      } else {
+        message.withdrawMessage();
+      }
+    }
+    if (poll != null && !messages.isEmpty()) {
+      poll.sendMessages(messages);
+    }
+  }
+
+  private boolean hasAttemptCounts() {
+    return !settings.isFifo() || environment.attempts().pollInitialLoad();
+  }
+
+  /** After a pause, this can run before the timer that cancels a call at its deadline. */
+  private @Nullable Poll findReadyPoll(long nowNanos) {
+    return polls.stream()
+        .filter(poll -> nowNanos - poll.getDeadlineNanos() < 0 && mayReceive(poll, nowNanos))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** A FIFO push consumer that is behind gets single messages, so that it caches few. */
+  private int getMaxMessageCount(Poll poll) {
+    return isFifoPush(poll) && receipts.countReceipts(poll.client()) > poll.batchSize()
+        ? 1
+        : poll.batchSize();
   }
 
   private boolean isFifoPush(Poll poll) {

@@ -1,19 +1,24 @@
 package io.pomelo.grpc.consumer;
 
 import apache.rocketmq.v2.Code;
+import io.netty.buffer.Unpooled;
 import io.pomelo.client.Producer;
 import io.pomelo.client.consumer.ConsumerFactory;
 import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.client.runtime.PeriodicTask;
 import io.pomelo.grpc.session.UpgradeStatus;
 import io.pomelo.grpc.transport.CallException;
+import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.Limits;
 import io.pomelo.rocketmq.cluster.Gateway;
 import io.pomelo.rocketmq.session.FilterExpression;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,25 +26,30 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TopicConsumers {
   private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofMillis(100);
+  private static final long ANNOUNCEMENT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final ConsumerEnvironment environment;
   private final Gateway gateway;
   private final UpgradeStatus upgrade;
   private final PeriodicTask timeoutCheck;
   private final Map<SubscriptionName, TopicConsumer> consumers = new HashMap<>();
+  private long nextAnnouncementNanos;
   private boolean isStopping;
 
   public TopicConsumers(
       Gateway gateway, Producer producer, UpgradeStatus upgrade, long bufferBytes) {
     this.upgrade = upgrade;
     this.gateway = gateway;
+    nextAnnouncementNanos = gateway.getMonotonicNanos();
+    PeerNodes peers = new PeerNodes(gateway);
     environment =
         new ConsumerEnvironment(
             gateway,
             new ConsumerFactory(gateway.getCluster(), /* isInNode= */ true),
             new MemberBudget(bufferBytes),
             new BodyLoader(gateway.getRuntime(), bufferBytes),
-            new AttemptCounts(),
+            peers,
+            new AttemptCounts(gateway.getRuntime(), peers),
             new FailureCopier(gateway, producer, upgrade));
     timeoutCheck =
         new PeriodicTask(gateway.getRuntime(), TIMEOUT_CHECK_INTERVAL, this::checkTimeouts);
@@ -54,6 +64,47 @@ public final class TopicConsumers {
 
   public void endPolls() {
     consumers.values().forEach(TopicConsumer::endPolls);
+  }
+
+  /** Returns the items of the response to a {@link PeerRequest}. */
+  public CompletableFuture<List<? extends Encodable>> handlePeerRequest(byte[] body) {
+    List<? extends Encodable> items = List.of();
+    switch (PeerRequest.decode(Unpooled.wrappedBuffer(body))) {
+      case PeerRequest.AnnounceOffers request ->
+          request.names().stream()
+              .map(consumers::get)
+              .filter(Objects::nonNull)
+              .forEach(consumer -> consumer.addLender(request.nodeId()));
+      case PeerRequest.BorrowOffers request -> {
+        TopicConsumer consumer = consumers.get(request.name());
+        items = consumer == null ? items : consumer.lendOffers(request);
+      }
+      case PeerRequest.RenewLoans request -> {
+        TopicConsumer consumer = consumers.get(request.name());
+        items =
+            consumer == null
+                ? items
+                : encodeIds(consumer.getLender().renewLoans(request.loanIds()));
+      }
+      case PeerRequest.EndLoan request -> {
+        TopicConsumer consumer = consumers.get(request.name());
+        if (consumer != null) {
+          return consumer
+              .getLender()
+              .endLoan(request)
+              .thenApply(
+                  isConfirmed -> encodeIds(isConfirmed ? List.of(request.loanId()) : List.of()));
+        }
+      }
+      case PeerRequest.StoreAttempts request ->
+          environment.attempts().mergeEntries(request.entries());
+      case PeerRequest.ListAttempts _ -> items = environment.attempts().listEntries();
+    }
+    return CompletableFuture.completedFuture(items);
+  }
+
+  private static List<Encodable> encodeIds(List<Long> loanIds) {
+    return loanIds.stream().<Encodable>map(id -> target -> target.writeLong(id)).toList();
   }
 
   @Nullable TopicConsumer findConsumer(SubscriptionName name) {
@@ -104,6 +155,23 @@ public final class TopicConsumers {
   private boolean checkTimeouts() {
     long nowNanos = gateway.getMonotonicNanos();
     consumers.values().removeIf(consumer -> !consumer.checkTimeouts(nowNanos));
+    if (nowNanos - nextAnnouncementNanos >= 0) {
+      announceOffers(nowNanos);
+    }
     return !consumers.isEmpty();
+  }
+
+  private void announceOffers(long nowNanos) {
+    List<SubscriptionName> names =
+        consumers.entrySet().stream()
+            .filter(entry -> entry.getValue().hasOffersToLend(nowNanos))
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!names.isEmpty()) {
+      nextAnnouncementNanos = nowNanos + ANNOUNCEMENT_INTERVAL_NANOS;
+      environment
+          .peers()
+          .notifyOtherNodes(new PeerRequest.AnnounceOffers(gateway.getNodeId(), names));
+    }
   }
 }

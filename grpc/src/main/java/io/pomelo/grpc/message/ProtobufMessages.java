@@ -133,6 +133,17 @@ public final class ProtobufMessages {
     return result;
   }
 
+  /** Completes the result of {@link #toProtobuf} for one delivery. */
+  public static Message addReceipt(
+      Message.Builder message, String receiptHandle, int attempt, long invisibleMs) {
+    message
+        .getSystemPropertiesBuilder()
+        .setReceiptHandle(receiptHandle)
+        .setDeliveryAttempt(attempt)
+        .setInvisibleDuration(ProtobufTimes.toDuration(invisibleMs));
+    return message.build();
+  }
+
   private static void putUnlessEmpty(Map<String, String> properties, String name, String value) {
     if (!value.isEmpty()) {
       properties.put(name, value);

@@ -1,5 +1,6 @@
 package io.pomelo.grpc.session;
 
+import apache.rocketmq.v2.ClientType;
 import apache.rocketmq.v2.CustomizedBackoff;
 import apache.rocketmq.v2.ExponentialBackoff;
 import apache.rocketmq.v2.Language;
@@ -40,7 +41,9 @@ final class ClientSettings {
     Settings.Builder settings = requested.toBuilder().setMetric(Metric.getDefaultInstance());
     settings
         .getSubscriptionBuilder()
-        .setFifo(group.isFifo())
+        // The node has one message of a key outstanding. A push consumer in FIFO mode would also
+        // serialize the different keys of a response, behind a hung call or acknowledgement.
+        .setFifo(group.isFifo() && requested.getClientType() != ClientType.PUSH_CONSUMER)
         .setReceiveBatchSize(RECEIVE_BATCH_SIZE)
         .setLongPollingTimeout(ProtobufTimes.toDuration(LONG_POLLING_MS));
     RetryPolicy.Builder policy = RetryPolicy.newBuilder().setMaxAttempts(maxAttempts);

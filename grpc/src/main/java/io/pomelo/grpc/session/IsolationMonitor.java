@@ -1,8 +1,8 @@
 package io.pomelo.grpc.session;
 
 import io.pomelo.client.cluster.Callback;
-import io.pomelo.client.runtime.ClientFuture;
 import io.pomelo.client.runtime.PeriodicTask;
+import io.pomelo.grpc.transport.GrpcConnection;
 import io.pomelo.grpc.transport.GrpcConnections;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.NodeMetadata;
@@ -10,8 +10,8 @@ import io.pomelo.protocol.node.NodeRole;
 import io.pomelo.protocol.node.ReplicaSummary;
 import io.pomelo.rocketmq.cluster.Gateway;
 import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * Sends clients to their next address while this node reaches no broker group's leader. A client
@@ -26,14 +26,23 @@ public final class IsolationMonitor {
   /** Outlasts an election. Checks are counted, so that a pause of this process counts once. */
   private static final int CHECKS_BEFORE_REFUSAL = 8;
 
+  /**
+   * A simple consumer has no other node, so its timers wait until it moves. It is sent away
+   * earlier, but only if this node's replica confirms that it has no leader.
+   */
+  private static final int CHECKS_BEFORE_EARLY_REFUSAL = 3;
+
   /** Covers the second after which a client reopens its telemetry stream. */
   private static final int CHECKS_DURING_REFUSAL = 2;
 
   private final Gateway gateway;
   private final GrpcConnections connections;
   private final PeriodicTask check;
+  private final Set<Integer> probedNodeIds = new HashSet<>();
   private int checkCountWithoutLeader;
-  private boolean isProbing;
+
+  /** The check count at which this cycle's early refusal ends; 0 before it has begun. */
+  private int earlyRefusalEnd;
 
   public IsolationMonitor(Gateway gateway, GrpcConnections connections) {
     this.gateway = gateway;
@@ -48,43 +57,53 @@ public final class IsolationMonitor {
   }
 
   private boolean isRefusing() {
-    return checkCountWithoutLeader >= CHECKS_BEFORE_REFUSAL;
+    return checkCountWithoutLeader >= CHECKS_BEFORE_REFUSAL
+        || checkCountWithoutLeader < earlyRefusalEnd;
   }
 
   private boolean checkLeaders() {
     if (connections.isEmpty() && !isRefusing()) {
-      checkCountWithoutLeader = 0;
+      resetCheckCount();
       return false;
     }
-    checkCountWithoutLeader =
-        (checkCountWithoutLeader + 1) % (CHECKS_BEFORE_REFUSAL + CHECKS_DURING_REFUSAL);
-    if (isRefusing()) {
-      connections.closeConnections();
+    if (++checkCountWithoutLeader == CHECKS_BEFORE_REFUSAL + CHECKS_DURING_REFUSAL) {
+      resetCheckCount();
+    } else if (checkCountWithoutLeader >= CHECKS_BEFORE_REFUSAL) {
+      connections.closeConnections(_ -> true);
     }
-    if (!isProbing) {
-      isProbing = true;
-      var _ =
-          gateway
-              .loadMetadata()
-              .thenCompose(this::probeNodes)
-              .whenComplete((_, _) -> isProbing = false);
-    }
+    var _ = gateway.loadMetadata().thenAccept(this::probeNodes);
     return true;
   }
 
-  /** Asks the other groups' nodes only after this node's own group has shown no leader. */
-  private CompletableFuture<Void> probeNodes(ClusterMetadata metadata) {
-    List<CompletableFuture<?>> probes =
-        metadata.getGroups().stream()
-            .filter(group -> checkCountWithoutLeader > 1 || group.groupId() == gateway.getGroupId())
-            .flatMap(group -> metadata.listGroupNodes(group.groupId()).stream())
-            .<CompletableFuture<?>>map(this::probeNode)
-            .toList();
-    return ClientFuture.afterAll(gateway.getRuntime(), probes);
+  private void resetCheckCount() {
+    checkCountWithoutLeader = 0;
+    earlyRefusalEnd = 0;
   }
 
-  private CompletableFuture<?> probeNode(NodeMetadata node) {
-    CompletableFuture<Boolean> completion = new CompletableFuture<>();
+  /** Asks the other groups' nodes only after this node's own group has shown no leader. */
+  private void probeNodes(ClusterMetadata metadata) {
+    metadata.getGroups().stream()
+        .filter(group -> checkCountWithoutLeader > 1 || group.groupId() == gateway.getGroupId())
+        .flatMap(group -> metadata.listGroupNodes(group.groupId()).stream())
+        .forEach(this::probeNode);
+  }
+
+  private void recordStatus(int nodeId, ReplicaSummary replica) {
+    if (replica.role() == NodeRole.LEADER) {
+      resetCheckCount();
+    } else if (nodeId == gateway.getNodeId()
+        && replica.leaderId() < 0
+        && checkCountWithoutLeader >= CHECKS_BEFORE_EARLY_REFUSAL
+        && earlyRefusalEnd == 0
+        && connections.closeConnections(GrpcConnection::hasSimpleConsumer)) {
+      earlyRefusalEnd = checkCountWithoutLeader + CHECKS_DURING_REFUSAL;
+    }
+  }
+
+  private void probeNode(NodeMetadata node) {
+    if (!probedNodeIds.add(node.nodeId())) {
+      return;
+    }
     gateway
         .getCluster()
         .getConnections()
@@ -94,13 +113,12 @@ public final class IsolationMonitor {
             PROBE_TIMEOUT,
             Callback.of(
                 status -> {
+                  probedNodeIds.remove(node.nodeId());
                   ReplicaSummary replica = status.broker();
-                  if (replica != null && replica.role() == NodeRole.LEADER) {
-                    checkCountWithoutLeader = 0;
+                  if (replica != null) {
+                    recordStatus(node.nodeId(), replica);
                   }
-                  completion.complete(true);
                 },
-                _ -> completion.complete(false)));
-    return completion;
+                _ -> probedNodeIds.remove(node.nodeId())));
   }
 }

@@ -142,7 +142,7 @@ public final class TelemetryService {
       return CompletableFuture.allOf();
     }
     Limits.checkName("consumer group", settings.getSubscription().getGroup().getName());
-    // A push consumer keeps the mode that it learns first, so a cached copy may be too old.
+    // The group may have just been configured, so a cached copy may be too old.
     // A Java client that is starting never reopens a stream, so a timeout must not end this one.
     return stream
         .retryUntilDeadline(gateway::loadLatestMetadata)
@@ -157,8 +157,9 @@ public final class TelemetryService {
   }
 
   /**
-   * A FIFO push consumer gets one attempt, so that it reports each failure instead of retrying a
-   * message that it may no longer hold. A node of release 0.2.0 would dead-letter that message.
+   * A push consumer keeps the FIFO mode that it has learned from release 0.2.0. It gets one
+   * attempt, so that it reports each failure instead of retrying a message that it may no longer
+   * hold. A node of release 0.2.0 would dead-letter that message.
    */
   private void sendConsumerSettings(
       GrpcCall<TelemetryCommand> stream,

@@ -36,6 +36,7 @@ public final class GrpcConnection {
   private final Set<GrpcCall<?>> calls = new HashSet<>();
   private long requestBytes;
   private long unsentBytes;
+  private boolean hasSimpleConsumer;
 
   GrpcConnection(
       Channel channel,
@@ -57,6 +58,14 @@ public final class GrpcConnection {
 
   public boolean isOpen() {
     return channel.isOpen();
+  }
+
+  public boolean hasSimpleConsumer() {
+    return hasSimpleConsumer;
+  }
+
+  public void markSimpleConsumer() {
+    hasSimpleConsumer = true;
   }
 
   public HostAddress getRemoteHost() {

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The open connections, and the memory budgets that they share. */
@@ -43,8 +44,11 @@ public final class GrpcConnections {
     return connections.isEmpty();
   }
 
-  public void closeConnections() {
-    List.copyOf(connections.values()).forEach(GrpcConnection::close);
+  /** Returns whether a connection has matched {@code condition}. */
+  public boolean closeConnections(Predicate<GrpcConnection> condition) {
+    List<GrpcConnection> matches = connections.values().stream().filter(condition).toList();
+    matches.forEach(GrpcConnection::close);
+    return !matches.isEmpty();
   }
 
   GrpcClients getClients() {

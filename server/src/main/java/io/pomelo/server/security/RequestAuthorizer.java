@@ -97,6 +97,7 @@ public final class RequestAuthorizer {
           GET_CLIENT_HOSTS,
           CONFIRM_TIMER_SEND,
           LIST_GRPC_PRODUCERS,
+          CALL_GRPC_ADAPTER,
           REPORT_PULL_DELAY ->
           this::denyRequest;
       // A stream belongs to its connection, and StreamService checks the queues that it gains.

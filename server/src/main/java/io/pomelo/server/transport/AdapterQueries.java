@@ -1,5 +1,6 @@
 package io.pomelo.server.transport;
 
+import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.node.TimerSendQuery;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +12,11 @@ public interface AdapterQueries {
   }
 
   default CompletableFuture<List<Long>> listGrpcProducers() {
+    return CompletableFuture.completedFuture(List.of());
+  }
+
+  /** Returns the items of the response to CALL_GRPC_ADAPTER. */
+  default CompletableFuture<List<? extends Encodable>> callGrpcAdapter(byte[] request) {
     return CompletableFuture.completedFuture(List.of());
   }
 }

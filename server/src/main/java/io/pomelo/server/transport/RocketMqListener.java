@@ -9,6 +9,7 @@ import io.pomelo.client.runtime.NettyRuntime;
 import io.pomelo.client.runtime.ServerAddress;
 import io.pomelo.grpc.GrpcAdapter;
 import io.pomelo.protocol.Clock;
+import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.node.TimerSendQuery;
 import io.pomelo.protocol.security.ConnectionLogin;
 import io.pomelo.rocketmq.RocketMqAdapter;
@@ -160,6 +161,14 @@ public final class RocketMqListener implements AdapterQueries, AutoCloseable {
     return started == null
         ? AdapterQueries.super.listGrpcProducers()
         : started.thenApplyAsync(GrpcAdapter::listProducerHashes, adapterThread);
+  }
+
+  @Override
+  public CompletableFuture<List<? extends Encodable>> callGrpcAdapter(byte[] request) {
+    CompletableFuture<GrpcAdapter> started = grpcAdapter;
+    return started == null
+        ? AdapterQueries.super.callGrpcAdapter(request)
+        : started.thenComposeAsync(grpc -> grpc.handlePeerRequest(request), adapterThread);
   }
 
   @Override
