@@ -14,6 +14,7 @@ import apache.rocketmq.v2.SendMessageRequest;
 import apache.rocketmq.v2.Settings;
 import apache.rocketmq.v2.SystemProperties;
 import apache.rocketmq.v2.TelemetryCommand;
+import io.pomelo.client.PomeloClient;
 import io.pomelo.grpctests.GrpcTarget;
 import io.pomelo.grpctests.StockClients;
 import io.pomelo.peers.rocketmq.RocketMqAdmin;
@@ -73,6 +74,38 @@ class CheckStreamTest {
             assertThat(firstIds).hasSizeGreaterThanOrEqualTo(TRANSACTION_COUNT);
           });
       assertThat(secondIds).isEmpty();
+    }
+  }
+
+  /** A Java producer has up to four connections, and sends no message through one of them. */
+  @Test
+  void checksArriveIfTheHalfMessageUsedAnotherConnectionToTheNode(@TempDir Path directory)
+      throws Exception {
+    try (LocalCluster cluster = GrpcTarget.buildCluster(directory).groupCount(1).start();
+        PomeloClient nativeClient = PomeloClient.builder().servers(cluster.getServers()).build();
+        RawClient idle = new RawClient(getAddress(cluster, 0));
+        RawClient sending = new RawClient(getAddress(cluster, 0))) {
+      nativeClient.newAdminClient().createTopic(TOPIC.getName(), 1);
+      Set<String> idleIds = collectChecks(idle);
+      // The node elects this stream within two intervals of 0.5 s.
+      Thread.sleep(2000);
+      Set<String> sendingIds = collectChecks(sending);
+
+      StockClients.awaitAssertion(
+          () ->
+              assertThat(
+                      sending
+                          .createBlockingStub()
+                          .sendMessage(createHalfMessage())
+                          .getStatus()
+                          .getCode())
+                  .isEqualTo(Code.OK));
+
+      StockClients.awaitAssertion(
+          () -> {
+            var _ = idle.createBlockingStub().heartbeat(HeartbeatRequest.getDefaultInstance());
+            assertThat(idleIds.size() + sendingIds.size()).as("checks").isPositive();
+          });
     }
   }
 

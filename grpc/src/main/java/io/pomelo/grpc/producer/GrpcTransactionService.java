@@ -50,7 +50,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /**
  * Relays half messages, decisions and checks. The API has no producer groups, so the producers of a
@@ -80,13 +79,22 @@ public final class GrpcTransactionService implements TelemetryService.ProducerLi
               options,
               getProducerGroup(topic),
               checks,
-              _ -> streamReceivers().findAny().isPresent());
+              _ -> !listReceivers().isEmpty());
       decider = createDecider(topic);
     }
 
-    Stream<GrpcCall<TelemetryCommand>> streamReceivers() {
-      return (checkerStreams.isEmpty() ? streams : checkerStreams)
-          .stream().filter(stream -> election.isElected(new Candidate(topic, stream)));
+    /**
+     * Returns the elected streams with a known checker, or else all elected ones. A client's half
+     * messages may use only its other streams.
+     */
+    List<GrpcCall<TelemetryCommand>> listReceivers() {
+      List<GrpcCall<TelemetryCommand>> elected =
+          streams.stream()
+              .filter(stream -> election.isElected(new Candidate(topic, stream)))
+              .toList();
+      List<GrpcCall<TelemetryCommand>> checkers =
+          elected.stream().filter(checkerStreams::contains).toList();
+      return checkers.isEmpty() ? elected : checkers;
     }
   }
 
@@ -293,9 +301,7 @@ public final class GrpcTransactionService implements TelemetryService.ProducerLi
     if (producers == null) {
       return false;
     }
-    boolean hasChecker = !producers.checkerStreams.isEmpty();
-    List<GrpcCall<TelemetryCommand>> streams =
-        new ArrayList<>(producers.streamReceivers().toList());
+    List<GrpcCall<TelemetryCommand>> streams = new ArrayList<>(producers.listReceivers());
     Collections.shuffle(streams, gateway.getRuntime().getRandom());
     TelemetryCommand command =
         TelemetryCommand.newBuilder()
@@ -315,7 +321,7 @@ public final class GrpcTransactionService implements TelemetryService.ProducerLi
               || connection.hasResponseCapacity(command.getSerializedSize()))
           && askedClientIds.add(stream.getClientId())) {
         stream.sendResponse(command);
-        if (hasChecker) {
+        if (producers.checkerStreams.contains(stream)) {
           return true;
         }
       }
