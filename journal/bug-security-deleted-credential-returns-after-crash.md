@@ -6,4 +6,6 @@
 - **Fix:** The node stores the version of the credentials in its own file. After a restart, it accepts only `admin` until it has applied that version or has caught up.
 - **Test:** `RevocationTest#nodeWithoutALeaderRefusesCredentialThatWasDeletedAfterItsCheckpoint`.
 - **Rejected:** Refusing all credentials after every start until a leader is known, which would keep clients of healthy groups from that node.
-- **Limit, unconfirmed:** The file is written in the background, so a crash during that one write still loses the change until the node finds a leader.
+- **Open:** The file is written in the background, so a crash before that write ends still loses the change until the node finds a leader.
+  `RevocationTest#nodeWithoutALeaderRefusesCredentialWhoseVersionItCouldNotStore` shows that, and is expected to fail. No fix was tried. Enforcing a deletion only after the write
+  would accept the credential for longer, and the node's files are then those of a node that crashed just before the deletion.

@@ -8,4 +8,6 @@
 - **Test:** `BlockedRebuildTest#entryThatIsDamagedEverywhereCausesFewElectionsAndEndsWithItsTopic`.
 
 That alone failed, because the leader kept the compacted log for the follower that was stuck at the entry. It now keeps no damaged log for a follower.
-Open, by reading: an entry in the last segment stays until the log leaves that segment.
+
+An entry in the last segment was suspected to stay until the log leaves that segment. That was not reproduced: the log can also be cut at the end of a term,
+and the handover begins a new one. `BlockedRebuildTest#entryInTheLastSegmentThatIsDamagedEverywhereEndsWithItsTopic` passes, with a restart that empties the tail cache.

@@ -324,6 +324,8 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
           generation.snapshotSender().handleChunkRequest(fromNodeId, request);
       case SnapshotMessage.Manifest manifest ->
           snapshotReceiver.handleManifest(fromNodeId, manifest);
+      case SnapshotMessage.ManifestPart part ->
+          snapshotReceiver.handleManifestPart(fromNodeId, part);
       case SnapshotMessage.Chunk chunk -> snapshotReceiver.handleChunk(chunk);
       default -> node.handleMessage(sender, body);
     }

@@ -40,6 +40,7 @@ final class CheckedMachine implements StateMachine {
   private int checkpointNumber;
   private boolean isLeader;
   private boolean isClosed;
+  private List<String> emptyFileNames = List.of();
 
   /** {@code history} is shared by all replicas, and survives their restarts. */
   CheckedMachine(
@@ -60,6 +61,14 @@ final class CheckedMachine implements StateMachine {
       checkpointNumber = section.readInt();
       verifyFiles();
     }
+  }
+
+  /** Makes this machine's later checkpoints reference empty files with these names too. */
+  void setEmptyFileNames(List<String> names) throws IOException {
+    for (String name : names) {
+      environment.fileSystem().open(fileDirectory.resolve(name), OpenMode.WRITE).close();
+    }
+    emptyFileNames = names;
   }
 
   int getAppliedCount() {
@@ -136,6 +145,7 @@ final class CheckedMachine implements StateMachine {
       }
       references.addFile(getFile(number, size), size);
     }
+    emptyFileNames.forEach(name -> references.addFile(fileDirectory.resolve(name), 0));
     environment.fileSystem().syncDirectory(fileDirectory);
   }
 

@@ -2,12 +2,17 @@ package io.pomelo.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.pomelo.raft.message.SnapshotMessage;
 import io.pomelo.raft.simulation.SimulatedGroup;
 import io.pomelo.raft.simulation.SimulatedNode;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -56,6 +61,35 @@ class SnapshotTest extends ThreeNodeTestBase {
         .isFalse();
     assertThat(transferLeadership(follower.getNodeId())).isTrue();
     fixture.assertConvergence();
+  }
+
+  /** The long names stand for the 600,000 index files that reach the same size. */
+  @Test
+  @Timeout(120)
+  void manifestAboveTheFrameLimitIsTransferred() throws IOException {
+    List<String> names = IntStream.range(0, 4400).mapToObj(i -> "x".repeat(4000) + i).toList();
+    startFollowerBehindDeletedLog();
+    follower.kill();
+    leader.getMachine().setEmptyFileNames(names);
+    fixture.setLoadEnabled(true);
+    fixture.awaitCommands(20);
+    fixture.setLoadEnabled(false);
+    group.runFor(10_000);
+    group
+        .getNetwork()
+        .setFilter(
+            (_, _, message) -> {
+              ByteBuf encoding = Unpooled.buffer();
+              message.encode(encoding);
+              return encoding.readableBytes() < 16 << 20;
+            });
+
+    follower.start();
+
+    group.runUntil(
+        "the snapshot is installed", 60_000, () -> follower.getStatus().role() == Role.FOLLOWER);
+    assertThat(follower.getFileSystem().listFilesRecursively(SimulatedNode.DIRECTORY))
+        .hasSizeGreaterThan(names.size());
   }
 
   @Test

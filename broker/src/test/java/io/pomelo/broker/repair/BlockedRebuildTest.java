@@ -120,19 +120,41 @@ class BlockedRebuildTest {
 
   @Test
   void entryThatIsDamagedEverywhereCausesFewElectionsAndEndsWithItsTopic() throws IOException {
+    assertDamageEndsWithItsTopic(0.1);
+  }
+
+  @Test
+  void entryInTheLastSegmentThatIsDamagedEverywhereEndsWithItsTopic() throws IOException {
+    assertDamageEndsWithItsTopic(0);
+  }
+
+  private static void assertDamageEndsWithItsTopic(double laterTraffic) throws IOException {
     BrokerGroup brokers = new BrokerGroup();
     SimulatedGroup<Broker> group = brokers.group;
     TopicMetadata orders = brokers.createTopic("orders", TopicConfig.DEFAULT);
     TopicMetadata audit = brokers.createTopic("audit", TopicConfig.DEFAULT);
     brokers.producer.send(TestMessage.of(orders, "a", "intact"));
+    long segmentSize = BrokerGroup.DISK_BUDGET_BYTES / 128;
+    while (laterTraffic == 0 && group.awaitLeader().getStatus().endPosition() < segmentSize) {
+      brokers.producer.send(TestMessage.of(audit, "a", "earlier"));
+    }
     long recordId = brokers.producer.send(TestMessage.of(audit, "a", "damaged"));
     long position = brokers.getBroker().getRecordIds().toPosition(recordId);
-    brokers.sendTraffic(0.1);
+    brokers.sendTraffic(laterTraffic);
+    if (laterTraffic == 0) {
+      // Only restarted nodes read their last segment from the disk.
+      brokers.producer.send(TestMessage.of(brokers.traffic, "a", "later"));
+      group.runFor(10_000);
+      group.getNodes().forEach(SimulatedNode::kill);
+      group.getNodes().forEach(SimulatedNode::start);
+      group.awaitLeader();
+    }
     for (SimulatedNode<Broker> node : group.getNodes()) {
       node.getFileSystem()
           .flipBit(
-              SimulatedNode.DIRECTORY.resolve("log/%020d.log".formatted(0)),
-              position + MessageRecord.HEADER_SIZE);
+              SimulatedNode.DIRECTORY.resolve(
+                  "log/%020d.log".formatted(position - position % segmentSize)),
+              position % segmentSize + MessageRecord.HEADER_SIZE);
     }
     long firstTerm = group.awaitLeader().getStatus().term();
 

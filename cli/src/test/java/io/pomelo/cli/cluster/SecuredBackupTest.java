@@ -1,14 +1,21 @@
 package io.pomelo.cli.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pomelo.cli.CommandResult;
+import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.server.backup.ClusterRestore;
 import io.pomelo.server.cluster.LocalCluster;
 import io.pomelo.server.cluster.LocalClusterBuilder;
 import io.pomelo.server.layout.ClusterDirectory;
+import io.pomelo.storage.file.ChecksummedFile;
+import io.pomelo.storage.file.FileFormat;
+import io.pomelo.storage.file.LocalFileSystem;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,6 +59,31 @@ class SecuredBackupTest {
 
     CommandResult.runCommand("cluster", "verify-backup", "--from", backups)
         .assertError(1, manifest.toString());
+  }
+
+  /** Release 0.2.0 wrote the same manifest without the field {@code secured}. */
+  @Test
+  @ExpectedFailure(
+      bug = "security-trial-restore-drops-authentication",
+      message = "the backup is secured")
+  void oldBackupOfAClusterWithOnlyTheAdministratorIsSecured() throws IOException {
+    Path oldBackups = target.resolve("backups");
+    try (Stream<Path> files = Files.walk(backups)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, oldBackups.resolve(backups.relativize(file)));
+      }
+    }
+    ChecksummedFile manifest =
+        new ChecksummedFile(
+            new LocalFileSystem(),
+            oldBackups.resolve("backup-2.manifest"),
+            new FileFormat("PBAK", 1));
+    String json = manifest.read().toString(UTF_8).replace(",\"secured\":true", "");
+    manifest.write(content -> content.writeCharSequence(json, UTF_8));
+
+    assertThat(ClusterRestore.verifyBackup(oldBackups, 2).isSecured())
+        .as("the backup is secured")
+        .isTrue();
   }
 
   private CommandResult restoreCluster(String option) {

@@ -19,7 +19,8 @@ public enum MessageType {
   CHUNK(11),
   REPAIR_REQUEST(12),
   REPAIR_RESPONSE(13),
-  STEPPED_DOWN(14);
+  STEPPED_DOWN(14),
+  MANIFEST_PART(15);
 
   private static final List<MessageType> TYPES = List.of(values());
 
@@ -55,6 +56,7 @@ public enum MessageType {
       case HISTORY_UPDATE -> HistoryUpdate.decode(source);
       case MANIFEST_REQUEST -> SnapshotMessage.ManifestRequest.decode(source);
       case MANIFEST -> SnapshotMessage.Manifest.decode(source);
+      case MANIFEST_PART -> SnapshotMessage.ManifestPart.decode(source);
       case CHUNK_REQUEST -> SnapshotMessage.ChunkRequest.decode(source);
       case CHUNK -> SnapshotMessage.Chunk.decode(source);
       case REPAIR_REQUEST -> RepairMessage.RepairRequest.decode(source);

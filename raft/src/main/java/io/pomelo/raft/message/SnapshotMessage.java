@@ -47,6 +47,26 @@ public sealed interface SnapshotMessage extends PeerMessage {
     }
   }
 
+  /**
+   * The files from {@code firstIndex} on, of a manifest with {@code fileCount} files that does not
+   * fit in one frame.
+   */
+  record ManifestPart(int firstIndex, int fileCount, Manifest content) implements SnapshotMessage {
+    @Override
+    public MessageType getType() {
+      return MessageType.MANIFEST_PART;
+    }
+
+    @Override
+    public void encode(ByteBuf target) {
+      content.encode(target.writeInt(firstIndex).writeInt(fileCount));
+    }
+
+    static ManifestPart decode(ByteBuf source) {
+      return new ManifestPart(source.readInt(), source.readInt(), Manifest.decode(source));
+    }
+  }
+
   /** Asks for the chunk at {@code offset} in the stream. */
   record ChunkRequest(long snapshotId, long offset) implements SnapshotMessage {
     @Override

@@ -8,6 +8,7 @@ import io.pomelo.raft.message.SnapshotMessage;
 import io.pomelo.raft.message.SnapshotMessage.Chunk;
 import io.pomelo.raft.message.SnapshotMessage.ChunkRequest;
 import io.pomelo.raft.message.SnapshotMessage.Manifest;
+import io.pomelo.raft.message.SnapshotMessage.ManifestPart;
 import io.pomelo.raft.message.SnapshotMessage.ManifestRequest;
 import io.pomelo.raft.state.GroupView;
 import io.pomelo.raft.state.LogPositions;
@@ -16,8 +17,12 @@ import io.pomelo.raft.state.PersistentState;
 import io.pomelo.raft.state.ReplicaContext;
 import io.pomelo.storage.StorageExecutors;
 import io.pomelo.storage.WriteQueue;
+import io.pomelo.storage.checkpoint.CheckpointFile;
 import io.pomelo.storage.log.CommitLog;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,6 +58,11 @@ public final class SnapshotReceiver {
   private final WriteQueue writes;
   private final TokenBucket rate;
   private @Nullable Download download;
+
+  /** The received parts of the manifest {@link #partialSnapshotId}, by their first index. */
+  private final Map<Integer, List<CheckpointFile>> manifestParts = new TreeMap<>();
+
+  private long partialSnapshotId;
   private long nextRequestTimeMs;
   private long retryIntervalMs = RETRY_INTERVAL_MS;
 
@@ -172,6 +182,21 @@ public final class SnapshotReceiver {
           senderId,
           manifest.files().size(),
           download.files.getSize());
+    }
+  }
+
+  public void handleManifestPart(int senderId, ManifestPart part) {
+    Manifest content = part.content();
+    if (content.snapshotId() != partialSnapshotId) {
+      partialSnapshotId = content.snapshotId();
+      manifestParts.clear();
+    }
+    manifestParts.put(part.firstIndex(), content.files());
+    if (manifestParts.values().stream().mapToInt(List::size).sum() == part.fileCount()) {
+      List<CheckpointFile> files = manifestParts.values().stream().flatMap(List::stream).toList();
+      manifestParts.clear();
+      handleManifest(
+          senderId, new Manifest(content.snapshotId(), content.appliedPosition(), files));
     }
   }
 

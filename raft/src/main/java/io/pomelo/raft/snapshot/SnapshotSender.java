@@ -1,11 +1,13 @@
 package io.pomelo.raft.snapshot;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.pomelo.raft.apply.CheckpointPositions;
 import io.pomelo.raft.apply.Checkpointer;
 import io.pomelo.raft.message.SnapshotMessage.Chunk;
 import io.pomelo.raft.message.SnapshotMessage.ChunkRequest;
 import io.pomelo.raft.message.SnapshotMessage.Manifest;
+import io.pomelo.raft.message.SnapshotMessage.ManifestPart;
 import io.pomelo.raft.message.SnapshotMessage.ManifestRequest;
 import io.pomelo.raft.state.PeerMessenger;
 import io.pomelo.raft.state.ReplicaContext;
@@ -24,6 +26,9 @@ import org.slf4j.LoggerFactory;
 /** Serves this replica's checkpoints. It ignores what it cannot serve, and the receiver retries. */
 public final class SnapshotSender {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotSender.class);
+
+  /** Leaves room in a peer frame of 16 MiB. Earlier releases accept only whole manifests. */
+  private static final int MAX_MANIFEST_BYTES = (16 << 20) - (64 << 10);
 
   private record Transfer(long snapshotId, long checkpointNumber, SnapshotFiles files) {}
 
@@ -63,8 +68,31 @@ public final class SnapshotSender {
             new SnapshotFiles(context.environment().fileSystem(), directory, files));
     transfersByNodeId.put(receiverId, transfer);
     checkpointer.pinCheckpoint(transfer.checkpointNumber());
-    messenger.sendMessage(
-        receiverId, new Manifest(transfer.snapshotId(), positions.applied().endPosition(), files));
+    long appliedPosition = positions.applied().endPosition();
+    int firstIndex = 0;
+    do {
+      int endIndex = findPartEnd(files, firstIndex);
+      Manifest part =
+          new Manifest(transfer.snapshotId(), appliedPosition, files.subList(firstIndex, endIndex));
+      messenger.sendMessage(
+          receiverId,
+          part.files().size() == files.size()
+              ? part
+              : new ManifestPart(firstIndex, files.size(), part));
+      firstIndex = endIndex;
+    } while (firstIndex < files.size());
+  }
+
+  private static int findPartEnd(List<CheckpointFile> files, int firstIndex) {
+    ByteBuf encoding = Unpooled.buffer();
+    int endIndex = firstIndex;
+    for (long byteCount = 0;
+        endIndex < files.size() && byteCount < MAX_MANIFEST_BYTES;
+        endIndex++) {
+      files.get(endIndex).encode(encoding.clear());
+      byteCount += encoding.readableBytes();
+    }
+    return endIndex;
   }
 
   public void handleChunkRequest(int receiverId, ChunkRequest request) {

@@ -13,6 +13,7 @@ import io.pomelo.client.PomeloClient;
 import io.pomelo.client.TransactionProducer;
 import io.pomelo.client.TransactionState;
 import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.security.AuthenticateRequest;
 import io.pomelo.server.config.NodeConfig;
@@ -29,6 +30,20 @@ class RevocationTest {
   @Test
   void nodeWithoutALeaderRefusesCredentialThatWasDeletedAfterItsCheckpoint(@TempDir Path directory)
       throws IOException {
+    assertRevocationSurvivesRestart(directory, /* isVersionWriteBlocked= */ false);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "security-deleted-credential-returns-after-crash",
+      message = "response after the restart")
+  void nodeWithoutALeaderRefusesCredentialWhoseVersionItCouldNotStore(@TempDir Path directory)
+      throws IOException {
+    assertRevocationSurvivesRestart(directory, /* isVersionWriteBlocked= */ true);
+  }
+
+  private static void assertRevocationSurvivesRestart(Path directory, boolean isVersionWriteBlocked)
+      throws IOException {
     try (SecuredCluster cluster = new SecuredCluster(directory, 1)) {
       Credentials credentials = cluster.createCredential("consume=orders");
       NodeConfig config = cluster.configs.getFirst();
@@ -38,7 +53,8 @@ class RevocationTest {
       await().atMost(TIMEOUT).until(() -> !checkpoints.listRetainedSequences().isEmpty());
       fileSystem.setFaultInjector(
           (_, path) -> {
-            if (path.equals(checkpoints.path().resolve("checkpoint.tmp"))) {
+            if (path.equals(checkpoints.path().resolve("checkpoint.tmp"))
+                || (isVersionWriteBlocked && path.endsWith("credential-version.tmp"))) {
               throw new DiskFullException(path, null);
             }
           });
@@ -52,6 +68,7 @@ class RevocationTest {
       cluster.startNode(0);
 
       assertThat(authenticateAt(cluster, config, credentials))
+          .as("response after the restart")
           .isEqualTo(ErrorCode.REPLICA_UNAVAILABLE);
     }
   }

@@ -1,0 +1,77 @@
+package io.pomelo.broker.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pomelo.broker.Broker;
+import io.pomelo.broker.TestMessage;
+import io.pomelo.broker.retention.BrokerGroup;
+import io.pomelo.broker.retention.TestSubscription;
+import io.pomelo.protocol.metadata.TopicConfig;
+import io.pomelo.protocol.metadata.TopicMetadata;
+import io.pomelo.raft.config.ScrubOptions;
+import io.pomelo.raft.simulation.SimulatedNode;
+import io.pomelo.storage.file.Blocks;
+import io.pomelo.storage.file.FileHandle;
+import io.pomelo.storage.file.MemoryFileSystem;
+import io.pomelo.storage.file.MemoryFileSystem.Operation;
+import io.pomelo.storage.file.OpenMode;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** One block of a follower's log returns to the content that it had just before its last write. */
+@Timeout(120)
+class LostWriteTest {
+  private final BrokerGroup brokers = new BrokerGroup(new ScrubOptions(1, 3_600_000));
+
+  @Test
+  void previousContentOfARecycledSegmentIsNeverServed() throws IOException {
+    TopicMetadata orders = brokers.createTopic("orders", TopicConfig.DEFAULT);
+    SimulatedNode<Broker> follower = brokers.findFollower();
+    MemoryFileSystem fileSystem = follower.getFileSystem();
+    // Records of equal size have equal offsets in their blocks.
+    TestSubscription subscription = new TestSubscription(brokers, brokers.traffic, "analytics");
+    for (int count = 1; count <= 2000; count++) {
+      brokers.producer.send(TestMessage.of(brokers.traffic, "a", "declined"));
+      if (count % 50 == 0) {
+        subscription.acknowledgeUpTo(count);
+      }
+      brokers.group.runFor(10);
+    }
+    Map<Path, ByteBuffer> previousContents = new HashMap<>();
+    fileSystem.setFaultInjector(
+        (operation, path) -> {
+          if (operation == Operation.WRITE && path.toString().endsWith(".log")) {
+            try (FileHandle handle = fileSystem.open(path, OpenMode.READ)) {
+              ByteBuffer content = ByteBuffer.allocate((int) handle.getSize());
+              handle.readFully(content, 0);
+              previousContents.putIfAbsent(path, content);
+            }
+          }
+        });
+    long recordId = brokers.producer.send(TestMessage.of(orders, "a", "accepted"));
+    brokers.group.runFor(20);
+    fileSystem.setFaultInjector(MemoryFileSystem.FaultInjector.NONE);
+    long position = brokers.getBroker().getRecordIds().toPosition(recordId);
+    int segmentSize = (int) BrokerGroup.DISK_BUDGET_BYTES / 128;
+    int blockOffset = (int) (position % segmentSize) / Blocks.SIZE * Blocks.SIZE;
+    Path segment =
+        SimulatedNode.DIRECTORY.resolve(
+            "log/%020d.log".formatted(position - position % segmentSize));
+    try (FileHandle handle = fileSystem.open(segment, OpenMode.WRITE)) {
+      handle.writeFully(previousContents.get(segment).slice(blockOffset, Blocks.SIZE), blockOffset);
+      handle.sync();
+    }
+
+    // Compaction reads the record, and the tail cache loses it.
+    brokers.sendTraffic(1.5);
+
+    assertThat(BrokerGroup.listCompactedFiles(follower)).isNotEmpty();
+    brokers.assertBodies(orders, List.of("accepted"));
+  }
+}

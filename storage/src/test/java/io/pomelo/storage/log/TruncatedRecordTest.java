@@ -1,0 +1,58 @@
+package io.pomelo.storage.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.pomelo.protocol.ExpectedFailure;
+import io.pomelo.protocol.record.RecordContent;
+import io.pomelo.storage.CorruptionException;
+import io.pomelo.storage.file.Blocks;
+import io.pomelo.storage.file.FileHandle;
+import io.pomelo.storage.file.OpenMode;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class TruncatedRecordTest {
+  private final LogFixture fixture = new LogFixture();
+
+  @Test
+  @Timeout(60)
+  @ExpectedFailure(
+      bug = "storage-stale-block-served-as-another-message",
+      message = "the failure of the read")
+  void lostWriteDoesNotExposeARecordOfATruncatedEntry() throws IOException {
+    fixture.openLog(LogPoint.ORIGIN);
+    int size = writeRecord(1, "declined");
+    fixture.log.truncateAfter(LogPoint.ORIGIN);
+    fixture.runUntilIdle();
+    try (FileHandle handle = fixture.fileSystem.open(fixture.files.getFile(0), OpenMode.WRITE)) {
+      ByteBuffer previousBlock = ByteBuffer.allocate(Blocks.SIZE);
+      handle.readFully(previousBlock, 0);
+      writeRecord(2, "accepted");
+      handle.writeFully(previousBlock.flip(), 0);
+    }
+    RecordRead read = new RecordRead(fixture.files, 1);
+    read.addRecord(LogEntry.HEADER_SIZE, size, 0);
+
+    Throwable failure =
+        catchThrowable(
+            () -> read.copyRecords(fixture.allocator, Unpooled.wrappedBuffer(new byte[size])));
+
+    assertThat(failure).as("the failure of the read").isInstanceOf(CorruptionException.class);
+  }
+
+  private int writeRecord(long term, String key) {
+    ByteBuf record = Unpooled.buffer();
+    new RecordContent(key, "", Map.of(), new byte[100]).writeRecord(record, 0, 0, 0, 0);
+    fixture.log.append(
+        LogFixture.createEntry(LogPoint.ORIGIN, term, ByteBufUtil.getBytes(record)), 0);
+    fixture.runUntilIdle();
+    return record.readableBytes();
+  }
+}
