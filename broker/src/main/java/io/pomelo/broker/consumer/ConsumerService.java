@@ -82,6 +82,10 @@ public final class ConsumerService implements BrokerComponent, QueueListener {
     return synchronizer;
   }
 
+  public boolean hasRecentRedelivery(int topicId) {
+    return groups.getRedeliveries().containsTopic(topicId);
+  }
+
   public SealedHoldMonitor getHoldMonitor() {
     return holdMonitor;
   }

@@ -226,6 +226,9 @@ final class ExpiryScan {
 
   /** Returns the cutoff for messages that no subscription, or not every one, has acknowledged. */
   private long getBacklogCutoff(int queueId, TopicMetadata topic) {
+    if (consumers.hasRecentRedelivery(topic.topicId())) {
+      return 0;
+    }
     long retentionMs = topic.config().retentionMs();
     long releaseAgeMs = consumers.getHoldMonitor().getReleaseAgeMs(topic, queueId);
     return Math.max(

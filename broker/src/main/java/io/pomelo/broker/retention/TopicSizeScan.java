@@ -273,11 +273,13 @@ final class TopicSizeScan {
       searchCutoff(cutoffs.all(), topicId, measured.retained(), config.retentionBytes());
     }
     // Dropping cannot be undone, so it follows the budget, which other programs' files do not
-    // change. Nor does it follow the pending sizes, which may be out of date.
+    // change. Both quotas count the pending sizes, or refusals would begin before the drops.
     boolean isDropping = config.backlogPolicy() == BacklogPolicy.DROP;
     Quotas diskQuotas = computeQuotas(measured, diskSpace, totalBacklogBytes + totalPendingBytes);
     Quotas quotas =
-        isDropping ? computeQuotas(measured, budgetSpace, totalBacklogBytes) : diskQuotas;
+        isDropping
+            ? computeQuotas(measured, budgetSpace, totalBacklogBytes + totalPendingBytes)
+            : diskQuotas;
     long quotaBytes = quotas.backlogBytes();
     if (isDropping && config.backlogQuotaBytes() == 0) {
       long diskQuotaBytes = diskQuotas.backlogBytes();
@@ -293,7 +295,7 @@ final class TopicSizeScan {
             isDropping ? quotas.backlogBytes() : Long.MAX_VALUE);
     TopicMeasurement reserved = measured.reserved();
     if (isRefused
-        || (isDropping && evaluateHeldBacklog(measured, totalBacklogBytes))
+        || (isDropping && evaluateHeldBacklog(measured, totalBacklogBytes + totalPendingBytes))
         || reserved == null) {
       return;
     }

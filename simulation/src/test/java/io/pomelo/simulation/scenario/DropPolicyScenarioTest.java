@@ -2,21 +2,27 @@ package io.pomelo.simulation.scenario;
 
 import static io.pomelo.simulation.scenario.SplitTopic.NAME;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.pomelo.bench.checker.Outage;
 import io.pomelo.broker.core.BrokerOptions;
 import io.pomelo.client.ConsumerBuilder;
 import io.pomelo.client.DeadLetterAdmin.Resolution;
 import io.pomelo.client.MessageQuery;
 import io.pomelo.client.TopicSettings;
 import io.pomelo.client.Transaction;
+import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.metadata.BacklogPolicy;
+import io.pomelo.simulation.cluster.Machine;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A topic's limits must not delete a message that its consumers had no chance to handle. */
 class DropPolicyScenarioTest {
@@ -43,6 +49,58 @@ class DropPolicyScenarioTest {
 
     split.startConsumer(ConsumerBuilder::ordered);
     assertThat(split.collectBodies()).containsExactly("created", "paid");
+  }
+
+  @Test
+  void restartAfterTheDecisionExpiresNoReleasedMessage() {
+    alterTopic(TopicSettings.NONE.withRetention(Duration.ofSeconds(30)));
+    Transaction transaction = sendBehindTransaction(/* isMove= */ true);
+    scenario.runForMs(40_000);
+    scenario.awaitResult(transaction.commitAsync());
+    try (Outage _ = scenario.beginMajorityOutage()) {
+      scenario.cluster.getMachines().forEach(Machine::killProcess);
+      scenario.awaitRecovery();
+    }
+    scenario.runForMs(12_000);
+
+    split.startConsumer(ConsumerBuilder::ordered);
+    assertThat(split.collectBodies()).containsExactly("created", "paid");
+  }
+
+  @Test
+  void pendingTimersOfAnotherTopicDoNotMakeADropTopicRefuse() {
+    alterTopic(DROP);
+    split.createSubscription();
+    // With a queue in each group, half of its messages reach the group of the other topic.
+    ScriptedTopic timers = new ScriptedTopic(scenario, "reminders", 2);
+    for (int count = 0; count < 200; count++) {
+      timers.sendMessages(
+          timers.listKeys().stream()
+              .map(
+                  key ->
+                      timers.buildMessage(LARGE_BODY).key(key).delay(Duration.ofHours(1)).build())
+              .toList());
+      scenario.runForMs(40);
+    }
+    scenario.runForMs(15_000);
+
+    assertThatCode(() -> sendLargeBodies(500)).doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @EnumSource(BacklogPolicy.class)
+  void redeliveryOverlapsNoCallOfItsKey(BacklogPolicy policy) {
+    alterTopic(TopicSettings.NONE.withBacklogPolicy(policy));
+
+    assertThat(redeliverDuringCall()).containsExactly("2", "1", "2");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "core-redelivery-overlaps-key-in-drop-topic", message = "end of the calls")
+  void redeliveredCopyOverlapsNoCallOfItsKey() {
+    alterTopic(TopicSettings.NONE.withRetention(Duration.ofSeconds(1)));
+
+    assertThat(redeliverDuringCall()).as("end of the calls").startsWith("2");
   }
 
   @Test
@@ -76,7 +134,7 @@ class DropPolicyScenarioTest {
   }
 
   @Test
-  void redeliveryKeepsItsLetterUntilAConsumerCanReadACopy() {
+  void redeliveryKeepsItsLetterUntilAConsumerRuns() {
     alterTopic(DROP.withBacklogQuotaBytes(2 << 20));
     split.createSubscription();
     String letterId =
@@ -97,12 +155,27 @@ class DropPolicyScenarioTest {
     assertThat(split.collectBodies()).containsExactly("invalid");
   }
 
+  /** Redelivers "1" inside the call for "2", and returns the bodies in the order of their ends. */
+  private List<String> redeliverDuringCall() {
+    split.createSubscription();
+    String letterId =
+        split.addDeadLetter(scenario.awaitResult(split.topic.startSend("1")).getMessageId());
+    scenario.runForMs(10_000);
+    alterTopic(TopicSettings.NONE.withRetention(Duration.ofDays(1)));
+    split.sendBodies("2");
+    scenario.awaitResult(split.runDuringCall(14_000, () -> startRedelivery(letterId)));
+    return split.collectBodies();
+  }
+
   private void redeliverLetter(String letterId) {
-    scenario.awaitResult(
-        split
-            .admin
-            .getDeadLetters()
-            .resolveDeadLettersAsync(NAME, List.of(letterId), Resolution.REDELIVER));
+    scenario.awaitResult(startRedelivery(letterId));
+  }
+
+  private CompletableFuture<Void> startRedelivery(String letterId) {
+    return split
+        .admin
+        .getDeadLetters()
+        .resolveDeadLettersAsync(NAME, List.of(letterId), Resolution.REDELIVER);
   }
 
   private Transaction sendBehindTransaction(boolean isMove) {

@@ -53,6 +53,7 @@ public final class GroupState {
   private final ReplicatedLog log;
   private final SubscriptionRegistry registry;
   private final GrantSuspensions suspensions;
+  private final RecentRedeliveries redeliveries;
   private final QueueTable queueTable;
   private final QueueIndexStore indexStore;
   private final GroupDirectory directory;
@@ -66,6 +67,7 @@ public final class GroupState {
     registry = new SubscriptionRegistry(context, checkpoint);
 
     suspensions = new GrantSuspensions(checkpoint);
+    redeliveries = new RecentRedeliveries(context.clock());
     assigner =
         new QueueAssigner(
             subscription ->
@@ -446,6 +448,10 @@ public final class GroupState {
 
   SubscriptionRegistry getRegistry() {
     return registry;
+  }
+
+  public RecentRedeliveries getRedeliveries() {
+    return redeliveries;
   }
 
   QueueTable getQueueTable() {

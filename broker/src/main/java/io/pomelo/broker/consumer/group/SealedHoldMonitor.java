@@ -27,8 +27,9 @@ import java.util.stream.IntStream;
  * Learns whether the predecessors of this group's queues still hold keys for open transactions.
  * Such a key's later messages are visible in a successor, but no consumer may handle them yet.
  *
- * <p>A sealed queue gets no new transaction, so one answer without keys is final. Followers ask
- * too, so that a new leader knows when the keys were released.
+ * <p>A sealed queue gets no new transaction, so one answer without keys is final. The keys count as
+ * released at that answer, because a restarted node knows no earlier time. Followers ask too, so
+ * that an election does not move it.
  */
 public final class SealedHoldMonitor {
   private static final long RESPONSE_TIMEOUT_MS = 500;
@@ -41,7 +42,6 @@ public final class SealedHoldMonitor {
     long sealedVersion;
 
     int pendingBatchCount;
-    boolean hasHeldKeys;
     OptionalLong releaseMs = OptionalLong.empty();
   }
 
@@ -61,7 +61,8 @@ public final class SealedHoldMonitor {
 
   /**
    * Returns for how long no predecessor of the topic's local queues has held a key: 0 if one may
-   * still do so, and {@link Long#MAX_VALUE} if this node has seen none.
+   * still do so, and {@link Long#MAX_VALUE} if they have had no predecessor since this node's
+   * start.
    */
   public long getReleaseAgeMs(int topicId) {
     updateTopics();
@@ -161,18 +162,14 @@ public final class SealedHoldMonitor {
     boolean hasHeldKeys =
         response.queues().stream().anyMatch(queue -> !queue.listPendingKeys().isEmpty());
     delayNextRequest(hasHeldKeys ? REQUEST_INTERVAL_MS : 0);
-    TopicHolds holds = holdsByTopicId.get(batch.topicId());
-    if (hasHeldKeys && holds != null) {
-      holds.hasHeldKeys = true;
-    } else if (pendingBatches.removeLastOccurrence(batch)) {
+    if (!hasHeldKeys && pendingBatches.removeLastOccurrence(batch)) {
       completeBatch(batch);
     }
   }
 
   private void completeBatch(Batch batch) {
     TopicHolds holds = holdsByTopicId.get(batch.topicId());
-    if (holds != null && --holds.pendingBatchCount == 0 && holds.hasHeldKeys) {
-      holds.hasHeldKeys = false;
+    if (holds != null && --holds.pendingBatchCount == 0) {
       holds.releaseMs = OptionalLong.of(context.clock().getMonotonicMs());
     }
   }

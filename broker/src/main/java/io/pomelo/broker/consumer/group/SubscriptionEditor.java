@@ -87,9 +87,11 @@ final class SubscriptionEditor {
           "consumer group '%s' has an SQL filter, which may skip the message"
               .formatted(change.subscription().consumerGroup()));
     }
-    // The acknowledged messages behind the original would count as backlog, and displace it.
+    // RecentRedeliveries protects the original only for as long as a running member needs.
     TopicMetadata topic = state.getQueueTable().findTopicById(change.subscription().topicId());
-    if (topic != null && topic.config().backlogPolicy() == BacklogPolicy.DROP) {
+    if (topic != null
+        && topic.config().backlogPolicy() == BacklogPolicy.DROP
+        && subscription.getMembers().isEmpty()) {
       throw new PomeloException(
           ErrorCode.SUBSCRIPTION_CONFLICT,
           "topic '%s' has the backlog-policy drop, which may delete the message before its delivery"
@@ -160,6 +162,9 @@ final class SubscriptionEditor {
     if (change.action() != Action.ACKNOWLEDGE) {
       // An expiry that was computed from the earlier watermarks must not take effect.
       directory.incrementSubscriptionVersion(change.subscription().topicId());
+    }
+    if (change.action() == Action.REDELIVER) {
+      state.getRedeliveries().recordRedelivery(change.subscription().topicId());
     }
     if (change.action() == Action.RESET) {
       state.getRegistry().recordReset(change.subscription());
