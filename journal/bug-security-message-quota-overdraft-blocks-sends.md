@@ -1,10 +1,11 @@
-# One batch overdraws a send quota, and later sends fail
-
-Open, without an attempt.
+# One batch overdrew a send quota, and later sends failed
 
 - **Found by:** an independent model that tested security.
-- **Symptom:** A quota of 20 messages/s accepts 4,000 at once, and then refuses the credential's sends for 200 s.
-- **Cause:** `Account.chargeSend` admits a batch of any size while one token is left.
-- **Test:** `AccountTest.largeBatchDoesNotBlockLaterSends`, which is expected to fail.
-- **Design:** The refusal must name the permitted count, and the client must rebuild its batches. A bound on the overdraft alone would let
-  large batches escape the quota. Released clients cannot split a batch.
+- **Symptom:** A quota of 20 messages/s accepted 4,000 at once, and then refused the credential's sends for 200 s.
+- **Cause:** `Account.chargeSend` admitted a batch of any size while one token was left.
+- **Fix:** The node refuses a native batch above one burst once, and names the limit. The client then splits its batches. What cannot be split still passes,
+  but its excess is a debt that only unused tokens repay, and that blocks only further such charges.
+- **Elsewhere:** The byte quota, and Remoting and gRPC batches, use the same `Quota`.
+- **Rejected:** Refusing such a batch for good would stop released clients and large transactions. Forgiving the excess would let large batches escape the quota.
+- **Test:** `AccountTest#largeBatchDoesNotBlockLaterSends` and `#largeBatchesAndSmallSendsShareTheRate`, `AuthorizationTest#batchAboveABurstIsRefusedOnceWithItsLimit`, and `ProducerFailureTest#batchesAboveAQuotaAreSplitInOrder`.
+- **Cost:** A released client needs one more round trip for each such batch. While small sends use the whole quota, a second large one is refused.

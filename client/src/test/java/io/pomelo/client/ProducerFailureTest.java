@@ -11,6 +11,8 @@ import io.pomelo.client.runtime.MemoryNode;
 import io.pomelo.protocol.Encodable;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.producer.BatchLimit;
+import io.pomelo.protocol.producer.ProduceBatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -256,6 +258,37 @@ class ProducerFailureTest {
 
     cluster.awaitResult(sendInOwnBatch(KEY, "second"));
     assertThat(group.listBodies()).containsExactly("second");
+  }
+
+  @Test
+  void batchesAboveAQuotaAreSplitInOrder() {
+    BatchLimit limit = new BatchLimit(20, Integer.MAX_VALUE);
+    cluster.scripts.put(
+        FrameType.PRODUCE,
+        (request, body, handler) -> {
+          if (limit.isExceededBy(ProduceBatch.getRecordCount(body), 0)) {
+            request.sendError(ErrorCode.OVERLOADED, limit.formatMessage());
+          } else {
+            request.sendResponse(handler.get());
+          }
+        });
+    List<String> bodies = new ArrayList<>();
+    List<CompletableFuture<SendResult>> sends = new ArrayList<>();
+    firstLeader.pause();
+    for (int batchSize : List.of(5, 100, 1, 70)) {
+      for (int index = 0; index < batchSize; index++) {
+        bodies.add("message-" + bodies.size());
+        sends.add(producer.sendAsync(createMessage(KEY, "message-" + sends.size())));
+      }
+      cluster.runtime.advanceMs(10);
+    }
+    firstLeader.resume();
+
+    for (int index = 0; index < sends.size(); index++) {
+      assertThat(cluster.awaitResult(sends.get(index)).getMessageId())
+          .endsWith("-" + group.records.get(index).position());
+    }
+    assertThat(group.listBodies()).isEqualTo(bodies);
   }
 
   @Test

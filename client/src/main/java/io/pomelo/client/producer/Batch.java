@@ -10,6 +10,7 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Frames;
+import io.pomelo.protocol.producer.BatchLimit;
 import io.pomelo.protocol.producer.PacedProduceResponse;
 import io.pomelo.protocol.producer.ProduceBatch;
 import io.pomelo.protocol.producer.ProduceResponse;
@@ -17,6 +18,7 @@ import io.pomelo.protocol.producer.ProduceResponse.Rejection;
 import io.pomelo.protocol.producer.StoredAttempt;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -90,6 +92,31 @@ final class Batch {
     requiredMetadataVersion = Math.max(requiredMetadataVersion, route.getRequiredMetadataVersion());
     minRoutingVersion = Math.min(minRoutingVersion, route.getMetadataVersion());
     registerSend(send);
+  }
+
+  /** Returns whether the batch exceeds {@code limit}, and has more than one send. */
+  boolean needsSplit(BatchLimit limit) {
+    return sends.size() > 1
+        && limit.isExceededBy(recordCount, ProduceBatch.HEADER_SIZE + getRecordBytes());
+  }
+
+  /** Moves the first send, and as many more as {@code limit} allows, to a new batch. */
+  Batch removePrefix(BatchLimit limit) {
+    Batch prefix = new Batch(records.alloc(), 0);
+    prefix.requiredMetadataVersion = requiredMetadataVersion;
+    prefix.minRoutingVersion = minRoutingVersion;
+    for (PendingSend send : sends) {
+      if (!prefix.sends.isEmpty()
+          && limit.isExceededBy(
+              prefix.recordCount + send.getMessages().size(),
+              ProduceBatch.HEADER_SIZE + prefix.getRecordBytes() + send.getRecordBytes())) {
+        break;
+      }
+      prefix.records.writeBytes(records, prefix.records.writerIndex(), send.getRecordBytes());
+      prefix.registerSend(send);
+    }
+    removeSends(new HashSet<>(prefix.sends)::contains);
+    return prefix;
   }
 
   /** Removes the sends that match {@code filter}, which sees each send once, in order. */

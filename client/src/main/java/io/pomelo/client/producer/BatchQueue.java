@@ -1,6 +1,7 @@
 package io.pomelo.client.producer;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.pomelo.protocol.producer.BatchLimit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -65,7 +66,10 @@ final class BatchQueue extends SendQueue {
     return satisfied;
   }
 
-  Batch takeBatch() {
+  Batch takeBatch(BatchLimit limit) {
+    if (batches.element().needsSplit(limit)) {
+      return batches.element().removePrefix(limit);
+    }
     previousBatchBytes = batches.element().getRecordBytes();
     return batches.remove();
   }

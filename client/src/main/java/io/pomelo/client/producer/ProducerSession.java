@@ -16,6 +16,7 @@ import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.Units;
 import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.producer.BatchLimit;
 import io.pomelo.protocol.producer.ClockReading;
 import io.pomelo.protocol.producer.CloseSessionRequest;
 import io.pomelo.protocol.producer.OpenSessionRequest;
@@ -57,6 +58,9 @@ final class ProducerSession {
    * expired and its connection is broken too, the outcome of that batch could not be established.
    */
   private static final long IDLE_NANOS_BEFORE_CONFIRMATION = Duration.ofSeconds(10).toNanos();
+
+  /** A quota may have been raised after this time. */
+  private static final long BATCH_LIMIT_NANOS = Duration.ofSeconds(30).toNanos();
 
   private static final class SequencedBatch {
     final Batch batch;
@@ -119,6 +123,11 @@ final class ProducerSession {
 
   private boolean closed;
 
+  /** What the credential's quotas allow, as of the last refusal that stated it. */
+  private BatchLimit batchLimit = BatchLimit.NONE;
+
+  private long batchLimitEndNanos;
+
   /** Set while rejected sends wait for the metadata that names their queues' successors. */
   private boolean loadingSuccessors;
 
@@ -169,6 +178,12 @@ final class ProducerSession {
     if (retryPending) {
       return false;
     }
+    if (requestsInFlight == 0 && !window.isEmpty() && needsSplit(window.element())) {
+      returnWindow();
+    }
+    if (window.isEmpty() && nowNanos - batchLimitEndNanos > 0) {
+      batchLimit = BatchLimit.NONE;
+    }
     if (window.isEmpty() && nowNanos - lastActiveNanos > IDLE_NANOS_BEFORE_CONFIRMATION) {
       epochConfirmed = false;
     }
@@ -191,6 +206,10 @@ final class ProducerSession {
       if (!entry.transmitted && hasExpired(entry.batch, nowNanos)) {
         return false;
       }
+      // It is split once it is the oldest, because only then is it known not to be stored.
+      if (needsSplit(entry)) {
+        return false;
+      }
       if (!entry.transmitted && mayTransmitAfter(requestsInFlight, byteCount)) {
         transmitBatch(entry, nowNanos);
       }
@@ -204,7 +223,7 @@ final class ProducerSession {
     }
     while (failedSends.isEmpty() && mayTransmitAfter(window.size(), byteCount)) {
       Optional<Batch> batch =
-          buffer.takeBatch(groupId, batchPacer.selectDemand(window.size(), nowNanos));
+          buffer.takeBatch(groupId, batchPacer.selectDemand(window.size(), nowNanos), batchLimit);
       if (batch.isEmpty()) {
         return true;
       }
@@ -217,6 +236,10 @@ final class ProducerSession {
       }
     }
     return false;
+  }
+
+  private boolean needsSplit(SequencedBatch entry) {
+    return !entry.transmitted && !entry.possiblyStored && entry.batch.needsSplit(batchLimit);
   }
 
   private boolean hasExpired(Batch batch, long timeNanos) {
@@ -377,6 +400,14 @@ final class ProducerSession {
   private void handleFailure(SequencedBatch entry, RequestException failure) {
     entry.transmitted = false;
     entry.possiblyStored |= failure.isOutcomeUnknown();
+    if (failure.getErrorCode() == ErrorCode.OVERLOADED) {
+      BatchLimit.parseMessage(failure.getMessage())
+          .ifPresent(
+              limit -> {
+                batchLimit = limit;
+                batchLimitEndNanos = runtime.getClock().getMonotonicNanos() + BATCH_LIMIT_NANOS;
+              });
+    }
     // A permanent failure of a later batch recurs when that batch is the oldest.
     if (failure.isRetryable() || !entry.equals(window.element())) {
       requestRetry(failure);

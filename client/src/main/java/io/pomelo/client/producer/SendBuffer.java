@@ -10,6 +10,7 @@ import io.pomelo.client.runtime.ClientRuntime;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.metadata.ClusterMetadata;
+import io.pomelo.protocol.producer.BatchLimit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -108,12 +109,12 @@ final class SendBuffer {
   }
 
   /** Takes the group's first batch if it satisfies {@code demand}, and notifies later if not. */
-  Optional<Batch> takeBatch(int groupId, Demand demand) {
+  Optional<Batch> takeBatch(int groupId, Demand demand, BatchLimit limit) {
     return callLocked(
         () -> {
           BatchQueue queue = getQueue(groupId);
           return !layout.isOutdated(groupId) && queue.checkDemand(demand)
-              ? Optional.of(queue.takeBatch())
+              ? Optional.of(queue.takeBatch(limit))
               : Optional.empty();
         });
   }

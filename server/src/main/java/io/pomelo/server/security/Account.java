@@ -3,6 +3,7 @@ package io.pomelo.server.security;
 import io.pomelo.protocol.Clock;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.producer.BatchLimit;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.protocol.security.StoredCredential;
 import java.util.Set;
@@ -18,6 +19,7 @@ final class Account {
   private final Quota messages;
   private final Quota bytes;
   private final Quota requests;
+  private final BatchLimit batchLimit;
 
   Account(StoredCredential credential, Set<String> secretHashes, int groupId, Clock clock) {
     this.credential = credential;
@@ -27,6 +29,7 @@ final class Account {
     messages = new Quota(clock, credential.quotas().messagesPerSecond());
     bytes = new Quota(clock, credential.quotas().bytesPerSecond());
     requests = new Quota(clock, credential.quotas().requestsPerSecond());
+    batchLimit = new BatchLimit(messages.getBurstCount(), bytes.getBurstCount());
   }
 
   StoredCredential getCredential() {
@@ -52,20 +55,24 @@ final class Account {
             permission -> principal.isPermitted(permission.privilege(), permission.pattern()));
   }
 
+  BatchLimit getBatchLimit() {
+    return batchLimit;
+  }
+
   void chargeSend(int messageCount, int byteCount) {
-    checkQuota(messages, credential.quotas().messagesPerSecond(), "messages");
-    checkQuota(bytes, credential.quotas().bytesPerSecond(), "bytes");
+    checkQuota(messages, messageCount, credential.quotas().messagesPerSecond(), "messages");
+    checkQuota(bytes, byteCount, credential.quotas().bytesPerSecond(), "bytes");
     messages.takeTokens(messageCount);
     bytes.takeTokens(byteCount);
   }
 
   void chargeRequest() {
-    checkQuota(requests, credential.quotas().requestsPerSecond(), "requests");
+    checkQuota(requests, 1, credential.quotas().requestsPerSecond(), "requests");
     requests.takeTokens(1);
   }
 
-  private void checkQuota(Quota quota, long ratePerSecond, String unit) {
-    if (quota.isExhausted()) {
+  private void checkQuota(Quota quota, long count, long ratePerSecond, String unit) {
+    if (!quota.allowsCharge(count)) {
       throw new PomeloException(
           ErrorCode.OVERLOADED,
           "credential '%s' exceeds its quota of %d %s per second"

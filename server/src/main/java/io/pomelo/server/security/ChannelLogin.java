@@ -6,17 +6,27 @@ import io.netty.handler.ssl.SslHandler;
 import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.frame.FrameType;
+import io.pomelo.protocol.producer.BatchLimit;
 import io.pomelo.protocol.producer.ProduceBatch;
 import io.pomelo.protocol.security.AuthenticateRequest;
 import io.pomelo.protocol.security.ConnectionLogin;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.protocol.security.Secret;
+import java.util.LinkedHashSet;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The identity of one client connection to a secured node. */
 public final class ChannelLogin implements ConnectionLogin {
+  private static final int MAX_REFUSED_BATCHES = 1024;
+
+  private record BatchId(long sessionId, int epoch, long sequence) {}
+
+  /** Belongs to the connection's network thread. */
+  private final SequencedSet<BatchId> refusedBatches = new LinkedHashSet<>();
+
   private final Channel channel;
   private final AccountRegistry registry;
   private final UnauthenticatedChannels unauthenticatedChannels;
@@ -99,7 +109,9 @@ public final class ChannelLogin implements ConnectionLogin {
     Account current = getValidAccount();
     switch (type) {
       case PRODUCE -> {
-        current.chargeSend(ProduceBatch.decode(body.slice()).recordCount(), body.readableBytes());
+        ProduceBatch batch = ProduceBatch.decode(body.slice());
+        checkBatchLimit(current, batch, body.readableBytes());
+        current.chargeSend(batch.recordCount(), body.readableBytes());
         current.getProduceFilter().markDeniedRecords(body, registry.getMetadata());
       }
       // Refusing these would end leases, or stall streams, whose updates are not repeated.
@@ -107,6 +119,25 @@ public final class ChannelLogin implements ConnectionLogin {
       // Deliveries have no quota.
       case FETCH -> {}
       default -> current.chargeRequest();
+    }
+  }
+
+  /**
+   * Refuses a batch above a burst once, so that its sender can split it. If the same batch returns,
+   * it cannot be split: it is one transaction, may be stored already, or is of an earlier release.
+   */
+  private void checkBatchLimit(Account current, ProduceBatch batch, int byteCount) {
+    BatchLimit limit = current.getBatchLimit();
+    if (batch.recordCount() > 1
+        && limit.isExceededBy(batch.recordCount(), byteCount)
+        && refusedBatches.add(new BatchId(batch.sessionId(), batch.epoch(), batch.sequence()))) {
+      if (refusedBatches.size() > MAX_REFUSED_BATCHES) {
+        refusedBatches.removeFirst();
+      }
+      throw new PomeloException(
+          ErrorCode.OVERLOADED,
+          "credential '%s' exceeds its quota: %s"
+              .formatted(current.getCredential().name(), limit.formatMessage()));
     }
   }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.pomelo.protocol.ErrorCode;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.ManualClock;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.metadata.NodeMetadata;
@@ -39,9 +38,6 @@ class AccountTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "security-message-quota-overdraft-blocks-sends",
-      message = "exceeds its quota of 20 messages")
   void largeBatchDoesNotBlockLaterSends() {
     Account account =
         new Account(
@@ -59,5 +55,24 @@ class AccountTest {
     clock.advanceMs(5000);
 
     assertThatCode(() -> account.chargeSend(1, 1)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void largeBatchesAndSmallSendsShareTheRate() {
+    Quota quota = new Quota(clock, 20);
+    long chargedCount = 0;
+    for (int second = 0; second < 1000; second++) {
+      for (int count : List.of(400, 10)) {
+        boolean isAllowed = quota.allowsCharge(count);
+        if (isAllowed) {
+          quota.takeTokens(count);
+          chargedCount += count;
+        }
+        assertThat(isAllowed || count == 400).isTrue();
+        clock.advanceMs(500);
+      }
+    }
+
+    assertThat(chargedCount).isBetween(19_000L, 20_420L);
   }
 }

@@ -43,6 +43,7 @@ import io.pomelo.protocol.consumer.StreamClosed;
 import io.pomelo.protocol.consumer.StreamQueue;
 import io.pomelo.protocol.consumer.TopicSubscription;
 import io.pomelo.protocol.consumer.UpdateStreamRequest;
+import io.pomelo.protocol.frame.ErrorResponse;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Frames;
 import io.pomelo.protocol.growth.CompleteHandoversRequest;
@@ -68,6 +69,7 @@ import io.pomelo.protocol.metadata.RaiseQueueCountRequest;
 import io.pomelo.protocol.metadata.TopicConfig;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.node.NodeStatusRequest;
+import io.pomelo.protocol.producer.BatchLimit;
 import io.pomelo.protocol.producer.CloseSessionRequest;
 import io.pomelo.protocol.producer.LeaderTime;
 import io.pomelo.protocol.producer.OpenSessionRequest;
@@ -367,6 +369,36 @@ class AuthorizationTest {
         assertThat(other.getLastBody().toString(UTF_8)).doesNotContain("order-1");
       }
       assertThat(StreamClosed.decode(other.getLastBody()).errorCode()).isEqualTo(PERMISSION_DENIED);
+    }
+  }
+
+  @Test
+  void batchAboveABurstIsRefusedOnceWithItsLimit() throws IOException {
+    HostPort leader = cluster.awaitLeader();
+    Credentials credentials = cluster.createCredential("produce=" + topic);
+    cluster
+        .admin
+        .getCredentials()
+        .setQuotas(
+            credentials.getName(),
+            new Quotas(2, Quotas.UNCHANGED, Quotas.UNCHANGED, Quotas.UNCHANGED));
+    try (RawConnection connection = cluster.openConnection(leader, credentials)) {
+      long sessionId = openSession(connection);
+      int queueId = getQueueId();
+      Encodable batch =
+          target -> {
+            new ProduceBatch(sessionId, 0, 1, 0, 0, 3).encode(target);
+            for (int index = 0; index < 3; index++) {
+              new RecordContent("", "", Map.of(), new byte[1])
+                  .writeRecord(target, queueId, 0, 0, 0);
+            }
+          };
+
+      assertThat(connection.sendRequest(FrameType.PRODUCE, batch)).isEqualTo(ErrorCode.OVERLOADED);
+      assertThat(BatchLimit.parseMessage(ErrorResponse.decode(connection.getLastBody()).message()))
+          .map(BatchLimit::messageCount)
+          .contains(2);
+      assertThat(connection.sendRequest(FrameType.PRODUCE, batch)).isEqualTo(ErrorCode.NONE);
     }
   }
 

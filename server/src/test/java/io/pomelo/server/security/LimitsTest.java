@@ -106,14 +106,18 @@ class LimitsTest {
     Quota bucket = new Quota(clock, 100);
     clock.advanceMs(60_000);
     bucket.takeTokens(99);
-    assertThat(bucket.isExhausted()).isFalse();
+    assertThat(bucket.allowsCharge(201)).isTrue();
 
     bucket.takeTokens(201);
 
-    clock.advanceMs(1990);
-    assertThat(bucket.isExhausted()).isTrue();
+    clock.advanceMs(990);
+    assertThat(bucket.allowsCharge(1)).isFalse();
     clock.advanceMs(30);
-    assertThat(bucket.isExhausted()).isFalse();
+    assertThat(bucket.allowsCharge(1)).isTrue();
+    clock.advanceMs(1970);
+    assertThat(bucket.allowsCharge(201)).isFalse();
+    clock.advanceMs(30);
+    assertThat(bucket.allowsCharge(201)).isTrue();
   }
 
   private static EmbeddedChannel createChannel(int hostNumber) {
