@@ -7,5 +7,8 @@
   17 s.
 - **Test:** `EarlyExpiryTest#deletedTopicFreesItsSpaceBehindOlderMessages`.
 
-Cost: deletions cause a scan of all indexes, at most every 10 s. Open, by reading: log that is more than half live stays, and so does all of it on a node that
-restarts within 10 s. Both are freed under disk pressure.
+Cost: deletions cause a scan of all indexes, at most every 10 s. Log that is more than half live stays until there is disk pressure, because
+copying it would cost more than it frees.
+
+A node that restarted within 10 s of the deletion forgot its pass, which was found by reading. Its checkpoints now record the pending pass
+(`#deletedTopicFreesItsSpaceOnANodeThatRestartsMeanwhile`).

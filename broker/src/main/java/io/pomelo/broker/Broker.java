@@ -128,7 +128,7 @@ public final class Broker implements StateMachine, RequestHandler {
     sessions = new SessionTable(context, checkpoint, transactions);
     liveRecords = new LiveRecords(dispatcher, transactions, timers, queues, compacted);
     diskUsage = new DiskUsage(context, queues, timers, compacted, liveRecords);
-    compaction = new CompactionService(context, compacted, liveRecords, diskUsage);
+    compaction = new CompactionService(context, checkpoint, compacted, liveRecords, diskUsage);
     BacklogQuotas quotas = new BacklogQuotas(context, checkpoint);
     KeyUsageTracker keyUsage = new KeyUsageTracker(context, checkpoint, queues);
     stores =

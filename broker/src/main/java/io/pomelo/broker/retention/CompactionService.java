@@ -1,8 +1,10 @@
 package io.pomelo.broker.retention;
 
+import io.netty.buffer.ByteBuf;
 import io.pomelo.broker.core.BrokerComponent;
 import io.pomelo.broker.core.BrokerContext;
 import io.pomelo.protocol.RecoveryEvent;
+import io.pomelo.storage.checkpoint.Checkpoint;
 import io.pomelo.storage.checkpoint.CheckpointBuilder;
 import io.pomelo.storage.compaction.CompactedStore;
 import io.pomelo.storage.compaction.CompactionGoal;
@@ -59,6 +61,9 @@ public final class CompactionService implements BrokerComponent {
   /** Without a shortage, such a pass copies at most as much as it frees. */
   private static final double DELETION_COPY_COST = 1;
 
+  /** Local: the position of a deletion whose pass this replica has not finished. */
+  private static final String DELETION_SECTION = "deletion-pass";
+
   private static final long NO_PASS = Long.MAX_VALUE;
 
   /** A live record that no replica can read fails each pass toward a required position. */
@@ -97,7 +102,11 @@ public final class CompactionService implements BrokerComponent {
   private long deletionResumeMs = Long.MIN_VALUE;
 
   public CompactionService(
-      BrokerContext context, CompactedStore store, LiveRecords liveRecords, DiskUsage diskUsage) {
+      BrokerContext context,
+      Checkpoint checkpoint,
+      CompactedStore store,
+      LiveRecords liveRecords,
+      DiskUsage diskUsage) {
     this.context = context;
     this.store = store;
     this.liveRecords = liveRecords;
@@ -107,12 +116,18 @@ public final class CompactionService implements BrokerComponent {
     passEndMs = nextCheckMs;
     nextRequiredPassMs = nextCheckMs;
     liveRecords.addDeletionListener(
-        () -> {
-          finalDeletionPassMs = readMonotonicMs() + DELETION_PASS_DELAY_MS;
-          deletionPassMs = Math.min(deletionPassMs, finalDeletionPassMs);
-          deletionPosition = context.dispatcher().getCommandPosition();
-        });
+        () -> scheduleDeletionPass(context.dispatcher().getCommandPosition()));
+    ByteBuf section = checkpoint.getSection(DELETION_SECTION);
+    if (section != null) {
+      scheduleDeletionPass(section.readLong());
+    }
     releaseTimeMs = nextCheckMs - RECENT_RELEASE_MS;
+  }
+
+  private void scheduleDeletionPass(long position) {
+    finalDeletionPassMs = readMonotonicMs() + DELETION_PASS_DELAY_MS;
+    deletionPassMs = Math.min(deletionPassMs, finalDeletionPassMs);
+    deletionPosition = position;
   }
 
   /** Compacts the log below {@code position}, even if that frees nothing. */
@@ -153,6 +168,9 @@ public final class CompactionService implements BrokerComponent {
   @Override
   public void captureCheckpoint(CheckpointBuilder builder) {
     store.captureCheckpoint(builder, context.dispatcher().getCommandPosition());
+    if (deletionPassMs != NO_PASS || (pass != null && followsDeletion)) {
+      context.addSection(builder, DELETION_SECTION, target -> target.writeLong(deletionPosition));
+    }
   }
 
   @Override

@@ -162,6 +162,22 @@ class EarlyExpiryTest {
   }
 
   @Test
+  void deletedTopicFreesItsSpaceOnANodeThatRestartsMeanwhile() {
+    brokers.sendTraffic(0.03);
+    sendOrders(0.4);
+    SimulatedNode<Broker> follower = brokers.findFollower();
+    MemoryFileSystem disk = follower.getFileSystem();
+    long expectedBytes = disk.getUsedBytes() - BUDGET_BYTES / 3;
+
+    deleteTopic(orders);
+    group.runFor(7000);
+    follower.kill();
+    follower.start();
+
+    group.runUntil("the space is free", 60_000, () -> disk.getUsedBytes() < expectedBytes);
+  }
+
+  @Test
   void laterDeletionsDoNotPostponeFreeingATopic() {
     brokers.sendTraffic(0.03);
     sendOrders(0.4);
