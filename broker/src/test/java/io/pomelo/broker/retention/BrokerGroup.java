@@ -69,7 +69,23 @@ public final class BrokerGroup implements BrokerEndpoint {
   }
 
   public BrokerGroup(ScrubOptions scrub) {
-    group = new SimulatedGroup<>(1, 3, OPTIONS.withScrub(scrub), BrokerGroup::createFactory);
+    this(OPTIONS.withScrub(scrub), OPTIONS.withScrub(scrub));
+  }
+
+  /** Restarts the nodes with the usual options after they have created their logs. */
+  BrokerGroup(ReplicaOptions creationOptions) {
+    this(creationOptions, OPTIONS);
+  }
+
+  private BrokerGroup(ReplicaOptions creationOptions, ReplicaOptions options) {
+    group = new SimulatedGroup<>(1, 3, creationOptions, BrokerGroup::createFactory);
+    if (!options.equals(creationOptions)) {
+      group.runFor(3000);
+      group.getNodes().forEach(SimulatedNode::kill);
+      group.setOptions(options);
+      group.getNodes().forEach(SimulatedNode::start);
+      group.runFor(3000);
+    }
     producer = new TestProducer(this, "checkout");
     traffic = createTopic("traffic", TopicConfig.DEFAULT);
     group.setStepListener(

@@ -2,10 +2,8 @@ package io.pomelo.broker.retention;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pomelo.broker.Broker;
 import io.pomelo.broker.TestMessage;
 import io.pomelo.broker.TestProducer;
-import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.RecordingConnection;
 import io.pomelo.protocol.metadata.BacklogPolicy;
@@ -16,7 +14,6 @@ import io.pomelo.protocol.producer.ProduceResponse;
 import io.pomelo.protocol.timer.CancelTimersRequest;
 import io.pomelo.protocol.timer.CancelTimersRequest.Timer;
 import io.pomelo.raft.config.ReplicaOptions;
-import io.pomelo.raft.simulation.SimulatedGroup;
 import io.pomelo.storage.log.LogOptions;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,13 +103,11 @@ class SendRefusalTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "storage-lowered-disk-budget-refuses-sends", message = "Sends are refused")
   void segmentsOfALargerBudgetLeaveSpaceForSends() {
     LogOptions log = new LogOptions(BUDGET_BYTES / 8, 128 << 10, 4, /* directIo= */ true);
-    SimulatedGroup<Broker> group =
-        new SimulatedGroup<>(
-            1, 1, new ReplicaOptions(log, 1 << 20, 1 << 20, 1 << 20), BrokerGroup::createFactory);
+    BrokerGroup lowered = new BrokerGroup(new ReplicaOptions(log, 1 << 20, 1 << 20, 1 << 20));
 
-    assertThat(group.awaitLeader().getMachine().listHealthIssues()).isEmpty();
+    assertThat(lowered.getBroker().listHealthIssues()).isEmpty();
+    lowered.sendTraffic(3);
   }
 }

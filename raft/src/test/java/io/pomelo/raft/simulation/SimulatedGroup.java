@@ -54,7 +54,7 @@ public final class SimulatedGroup<M extends StateMachine> {
 
   private final ManualClock clock = new ManualClock();
   private final RandomGenerator random;
-  private final ReplicaOptions options;
+  private ReplicaOptions options;
   private final MachineProvider<M> machineProvider;
   private final SimulatedNetwork network;
   private final List<SimulatedNode<M>> nodes = new ArrayList<>();
@@ -209,5 +209,10 @@ public final class SimulatedGroup<M extends StateMachine> {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Sets the options of the nodes that start from now on. */
+  public void setOptions(ReplicaOptions options) {
+    this.options = options;
   }
 }

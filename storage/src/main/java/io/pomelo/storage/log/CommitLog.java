@@ -41,6 +41,7 @@ public final class CommitLog implements LogRetention, AutoCloseable {
   /** Callbacks that wait for the manifest of the current write epoch. */
   private final List<Runnable> resetCallbacks = new ArrayList<>();
 
+  private final long nominalSegmentSize;
   private int writeEpoch;
   private LogPoint submitted;
   private LogPoint durable;
@@ -77,9 +78,9 @@ public final class CommitLog implements LogRetention, AutoCloseable {
             index,
             () -> durable.endPosition(),
             this::inspectFailure);
-    this.pool = new SegmentPool(files);
-    this.preallocator =
-        new Preallocator(files, pool, options.maxRecycledSegments(), executors, clock);
+    this.nominalSegmentSize = options.getNominalSegmentSize(files.segmentSize());
+    this.pool = new SegmentPool(files, nominalSegmentSize);
+    this.preallocator = new Preallocator(files, pool, options, executors, clock);
     this.pipeline =
         new WritePipeline(
             executors,
@@ -358,8 +359,9 @@ public final class CommitLog implements LogRetention, AutoCloseable {
   @Override
   public long getSpareBytes() {
     // The first and the last segment are partly outside the log.
-    return (Preallocator.PREPARED_SEGMENT_COUNT + 2) * getSegmentSize()
-        + DiskReserve.computeFullBytes(getSegmentSize());
+    return 2 * getSegmentSize()
+        + Preallocator.PREPARED_SEGMENT_COUNT * nominalSegmentSize
+        + DiskReserve.computeFullBytes(nominalSegmentSize);
   }
 
   @Override

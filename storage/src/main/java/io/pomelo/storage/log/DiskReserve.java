@@ -34,10 +34,10 @@ public final class DiskReserve {
   private final long fullBytes;
   private long size;
 
-  DiskReserve(SegmentFiles files) throws IOException {
+  DiskReserve(SegmentFiles files, long nominalSegmentSize) throws IOException {
     this.files = files;
     file = files.directory().resolve(FILE_NAME);
-    fullBytes = computeFullBytes(files.segmentSize());
+    fullBytes = computeFullBytes(nominalSegmentSize);
     if (files.fileSystem().exists(file)) {
       refreshSize();
     }
@@ -80,7 +80,19 @@ public final class DiskReserve {
   }
 
   void releasePart() throws IOException {
-    long newSize = Math.max(0, size - Blocks.alignUp(fullBytes / PART_COUNT));
+    truncateFile(Math.max(0, size - Blocks.alignUp(fullBytes / PART_COUNT)));
+  }
+
+  /** Releases what a larger disk budget has reserved, and returns false if there is none. */
+  boolean releaseSurplus() throws IOException {
+    boolean hasSurplus = size > fullBytes;
+    if (hasSurplus) {
+      truncateFile(fullBytes);
+    }
+    return hasSurplus;
+  }
+
+  private void truncateFile(long newSize) throws IOException {
     try (FileHandle handle = files.fileSystem().open(file, OpenMode.WRITE)) {
       handle.truncate(newSize);
       size = newSize;

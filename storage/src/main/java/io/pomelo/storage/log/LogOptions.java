@@ -45,6 +45,14 @@ public record LogOptions(
         segmentSize, tailCacheBytes, maxRecycledSegments, directIo, /* concurrentMarkers= */ false);
   }
 
+  /**
+   * Returns the size from which a log with segments of {@code actualSegmentSize} derives its spare
+   * space. Its own segments may be those of a much larger disk budget.
+   */
+  long getNominalSegmentSize(long actualSegmentSize) {
+    return Math.min(segmentSize, actualSegmentSize);
+  }
+
   public LogOptions withConcurrentMarkers(boolean isEnabled) {
     return new LogOptions(segmentSize, tailCacheBytes, maxRecycledSegments, directIo, isEnabled);
   }

@@ -72,7 +72,7 @@ record MarkerPayload(SyncMarker marker, ByteBuf entries) {
     if (!entries.isReadable()) {
       return;
     }
-    try (SegmentPool pool = new SegmentPool(files);
+    try (SegmentPool pool = new SegmentPool(files, files.segmentSize());
         SegmentWriter writer = new SegmentWriter(files, pool)) {
       writer.writeEntries(entries, marker.writeEpoch());
       writer.sync();

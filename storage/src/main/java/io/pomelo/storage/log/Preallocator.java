@@ -67,6 +67,7 @@ final class Preallocator {
   private final SegmentPool pool;
   private final StorageExecutors executors;
   private final Clock clock;
+  private final long nominalSegmentSize;
   private final int maxRecycledSegments;
   private long recyclableBytes;
   private boolean isReuseExpected;
@@ -93,13 +94,15 @@ final class Preallocator {
   Preallocator(
       SegmentFiles files,
       SegmentPool pool,
-      int maxRecycledSegments,
+      LogOptions options,
       StorageExecutors executors,
       Clock clock)
       throws IOException {
     this.files = files;
     this.pool = pool;
-    this.maxRecycledSegments = maxRecycledSegments;
+    nominalSegmentSize = options.getNominalSegmentSize(files.segmentSize());
+    maxRecycledSegments =
+        (int) (options.maxRecycledSegments() * nominalSegmentSize / files.segmentSize());
     this.executors = executors;
     this.clock = clock;
     this.refreshedAtNanos = clock.getMonotonicNanos();
@@ -190,7 +193,7 @@ final class Preallocator {
     boolean isRefreshDue = startRefreshIfDue();
     long retainedSegment = files.getSegment(retainedPosition);
     boolean isRetryDue = isRefreshDue || retainedSegment != lastRetainedSegment;
-    long targetPosition = endPosition + PREPARED_SEGMENT_COUNT * files.segmentSize();
+    long targetPosition = endPosition + PREPARED_SEGMENT_COUNT * nominalSegmentSize;
     boolean isDeletionDue = clock.getMonotonicNanos() - nextDeletionNanos >= 0;
     boolean hasWork =
         switch (lastOutcome) {
@@ -206,7 +209,7 @@ final class Preallocator {
     boolean needsReserve =
         lastOutcome == StepOutcome.DISK_FULL
             && hasReserveForLog
-            && preparedPosition - endPosition < files.segmentSize() / 2;
+            && preparedPosition - endPosition < nominalSegmentSize / 2;
     if (needsReserve || (!executors.diskSpaceWaiters().isEmpty() && (hasReserve || isRetryDue))) {
       startRelease(retainedSegment, endPosition);
     } else if (hasWork && executors.diskSpaceWaiters().isEmpty()) {

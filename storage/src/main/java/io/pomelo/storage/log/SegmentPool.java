@@ -52,13 +52,17 @@ final class SegmentPool implements Closeable {
 
   private boolean isClosed;
 
-  /** The directory must have been synced since its last change. */
-  SegmentPool(SegmentFiles files) throws IOException {
+  /**
+   * The directory must have been synced since its last change.
+   *
+   * @param nominalSegmentSize see {@link LogOptions#getNominalSegmentSize}
+   */
+  SegmentPool(SegmentFiles files, long nominalSegmentSize) throws IOException {
     this.files = files;
     this.fileSystem = files.fileSystem();
     this.spareFile = files.directory().resolve(SPARE_FILE_NAME);
     this.zeros = Blocks.allocateAligned(files.getLengthInSegment(0, MAX_CHUNK_SIZE));
-    this.reserve = new DiskReserve(files);
+    this.reserve = new DiskReserve(files, nominalSegmentSize);
     this.isSpareRecycled = fileSystem.exists(spareFile);
     for (long basePosition : SegmentFiles.listBasePositions(fileSystem, files.directory())) {
       segments.add(files.getSegment(basePosition));
@@ -131,6 +135,9 @@ final class SegmentPool implements Closeable {
     }
     NavigableSet<Long> freeSegments = segments.headSet(firstRetainedSegment, false);
     completeInstallation();
+    if (reserve.releaseSurplus()) {
+      return true;
+    }
     if (getPreparedPosition(position) < targetPosition) {
       boolean needsSpace = spareHandle == null || spareHandle.getSize() < files.segmentSize();
       if (needsSpace && !freeSegments.isEmpty()) {
