@@ -178,6 +178,8 @@ final class GrowthDriver {
     // A step that another change has outdated moves nothing.
     if (step.action() == Action.MOVE_QUEUES && catalog.getUnpublishedMove() != null) {
       LOGGER.info("Moving queues of group {} to groups {}", step.ids().getFirst(), moveTargetIds);
+    } else if (step.action() == Action.MOVE_QUEUES) {
+      gate.onMoveIgnored();
     }
     if (refusal != null) {
       LOGGER.warn("Cannot move the queues of group {}: {}", step.ids().getFirst(), refusal);

@@ -41,6 +41,7 @@ final class LayoutGate {
   private @Nullable ReservationRound round;
   private long proposedBaseVersion;
   private long applyDeadlineNanos;
+  private boolean isLastProposalMove;
 
   LayoutGate(MetadataCatalog catalog, Clock clock) {
     this.catalog = catalog;
@@ -99,6 +100,16 @@ final class LayoutGate {
     round = null;
   }
 
+  /**
+   * Ends the wait for the version of a move that had no effect. Otherwise only another change would
+   * end it, and that change would outdate the next attempt too.
+   */
+  void onMoveIgnored() {
+    if (isLastProposalMove) {
+      applyDeadlineNanos = clock.getMonotonicNanos();
+    }
+  }
+
   /** Fails the changes that are not proposed yet, when leadership is lost. */
   void failChanges() {
     PomeloException failure =
@@ -127,6 +138,7 @@ final class LayoutGate {
   private @Nullable PomeloException proposeChange(Change change) {
     proposedBaseVersion = catalog.getMetadata().getVersion();
     applyDeadlineNanos = clock.getMonotonicNanos() + APPLY_TIMEOUT_NANOS;
+    isLastProposalMove = change.sourceGroupId() != ReservationRound.NO_SOURCE;
     try {
       change.proposal().run();
       return null;

@@ -234,6 +234,18 @@ class GrowthScenarioTest {
   }
 
   @Test
+  void regularTopicChangesDoNotPostponeAMove() {
+    var _ = admin.getGrowth().setGroupStatusAsync(sourceGroupId, GroupStatus.DRAINING);
+    // The first changes outdate the move's first step.
+    for (int index = 0; index < 70; index++) {
+      var _ = admin.createTopicAsync("created-" + index, 1, TopicSettings.NONE);
+      scenario.runForMs(index < 50 ? 2 : 250);
+    }
+
+    assertThat(scenario.listLogLines("Moving queues of group " + sourceGroupId)).isNotEmpty();
+  }
+
+  @Test
   void moveCompletesWithoutTheControllerOnceItsSourceHasSealed() {
     topic.sendBodies(List.of("before"));
     List<Machine> controllerMachines = scenario.cluster.getControllerGroup().getMachines();
