@@ -9,3 +9,5 @@
 - **Elsewhere:** The target may now delete copies, so the switch fails if a group has moved back to deleted ones. That check also covers `--backlog-policy drop`, and has no test.
   The package lacked the command; `bin/package` now includes and starts it.
 - **Cost:** The groups' offsets are fetched up to twice a second. The package has 29 MB more jars.
+- **Attempts:** With serial requests for the offsets, `MigrationTest` did not catch up within 70 s on four busy cores, so they are concurrent. The earlier switch then overlapped the return of the
+  test's stopped group, which stayed on the source and made the checker report losses. `MovingApplications` now holds such a member back until the switch has ended.

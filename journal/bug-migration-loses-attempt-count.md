@@ -7,3 +7,5 @@
 - **Test:** `MigrationScenarioTest.retryKeepsItsAttemptCountIfTheTargetFirstRefusesIt` got 0 instead of 1 without the fix.
 - **Elsewhere:** Batches have no such properties.
 - **Cost:** None.
+- **Not reproduced:** The same tester once saw a push group miss two messages, probably retries of 300 KB. In the [five runs with leader kills](bug-migration-omits-pop-messages.md), two of them without
+  the fixes, every 60th message had that size and failed once, and the push group missed none. One run without the fix lost an attempt count.

@@ -9,3 +9,5 @@
 - **Elsewhere:** The RocksDB store of timers reports no progress, so all its retained records are read; that was not run. A timer that is due while the applications are
   stopped is late by the rest of that stop and their start. No broker can deliver it sooner, because no consumer runs.
 - **Attempts and cost:** Taking the horizon from the wheel's last record needs no checkpoint, but reads days of every queue if timers are rare.
+- **Runs:** From a broker with `timerStopEnqueue=true`, 11 minutes after their due time, the target delivered 0 of 20 timers before the fix, and 20 with it.
+  With all its servers on four busy cores, `MigrationTest` fails before and after the fix, on timers that arrive more than 5 s after the applications' start. It was not run on more cores.

@@ -11,3 +11,6 @@
   so the command fails at its start; that check has no test.
 - **Attempts and cost:** Waiting until RocketMQ has revived everything was rejected: an invisible time can be hours. The command parses every checkpoint and
   acknowledgement of the brokers.
+- **Runs:** Two RocketMQ masters and their gRPC proxy, with a push, a POP and a gRPC group, about 5,000 messages, and three leader kills in the target. Before the fix, the POP group missed 67
+  and 65 messages, and the gRPC group 155 and 167. With it, none was missed in three runs: with the defaults, with `enablePopBufferMerge` and batch acknowledgements, and with `enableRetryTopicV2`.
+  11 to 15 were handled twice.

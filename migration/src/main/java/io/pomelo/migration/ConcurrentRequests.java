@@ -1,7 +1,9 @@
 package io.pomelo.migration;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 
 /** Overlaps blocking requests. */
@@ -13,14 +15,16 @@ final class ConcurrentRequests {
   /** Runs {@code task} for all items, and throws the first failure. */
   static <T> void runForEach(Collection<T> items, Consumer<T> task) {
     var _ =
-        items.stream()
-            .gather(
-                Gatherers.mapConcurrent(
-                    CONCURRENCY,
-                    item -> {
-                      task.accept(item);
-                      return item;
-                    }))
-            .toList();
+        mapEach(
+            items,
+            item -> {
+              task.accept(item);
+              return item;
+            });
+  }
+
+  /** Returns the results of {@code task} in the order of the items, or throws the first failure. */
+  static <T, R> List<R> mapEach(Collection<T> items, Function<T, R> task) {
+    return items.stream().gather(Gatherers.mapConcurrent(CONCURRENCY, task)).toList();
   }
 }

@@ -5,15 +5,15 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.apache.rocketmq.common.message.Message;
@@ -50,7 +50,7 @@ final class TopicMirror {
   /**
    * The newest mark that each group has passed in the source. Its offsets in the target are there.
    */
-  private final Map<String, Mark> marksByGroup = new HashMap<>();
+  private final Map<String, Mark> marksByGroup = new ConcurrentSkipListMap<>();
 
   /** The source offsets at the switch. Afterward, the target's offsets belong to the consumers. */
   private @Nullable Map<String, List<Long>> transferredOffsets;
@@ -138,7 +138,7 @@ final class TopicMirror {
 
   /** Sets how far the next {@link #copyMessages} reads. */
   void fetchSourceEnds() {
-    endOffsets = sourceQueues.stream().map(source::fetchEndOffset).toList();
+    endOffsets = ConcurrentRequests.mapEach(sourceQueues, source::fetchEndOffset);
   }
 
   /** Returns the number of copied messages. */
@@ -223,10 +223,13 @@ final class TopicMirror {
    */
   Map<String, List<Long>> releaseConsumedCopies() {
     Map<String, List<Long>> offsetsByGroup = fetchGroupOffsets();
-    offsetsByGroup.forEach(
-        (group, offsets) -> {
+    ConcurrentRequests.runForEach(
+        offsetsByGroup.keySet(),
+        group -> {
           // A group that is starting has no offsets for some queues yet.
-          Mark mark = findPassedMark(offsets).orElse(marks.getFirst());
+          Mark mark =
+              findPassedMark(Objects.requireNonNull(offsetsByGroup.get(group)))
+                  .orElse(marks.getFirst());
           if (!mark.equals(marksByGroup.put(group, mark))) {
             ConcurrentRequests.runForEach(
                 indexes,
@@ -298,27 +301,28 @@ final class TopicMirror {
   /** Omits groups without any offset, such as broadcast consumers. */
   private Map<String, List<Long>> fetchGroupOffsets() {
     Set<String> brokerNames = new HashSet<>();
-    Map<String, List<Long>> offsetsByGroup = new TreeMap<>();
-    sourceQueues.stream()
-        .filter(queue -> brokerNames.add(queue.getBrokerName()))
-        .flatMap(queue -> source.listConsumerGroups(queue).stream())
-        .distinct()
-        .forEach(
-            group -> {
-              List<OptionalLong> offsets =
-                  sourceQueues.stream()
-                      .map(queue -> source.findCommittedOffset(group, queue))
-                      .toList();
-              if (offsets.stream().anyMatch(OptionalLong::isPresent)) {
-                offsetsByGroup.put(
-                    group, offsets.stream().map(offset -> offset.orElse(0)).toList());
-              }
-            });
+    Map<String, List<Long>> offsetsByGroup = new ConcurrentSkipListMap<>();
+    List<String> groups =
+        sourceQueues.stream()
+            .filter(queue -> brokerNames.add(queue.getBrokerName()))
+            .flatMap(queue -> source.listConsumerGroups(queue).stream())
+            .distinct()
+            .toList();
+    ConcurrentRequests.runForEach(
+        groups,
+        group -> {
+          List<OptionalLong> offsets =
+              ConcurrentRequests.mapEach(
+                  sourceQueues, queue -> source.findCommittedOffset(group, queue));
+          if (offsets.stream().anyMatch(OptionalLong::isPresent)) {
+            offsetsByGroup.put(group, offsets.stream().map(offset -> offset.orElse(0)).toList());
+          }
+        });
     return offsetsByGroup;
   }
 
   private List<Long> fetchTargetEnds() {
-    return targetQueues.stream().map(target::fetchEndOffset).toList();
+    return ConcurrentRequests.mapEach(targetQueues, target::fetchEndOffset);
   }
 
   private Message createCopy(int queueIndex, MessageExt message) {

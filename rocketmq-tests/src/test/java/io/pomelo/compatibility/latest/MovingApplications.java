@@ -88,16 +88,22 @@ final class MovingApplications implements BrokerDriver {
   @Override
   public GroupMember startMember(
       String consumerGroup, List<String> memberTopics, DeliveryHandler handler) {
-    MovingMember member =
-        new MovingMember(
-            () ->
-                (isMoved ? target : source)
-                    .startMember(
-                        consumerGroup,
-                        memberTopics,
-                        delivery -> handler.handleDelivery(translatePosition(delivery))));
-    members.add(member);
-    return member;
+    // A member that started on the source during the switch would stay there.
+    sendLock.readLock().lock();
+    try {
+      MovingMember member =
+          new MovingMember(
+              () ->
+                  (isMoved ? target : source)
+                      .startMember(
+                          consumerGroup,
+                          memberTopics,
+                          delivery -> handler.handleDelivery(translatePosition(delivery))));
+      members.add(member);
+      return member;
+    } finally {
+      sendLock.readLock().unlock();
+    }
   }
 
   @Override
