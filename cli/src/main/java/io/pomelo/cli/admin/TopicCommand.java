@@ -13,7 +13,7 @@ import io.pomelo.protocol.metadata.BacklogPolicy;
 import io.pomelo.protocol.metadata.QueueMetadata;
 import io.pomelo.protocol.metadata.TopicMetadata;
 import io.pomelo.protocol.metadata.TransactionOrder;
-import io.pomelo.rocketmq.settings.TopicNamespaces;
+import io.pomelo.rocketmq.cluster.TopicNamespaces;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

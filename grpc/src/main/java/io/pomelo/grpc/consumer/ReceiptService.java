@@ -23,7 +23,7 @@ import io.pomelo.protocol.PomeloException;
 import io.pomelo.protocol.TopicNames;
 import io.pomelo.protocol.security.Privilege;
 import io.pomelo.rocketmq.cluster.Gateway;
-import io.pomelo.rocketmq.settings.TopicNamespaces;
+import io.pomelo.rocketmq.cluster.TopicNamespaces;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

@@ -16,7 +16,6 @@ import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.rocketmq.message.HostAddress;
 import io.pomelo.rocketmq.remoting.RemotingRequest;
-import io.pomelo.rocketmq.settings.TopicNamespaces;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.pomelo.rocketmq.settings;
+package io.pomelo.rocketmq.cluster;
 
 import io.pomelo.client.cluster.ControllerRequests;
 import io.pomelo.protocol.ErrorCode;
@@ -10,7 +10,6 @@ import io.pomelo.protocol.metadata.AlterTopicRequest;
 import io.pomelo.protocol.metadata.ClusterMetadata;
 import io.pomelo.protocol.security.Principal;
 import io.pomelo.protocol.security.Privilege;
-import io.pomelo.rocketmq.cluster.Gateway;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
