@@ -12,8 +12,8 @@
   without a start refuses it (`OffsetSequenceTest#offsetOfADeletedTopicIsNotUsedAfterAReconnection`). The cost: a new group's consumer that seeks, and
   reconnects before its first commit, starts at 0.
 - **After a reconnection, broadcast push:** The node asks when the consumer last finished a message of the queue. If that precedes all of the queue's
-  messages by 1.5 s, it moves to 0 (`NewTopicBroadcastTest#reconnectedConsumerStartsAgainOnlyInAReplacedTopic`). This costs one request for each
-  connection and topic.
+  messages by 1.5 s, it moves to 0 (`NewTopicBroadcastTest#reconnectedConsumerStartsAgainOnlyInAReplacedTopic`). Without these fixes, that test already fails at the
+  consumer's start. The fix costs one request for each connection and topic.
 - **Open:** A broadcast consumer that restarts, or uses lite-pull, is not noticed if the new queue is already longer than its offset.
   `LocalFileOffsetStore` keeps only topic, broker, number and offset, and a restart renews all times that the client reports. Only offsets that never
   repeat under one name would help, which needs the end of each deleted queue. That was not tried. By reading, a lite-pull commit that precedes its
