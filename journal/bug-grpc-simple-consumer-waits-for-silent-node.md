@@ -26,3 +26,5 @@ A simple consumer selects its node at random, and the timers of a pause or a par
 
 No fix addresses the kill of all nodes. In the first run, clients reconnected up to 2.5 s after the majority's return, and the rest was the start of the adapters and the backlog.
 In the second, the majority returned 5 s later.
+
+With one consumer process, each node was cut off from its peers in turn. The simple consumer's worst lateness was 8.9 s before the fixes and 4.9 s after them, in one run each.
