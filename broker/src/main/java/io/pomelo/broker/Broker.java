@@ -26,6 +26,7 @@ import io.pomelo.broker.timer.TimerService;
 import io.pomelo.broker.transaction.TransactionService;
 import io.pomelo.protocol.Limits;
 import io.pomelo.protocol.frame.ClientConnection;
+import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.frame.Request;
 import io.pomelo.protocol.frame.RequestHandler;
 import io.pomelo.protocol.growth.GroupReport;
@@ -143,6 +144,7 @@ public final class Broker implements StateMachine, RequestHandler {
             budgets,
             queues,
             queues.getExclusion(),
+            queues.getConfirmation(),
             timers,
             transactions,
             sessions,
@@ -242,6 +244,10 @@ public final class Broker implements StateMachine, RequestHandler {
   @Override
   public void handleRequest(Request request, ByteBuf body) {
     queues.getExclusion().checkNotExcluded();
+    // A restored controller may have to copy this group's metadata before it can confirm it.
+    if (request.type() != FrameType.GET_METADATA) {
+      queues.getConfirmation().checkConfirmed();
+    }
     dispatcher.handleRequest(request, body);
   }
 

@@ -110,12 +110,9 @@ public final class Controller implements StateMachine, RequestHandler {
   public void handleRequest(Request request, ByteBuf body) {
     switch (request.type()) {
       case WATCH_METADATA ->
-          handleWatch(request, request.decodeBody(body, WatchMetadataRequest::decode), null);
-      case SYNCHRONIZE_GROUP -> {
-        SynchronizeGroupRequest synchronization =
-            request.decodeBody(body, SynchronizeGroupRequest::decode);
-        handleWatch(request, synchronization.watch(), synchronization.report());
-      }
+          handleWatch(request, request.decodeBody(body, WatchMetadataRequest::decode));
+      case SYNCHRONIZE_GROUP ->
+          handleSynchronization(request, request.decodeBody(body, SynchronizeGroupRequest::decode));
       case DESCRIBE_GROWTH -> {
         if (proposer.checkLeadership(request)) {
           request.sendResponse(Objects.requireNonNull(driver).describeGrowth());
@@ -298,36 +295,58 @@ public final class Controller implements StateMachine, RequestHandler {
     }
   }
 
-  private void handleWatch(
-      Request request, WatchMetadataRequest watch, @Nullable GroupReport report) {
+  private void handleWatch(Request request, WatchMetadataRequest watch) {
+    checkClusterId(watch);
+    if (proposer.checkLeadership(request)) {
+      addWatchAfterConfirmation(request, watch, NO_GROUP);
+    }
+  }
+
+  private void handleSynchronization(Request request, SynchronizeGroupRequest synchronization) {
+    WatchMetadataRequest watch = synchronization.watch();
+    GroupReport report = synchronization.report();
+    checkClusterId(watch);
+    if (!proposer.checkLeadership(request)) {
+      return;
+    }
+    Objects.requireNonNull(driver).addReport(report, watch.knownVersion());
+    driver.getRecovery().checkGroupRecoverable(report.groupId());
+    if (log.getFormatVersion() >= FormatVersion.V2) {
+      catalog.getBudgets().proposeBudget(report, proposer);
+    }
+    if (!synchronization.requestsConfirmation()) {
+      watches.addWatch(request, watch, report.groupId());
+      return;
+    }
+    // An update confirms nothing, and the recovery may have to wait until a move is applied.
+    if (watch.knownVersion() >= catalog.getMetadataForGroup(report.groupId()).getVersion()) {
+      checkRecovered();
+    }
+    addWatchAfterConfirmation(request, watch, report.groupId());
+  }
+
+  private void checkClusterId(WatchMetadataRequest watch) {
     UUID clusterId = getMetadata().getClusterId();
     if (!watch.clusterId().equals(clusterId)) {
       throw new PomeloException(
           ErrorCode.CLUSTER_MISMATCH,
           "the controller belongs to cluster " + clusterId + ", not " + watch.clusterId());
     }
-    if (!proposer.checkLeadership(request)) {
-      return;
-    }
-    if (report != null) {
-      Objects.requireNonNull(driver).addReport(report, watch.knownVersion());
-      driver.getRecovery().checkGroupRecoverable(report.groupId());
-      if (log.getFormatVersion() >= FormatVersion.V2) {
-        catalog.getBudgets().proposeBudget(report, proposer);
-      }
-      watches.addWatch(request, watch, report.groupId());
-    } else {
-      // A client concludes from the response that a topic does not exist, so a deposed leader must
-      // not send one.
-      log.confirmLeadership(
-          isConfirmed -> {
-            if (isConfirmed) {
-              watches.addWatch(request, watch, NO_GROUP);
-            } else {
-              request.sendError(ErrorCode.NOT_LEADER, "the node no longer leads the controller");
-            }
-          });
-    }
+  }
+
+  /**
+   * A client concludes from the response that a topic does not exist, and a restored group that its
+   * metadata is current, so a deposed leader must not send one.
+   */
+  private void addWatchAfterConfirmation(Request request, WatchMetadataRequest watch, int groupId) {
+    log.confirmLeadership(
+        isConfirmed -> {
+          if (isConfirmed) {
+            watches.addWatch(request, watch, groupId);
+          } else {
+            request.sendError(ErrorCode.NOT_LEADER, "the node no longer leads the controller");
+          }
+        });
   }
 
   private static MetadataChangeRequest decodeChange(FrameType type, ByteBuf body) {

@@ -20,6 +20,7 @@ import io.pomelo.protocol.node.BootstrapPlan;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -32,37 +33,55 @@ public final class MetadataRequests implements MetadataSynchronizer.RequestSende
   private final Supplier<BootstrapPlan> plan;
   private final Supplier<GroupReport> report;
   private final GroupRemovalGuard guard;
+  private final BooleanSupplier needsConfirmation;
+  private final Runnable confirmationListener;
 
   /** The controller nodes that have been sent the plan, and have known no leader since. */
   private final Set<Integer> informedNodeIds = new HashSet<>();
 
   private long groupRequestCount;
 
+  /**
+   * @param needsConfirmation whether the group may have lost metadata
+   * @param confirmationListener runs when the controller has confirmed that the group lacks none
+   */
   public MetadataRequests(
       int groupId,
       NodeRequestSender transport,
       Supplier<BootstrapPlan> plan,
       Supplier<GroupReport> report,
-      GroupRemovalGuard guard) {
+      GroupRemovalGuard guard,
+      BooleanSupplier needsConfirmation,
+      Runnable confirmationListener) {
     this.groupId = groupId;
     this.transport = transport;
     this.plan = plan;
     this.report = report;
     this.guard = guard;
+    this.needsConfirmation = needsConfirmation;
+    this.confirmationListener = confirmationListener;
   }
 
   @Override
   public void sendWatchRequest(
       int nodeId, WatchMetadataRequest request, ResponseCallback callback) {
+    SynchronizeGroupRequest synchronization =
+        needsConfirmation.getAsBoolean()
+            ? SynchronizeGroupRequest.createConfirmation(request, report.get())
+            : new SynchronizeGroupRequest(request, report.get());
     sendRequest(
         nodeId,
         FrameType.SYNCHRONIZE_GROUP,
-        new SynchronizeGroupRequest(request, report.get()),
+        synchronization,
         new ResponseCallback() {
           @Override
           public void onUpdate(MetadataUpdate update) {
             informedNodeIds.clear();
             guard.onControllerResponse(update);
+            if (synchronization.requestsConfirmation()
+                && update.version() <= request.knownVersion()) {
+              confirmationListener.run();
+            }
             long planVersion = plan.get().topology().version();
             // Only a restore or a promotion creates a first value, and the controller exceeds it.
             if (planVersion > update.version() || RestoreGeneration.isFirstValue(planVersion)) {
@@ -85,6 +104,9 @@ public final class MetadataRequests implements MetadataSynchronizer.RequestSende
   private void handleWatchFailure(int nodeId, ErrorCode errorCode, int leaderId) {
     if (errorCode == ErrorCode.GROUP_NOT_FOUND) {
       guard.excludeGroup();
+    } else if (errorCode == ErrorCode.METADATA_STALE) {
+      // A recovering controller has declined to confirm, and may need this plan to finish.
+      sendPlan(nodeId);
     }
     if (errorCode != ErrorCode.NOT_LEADER || leaderId != ErrorResponse.NO_LEADER) {
       informedNodeIds.remove(nodeId);

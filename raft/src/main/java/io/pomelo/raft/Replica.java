@@ -371,6 +371,11 @@ public final class Replica<M extends StateMachine> implements ReplicatedLog, Aut
     PersistentState.replaceLostVote(directory, fileSystem);
   }
 
+  /** Returns whether the replica's files may be an old copy that no leader has verified yet. */
+  public boolean isRestored() {
+    return persistentState.isRestored();
+  }
+
   public LogDescription describeLog() {
     LogPoint last = log.getLast();
     LogPoint replicated = persistentState.getLastReplicatedPoint(log);

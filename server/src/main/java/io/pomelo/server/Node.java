@@ -173,8 +173,13 @@ public final class Node implements AutoCloseable {
     if (security != null) {
       // Before the responses are flushed, so that a version is enforced once a client has seen it.
       Broker broker = replicas.getBroker();
-      if (credentialVersion.tryAdoptVersion(
-          broker.getMetadata().getCredentials(), broker.isCurrent())) {
+      // A backup may have credentials that were deleted since.
+      boolean mayHaveLostMetadata =
+          replicas.getBrokerReplica().isRestored()
+              || broker.getQueues().getConfirmation().isPending();
+      if (!mayHaveLostMetadata
+          && credentialVersion.tryAdoptVersion(
+              broker.getMetadata().getCredentials(), broker.isCurrent())) {
         security.updateMetadata(broker.getMetadata(), broker.isCurrent());
       }
     }

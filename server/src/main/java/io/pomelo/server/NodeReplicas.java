@@ -83,7 +83,13 @@ public final class NodeReplicas {
             () -> getBroker().getMetadata(),
             () -> topology.get().controllerNodeIds(),
             new MetadataRequests(
-                groupId, requestSender, plan, () -> getBroker().createReport(), guard),
+                groupId,
+                requestSender,
+                plan,
+                () -> getBroker().createReport(),
+                guard,
+                () -> getBroker().getQueues().getConfirmation().needsProposal(),
+                () -> getBroker().getQueues().getConfirmation().proposeConfirmation()),
             guard);
   }
 

@@ -78,6 +78,9 @@ public final class CommandType {
   /** The body is a ProgressReplacement. */
   public static final int REPLACE_PROGRESS = 211;
 
+  /** Has no body. It ends the refusal of requests that follows a restore. */
+  public static final int CONFIRM_METADATA = 226;
+
   /** The body is that of PRODUCE, and a trailer with a SendAttempt for each record. */
   public static final int PRODUCE_ATTEMPTS = 232;
 

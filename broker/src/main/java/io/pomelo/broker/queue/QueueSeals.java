@@ -98,8 +98,12 @@ public final class QueueSeals implements Encodable {
    * offset}.
    */
   void setHandoverOffset(int queueId, long offset) {
-    sealedRows.set(QueueIds.getRow(queueId));
+    sealRow(queueId);
     handoverOffsetsByQueueId.put(queueId, offset);
+  }
+
+  void sealRow(int queueId) {
+    sealedRows.set(QueueIds.getRow(queueId));
   }
 
   void removeQueue(int queueId) {

@@ -61,6 +61,7 @@ public final class QueueTable implements BrokerComponent {
   private final VisibilityTimeline timeline = new VisibilityTimeline();
   private final QueueSeals seals;
   private final GroupExclusion exclusion;
+  private final MetadataConfirmation confirmation;
   private final List<QueueListener> listeners = new ArrayList<>();
   private final List<Consumer<TopicMetadata>> deletionListeners = new ArrayList<>();
   private final Int2ObjectHashMap<TopicMetadata> topicsById = new Int2ObjectHashMap<>();
@@ -92,6 +93,7 @@ public final class QueueTable implements BrokerComponent {
             checkpoint);
     seals = new QueueSeals(indexStore);
     exclusion = new GroupExclusion(context, checkpoint);
+    confirmation = new MetadataConfirmation(context, checkpoint);
     context
         .memory()
         .registerRecount(MemoryUse.QUEUES, () -> streamQueueIds().count() * MemoryUse.QUEUE_BYTES);
@@ -190,6 +192,10 @@ public final class QueueTable implements BrokerComponent {
 
   public GroupExclusion getExclusion() {
     return exclusion;
+  }
+
+  public MetadataConfirmation getConfirmation() {
+    return confirmation;
   }
 
   public QueueSeals getSeals() {
@@ -464,7 +470,13 @@ public final class QueueTable implements BrokerComponent {
       if (ranges.stream().anyMatch(range -> range.firstQueueId() == old.firstQueueId())) {
         hasKeptRange = true;
       } else {
-        IntStream.range(old.firstQueueId(), old.getEndQueueId()).forEach(this::deleteQueue);
+        for (int queueId = old.firstQueueId(); queueId < old.getEndQueueId(); queueId++) {
+          // A restored group may skip the versions in which the queue was sealed.
+          if (context.log().getFormatVersion() >= FormatVersion.V3) {
+            seals.sealRow(queueId);
+          }
+          deleteQueue(queueId);
+        }
       }
     }
     if (!hasKeptRange && !ranges.isEmpty()) {

@@ -59,7 +59,8 @@ public final class RetentionService implements BrokerComponent {
 
   @Override
   public void poll() {
-    if (proposer != null) {
+    // Lost metadata may have extended a retention time.
+    if (proposer != null && !queues.getConfirmation().isPending()) {
       proposer.poll();
     }
   }

@@ -1,5 +1,6 @@
 package io.pomelo.server.cluster;
 
+import io.pomelo.server.admin.ConfirmationWait;
 import io.pomelo.protocol.Units;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.NodeRole;
@@ -173,6 +174,7 @@ public final class LocalCluster implements AutoCloseable {
               });
       retireRemovedGroups(controllerLeaderId, fetchStatuses(listNodeIds()).values());
       awaitLeaders(listNodeIds());
+      ConfirmationWait.awaitNodes(connector, listAddresses(listNodeIds()));
     } catch (IOException | InterruptedException | RuntimeException e) {
       ConcurrentTasks.tryForEach(stoppedNodes, LocalNode::stopProcess).forEach(e::addSuppressed);
       throw e;

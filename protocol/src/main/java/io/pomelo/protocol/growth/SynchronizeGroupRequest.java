@@ -16,6 +16,21 @@ public record SynchronizeGroupRequest(WatchMetadataRequest watch, GroupReport re
     }
   }
 
+  /** Marks a confirmation in a way that earlier releases accept. */
+  private static final int CONFIRMATION_TIMEOUT_MS = 1;
+
+  /** Returns a request whose empty response proves that no group has a later version. */
+  public static SynchronizeGroupRequest createConfirmation(
+      WatchMetadataRequest watch, GroupReport report) {
+    return new SynchronizeGroupRequest(
+        new WatchMetadataRequest(watch.clusterId(), watch.knownVersion(), CONFIRMATION_TIMEOUT_MS),
+        report);
+  }
+
+  public boolean requestsConfirmation() {
+    return watch.timeoutMs() == CONFIRMATION_TIMEOUT_MS;
+  }
+
   public static SynchronizeGroupRequest decode(ByteBuf source) {
     return new SynchronizeGroupRequest(
         WatchMetadataRequest.decodePrefix(source), GroupReport.decode(source));

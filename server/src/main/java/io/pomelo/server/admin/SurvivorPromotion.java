@@ -120,6 +120,11 @@ public final class SurvivorPromotion {
           });
       Retries.runWithRetries(timeout, () -> view.fetchGroup(groupId).getLeader(groupId));
     }
+    ConfirmationWait.awaitNodes(
+        view.connector(),
+        survivors.stream()
+            .map(survivor -> HostPort.parse(view.getNode(survivor.nodeId()).clientAddress()))
+            .toList());
   }
 
   private static ClusterView addReplacements(ClusterView view, List<HostPort> addresses)

@@ -16,13 +16,19 @@ import io.pomelo.protocol.ErrorCode;
 import io.pomelo.protocol.ExpectedFailure;
 import io.pomelo.protocol.frame.FrameType;
 import io.pomelo.protocol.security.AuthenticateRequest;
+import io.pomelo.server.admin.NodeClient;
+import io.pomelo.server.admin.NodeConnector;
 import io.pomelo.server.config.NodeConfig;
+import io.pomelo.server.support.ConcurrentTasks;
 import io.pomelo.storage.DiskFullException;
 import io.pomelo.storage.checkpoint.CheckpointDirectory;
+import io.pomelo.storage.file.FileTreeCopy;
 import io.pomelo.storage.file.MemoryFileSystem;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -70,6 +76,44 @@ class RevocationTest {
       assertThat(authenticateAt(cluster, config, credentials))
           .as("response after the restart")
           .isEqualTo(ErrorCode.REPLICA_UNAVAILABLE);
+    }
+  }
+
+  /** Nodes 0 and 1 are the majority of the controller. */
+  @Test
+  void restoredGroupRefusesCredentialThatWasDeletedAfterItsBackup(@TempDir Path directory)
+      throws IOException {
+    try (SecuredCluster cluster = new SecuredCluster(directory, 2)) {
+      Credentials credentials = cluster.createCredential("consume=orders");
+      List<Integer> nodeIds = List.of(3, 4, 5);
+      ConcurrentTasks.runForEach(nodeIds, cluster::stopNode);
+      Map<Integer, FileTreeCopy> copies = new HashMap<>();
+      for (int nodeId : nodeIds) {
+        copies.put(
+            nodeId,
+            new FileTreeCopy(
+                cluster.getFileSystem(nodeId), cluster.configs.get(nodeId).dataDirectory()));
+      }
+      cluster.admin.getCredentials().deleteCredential(credentials.getName());
+      ConcurrentTasks.runForEach(List.of(0, 1, 2), cluster::stopNode);
+      for (int nodeId : nodeIds) {
+        copies.get(nodeId).restoreFiles(cluster.getFileSystem(nodeId), /* isInPlace= */ false);
+        cluster.startNode(nodeId);
+      }
+      NodeConfig config = cluster.configs.get(4);
+      NodeClient node =
+          NodeConnector.forCredentials(cluster.adminCredentials)
+              .createClient(config.clientAddress());
+
+      await().atMost(TIMEOUT).until(() -> node.fetchStatus(false).broker().leaderId() >= 0);
+      assertThat(authenticateAt(cluster, config, credentials))
+          .isEqualTo(ErrorCode.REPLICA_UNAVAILABLE);
+
+      cluster.startNode(0);
+      cluster.startNode(1);
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> authenticateAt(cluster, config, credentials) == ErrorCode.UNAUTHENTICATED);
     }
   }
 

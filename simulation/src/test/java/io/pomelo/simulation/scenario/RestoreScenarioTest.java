@@ -23,6 +23,7 @@ import io.pomelo.simulation.workload.ClientMachine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -74,6 +75,58 @@ class RestoreScenarioTest {
     startComplete.run();
     scenario.awaitRecovery();
     assertThat(topic.startConsumer().awaitBodies(expected.size())).isEqualTo(expected);
+  }
+
+  /** A restored controller must also await the surviving group, which has the later versions. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredGroupAcknowledgesNoSendToARemovedQueue(boolean restoresController) {
+    Scenario scenario = createIdleScenario(2);
+    ScriptedTopic topic = new ScriptedTopic(scenario, "scripted", 2);
+    int groupId = restoresController ? 0 : 1;
+    String key = topic.listKeys().get(groupId);
+    RecordingConsumer consumer = topic.startConsumer();
+    scenario.runForMs(1000);
+    List<Disk.Image> backup = createBackup(scenario);
+    scenario.awaitResult(
+        topic.sender.client.newAdminClient().getGrowth().raiseQueueCountAsync("scripted", 4));
+    scenario.runUntil(
+        "the sealed queues are removed",
+        () ->
+            scenario.cluster.allBrokersMatch(
+                broker ->
+                    broker.getMetadata().getTopic("scripted").layoutVersion()
+                            > topic.metadata.layoutVersion()
+                        && broker.getMetadata().getTopic("scripted").sealedRanges().isEmpty()));
+    scenario.runForMs(2000);
+    // Node 3 is the third member of the controller.
+    List<Runnable> starts =
+        scenario.cluster.getMachines().stream().map(Scenario::stopNode).toList();
+    List<Integer> restoredIds = restoresController ? List.of(0, 1, 2) : List.of(3, 4, 5);
+    restoredIds.forEach(
+        nodeId ->
+            scenario
+                .cluster
+                .getMachines()
+                .get(nodeId)
+                .getDisk()
+                .restoreImage(backup.get(nodeId), /* isInPlace= */ false));
+    scenario.cluster.forgetHistory();
+    restoredIds.forEach(nodeId -> starts.get(nodeId).run());
+    scenario.runForMs(5000);
+    // The refusal must outlast the restored group's first leader.
+    scenario.cluster.getBrokerGroups().get(groupId).findLeader().orElseThrow().killProcess();
+    scenario.runForMs(3000);
+
+    CompletableFuture<SendResult> send =
+        new ScriptedClient(scenario).producer.sendAsync(topic.buildMessage("new").key(key).build());
+    scenario.runForMs(4000);
+    IntStream.range(0, starts.size())
+        .filter(nodeId -> !restoredIds.contains(nodeId))
+        .forEach(nodeId -> starts.get(nodeId).run());
+
+    scenario.awaitResult(send);
+    assertThat(consumer.awaitBodies(1)).containsExactly("new");
   }
 
   @Test

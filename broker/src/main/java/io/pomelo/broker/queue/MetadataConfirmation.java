@@ -1,0 +1,108 @@
+package io.pomelo.broker.queue;
+
+import io.netty.buffer.Unpooled;
+import io.pomelo.broker.core.BrokerComponent;
+import io.pomelo.broker.core.BrokerContext;
+import io.pomelo.broker.core.CommandType;
+import io.pomelo.protocol.Encodable;
+import io.pomelo.protocol.ErrorCode;
+import io.pomelo.protocol.FormatVersion;
+import io.pomelo.protocol.PomeloException;
+import io.pomelo.protocol.node.HealthCause;
+import io.pomelo.protocol.node.HealthIssue;
+import io.pomelo.storage.checkpoint.Checkpoint;
+import io.pomelo.storage.checkpoint.CheckpointBuilder;
+import java.util.List;
+
+/**
+ * Whether the group may have lost metadata in a restore or a promotion. It may then have forgotten
+ * a seal that it has confirmed, and so must not serve until the controller has no newer version.
+ */
+public final class MetadataConfirmation implements BrokerComponent {
+  private static final String SECTION = "unconfirmed-metadata";
+
+  private final BrokerContext context;
+
+  /** Replicated from format version 3. */
+  private boolean isRequired;
+
+  /** The only state below format version 3. */
+  private boolean isRequiredByLeader;
+
+  private boolean isProposed;
+
+  MetadataConfirmation(BrokerContext context, Checkpoint checkpoint) {
+    this.context = context;
+    isRequired = checkpoint.getSection(SECTION) != null;
+    context.recordIds().addRestoreListener(_ -> requireConfirmation());
+    context
+        .dispatcher()
+        .registerCommandHandler(
+            CommandType.CONFIRM_METADATA,
+            _ -> {
+              isRequired = false;
+              return true;
+            });
+  }
+
+  private void requireConfirmation() {
+    isRequired = context.log().getFormatVersion() >= FormatVersion.V3;
+    isRequiredByLeader = !isRequired && context.log().isLeader();
+    isProposed = false;
+  }
+
+  public boolean isPending() {
+    return isRequired || isRequiredByLeader || context.recordIds().isRestorePending();
+  }
+
+  /** Returns whether the leader has yet to call {@link #proposeConfirmation}. */
+  public boolean needsProposal() {
+    return isPending() && !isProposed;
+  }
+
+  /** Records that the controller has no version above the applied one, if this replica leads. */
+  public void proposeConfirmation() {
+    if (context.log().isLeader() && needsProposal()) {
+      isProposed = true;
+      isRequiredByLeader = false;
+      if (context.log().getFormatVersion() >= FormatVersion.V3) {
+        context.proposer().proposeCommand(CommandType.CONFIRM_METADATA, Encodable.EMPTY);
+      }
+    }
+  }
+
+  /** Throws the retryable REPLICA_UNAVAILABLE while the confirmation is pending. */
+  public void checkConfirmed() {
+    if (isPending()) {
+      throw new PomeloException(ErrorCode.REPLICA_UNAVAILABLE, describeCause());
+    }
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    isRequiredByLeader = false;
+    isProposed = false;
+  }
+
+  @Override
+  public void captureCheckpoint(CheckpointBuilder builder) {
+    if (isRequired) {
+      builder.addSection(SECTION, Unpooled.buffer());
+    }
+  }
+
+  @Override
+  public void collectHealthIssues(List<HealthIssue> issues) {
+    if (isPending()) {
+      issues.add(
+          new HealthIssue(
+              HealthCause.REPLICA_RECOVERING, "The node refuses clients: " + describeCause()));
+    }
+  }
+
+  private String describeCause() {
+    return "group "
+        + context.groupId()
+        + " was restored or promoted, and waits for the controller to confirm its metadata";
+  }
+}
