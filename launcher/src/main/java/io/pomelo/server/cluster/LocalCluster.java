@@ -1,12 +1,12 @@
 package io.pomelo.server.cluster;
 
-import io.pomelo.server.admin.ConfirmationWait;
 import io.pomelo.protocol.Units;
 import io.pomelo.protocol.metadata.Topology;
 import io.pomelo.protocol.node.NodeRole;
 import io.pomelo.protocol.node.NodeStatus;
 import io.pomelo.protocol.node.ReplicaSummary;
 import io.pomelo.server.admin.ClusterBootstrap;
+import io.pomelo.server.admin.ConfirmationWait;
 import io.pomelo.server.admin.NodeClient;
 import io.pomelo.server.admin.NodeConnector;
 import io.pomelo.server.admin.NodeState;
@@ -188,9 +188,29 @@ public final class LocalCluster implements AutoCloseable {
     // A new local cluster whose nodes are started one by one is complete with the last of them.
     if (statuses.stream().anyMatch(status -> status.clusterId() == null)
         && listNodeIds().stream().allMatch(id -> findPid(id).isPresent())
-        && fetchStatuses(listNodeIds()).size() == listNodeIds().size()) {
+        && fetchStatuses(listNodeIds()).size() == listNodeIds().size()
+        && !hasNodeAtNewAddress()) {
       bootstrapCluster();
     }
+  }
+
+  /** Such a node must stay empty until a replacement or a promotion publishes its address. */
+  private boolean hasNodeAtNewAddress() throws IOException {
+    Collection<NodeStatus> statuses = fetchStatuses(listNodeIds()).values();
+    List<Integer> memberIds =
+        statuses.stream()
+            .filter(status -> status.clusterId() != null)
+            .map(status -> status.node().nodeId())
+            .toList();
+    if (memberIds.isEmpty()) {
+      return false;
+    }
+    Topology topology =
+        connector.fetchPlan(listAddresses(memberIds), NodeClient.BOOTSTRAP_TIMEOUT).topology();
+    return statuses.stream()
+        .map(status -> status.node().toMetadata())
+        .anyMatch(
+            node -> topology.findNode(node.nodeId()) != null && !topology.nodes().contains(node));
   }
 
   /**
